@@ -1,0 +1,47 @@
+cmake_minimum_required(VERSION 3.25)
+project(vmesh VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(VMESH_TESTS "Build the unit tests and the simulator" ON)
+option(VMESH_TEST_HOOKS "Compile the deliberate defects of src/core/defects.h" OFF)
+set(VMESH_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+# GCC 12 reports false positives for these inside libstdc++ and Boost.
+add_compile_options(
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-tsan>")
+if(VMESH_TEST_HOOKS)
+  add_compile_definitions(VMESH_TEST_HOOKS)
+endif()
+if(VMESH_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${VMESH_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=${VMESH_SANITIZE})
+endif()
+
+find_package(Boost 1.81 REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+pkg_check_modules(PACKAGES REQUIRED IMPORTED_TARGET libxxhash tomlplusplus prometheus-cpp-core)
+
+add_subdirectory(proto)
+add_subdirectory(src)
+if(VMESH_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

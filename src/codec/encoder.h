@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "core/ids.h"
+
+namespace vmesh::codec {
+
+struct EncoderParameters {
+  std::string channel;
+  std::string rendition;          // As in URLs, such as "720p.2".
+  std::uint64_t bitrate_bps = 0;  // 0 selects the source rendition.
+  std::uint32_t cpu_us_per_frame = 0;
+  std::uint64_t salt = 0;
+  std::string state;  // EncoderOutput::state to resume from. Empty starts the rendition.
+};
+
+struct InputFrame {
+  std::uint64_t session_id = 0;
+  std::uint64_t frame_index = 0;
+  std::uint32_t fps = 0;
+  Sequence sequence = 0;  // The segment that the frame belongs to.
+  std::string payload;
+};
+
+// Encodes `frame` if it is set, then completes the segment if `ends_segment`. The first frame after
+// a completed segment is a keyframe. A segment has at least one frame.
+struct EncoderJob {
+  std::optional<InputFrame> frame;
+  bool ends_segment = false;
+};
+
+// The body of a segment is its last job's `segment_prefix`, then every job's `payload`.
+struct EncoderOutput {
+  std::string payload;
+  std::string segment_prefix;
+  std::string state;  // Lets another encoder continue after this job, also inside a segment.
+};
+
+// Encodes one rendition. Two encoders that resume from one state may produce different valid
+// bytes. Not thread-safe.
+class Encoder {
+ public:
+  virtual ~Encoder() = default;
+
+  // Throws Error if the input cannot be encoded.
+  [[nodiscard]] virtual EncoderOutput encode(const EncoderJob& job) = 0;
+};
+
+// Throws Error if parameters.state is malformed. The encoder does not spend
+// parameters.cpu_us_per_frame; its host does.
+[[nodiscard]] std::unique_ptr<Encoder> create_encoder(const EncoderParameters& parameters);
+
+}  // namespace vmesh::codec

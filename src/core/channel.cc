@@ -1,0 +1,57 @@
+#include "core/channel.h"
+
+#include <fmt/core.h>
+
+#include "core/digest.h"
+
+namespace vmesh {
+namespace {
+
+constexpr std::size_t kMaxNameLength = 63;
+constexpr std::uint64_t kNumbersPerGeneration = 1'000'000'000;  // 63 years of 2 s segments.
+
+}  // namespace
+
+bool is_valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameLength && name[0] != '_' && name[0] != '-' &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string_view::npos;
+}
+
+std::string hash_stream_key(std::string_view stream_key) { return compute_sha256(stream_key); }
+
+Sequence get_first_sequence(const pb::ChannelConfig& config) {
+  return config.generation() * kNumbersPerGeneration;
+}
+
+Epoch get_initial_epoch(const pb::ChannelConfig& config) {
+  return config.generation() * kNumbersPerGeneration;
+}
+
+std::string format_rendition_name(std::string_view name, std::uint32_t generation) {
+  return generation == 0 ? std::string(name) : fmt::format("{}.{}", name, generation + 1);
+}
+
+std::vector<NodeId> get_members(const pb::Membership& membership) {
+  std::vector<NodeId> members(membership.replicas().begin(), membership.replicas().end());
+  for (const NodeId& node_id : membership.next_replicas()) {
+    if (!contains_node(members, node_id)) members.push_back(node_id);
+  }
+  return members;
+}
+
+bool is_member(const pb::Membership& membership, const NodeId& node_id) {
+  return contains_node(membership.replicas(), node_id) ||
+         contains_node(membership.next_replicas(), node_id);
+}
+
+bool has_quorum(const pb::Membership& membership,
+                const std::function<bool(const NodeId&)>& predicate) {
+  const auto has_majority = [&](const auto& node_ids) {
+    return 2 * std::count_if(node_ids.begin(), node_ids.end(), std::cref(predicate)) >
+           node_ids.size();
+  };
+  return has_majority(membership.replicas()) &&
+         (membership.next_replicas().empty() || has_majority(membership.next_replicas()));
+}
+
+}  // namespace vmesh

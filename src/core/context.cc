@@ -1,0 +1,28 @@
+#include "core/context.h"
+
+#include "core/channel.h"
+
+namespace vmesh {
+
+pb::Message Context::create_message(LogId log_id) const {
+  pb::Message message;
+  message.set_channel_id(log_id.channel_id);
+  message.set_log_number(log_id.number);
+  if (const pb::ChannelConfig* config = directory_.find_channel(log_id.channel_id)) {
+    message.set_config_version(config->version());
+    message.set_membership_number(config->membership().number());
+  }
+  return message;
+}
+
+void Context::report(Event event) {
+  if (const pb::ChannelConfig* config = directory_.find_channel(event.log_id.channel_id)) {
+    event.channel = config->name();
+    if (event.log_id.number != kFrameLog) {
+      event.rendition = get_rendition(*config, event.log_id.number).name();
+    }
+  }
+  emit(std::move(event));
+}
+
+}  // namespace vmesh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/directory.h"
+#include "core/effects.h"
+#include "core/settings.h"
+#include "core/time.h"
+
+namespace vmesh {
+
+// What the state machines of one process share: settings, the current time, the directory, a seeded
+// random generator and the queue of effects. Performs no I/O. Not thread-safe.
+class Context {
+ public:
+  Context(Settings settings, std::uint64_t seed, MonotonicTime now)
+      : settings_(std::move(settings)), random_(seed), now_(now) {}
+
+  [[nodiscard]] const Settings& get_settings() const { return settings_; }
+  [[nodiscard]] const NodeId& get_node_id() const { return settings_.self.id(); }
+  [[nodiscard]] Directory& get_directory() { return directory_; }
+  [[nodiscard]] const Directory& get_directory() const { return directory_; }
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+  void set_time(MonotonicTime now) { now_ = now; }
+
+  // Returns a non-zero random number.
+  [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
+
+  // Returns an envelope for `log_id`, with the directory's versions of its channel.
+  [[nodiscard]] pb::Message create_message(LogId log_id) const;
+
+  // `destination` may be this node: the message is then handled after the current input.
+  void send(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream) {
+    emit(SendMessage{destination, lane, std::move(message)});
+  }
+  void emit(Effect effect) { effects_.push_back(std::move(effect)); }
+
+  // Emits `event` after filling in the channel and rendition names of event.log_id.
+  void report(Event event);
+
+  [[nodiscard]] std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
+
+ private:
+  Settings settings_;
+  Directory directory_;
+  std::mt19937_64 random_;
+  MonotonicTime now_;
+  std::vector<Effect> effects_;
+};
+
+[[nodiscard]] inline LogId get_log_id(const pb::Message& message) {
+  return {message.channel_id(), message.log_number()};
+}
+
+}  // namespace vmesh

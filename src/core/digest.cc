@@ -1,0 +1,41 @@
+#include "core/digest.h"
+
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+#include <xxhash.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <iterator>
+
+#include "core/error.h"
+
+namespace vmesh {
+
+std::string compute_digest(std::string_view data) {
+  XXH128_canonical_t canonical;
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(data.data(), data.size()));
+  return {std::begin(canonical.digest), std::end(canonical.digest)};
+}
+
+std::uint64_t compute_hash(std::string_view data, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(data.data(), data.size(), seed);
+}
+
+std::string compute_sha256(std::string_view data) {
+  // OpenSSL 3 repeats the provider lookup on each call unless the algorithm is fetched once.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  if (EVP_Digest(data.data(), data.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr,
+                 kAlgorithm, nullptr) != 1) {
+    throw Error("internal", "SHA-256 of {} bytes failed", data.size());
+  }
+  return digest;
+}
+
+std::string encode_hex(std::string_view data) {
+  std::string text;
+  boost::algorithm::hex_lower(data, std::back_inserter(text));
+  return text;
+}
+
+}  // namespace vmesh

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/ids.h"
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+// A process's copy of the cluster's nodes and channels. Entries only move to higher versions, so
+// updates may arrive in any order and from any source. Returned pointers are valid until the next
+// update.
+class Directory {
+ public:
+  using ChannelMap = std::map<std::string, pb::ChannelConfig, std::less<>>;
+  using NodeMap = std::map<NodeId, pb::NodeInfo>;
+  using CabinetMap = std::map<std::string, std::set<NodeId>>;
+
+  // Each returns false, and changes nothing, unless the argument's version is the highest so far.
+  bool update_channel(const pb::ChannelConfig& config);
+  bool update_node(const pb::NodeInfo& node);
+  void remove_node(const NodeId& node_id);
+
+  // Each returns null for an unknown or deleted entry.
+  [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
+  [[nodiscard]] const pb::ChannelConfig* find_channel(std::string_view name) const;
+  [[nodiscard]] const pb::NodeInfo* find_node(const NodeId& node_id) const;
+
+  // By name. Includes the tombstones of deleted channels.
+  [[nodiscard]] const ChannelMap& get_channels() const { return channels_; }
+  [[nodiscard]] const NodeMap& get_nodes() const { return nodes_; }
+  [[nodiscard]] const CabinetMap& get_cabinets() const { return cabinets_; }
+
+  // Rises with each change of a node.
+  [[nodiscard]] std::uint64_t get_node_change_count() const { return node_change_count_; }
+
+  // Each returns the entries that were added, changed or deleted since its last call.
+  [[nodiscard]] std::vector<ChannelId> take_changed_channels();
+  [[nodiscard]] std::vector<NodeId> take_changed_nodes();
+
+ private:
+  ChannelMap channels_;
+  std::map<ChannelId, std::string> channel_names_;  // Excludes deleted channels.
+  NodeMap nodes_;
+  CabinetMap cabinets_;
+  std::uint64_t node_change_count_ = 0;
+  std::set<ChannelId> changed_channels_;
+  std::set<NodeId> changed_nodes_;
+};
+
+}  // namespace vmesh

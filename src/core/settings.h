@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/time.h"
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+// What a node's state machines need from its configuration.
+struct Settings {
+  pb::NodeInfo self;
+  std::vector<pb::NodeInfo> controllers;  // Only id, host and peer_port are set.
+
+  Duration lease_duration = 700ms;
+  Duration heartbeat_interval = 50ms;
+  // A primary that renews but appends nothing for this long, with frames available, is deposed.
+  Duration progress_timeout = 1500ms;
+  // Media duration of one chunk, which bounds the replay after a takeover.
+  Duration chunk_duration = 200ms;
+  // A session ends this long after its last frame.
+  Duration session_timeout = 10s;
+  // Time that a segment stays stored after it leaves the playlist.
+  Duration retention = 600s;
+  // A rendition that lags by more than this cannot backfill, and returns under a new name.
+  Duration max_backfill_lag = 20s;
+
+  std::uint64_t repair_bytes_per_second = 16 << 20;
+  std::uint64_t cache_bytes = 256 << 20;
+  std::uint64_t wal_file_bytes = 32 << 20;
+  // With less free space than this, a replica refuses new frames.
+  std::uint64_t disk_reserve_bytes = 64 << 20;
+};
+
+}  // namespace vmesh

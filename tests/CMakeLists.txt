@@ -1,0 +1,18 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# One executable per directory of src/: tests/log/*_test.cc becomes log_test.
+file(GLOB test_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
+list(TRANSFORM test_sources REPLACE "/.*" "" OUTPUT_VARIABLE components)
+list(REMOVE_DUPLICATES components)
+foreach(component ${components})
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${component}/CMakeLists.txt)
+    add_subdirectory(${component})
+    continue()
+  endif()
+  file(GLOB sources CONFIGURE_DEPENDS ${component}/*.cc)
+  add_executable(${component}_test ${sources})
+  target_include_directories(${component}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${component}_test vmesh_library GTest::gmock_main rapidcheck)
+  gtest_discover_tests(${component}_test DISCOVERY_MODE PRE_TEST)
+endforeach()
