@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "core/time.h"
+
+namespace vmesh::net {
+
+struct AdminRequest {
+  std::string method;
+  std::string path;           // Without the query string. Not percent-decoded.
+  std::string query;          // Without "?".
+  std::string parameter;      // The path segment that "*" in the route matched.
+  std::string authorization;  // The value of the Authorization header.
+  std::string body;
+};
+
+struct AdminReply {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+};
+
+// Returns a reply with the body {"code", "message"}.
+[[nodiscard]] AdminReply create_error_reply(int status, std::string_view code,
+                                            std::string_view message);
+
+// Sends the reply. Thread-safe. Ignores every call after the first, and calls after the connection
+// has closed. Must be destroyed before the io_context.
+using AdminResponder = std::function<void(AdminReply)>;
+
+// Runs on the io_context's thread. If it throws Error, the reply is 400 with that error's code; if
+// it throws another exception, 500.
+using AdminHandler = std::function<void(const AdminRequest&, AdminResponder)>;
+
+struct AdminServerOptions {
+  std::string host;        // An IP address.
+  std::uint16_t port = 0;  // 0 selects a free port.
+  std::size_t max_connection_count = 256;
+  std::uint32_t max_header_size = 8192;
+  std::size_t max_body_size = std::size_t{1} << 20;
+  Duration idle_timeout = 30s;     // To receive one request, or to send one reply.
+  Duration handler_timeout = 60s;  // The reply is 504 if the handler has not answered by then.
+};
+
+// An HTTP/1.1 server for the admin port. Runs on the caller's io_context, which has one thread.
+// Not thread-safe. The destructor closes every connection.
+class AdminServer {
+ public:
+  // Starts listening. Throws Error("listen_failed").
+  AdminServer(boost::asio::io_context& io_context, const AdminServerOptions& options);
+  ~AdminServer();
+  AdminServer(const AdminServer&) = delete;
+  AdminServer& operator=(const AdminServer&) = delete;
+
+  // `path` may contain one "*", which matches one non-empty segment: "/v1/channels/*/recover".
+  // A GET route also answers HEAD. Other requests get 404 or 405.
+  void add_route(std::string method, std::string path, AdminHandler handler);
+
+  [[nodiscard]] std::uint16_t get_port() const;
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace vmesh::net
