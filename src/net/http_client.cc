@@ -1,0 +1,243 @@
+#include "net/http_client.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <charconv>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "core/error.h"
+
+namespace vmesh::net {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+constexpr std::size_t kMaxIdleConnectionsPerAddress = 32;
+constexpr std::uint64_t kMaxResponseBytes = 64 << 20;
+constexpr std::size_t kReadBufferBytes = 64 << 10;
+
+}  // namespace
+
+HttpAddress parse_http_address(std::string_view text) {
+  std::string_view authority = text;
+  if (authority.starts_with("http://")) authority.remove_prefix(7);
+  if (authority.ends_with('/')) authority.remove_suffix(1);
+  const std::size_t colon = authority.rfind(':');
+  std::string_view host = authority.substr(0, colon);
+  const std::string_view port_text =
+      colon == std::string_view::npos ? "" : authority.substr(colon + 1);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  std::uint16_t port = 0;
+  const char* port_end = port_text.data() + port_text.size();
+  if (std::from_chars(port_text.data(), port_end, port).ptr != port_end || port == 0 ||
+      host.empty() || host.find('/') != std::string_view::npos) {
+    throw Error("bad_address", "address=\"{}\", expected HOST:PORT or http://HOST:PORT", text);
+  }
+  return {std::string(host), port};
+}
+
+std::string format_http_address(const HttpAddress& address) {
+  if (address.host.find(':') != std::string::npos) {
+    return fmt::format("[{}]:{}", address.host, address.port);
+  }
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+struct HttpClient::Pool {
+  asio::io_context* io_context = nullptr;
+  std::optional<asio::ip::address> source_address;
+  std::map<std::string, std::vector<tcp::socket>> idle_connections;
+  bool closed = false;
+};
+
+// One request and its response.
+class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(std::shared_ptr<Pool> pool, HttpAddress address, Callback callback)
+      : pool_(std::move(pool)),
+        address_(std::move(address)),
+        authority_(format_http_address(address_)),
+        callback_(std::move(callback)),
+        socket_(*pool_->io_context),
+        resolver_(*pool_->io_context),
+        timer_(*pool_->io_context) {}
+
+  void start(const ClientRequest& request) {
+    request_.method_string(request.method);
+    request_.target(request.target);
+    request_.set(http::field::host, authority_);
+    if (!request.body.empty()) request_.set(http::field::content_type, "application/json");
+    request_.body() = request.body;
+    request_.prepare_payload();
+
+    timer_.expires_after(request.timeout);
+    timer_.async_wait([self = shared_from_this(), timeout = request.timeout](ErrorCode error) {
+      if (!error) self->fail(fmt::format("no response within {:g} s", to_seconds(timeout)));
+    });
+    std::vector<tcp::socket>& idle = pool_->idle_connections[authority_];
+    reused_ = !idle.empty();
+    if (!reused_) return resolve_host();
+    socket_ = std::move(idle.back());
+    idle.pop_back();
+    write_request();
+  }
+
+ private:
+  void resolve_host() {
+    ErrorCode parse_error;
+    const asio::ip::address literal = asio::ip::make_address(address_.host, parse_error);
+    if (!parse_error) {
+      endpoints_ = {{literal, address_.port}};
+      return connect_endpoint(0);
+    }
+    resolver_.async_resolve(
+        address_.host, std::to_string(address_.port),
+        [self = shared_from_this()](ErrorCode error, const tcp::resolver::results_type& results) {
+          if (error || !self->callback_) return self->fail(error.message());
+          self->endpoints_.assign(results.begin(), results.end());
+          self->connect_endpoint(0);
+        });
+  }
+
+  void connect_endpoint(std::size_t index) {
+    ErrorCode setup_error;
+    socket_ = tcp::socket(*pool_->io_context);
+    socket_.open(endpoints_[index].protocol(), setup_error);
+    if (!setup_error) socket_.set_option(tcp::no_delay(true), setup_error);
+    const std::optional<asio::ip::address>& source = pool_->source_address;
+    if (!setup_error && source) socket_.bind({*source, 0}, setup_error);
+    auto handler = [self = shared_from_this(), index](ErrorCode error) {
+      if (!self->callback_) return;
+      if (!error) return self->write_request();
+      if (index + 1 < self->endpoints_.size()) return self->connect_endpoint(index + 1);
+      self->fail(error.message());
+    };
+    if (!setup_error) return socket_.async_connect(endpoints_[index], std::move(handler));
+    asio::post(*pool_->io_context, [handler, setup_error] { handler(setup_error); });
+  }
+
+  void write_request() {
+    parser_ = std::make_unique<http::response_parser<http::string_body>>();
+    parser_->body_limit(kMaxResponseBytes);
+    parser_->skip(request_.method() == http::verb::head);
+    buffer_.reserve(kReadBufferBytes);
+    http::async_write(socket_, request_, [self = shared_from_this()](ErrorCode error, std::size_t) {
+      if (error) return self->handle_completion(error);
+      http::async_read(
+          self->socket_, self->buffer_, *self->parser_,
+          [self](ErrorCode read_error, std::size_t) { self->handle_completion(read_error); });
+    });
+  }
+
+  void handle_completion(ErrorCode error) {
+    if (!callback_) return;
+    if (error) {
+      if (std::exchange(reused_, false) && !parser_->got_some()) return resolve_host();
+      return fail(error.message());
+    }
+    std::vector<tcp::socket>& idle = pool_->idle_connections[authority_];
+    if (parser_->keep_alive() && idle.size() < kMaxIdleConnectionsPerAddress) {
+      idle.push_back(std::move(socket_));
+    }
+    finish({.status = static_cast<int>(parser_->get().result_int()),
+            .body = std::move(parser_->get().body())});
+  }
+
+  void fail(const std::string& reason) {
+    if (!callback_) return;
+    // The pooled connections to this address are probably unusable too.
+    pool_->idle_connections.erase(authority_);
+    ErrorCode ignored;
+    socket_.close(ignored);
+    resolver_.cancel();
+    finish({.error = fmt::format("{}: {}", authority_, reason)});
+  }
+
+  void finish(ClientResponse response) {
+    timer_.cancel();
+    response.address = address_;
+    const Callback callback = std::exchange(callback_, nullptr);
+    if (!pool_->closed) callback(std::move(response));
+  }
+
+  std::shared_ptr<Pool> pool_;
+  HttpAddress address_;
+  std::string authority_;
+  Callback callback_;  // Empty once the exchange has finished.
+  tcp::socket socket_;
+  tcp::resolver resolver_;
+  asio::steady_timer timer_;
+  std::vector<tcp::endpoint> endpoints_;
+  bool reused_ = false;
+  http::request<http::string_body> request_;
+  boost::beast::flat_buffer buffer_;
+  std::unique_ptr<http::response_parser<http::string_body>> parser_;
+};
+
+HttpClient::HttpClient(asio::io_context& io_context, const std::string& source_host)
+    : pool_(std::make_shared<Pool>()) {
+  pool_->io_context = &io_context;
+  if (source_host.empty()) return;
+  ErrorCode error;
+  const asio::ip::address address = asio::ip::make_address(source_host, error);
+  if (error) throw Error("bad_address", "source_host=\"{}\", expected an IP address", source_host);
+  if (!address.is_unspecified()) pool_->source_address = address;
+}
+
+HttpClient::~HttpClient() {
+  pool_->closed = true;
+  pool_->idle_connections.clear();
+}
+
+void HttpClient::send_request(const HttpAddress& address, const ClientRequest& request,
+                              Callback callback) {
+  std::make_shared<Exchange>(pool_, address, std::move(callback))->start(request);
+}
+
+ClientResponse send_request(const HttpAddress& address, const ClientRequest& request) {
+  return send_hedged_request({address}, request);
+}
+
+bool is_definitive(const ClientResponse& response) {
+  return response.status >= 200 && response.status < 500;
+}
+
+ClientResponse send_hedged_request(const std::vector<HttpAddress>& addresses,
+                                   const ClientRequest& request, Duration hedge_delay,
+                                   const std::function<bool(const ClientResponse&)>& is_accepted) {
+  asio::io_context io_context;
+  HttpClient client(io_context);
+  asio::steady_timer hedge_timer(io_context);
+  ClientResponse result{.error = "no address to send the request to"};
+  std::size_t next_index = 0;
+
+  std::function<void()> start_next_attempt = [&] {
+    if (next_index == addresses.size()) return;
+    client.send_request(addresses[next_index++], request, [&](ClientResponse response) {
+      const bool accepted = is_accepted(response);
+      if (accepted || result.status == 0) result = std::move(response);
+      if (accepted) return io_context.stop();
+      start_next_attempt();
+    });
+    hedge_timer.expires_after(hedge_delay);  // Cancels the previous wait.
+    if (next_index == addresses.size()) return;
+    hedge_timer.async_wait([&](ErrorCode error) {
+      if (!error) start_next_attempt();
+    });
+  };
+  start_next_attempt();
+  io_context.run();
+  return result;
+}
+
+}  // namespace vmesh::net

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/time.h"
+
+namespace boost::asio {
+class io_context;
+}  // namespace boost::asio
+
+namespace vmesh::net {
+
+struct HttpAddress {
+  std::string host;  // An IP address or a DNS name.
+  std::uint16_t port = 0;
+};
+
+// Parses "HOST:PORT" or "http://HOST:PORT". Throws Error "bad_address".
+[[nodiscard]] HttpAddress parse_http_address(std::string_view text);
+// Returns "HOST:PORT", with an IPv6 address in brackets.
+[[nodiscard]] std::string format_http_address(const HttpAddress& address);
+
+struct ClientRequest {
+  std::string method = "GET";
+  std::string target = "/";
+  std::string body;       // Sent as application/json.
+  Duration timeout = 5s;  // For connecting, sending and receiving together.
+};
+
+struct ClientResponse {
+  int status = 0;  // 0 if no response arrived. The server may still have executed the request.
+  std::string body;
+  std::string error;    // Why status is 0. Names the address.
+  HttpAddress address;  // Where the request went.
+};
+
+// An HTTP/1.1 client with a pool of keep-alive connections. Not thread-safe: use it on the thread
+// that runs `io_context`.
+class HttpClient {
+ public:
+  using Callback = std::function<void(ClientResponse)>;
+
+  // Connects from the IP address `source_host`, unless that is empty.
+  explicit HttpClient(boost::asio::io_context& io_context, const std::string& source_host = {});
+  // Callbacks of unfinished requests are never called.
+  ~HttpClient();
+  HttpClient(const HttpClient&) = delete;
+  HttpClient& operator=(const HttpClient&) = delete;
+
+  // Calls `callback` once, after returning. Concurrent requests use separate connections. If the
+  // server has closed a pooled connection, the request is sent again on a new one.
+  void send_request(const HttpAddress& address, const ClientRequest& request, Callback callback);
+
+ private:
+  struct Pool;
+  class Exchange;
+  std::shared_ptr<Pool> pool_;
+};
+
+// Blocks until the response arrives or request.timeout passes.
+[[nodiscard]] ClientResponse send_request(const HttpAddress& address, const ClientRequest& request);
+
+// True for a status from 200 to 499: another server would give the same answer.
+[[nodiscard]] bool is_definitive(const ClientResponse& response);
+
+// Sends `request` to `addresses` in order. It starts the next attempt when one fails or after
+// `hedge_delay`, and blocks until a response satisfies `is_accepted`. If none does, it returns a
+// rejected response, preferring one with a status. Several servers may execute the request, so for
+// one that is not idempotent, hedge GET /readyz and then send to ClientResponse::address.
+[[nodiscard]] ClientResponse send_hedged_request(
+    const std::vector<HttpAddress>& addresses, const ClientRequest& request,
+    Duration hedge_delay = 100ms,
+    const std::function<bool(const ClientResponse&)>& is_accepted = is_definitive);
+
+}  // namespace vmesh::net
