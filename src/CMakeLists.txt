@@ -6,3 +6,12 @@ target_include_directories(vmesh_library PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(vmesh_library PUBLIC
   vmesh_proto Boost::headers CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL
   PkgConfig::PACKAGES spdlog::spdlog Threads::Threads)
+
+add_executable(vmesh cli/main.cc)
+target_compile_definitions(vmesh PRIVATE VMESH_VERSION="${PROJECT_VERSION}")
+target_link_libraries(vmesh PRIVATE vmesh_library)
+foreach(command demo cluster channel publish watch fault node controller)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/cli/${command}_command.cc)
+    target_compile_definitions(vmesh PRIVATE VMESH_HAS_${command})
+  endif()
+endforeach()

@@ -1,0 +1,21 @@
+#pragma once
+
+// Each function adds one subcommand of `vmesh` to `app`. A subcommand's callback reports a failure
+// by throwing vmesh::Error, which main prints to stderr before it exits with status 1.
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}  // namespace CLI
+
+namespace vmesh::cli {
+
+void add_node_command(CLI::App& app);
+void add_controller_command(CLI::App& app);
+void add_cluster_command(CLI::App& app);
+void add_channel_command(CLI::App& app);
+void add_publish_command(CLI::App& app);
+void add_watch_command(CLI::App& app);
+void add_fault_command(CLI::App& app);
+void add_demo_command(CLI::App& app);
+
+}  // namespace vmesh::cli

@@ -1,0 +1,52 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+#include <exception>
+
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  constexpr int kUsageErrorStatus = 2;
+  std::signal(SIGPIPE, SIG_IGN);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+
+  CLI::App app("A live transcoding and delivery mesh with epoch-fenced failover", "vmesh");
+  app.set_version_flag("--version", "vmesh " VMESH_VERSION);
+  app.require_subcommand(1);
+#ifdef VMESH_HAS_demo
+  vmesh::cli::add_demo_command(app);
+#endif
+#ifdef VMESH_HAS_cluster
+  vmesh::cli::add_cluster_command(app);
+#endif
+#ifdef VMESH_HAS_channel
+  vmesh::cli::add_channel_command(app);
+#endif
+#ifdef VMESH_HAS_publish
+  vmesh::cli::add_publish_command(app);
+#endif
+#ifdef VMESH_HAS_watch
+  vmesh::cli::add_watch_command(app);
+#endif
+#ifdef VMESH_HAS_fault
+  vmesh::cli::add_fault_command(app);
+#endif
+#ifdef VMESH_HAS_node
+  vmesh::cli::add_node_command(app);
+#endif
+#ifdef VMESH_HAS_controller
+  vmesh::cli::add_controller_command(app);
+#endif
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageErrorStatus;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "vmesh: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}
