@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "core/effects.h"
+#include "net/faults.h"
+
+namespace vmesh::net {
+
+struct PeerTransportOptions {
+  // Peers learn id, cabinet, host and peer_port from the handshake. Port 0 selects a free port.
+  pb::NodeInfo self;
+  std::string bind_host;  // The address to listen on and connect from. Empty selects self.host.
+  Duration idle_timeout = 60s;
+  // Replaces a connection in retransmission backoff as soon as its peer is heard again. Turned off
+  // only to measure its effect: see journal/stream-redial.md.
+  bool redials_stalled_streams = true;
+};
+
+struct PeerStatistics {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t dropped_message_count = 0;  // Unknown peer, oversized, full queue or stale.
+  std::uint64_t rejected_input_count = 0;   // Malformed datagrams and connections.
+  std::uint64_t redial_count = 0;
+  std::uint64_t connection_count = 0;  // Open now, in both directions.
+  std::uint64_t queued_bytes = 0;      // Waiting now.
+};
+
+// Carries messages between nodes and controllers. Any message may be lost, and none is duplicated
+// by a stream lane. Never blocks. Not thread-safe: every call and callback happens on the thread
+// that runs `io_context`. No callback runs inside a call of a method, or after destruction.
+class PeerTransport {
+ public:
+  using MessageHandler = std::function<void(const NodeId& source, pb::Message message)>;
+  using EventHandler = std::function<void(const Event& event)>;
+
+  // Binds the TCP and UDP port. Throws Error if that fails.
+  PeerTransport(boost::asio::io_context& io_context, PeerTransportOptions options,
+                MessageHandler on_message, EventHandler on_event);
+  ~PeerTransport();
+  PeerTransport(const PeerTransport&) = delete;
+  PeerTransport& operator=(const PeerTransport&) = delete;
+
+  // Sets the address of node.id from host, peer_port and cabinet. A peer that sent a message
+  // recently is reachable without this.
+  void update_peer(const pb::NodeInfo& node);
+
+  // Connects on demand. `destination` may be this process.
+  void send(const NodeId& destination, Lane lane, const pb::Message& message);
+
+  // Replaces the emulated isolation, delay and loss.
+  void set_faults(const EmulatedFaults& faults);
+
+  [[nodiscard]] std::uint16_t get_port() const;
+  [[nodiscard]] PeerStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace vmesh::net

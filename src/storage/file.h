@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace vmesh::storage {
+
+// Throws Error with `error_number`'s text. The code is disk_full for ENOSPC and EDQUOT,
+// file_not_found for ENOENT, and io_error otherwise.
+[[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path,
+                                   int error_number);
+
+// An open file or directory. Every method throws as throw_file_error does.
+class File {
+ public:
+  // `flags` are those of open(2). O_CLOEXEC is added.
+  File(std::filesystem::path path, int flags);
+  ~File();
+  File(File&& other) noexcept
+      : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+  File& operator=(File&&) = delete;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint64_t get_size() const;
+
+  // Reads `size` bytes at the current offset, or fewer at the end of the file.
+  [[nodiscard]] std::string read_bytes(std::size_t size) const;
+  // Writes `parts` at the current offset, in one system call unless the kernel accepts fewer.
+  void write_bytes(std::initializer_list<std::string_view> parts) const;
+  void truncate(std::uint64_t size) const;
+  void sync() const;  // fdatasync, which on a directory makes its entries durable.
+
+  // Takes an exclusive flock until the file is closed. Returns false if another holder has it.
+  [[nodiscard]] bool try_lock() const;
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+[[nodiscard]] std::string read_file(const std::filesystem::path& path);
+
+// Creates `path` and its missing parents, and syncs the parent of each new directory.
+void create_directories(const std::filesystem::path& path);
+
+}  // namespace vmesh::storage
