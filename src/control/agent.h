@@ -1,8 +1,13 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
+#include "control/channel_lookup.h"
+#include "control/controller_selector.h"
+#include "control/store.h"
 #include "core/channel_resolver.h"
 #include "core/context.h"
 
@@ -24,6 +29,29 @@ class Agent : public ChannelResolver {
   void request_report();
   // True once the directory lists this node.
   [[nodiscard]] bool is_registered() const;
+
+ private:
+  void load_snapshot(const std::string& directory_snapshot);
+  void save_snapshot_if_changed();
+  // Returns a value that rises whenever an entry of the snapshot changes, from any source.
+  [[nodiscard]] std::uint64_t sum_versions() const;
+  void apply_entries(const pb::DirectoryEntries& entries);
+  void send_report();
+  void handle_report_response(const NodeId& source, const pb::ReportResponse& response);
+
+  Context& context_;
+  std::function<pb::NodeReport()> create_report_;
+  ControllerSelector controllers_;
+  ChannelLookup lookup_;
+
+  Revision revision_ = 0;  // The directory has every change up to this store revision.
+  MonotonicTime next_report_time_ = kDistantPast;
+  std::optional<MonotonicTime> failover_time_;  // Set while a report is unanswered.
+  std::size_t failover_count_ = 0;              // Since the last response.
+  Throttle probe_throttle_;
+
+  std::uint64_t saved_version_sum_ = 0;
+  MonotonicTime next_save_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::control

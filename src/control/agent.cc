@@ -1,0 +1,150 @@
+#include "control/agent.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace vmesh::control {
+namespace {
+
+constexpr std::uint32_t kSnapshotFormatVersion = 1;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kRegistrationInterval = 200ms;
+constexpr Duration kResponseTimeout = 500ms;
+constexpr Duration kProbeInterval = 5s;
+constexpr Duration kMinSaveInterval = 500ms;
+constexpr Duration kMaxSaveInterval = 30s;
+constexpr double kSaveBytesPerSecond = 20'000;
+
+}  // namespace
+
+Agent::Agent(Context& context, const std::string& directory_snapshot,
+             std::function<pb::NodeReport()> create_report)
+    : context_(context),
+      create_report_(std::move(create_report)),
+      controllers_(context),
+      lookup_(context, controllers_) {
+  if (!directory_snapshot.empty()) load_snapshot(directory_snapshot);
+}
+
+void Agent::resolve_channel(const std::string& name, std::function<void(Resolution)> callback) {
+  lookup_.resolve_channel(name, std::move(callback));
+}
+
+void Agent::handle_message(const NodeId& source, const pb::Message& message) {
+  const pb::ControlMessage& control = message.control();
+  if (control.has_report_response()) {
+    handle_report_response(source, control.report_response());
+  } else if (control.has_lookup_response()) {
+    apply_entries(control.lookup_response().entries());
+    lookup_.handle_response(control.lookup_response());
+  } else if (control.has_push()) {
+    apply_entries(control.push());
+  }
+}
+
+void Agent::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  if (failover_time_ && now >= *failover_time_) {
+    failover_time_.reset();
+    controllers_.select_next();
+    // Once every controller has failed, reports continue at the normal interval.
+    if (++failover_count_ < controllers_.get_count()) request_report();
+  }
+  if (now >= next_report_time_) send_report();
+  if (failover_count_ == 0 && probe_throttle_.try_acquire(now, kProbeInterval)) {
+    pb::Message probe;
+    probe.mutable_control()->set_probe(true);
+    controllers_.send_to_preferred(probe);
+  }
+  lookup_.handle_tick();
+  if (now >= next_save_time_) save_snapshot_if_changed();
+}
+
+void Agent::request_report() { next_report_time_ = kDistantPast; }
+
+bool Agent::is_registered() const {
+  return context_.get_directory().find_node(context_.get_node_id()) != nullptr;
+}
+
+void Agent::send_report() {
+  pb::Message message;
+  pb::ReportRequest* request = message.mutable_control()->mutable_report_request();
+  *request->mutable_node() = context_.get_settings().self;
+  *request->mutable_report() = create_report_();
+  request->set_revision(revision_);
+  controllers_.send(message);
+
+  const MonotonicTime now = context_.get_time();
+  const bool is_registering = !is_registered() && failover_count_ == 0;
+  next_report_time_ = now + (is_registering ? kRegistrationInterval : kReportInterval);
+  if (!failover_time_) failover_time_ = now + kResponseTimeout;
+}
+
+void Agent::handle_report_response(const NodeId& source, const pb::ReportResponse& response) {
+  apply_entries(response.entries());
+  const bool advances = response.from_revision() <= revision_ && response.to_revision() > revision_;
+  if (advances) revision_ = response.to_revision();
+
+  if (!response.degraded()) controllers_.select_if_preferred(source);
+  if (!controllers_.is_selected(source)) return;
+  failover_time_.reset();
+  failover_count_ = 0;
+  if (advances && response.has_more()) {
+    send_report();
+  } else if (response.degraded()) {
+    controllers_.select_next();
+  }
+}
+
+void Agent::apply_entries(const pb::DirectoryEntries& entries) {
+  Directory& directory = context_.get_directory();
+  for (const pb::NodeInfo& node : entries.nodes()) directory.update_node(node);
+  for (const pb::ChannelConfig& config : entries.channels()) directory.update_channel(config);
+  for (const pb::NodeInfo& node : entries.controllers()) controllers_.update_controller(node);
+}
+
+void Agent::load_snapshot(const std::string& directory_snapshot) {
+  pb::DirectorySnapshot snapshot;
+  if (!snapshot.ParseFromString(directory_snapshot) ||
+      snapshot.format_version() != kSnapshotFormatVersion) {
+    context_.report({.severity = Severity::kWarning,
+                     .name = "directory_snapshot_discarded",
+                     .detail = fmt::format("format_version={}, expected a well-formed version {}",
+                                           snapshot.format_version(), kSnapshotFormatVersion)});
+    return;
+  }
+  apply_entries(snapshot.entries());
+  revision_ = snapshot.revision();
+  saved_version_sum_ = sum_versions();
+}
+
+std::uint64_t Agent::sum_versions() const {
+  const Directory& directory = context_.get_directory();
+  std::uint64_t sum = directory.get_node_change_count();
+  for (const auto& [name, config] : directory.get_channels()) sum += config.version();
+  for (const auto& [id, controller] : controllers_.get_learned()) sum += controller.version();
+  return sum;
+}
+
+void Agent::save_snapshot_if_changed() {
+  next_save_time_ = context_.get_time() + kMinSaveInterval;
+  const std::uint64_t version_sum = sum_versions();
+  if (std::exchange(saved_version_sum_, version_sum) == version_sum) return;
+
+  pb::DirectorySnapshot snapshot;
+  snapshot.set_format_version(kSnapshotFormatVersion);
+  snapshot.set_revision(revision_);
+  pb::DirectoryEntries* entries = snapshot.mutable_entries();
+  const Directory& directory = context_.get_directory();
+  for (const auto& [id, node] : directory.get_nodes()) *entries->add_nodes() = node;
+  for (const auto& [name, config] : directory.get_channels()) *entries->add_channels() = config;
+  for (const auto& [id, node] : controllers_.get_learned()) *entries->add_controllers() = node;
+  std::string bytes = snapshot.SerializeAsString();
+  next_save_time_ += std::min(
+      kMaxSaveInterval, from_seconds(static_cast<double>(bytes.size()) / kSaveBytesPerSecond));
+  context_.emit(SaveDirectory{std::move(bytes)});
+}
+
+}  // namespace vmesh::control

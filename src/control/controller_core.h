@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/store.h"
+#include "core/inputs.h"
+#include "core/time.h"
+
+namespace vmesh::control {
+
+inline constexpr Duration kControllerTickInterval = 50ms;
+
+struct ControllerSettings {
+  pb::NodeInfo self;  // id, cabinet, host, peer_port and admin_port.
+  // A node that no controller has heard for this long is marked down and suppressed.
+  Duration node_timeout = 4s;
+  // A replica is replaced once its node has been marked down, or without a disk, for this long.
+  Duration replica_timeout = 20s;
+};
+
+// A request to the admin API. Answered by one AdminResponse within 20 s.
+struct ControlRequest {
+  enum class Kind : std::uint8_t {
+    kCreateChannel,
+    kListChannels,
+    kDeleteChannel,
+    kRecoverChannel,
+    kGetCluster,
+  };
+
+  RequestId request_id = 0;  // Not 0.
+  Kind kind = Kind::kGetCluster;
+  std::string channel;     // kDeleteChannel and kRecoverChannel.
+  std::string body;        // kCreateChannel: JSON {"channel", "ladder", "divergent"}.
+  std::string stream_key;  // kCreateChannel: a new key from a cryptographic generator.
+};
+
+using ControllerInput =
+    std::variant<Tick, PeerMessage, StoreReadResult, StoreWriteResult, ControlRequest>;
+using ControllerEffect =
+    std::variant<SendMessage, UpdatePeer, StoreRead, StoreWrite, AdminResponse, Event>;
+
+// All logic of one controller: registration, directory distribution, placement and repair. It has
+// no durable state outside the store. Performs no I/O and reads no clock; equal seeds and inputs
+// give equal effects. Not thread-safe.
+class ControllerCore {
+ public:
+  // `seed` must differ between controllers, and between two starts of one.
+  ControllerCore(ControllerSettings settings, std::uint64_t seed, MonotonicTime now);
+  ~ControllerCore();
+  ControllerCore(const ControllerCore&) = delete;
+  ControllerCore& operator=(const ControllerCore&) = delete;
+
+  // `now` never decreases. The host sends a Tick every kControllerTickInterval, and executes the
+  // effects in order. No message is addressed to this controller itself.
+  [[nodiscard]] std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now);
+
+  // True if the store answers and nodes in three cabinets are up, so channels can be created.
+  [[nodiscard]] bool is_ready() const;
+  // True if this controller has heard most of the fleet for long enough to declare failures.
+  [[nodiscard]] bool can_declare_failures() const;
+
+ private:
+  class Services;
+  std::unique_ptr<Services> services_;
+};
+
+}  // namespace vmesh::control

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "control/store.h"
+
+namespace vmesh::control {
+
+// The semantics of control/store.h in memory. The caller models delay and failure: it may drop a
+// request or a result, and answer with an error instead.
+class MemoryStore {
+ public:
+  [[nodiscard]] StoreReadResult execute(const StoreRead& read) const {
+    StoreReadResult result{.request_id = read.request_id, .revision = revision_};
+    if (read.after_revision >= revision_) return result;
+    for (const auto& [key, entry] : entries_) {
+      if (entry.revision > read.after_revision) result.entries.push_back(entry);
+    }
+    return result;
+  }
+
+  [[nodiscard]] StoreWriteResult execute(const StoreWrite& write) {
+    const auto entry = entries_.find(write.key);
+    const Revision revision = entry == entries_.end() ? 0 : entry->second.revision;
+    if (revision != write.expected_revision) return {.request_id = write.request_id};
+    entries_[write.key] = {write.key, write.value, ++revision_};
+    return {write.request_id, revision_};
+  }
+
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+  [[nodiscard]] const std::map<std::string, StoreEntry>& get_entries() const { return entries_; }
+
+ private:
+  std::map<std::string, StoreEntry> entries_;
+  Revision revision_ = 1;  // As in a new etcd cluster.
+};
+
+}  // namespace vmesh::control
