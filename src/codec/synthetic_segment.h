@@ -52,8 +52,8 @@ using PayloadSource = std::function<std::string(std::uint64_t frame_index)>;
 void verify_segment(const SyntheticSegment& segment, std::uint64_t bitrate_bps, std::uint32_t fps,
                     const PayloadSource& get_payload);
 
-// Throws Error("broken_chain") unless `next` has the sequence, the state and, within a session, the
-// frame index that follow `previous`. Reads no frame data, so the bodies may have been freed.
+// Throws Error("broken_chain") unless `next` has the sequence, the state and the frame index (0 in
+// a new session) that follow `previous`. Reads no frame data, so the bodies may have been freed.
 void verify_link(const SyntheticSegment& previous, const SyntheticSegment& next);
 
 }  // namespace vmesh::codec

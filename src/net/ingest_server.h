@@ -8,6 +8,7 @@
 #include <string>
 
 #include "core/inputs.h"
+#include "core/time.h"
 
 namespace vmesh::net {
 
