@@ -17,11 +17,12 @@ struct ViewerServerOptions {
   std::string host;        // An IP address.
   std::uint16_t port = 0;  // 0 selects a free port.
   std::size_t thread_count = 1;
-  std::size_t max_connection_count = 500'000;  // Of all threads. Further connections get 503.
-  Duration idle_timeout = 60s;                 // Between requests.
-  Duration request_timeout = 10s;              // From the first to the last byte of a request.
-  Duration write_timeout = 30s;                // Without progress in sending a response.
-  Duration response_timeout = 10s;             // Without a ViewerResponse; viewers then get 503.
+  // Of all threads, and lowered to fit RLIMIT_NOFILE. Further connections get 503.
+  std::size_t max_connection_count = 500'000;
+  Duration idle_timeout = 60s;      // Between requests.
+  Duration request_timeout = 10s;   // From the first to the last byte of a request.
+  Duration write_timeout = 30s;     // Without progress in sending a response.
+  Duration response_timeout = 10s;  // Without a ViewerResponse; viewers then get 503.
 };
 
 struct ViewerStatistics {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "http/file_descriptor.h"
+
+namespace vmesh::http {
+
+// A non-blocking viewer socket under edge-triggered epoll. It remembers readiness, so it makes no
+// system call that is known to fail with EAGAIN. All I/O with viewers goes through this class.
+class ClientSocket {
+ public:
+  explicit ClientSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  void handle_events(std::uint32_t epoll_events);
+
+  // Both return the number of bytes transferred. After 0, wait for an event unless is_closed().
+  [[nodiscard]] std::size_t read_bytes(std::span<char> buffer);
+  [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+
+  void shut_down_output() const;
+
+  // True after an error, or once a read has reached the end of the input.
+  [[nodiscard]] bool is_closed() const { return closed_; }
+
+ private:
+  FileDescriptor descriptor_;
+  bool readable_ = false;
+  bool writable_ = true;
+  bool input_ended_ = false;  // No further read event will occur.
+  bool closed_ = false;
+};
+
+}  // namespace vmesh::http

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "http/client_socket.h"
+#include "http/request_coalescer.h"
+#include "http/viewer_server.h"
+
+namespace vmesh::http {
+
+// Written by one worker, read by any thread.
+struct WorkerCounters {
+  std::atomic<std::uint64_t> bytes_total = 0;
+  std::atomic<std::uint64_t> connection_count = 0;
+  std::atomic<std::uint64_t> core_requests_total = 0;
+  std::array<std::atomic<std::uint64_t>, 600> responses_total{};  // Indexed by status code.
+};
+
+// What the connections of one worker share, so that an idle connection owns no buffer.
+struct ConnectionContext {
+  ViewerServerOptions options;
+  RequestCoalescer coalescer;
+  WorkerCounters counters;
+  MonotonicTime now;
+  std::string date_field;
+  std::vector<char> read_buffer = std::vector<char>(4096);
+  std::string header_buffer;
+};
+
+// One viewer connection. Handles its requests one at a time, in order, and reads no further input
+// while a response is pending. Not thread-safe.
+class Connection {
+ public:
+  enum class Progress : std::uint8_t {
+    kBlocked,   // Waits for a socket event, set_response or a timeout.
+    kRunnable,  // Has more work: call advance again after other connections have had a turn.
+    kFinished,  // Destroy the connection.
+  };
+
+  Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor);
+
+  [[nodiscard]] WaiterId get_id() const { return id_; }
+  [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
+
+  void handle_events(std::uint32_t epoll_events) { socket_.handle_events(epoll_events); }
+
+  // Answers the current request. On a new connection, sends `response` and closes.
+  void set_response(ResponsePointer response);
+
+  // Does a bounded amount of work, and handles a timeout.
+  [[nodiscard]] Progress advance();
+
+ private:
+  enum class State : std::uint8_t {
+    kReading,
+    kAwaitingResponse,
+    kResponseReady,
+    kWriting,
+    kDraining,  // Discards input, because closing with unread input would reset the connection.
+  };
+
+  // These return false if the connection is blocked.
+  bool run_step();
+  bool read_request();
+  bool handle_input(std::string_view& input);
+  bool start_response();
+  bool write_response(std::string_view header);
+
+  void handle_request(Request request);
+  void reject_input(int status, const Error& error);
+  void finish_response();
+
+  ConnectionContext& context_;
+  WaiterId id_;
+  ClientSocket socket_;
+  State state_ = State::kReading;
+  MonotonicTime deadline_;
+  std::string input_;  // An incomplete request, or pipelined ones.
+  RequestOptions request_options_;
+  ResponsePointer response_;
+  std::string unsent_header_;
+  std::string_view unsent_body_;  // Points into response_.
+};
+
+}  // namespace vmesh::http

@@ -1,0 +1,177 @@
+#include "http/request.h"
+
+#include <algorithm>
+#include <boost/beast/http/basic_parser.hpp>
+#include <charconv>
+
+#include "core/channel.h"
+
+namespace vmesh::http {
+namespace {
+
+namespace beast_http = boost::beast::http;
+using BeastView = boost::beast::string_view;
+using boost::system::error_code;
+
+constexpr std::size_t kMaxQuotedSize = 200;  // Of request text in an error message.
+
+// Removes and returns the text before the first `separator`, and removes the separator.
+std::string_view take_token(std::string_view& text, char separator) {
+  const std::string_view token = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(token.size() + 1, text.size()));
+  return token;
+}
+
+bool remove_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+// Accepts values below 2^63, so that callers can add to them.
+std::optional<std::uint64_t> parse_decimal(std::string_view text) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value >> 63 != 0) return std::nullopt;
+  return value;
+}
+
+std::optional<std::uint64_t> parse_canonical_decimal(std::string_view text) {
+  return text.size() > 1 && text.front() == '0' ? std::nullopt : parse_decimal(text);
+}
+
+std::optional<ByteRange> parse_range(std::string_view text) {
+  if (!remove_prefix(text, "bytes=") || text.find('-') == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const std::string_view first_text = take_token(text, '-');
+  const ByteRange range{parse_decimal(first_text), parse_decimal(text)};
+  const bool malformed = (!range.first && !first_text.empty()) || (!range.last && !text.empty()) ||
+                         (!range.first && !range.last) ||
+                         (range.first && range.last && *range.last < *range.first);
+  return malformed ? std::nullopt : std::optional(range);
+}
+
+// Stores the fields of one request header in a Request.
+class HeaderParser final : public beast_http::basic_parser<true> {
+ public:
+  explicit HeaderParser(Request& request) : request_(request) {
+    header_limit(2 * kMaxHeaderSize);  // parse_request enforces the limit.
+    body_limit(boost::none);
+  }
+  [[nodiscard]] std::string_view get_method() const { return method_; }
+
+ private:
+  void on_request_impl(beast_http::verb, BeastView method, BeastView target, int version,
+                       error_code&) override {
+    method_ = method;
+    request_.target = target;
+    request_.options.is_http_1_0 = version == 10;
+  }
+
+  // `value` may point into a temporary buffer.
+  void on_field_impl(beast_http::field name, BeastView, BeastView value, error_code&) override {
+    if (name == beast_http::field::range) request_.options.range = parse_range(value);
+    if (name == beast_http::field::if_range) request_.options.if_range = value;
+    if (name == beast_http::field::if_none_match) request_.options.if_none_match += value;
+  }
+
+  void on_response_impl(int, BeastView, int, error_code&) override {}
+  void on_header_impl(error_code&) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, error_code&) override {}
+  std::size_t on_body_impl(BeastView, error_code&) override { return 0; }
+  void on_chunk_header_impl(std::uint64_t, BeastView, error_code&) override {}
+  std::size_t on_chunk_body_impl(std::uint64_t, BeastView, error_code&) override { return 0; }
+  void on_finish_impl(error_code&) override {}
+
+  Request& request_;
+  std::string_view method_;
+};
+
+Method parse_method(std::string_view method) {
+  if (method == "GET") return Method::kGet;
+  if (method == "HEAD") return Method::kHead;
+  if (method == "OPTIONS") return Method::kOptions;
+  throw RequestError(405, {"method_not_allowed", "method={}, expected GET, HEAD or OPTIONS",
+                           method.substr(0, kMaxQuotedSize)});
+}
+
+bool is_valid_rendition(std::string_view rendition) {
+  const std::size_t dot = rendition.find('.');
+  return is_valid_name(rendition.substr(0, dot)) &&
+         (dot == std::string_view::npos || parse_canonical_decimal(rendition.substr(dot + 1)));
+}
+
+std::optional<Sequence> parse_blocking_sequence(std::string_view query) {
+  std::optional<Sequence> sequence;
+  bool has_part = false;
+  while (!query.empty()) {
+    std::string_view value = take_token(query, '&');
+    const std::string_view name = take_token(value, '=');
+    has_part = has_part || name == "_HLS_part";
+    if (name != "_HLS_msn") continue;
+    sequence = parse_decimal(value);
+    if (!sequence) {
+      throw RequestError(400, {"bad_request", "_HLS_msn={}, expected a decimal integer below 2^63",
+                               value.substr(0, kMaxQuotedSize)});
+    }
+  }
+  if (has_part && !sequence) {
+    throw RequestError(400, {"bad_request", "_HLS_part requires _HLS_msn"});
+  }
+  return sequence;
+}
+
+std::optional<Resource> match_path(std::string_view path, std::string_view query) {
+  using Kind = ViewerRequest::Kind;
+  if (remove_prefix(path, "http://") || remove_prefix(path, "https://")) {
+    path.remove_prefix(std::min(path.find('/'), path.size()));
+  }
+  if (!remove_prefix(path, "/live/")) return std::nullopt;
+  const std::string_view channel = take_token(path, '/');
+  if (!is_valid_name(channel)) return std::nullopt;
+  if (path == "index.m3u8") return Resource{Kind::kJoin, channel, {}, std::nullopt, query};
+  const std::string_view rendition = take_token(path, '/');
+  if (!is_valid_rendition(rendition)) return std::nullopt;
+  if (path == "playlist.m3u8") {
+    return Resource{Kind::kPlaylist, channel, rendition, parse_blocking_sequence(query)};
+  }
+  const auto sequence = parse_canonical_decimal(take_token(path, '.'));
+  if (!sequence || path != "seg") return std::nullopt;
+  return Resource{Kind::kSegment, channel, rendition, sequence};
+}
+
+}  // namespace
+
+std::optional<Request> parse_request(std::string_view input) {
+  input = input.substr(0, kMaxHeaderSize);
+  Request request;
+  request.size = input.starts_with("\r\n") ? 2 : 0;  // RFC 9112, section 2.2.
+  if (input.size() == request.size || input == "\r") return std::nullopt;
+  HeaderParser parser(request);
+  error_code error;
+  request.size += parser.put(boost::asio::buffer(input.substr(request.size)), error);
+  if (error == beast_http::error::need_more) {
+    if (input.size() < kMaxHeaderSize) return std::nullopt;
+    throw RequestError(431,
+                       {"header_too_large", "request header exceeds {} bytes", kMaxHeaderSize});
+  }
+  if (error) throw RequestError(400, {"bad_request", "malformed request: {}", error.message()});
+  request.options.method = parse_method(parser.get_method());
+  if (!parser.is_done()) {
+    throw RequestError(400, {"bad_request", "request has a body, expected none"});
+  }
+  request.options.keep_alive = parser.keep_alive();
+  return request;
+}
+
+Resource parse_resource(std::string_view target) {
+  const std::string_view path = take_token(target, '?');
+  if (const auto resource = match_path(path, target)) return *resource;
+  throw RequestError(404, {"not_found",
+                           "path={}, expected /live/CHANNEL/index.m3u8, "
+                           "/live/CHANNEL/RENDITION/playlist.m3u8 or /live/CHANNEL/RENDITION/N.seg",
+                           path.substr(0, kMaxQuotedSize)});
+}
+
+}  // namespace vmesh::http

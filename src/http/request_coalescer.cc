@@ -1,0 +1,170 @@
+#include "http/request_coalescer.h"
+
+namespace vmesh::http {
+namespace {
+
+using Kind = ViewerRequest::Kind;
+
+Resource get_resource(const ViewerRequest& request) {
+  return {request.kind, request.channel, request.rendition, request.sequence, request.query};
+}
+
+ContentKind get_content_kind(const Resource& resource) {
+  if (resource.kind == Kind::kJoin) return ContentKind::kJoin;
+  if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
+  return resource.sequence ? ContentKind::kBlockingPlaylist : ContentKind::kPlaylist;
+}
+
+// True if `response` is also correct for a request that arrived after the core computed it.
+bool is_valid_for_late_request(const Resource& resource, const SharedResponse& response) {
+  if (!resource.sequence || response.status == 404 || response.status == 400) return false;
+  return resource.kind == Kind::kSegment || response.status != 200 ||
+         response.next_sequence > *resource.sequence;
+}
+
+}  // namespace
+
+RequestCoalescer::RequestCoalescer(const CoalescerOptions& options)
+    : options_(options),
+      overloaded_response_(render_error(
+          503, {"overloaded", "limit of {} pending resources or {} waiting requests reached",
+                options.max_pending_count, options.max_waiter_count})),
+      next_request_id_(options.first_request_id) {}
+
+ResponsePointer RequestCoalescer::submit_request(const Resource& resource, WaiterId waiter,
+                                                 MonotonicTime now) {
+  if (ResponsePointer response = find_cached(resource, now)) return response;
+  if (waiter_count_ >= options_.max_waiter_count) return overloaded_response_;
+  const auto entry = pending_by_key_.find(format_key(resource));
+  if (entry == pending_by_key_.end() && pending_.size() >= options_.max_pending_count) {
+    return overloaded_response_;
+  }
+  PendingRequest& pending = entry != pending_by_key_.end()
+                                ? *entry->second
+                                : add_pending({.kind = resource.kind,
+                                               .channel = std::string(resource.channel),
+                                               .rendition = std::string(resource.rendition),
+                                               .sequence = resource.sequence,
+                                               .query = std::string(resource.query)},
+                                              now);
+  (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
+  ++waiter_count_;
+  return nullptr;
+}
+
+std::vector<ViewerRequest> RequestCoalescer::take_requests() {
+  std::vector<ViewerRequest> requests;
+  for (const RequestId request_id : unissued_ids_) {
+    if (const auto entry = pending_.find(request_id); entry != pending_.end()) {
+      entry->second.issued = true;
+      requests.push_back(entry->second.request);
+    }
+  }
+  unissued_ids_.clear();
+  return requests;
+}
+
+void RequestCoalescer::handle_response(const ViewerResponse& response, MonotonicTime now) {
+  if (!pending_.contains(response.request_id)) return;
+  PendingRequest pending = remove_pending(response.request_id);
+  const Resource resource = get_resource(pending.request);
+  const ContentKind kind = get_content_kind(resource);
+  const ResponsePointer rendered = render_response(response, kind);
+  if (rendered->status == 200 && kind == ContentKind::kPlaylist) {
+    store_cached(resource, render_response(response, ContentKind::kBlockingPlaylist), now);
+  } else if (rendered->status == 200 && kind != ContentKind::kJoin) {
+    store_cached(resource, rendered, now);
+  }
+  deliver_response(rendered, std::move(pending.waiters));
+  if (pending.late_waiters.empty()) return;
+  if (is_valid_for_late_request(resource, *rendered)) {
+    deliver_response(rendered, std::move(pending.late_waiters));
+  } else {
+    add_pending(std::move(pending.request), now).waiters = std::move(pending.late_waiters);
+  }
+}
+
+void RequestCoalescer::handle_tick(MonotonicTime now) {
+  std::erase_if(cache_, [&](const auto& entry) {
+    const bool expired = now >= entry.second.expiry_time;
+    if (expired) cache_size_ -= entry.second.response->body->size();
+    return expired;
+  });
+  while (!pending_.empty() &&
+         now - pending_.begin()->second.start_time >= options_.response_timeout) {
+    PendingRequest pending = remove_pending(pending_.begin()->first);
+    const ResponsePointer response =
+        render_error(503, {"unavailable", "no response for channel={} within {} s",
+                           pending.request.channel, to_seconds(options_.response_timeout)});
+    deliver_response(response, std::move(pending.waiters));
+    deliver_response(response, std::move(pending.late_waiters));
+  }
+}
+
+const std::string& RequestCoalescer::format_key(const Resource& resource) {
+  key_.assign(1, static_cast<char>(resource.kind));
+  key_.append(resource.channel).append(1, '/').append(resource.rendition).append(1, '/');
+  if (resource.sequence) {
+    key_.append(reinterpret_cast<const char*>(&*resource.sequence), sizeof(Sequence));
+  }
+  return key_;
+}
+
+// The cache holds only the newest playlist of a rendition.
+const std::string& RequestCoalescer::format_cache_key(Resource resource) {
+  if (resource.kind == Kind::kPlaylist) resource.sequence.reset();
+  return format_key(resource);
+}
+
+ResponsePointer RequestCoalescer::find_cached(const Resource& resource, MonotonicTime now) {
+  if (!resource.sequence) return nullptr;
+  const auto entry = cache_.find(format_cache_key(resource));
+  if (entry == cache_.end() || now >= entry->second.expiry_time) return nullptr;
+  const ResponsePointer& response = entry->second.response;
+  return is_valid_for_late_request(resource, *response) ? response : nullptr;
+}
+
+void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer response,
+                                    MonotonicTime now) {
+  const std::string& key = format_cache_key(resource);
+  if (const auto entry = cache_.find(key); entry != cache_.end()) {
+    const SharedResponse& cached = *entry->second.response;
+    if (now < entry->second.expiry_time && cached.next_sequence > response->next_sequence) return;
+    cache_size_ -= cached.body->size();
+    cache_.erase(entry);
+  }
+  if (cache_.size() >= options_.max_cache_count ||
+      cache_size_ + response->body->size() > options_.max_cache_size) {
+    return;
+  }
+  cache_size_ += response->body->size();
+  cache_.emplace(key, CacheEntry{std::move(response), now + options_.cache_duration});
+}
+
+RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest request,
+                                                                MonotonicTime now) {
+  request.request_id = next_request_id_;
+  next_request_id_ += options_.request_id_stride;
+  unissued_ids_.push_back(request.request_id);
+  PendingRequest& pending = pending_[request.request_id];
+  pending.request = std::move(request);
+  pending.start_time = now;
+  if (pending.request.kind != Kind::kJoin) {
+    pending_by_key_.emplace(format_key(get_resource(pending.request)), &pending);
+  }
+  return pending;
+}
+
+RequestCoalescer::PendingRequest RequestCoalescer::remove_pending(RequestId request_id) {
+  PendingRequest pending = std::move(pending_.extract(request_id).mapped());
+  pending_by_key_.erase(format_key(get_resource(pending.request)));
+  return pending;
+}
+
+void RequestCoalescer::deliver_response(const ResponsePointer& response,
+                                        std::vector<WaiterId> waiters) {
+  waiter_count_ -= waiters.size();
+  if (!waiters.empty()) deliveries_.push_back({response, std::move(waiters)});
+}
+
+}  // namespace vmesh::http

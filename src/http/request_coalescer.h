@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "core/time.h"
+#include "http/response.h"
+
+namespace vmesh::http {
+
+using WaiterId = std::uint64_t;
+
+struct CoalescerOptions {
+  RequestId first_request_id = 1;
+  RequestId request_id_stride = 1;
+  Duration cache_duration = 1s;
+  Duration response_timeout = 10s;
+  std::size_t max_cache_count = 16384;
+  std::size_t max_cache_size = std::size_t{512} << 20;  // Bytes of bodies.
+  std::size_t max_pending_count = 65536;                // Core requests.
+  std::size_t max_waiter_count = 1'000'000;
+};
+
+// Turns the requests of many viewers into few core requests. Performs no I/O. Not thread-safe.
+//
+// Each resource has at most one core request in flight. A viewer that arrives after the request was
+// issued is a late waiter. It shares the response only if the response cannot be stale; otherwise
+// all late waiters share the next core request. Joins are never shared.
+class RequestCoalescer {
+ public:
+  struct Delivery {
+    ResponsePointer response;
+    std::vector<WaiterId> waiters;
+  };
+
+  explicit RequestCoalescer(const CoalescerOptions& options);
+
+  // Returns a cached response, or a 503 at a limit. Otherwise returns null, and `waiter` later
+  // appears in exactly one Delivery.
+  [[nodiscard]] ResponsePointer submit_request(const Resource& resource, WaiterId waiter,
+                                               MonotonicTime now);
+
+  // Issues the core requests that have become necessary. The caller sends them to the core.
+  [[nodiscard]] std::vector<ViewerRequest> take_requests();
+
+  // Ignores an unknown request_id.
+  void handle_response(const ViewerResponse& response, MonotonicTime now);
+
+  // Frees expired cache entries, and answers overdue core requests with 503.
+  void handle_tick(MonotonicTime now);
+
+  [[nodiscard]] std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
+
+  // True if handle_tick has nothing to do.
+  [[nodiscard]] bool is_idle() const { return pending_.empty() && cache_.empty(); }
+
+ private:
+  struct PendingRequest {
+    ViewerRequest request;
+    MonotonicTime start_time;
+    bool issued = false;
+    std::vector<WaiterId> waiters;
+    std::vector<WaiterId> late_waiters;
+  };
+  struct CacheEntry {
+    ResponsePointer response;
+    MonotonicTime expiry_time;
+  };
+
+  // These return a reference to key_, which the next call overwrites.
+  const std::string& format_key(const Resource& resource);
+  const std::string& format_cache_key(Resource resource);
+
+  [[nodiscard]] ResponsePointer find_cached(const Resource& resource, MonotonicTime now);
+  void store_cached(const Resource& resource, ResponsePointer response, MonotonicTime now);
+  PendingRequest& add_pending(ViewerRequest request, MonotonicTime now);
+  [[nodiscard]] PendingRequest remove_pending(RequestId request_id);
+  void deliver_response(const ResponsePointer& response, std::vector<WaiterId> waiters);
+
+  CoalescerOptions options_;
+  ResponsePointer overloaded_response_;
+  RequestId next_request_id_;
+  std::map<RequestId, PendingRequest> pending_;  // Ids rise with start_time.
+  std::unordered_map<std::string, PendingRequest*> pending_by_key_;
+  std::vector<RequestId> unissued_ids_;
+  std::size_t waiter_count_ = 0;
+  std::unordered_map<std::string, CacheEntry> cache_;
+  std::size_t cache_size_ = 0;
+  std::vector<Delivery> deliveries_;
+  std::string key_;
+};
+
+}  // namespace vmesh::http

@@ -1,0 +1,236 @@
+#include "http/worker.h"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <limits>
+#include <span>
+#include <system_error>
+#include <utility>
+
+namespace vmesh::http {
+namespace {
+
+// The tag of a connection in epoll is its slot index.
+constexpr std::uint64_t kListenerTag = std::numeric_limits<std::uint64_t>::max();
+constexpr std::uint64_t kWakeTag = kListenerTag - 1;
+
+// These bound one iteration of the loop, and so the delay of core requests and responses.
+constexpr std::size_t kMaxEventCount = 512;
+constexpr std::size_t kMaxAcceptCount = 64;
+constexpr std::size_t kMaxRunCount = 128;
+
+Duration get_tick_interval(const ViewerServerOptions& options) {
+  const Duration shortest_timeout = std::min({options.idle_timeout, options.request_timeout,
+                                              options.write_timeout, options.response_timeout});
+  return std::clamp<Duration>(shortest_timeout / 4, 1ms, 1s);
+}
+
+}  // namespace
+
+Worker::Worker(const ViewerServerOptions& options, std::size_t index, FileDescriptor listener,
+               SharedConnectionCount connection_count, ViewerServer::RequestHandler request_handler)
+    : request_handler_(std::move(request_handler)),
+      connection_count_(std::move(connection_count)),
+      listener_(std::move(listener)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      context_{options, RequestCoalescer({.first_request_id = options.thread_count + index,
+                                          .request_id_stride = options.thread_count,
+                                          .response_timeout = options.response_timeout})} {
+  if (!watch_descriptor(listener_.get_value(), EPOLLIN, kListenerTag) ||
+      !watch_descriptor(wake_event_.get_value(), EPOLLIN, kWakeTag)) {
+    throw Error("listen_failed", "cannot create the event loop of viewer thread {}: {}", index,
+                std::generic_category().message(errno));
+  }
+  thread_ = std::thread([this] { run_loop(); });
+}
+
+Worker::~Worker() { stop_thread(); }
+
+void Worker::stop_thread() {
+  if (!thread_.joinable()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  state_changed_.notify_one();
+  wake_thread();
+  thread_.join();
+}
+
+void Worker::post_response(ViewerResponse response) {
+  std::unique_lock lock(mutex_);
+  responses_.push_back(std::move(response));
+  const bool is_first = responses_.size() == 1;
+  lock.unlock();
+  if (is_first) wake_thread();
+}
+
+void Worker::set_frozen(bool frozen) {
+  const std::lock_guard lock(mutex_);
+  frozen_ = frozen;
+  state_changed_.notify_one();
+}
+
+// Each write is an edge for epoll, so the counter is never read.
+void Worker::wake_thread() const { eventfd_write(wake_event_.get_value(), 1); }
+
+bool Worker::watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag) {
+  epoll_event event{.events = events | EPOLLET, .data = {.u64 = tag}};
+  return epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+void Worker::run_loop() {
+  pthread_setname_np(pthread_self(), "vmesh-http");
+  std::array<epoll_event, kMaxEventCount> events{};
+  while (true) {
+    const int event_count =
+        epoll_wait(epoll_.get_value(), events.data(), kMaxEventCount, get_wait_timeout_ms());
+    if (!receive_responses()) return;
+    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+      handle_event(event);
+    }
+    if (context_.now >= next_tick_time_) handle_tick();
+    accept_connections();
+    distribute_responses();
+    run_connections();
+    send_requests();
+  }
+}
+
+int Worker::get_wait_timeout_ms() const {
+  if (!run_queue_.empty() || listener_state_ == ListenerState::kReadable) return 0;
+  if (free_indexes_.size() == slots_.size() && context_.coalescer.is_idle() &&
+      listener_state_ == ListenerState::kEmpty) {
+    return -1;
+  }
+  const Duration remaining = std::max(next_tick_time_ - context_.now, Duration::zero());
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
+}
+
+bool Worker::receive_responses() {
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, [this] { return !frozen_ || stopping_; });
+  if (stopping_) return false;
+  const std::vector<ViewerResponse> responses = std::exchange(responses_, {});
+  lock.unlock();
+  update_time();
+  for (const ViewerResponse& response : responses) {
+    context_.coalescer.handle_response(response, context_.now);
+  }
+  return true;
+}
+
+void Worker::update_time() {
+  context_.now = MonotonicClock::now();
+  const std::time_t time = std::time(nullptr);
+  if (std::exchange(date_time_, time) != time) context_.date_field = format_date_field(time);
+}
+
+void Worker::handle_event(const epoll_event& event) {
+  const std::uint64_t tag = event.data.u64;
+  if (tag == kWakeTag) return;
+  if (tag == kListenerTag) {
+    listener_state_ = ListenerState::kReadable;
+  } else if (std::optional<Connection>& connection = slots_[tag].connection) {
+    connection->handle_events(event.events);
+    schedule_slot(static_cast<std::uint32_t>(tag));
+  }
+}
+
+void Worker::handle_tick() {
+  next_tick_time_ = context_.now + get_tick_interval(context_.options);
+  context_.coalescer.handle_tick(context_.now);
+  if (listener_state_ == ListenerState::kFailed) listener_state_ = ListenerState::kReadable;
+  for (std::uint32_t index = 0; index < slots_.size(); ++index) {
+    const std::optional<Connection>& connection = slots_[index].connection;
+    if (connection && connection->is_overdue()) schedule_slot(index);
+  }
+}
+
+void Worker::accept_connections() {
+  for (std::size_t count = 0;
+       count < kMaxAcceptCount && listener_state_ == ListenerState::kReadable; ++count) {
+    const int descriptor =
+        accept4(listener_.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor >= 0) {
+      add_connection(FileDescriptor(descriptor));
+    } else if (errno == EAGAIN) {
+      listener_state_ = ListenerState::kEmpty;
+    } else if (errno != ECONNABORTED) {
+      listener_state_ = ListenerState::kFailed;  // Such as EMFILE. The next tick retries.
+    }
+  }
+}
+
+void Worker::add_connection(FileDescriptor descriptor) {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const std::uint32_t index = free_indexes_.back();
+  const std::size_t limit = context_.options.max_connection_count;
+  const std::size_t count = ++*connection_count_;
+  if (count > limit + kMaxRefusedCount ||
+      !watch_descriptor(descriptor.get_value(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, index)) {
+    --*connection_count_;
+    return;
+  }
+  free_indexes_.pop_back();
+  ++context_.counters.connection_count;
+  const WaiterId id = WaiterId{++accept_count_} << 32 | index;
+  Connection& connection = slots_[index].connection.emplace(context_, id, std::move(descriptor));
+  if (count > limit) {
+    connection.set_response(render_error(
+        503, {"overloaded", "node has reached its limit of {} viewer connections", limit}));
+    schedule_slot(index);
+  }
+}
+
+void Worker::distribute_responses() {
+  for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
+    for (const WaiterId waiter : delivery.waiters) {
+      const auto index = static_cast<std::uint32_t>(waiter);
+      std::optional<Connection>& connection = slots_[index].connection;
+      if (!connection || connection->get_id() != waiter) continue;
+      connection->set_response(delivery.response);
+      schedule_slot(index);
+    }
+  }
+}
+
+void Worker::schedule_slot(std::uint32_t index) {
+  if (!std::exchange(slots_[index].queued, true)) run_queue_.push_back(index);
+}
+
+void Worker::run_connections() {
+  for (std::size_t count = std::min(run_queue_.size(), kMaxRunCount); count > 0; --count) {
+    const std::uint32_t index = run_queue_.front();
+    run_queue_.pop_front();
+    slots_[index].queued = false;
+    std::optional<Connection>& connection = slots_[index].connection;
+    if (!connection) continue;
+    const Connection::Progress progress = connection->advance();
+    if (progress == Connection::Progress::kRunnable) schedule_slot(index);
+    if (progress == Connection::Progress::kFinished) {
+      --*connection_count_;
+      --context_.counters.connection_count;
+      connection.reset();
+      free_indexes_.push_back(index);
+    }
+  }
+}
+
+void Worker::send_requests() {
+  for (ViewerRequest& request : context_.coalescer.take_requests()) {
+    ++context_.counters.core_requests_total;
+    request_handler_(std::move(request));
+  }
+}
+
+}  // namespace vmesh::http

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <ctime>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "http/connection.h"
+
+namespace vmesh::http {
+
+// The number of connections of all workers.
+using SharedConnectionCount = std::shared_ptr<std::atomic<std::size_t>>;
+
+// Connections above max_connection_count that receive 503. Further ones are only closed.
+inline constexpr std::size_t kMaxRefusedCount = 256;
+
+// One thread of the viewer server, with its epoll loop, listening socket and connections. Its
+// request ids are congruent to `index` modulo options.thread_count. Public methods are thread-safe.
+class Worker {
+ public:
+  // Starts the thread, frozen. Throws Error("listen_failed").
+  Worker(const ViewerServerOptions& options, std::size_t index, FileDescriptor listener,
+         SharedConnectionCount connection_count, ViewerServer::RequestHandler request_handler);
+  ~Worker();
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  // Joins the thread. Only the owner may call it.
+  void stop_thread();
+
+  void post_response(ViewerResponse response);
+  void set_frozen(bool frozen);
+  [[nodiscard]] const WorkerCounters& get_counters() const { return context_.counters; }
+
+ private:
+  struct Slot {
+    std::optional<Connection> connection;
+    bool queued = false;  // The slot's index is in run_queue_.
+  };
+
+  void run_loop();
+  [[nodiscard]] int get_wait_timeout_ms() const;
+  // Blocks while the server is frozen. Returns false when the worker stops.
+  [[nodiscard]] bool receive_responses();
+  void update_time();
+  void handle_event(const epoll_event& event);
+  void handle_tick();
+  void accept_connections();
+  void add_connection(FileDescriptor descriptor);
+  void distribute_responses();
+  void schedule_slot(std::uint32_t index);
+  void run_connections();
+  void send_requests();
+  [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
+  void wake_thread() const;
+
+  const ViewerServer::RequestHandler request_handler_;
+  const SharedConnectionCount connection_count_;
+  const FileDescriptor listener_;
+  const FileDescriptor epoll_;
+  const FileDescriptor wake_event_;
+
+  // Used only by the thread.
+  ConnectionContext context_;
+  std::deque<Slot> slots_;
+  std::vector<std::uint32_t> free_indexes_;
+  std::deque<std::uint32_t> run_queue_;
+  std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
+  enum class ListenerState : std::uint8_t { kEmpty, kReadable, kFailed };
+  ListenerState listener_state_ = ListenerState::kEmpty;
+  MonotonicTime next_tick_time_ = kDistantPast;
+  std::time_t date_time_ = 0;
+
+  std::mutex mutex_;  // Guards the three members after state_changed_.
+  std::condition_variable state_changed_;
+  std::vector<ViewerResponse> responses_;
+  bool frozen_ = true;
+  bool stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace vmesh::http
