@@ -1,0 +1,100 @@
+#include "control/admin_json.h"
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+namespace vmesh::control {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string dump_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Json convert_node_ids(const google::protobuf::RepeatedPtrField<std::string>& node_ids) {
+  return std::vector<std::string>(node_ids.begin(), node_ids.end());
+}
+
+Json convert_channel(const pb::ChannelConfig& config) {
+  Json renditions = Json::array();
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    renditions.push_back({{"name", rendition.name()},
+                          {"bitrate_bps", rendition.bitrate_bps()},
+                          {"cpu_us_per_frame", rendition.cpu_us_per_frame()},
+                          {"candidates", convert_node_ids(rendition.candidates())}});
+  }
+  const pb::Membership& membership = config.membership();
+  return {{"channel", config.name()},
+          {"generation", config.generation()},
+          {"divergent", config.divergent()},
+          {"initialized", config.initialized()},
+          {"membership_number", membership.number()},
+          {"replicas", convert_node_ids(membership.replicas())},
+          {"next_replicas", convert_node_ids(membership.next_replicas())},
+          {"retiring_replicas", convert_node_ids(membership.retiring_replicas())},
+          {"renditions", std::move(renditions)}};
+}
+
+Json convert_process(const pb::NodeInfo& info, bool is_up) {
+  return {{"id", info.id()},
+          {"cabinet", info.cabinet()},
+          {"host", info.host()},
+          {"peer_port", info.peer_port()},
+          {"admin_port", info.admin_port()},
+          {"up", is_up}};
+}
+
+Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
+  const pb::NodeSummary& summary = monitor.get_node_state(info.id()).summary;
+  Json node = convert_process(info, monitor.is_up(info.id()));
+  node.update({{"slot", info.slot()},
+               {"http_port", info.http_port()},
+               {"https_port", info.https_port()},
+               {"ingest_port", info.ingest_port()},
+               {"cores", info.cores()},
+               {"suppressed", info.suppressed()},
+               {"encoder_cores", summary.encoder_cores()},
+               {"primary_count", summary.primary_count()},
+               {"replica_count", summary.replica_count()},
+               {"egress_bps", summary.egress_bps()},
+               {"viewer_connection_count", summary.viewer_connection_count()},
+               {"disk_unavailable", summary.disk_unavailable()},
+               {"cpu_overloaded", summary.cpu_overloaded()}});
+  return node;
+}
+
+}  // namespace
+
+std::string format_error(const Error& error) {
+  return dump_json({{"code", error.get_code()}, {"message", error.get_message()}});
+}
+
+std::string format_channel_list(const StoreMirror& mirror) {
+  Json channels = Json::array();
+  for (const auto& [name, entry] : mirror.get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    if (!config.deleted() && (config.initialized() || entry.record.recovering())) {
+      channels.push_back(convert_channel(config));
+    }
+  }
+  return dump_json({{"channels", std::move(channels)}});
+}
+
+std::string format_cluster(const ClusterState& state) {
+  const FleetMonitor& monitor = state.get_monitor();
+  Json nodes = Json::array();
+  for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
+    nodes.push_back(convert_node(entry.record.info(), monitor));
+  }
+  Json controllers = Json::array();
+  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    controllers.push_back(convert_process(entry.record, monitor.is_controller_up(id)));
+  }
+  return dump_json({{"nodes", std::move(nodes)},
+                    {"controllers", std::move(controllers)},
+                    {"store_available", state.get_mirror().is_fresh()},
+                    {"store_revision", state.get_mirror().get_revision()}});
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,18 @@
+#pragma once
+
+// The bodies of the controller's admin responses.
+
+#include <string>
+
+#include "control/cluster_state.h"
+#include "core/error.h"
+
+namespace vmesh::control {
+
+[[nodiscard]] std::string format_error(const Error& error);
+// GET /v1/channels.
+[[nodiscard]] std::string format_channel_list(const StoreMirror& mirror);
+// GET /v1/cluster, without "etcd".
+[[nodiscard]] std::string format_cluster(const ClusterState& state);
+
+}  // namespace vmesh::control

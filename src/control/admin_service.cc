@@ -1,0 +1,249 @@
+#include "control/admin_service.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "control/admin_json.h"
+#include "control/channel_request.h"
+#include "control/placement.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+
+constexpr std::size_t kMaxOperationCount = 2048;
+constexpr std::size_t kMaxChannelNameCount = 100'000;  // Includes tombstones.
+constexpr Duration kOperationTimeout = 19s;
+constexpr Duration kBarrierTimeout = 5s;
+constexpr Duration kStatusBarrierTimeout = 300ms;
+// Nodes that started with this controller need this long to report.
+constexpr Duration kCabinetWaitTimeout = 3s;
+constexpr Duration kActivationTimeout = 5s;
+constexpr Duration kPushInterval = 500ms;
+
+// True if a client may hold the stream key of `record`.
+bool is_established(const pb::ChannelRecord* record) {
+  return record != nullptr && !record->config().deleted() &&
+         (record->config().initialized() || record->recovering());
+}
+
+bool has_same_key(const pb::ChannelRecord* stored, const pb::ChannelRecord& target) {
+  return stored != nullptr && !stored->config().deleted() &&
+         stored->config().stream_key_hash() == target.config().stream_key_hash();
+}
+
+// A generation that was never initialized issued no epoch and no segment number.
+std::uint32_t get_next_generation(const pb::ChannelRecord* stored) {
+  if (stored == nullptr) return 0;
+  return stored->config().generation() + (stored->config().initialized() ? 1 : 0);
+}
+
+std::string format_unknown_channel(const std::string& name) {
+  return format_error(Error("unknown_channel", "channel={} does not exist", name));
+}
+
+}  // namespace
+
+void AdminService::handle_request(ControlRequest request) {
+  Operation operation{.request = std::move(request), .start_time = context_.get_time()};
+  const auto reject = [&](int status, const Error& error) {
+    context_.emit(AdminResponse{operation.request.request_id, status, format_error(error)});
+  };
+  const Kind kind = operation.request.kind;
+  try {
+    if (kind == Kind::kCreateChannel) {
+      pb::ChannelConfig& config = *operation.target.emplace().mutable_config();
+      config = parse_channel_request(operation.request.body);
+      config.set_stream_key_hash(hash_stream_key(operation.request.stream_key));
+      operation.request.channel = config.name();
+    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel) {
+      check_channel_name(operation.request.channel);
+    }
+  } catch (const Error& error) {
+    return reject(400, error);
+  }
+  if (operations_.size() >= kMaxOperationCount) {
+    return reject(503,
+                  Error("overloaded", "{} admin requests are in progress", operations_.size()));
+  }
+  operation.barrier = state_.get_mirror().request_barrier();
+  operations_.push_back(std::move(operation));
+}
+
+void AdminService::resume_recovery(const std::string& name) {
+  if (operations_.size() < kMaxOperationCount &&
+      std::ranges::none_of(operations_, [&](const Operation& operation) {
+        return operation.request.channel == name;
+      })) {
+    // With a target, the operation never raises the generation again.
+    operations_.push_back({.request = {.kind = Kind::kRecoverChannel, .channel = name},
+                           .start_time = context_.get_time(),
+                           .target = *state_.get_mirror().find_channel(name),
+                           .placement_time = context_.get_time()});
+  }
+}
+
+void AdminService::advance_operations() {
+  for (auto operation = operations_.begin(); operation != operations_.end();) {
+    std::optional<Reply> reply = advance_operation(*operation);
+    if (reply && operation->request.request_id != 0) {
+      context_.emit(
+          AdminResponse{operation->request.request_id, reply->status, std::move(reply->json)});
+    }
+    operation = reply ? operations_.erase(operation) : std::next(operation);
+  }
+}
+
+std::optional<AdminService::Reply> AdminService::advance_operation(Operation& operation) {
+  const StoreMirror& mirror = state_.get_mirror();
+  const ControlRequest& request = operation.request;
+  const Duration age = context_.get_time() - operation.start_time;
+  const bool is_current = mirror.has_passed(operation.barrier);
+  if (request.kind == Kind::kGetCluster && mirror.get_revision() != 0 &&
+      (is_current || age >= kStatusBarrierTimeout)) {
+    return Reply{200, format_cluster(state_)};
+  }
+  if (!is_current) {
+    if (age < kBarrierTimeout) return std::nullopt;
+    return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",
+                                         to_seconds(kBarrierTimeout)))};
+  }
+  if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
+  if (age >= kOperationTimeout) {
+    return Reply{503, format_error(Error("unavailable",
+                                         "etcd or the replicas of channel={} did not answer within "
+                                         "{} s; the request may still take effect",
+                                         request.channel, to_seconds(kOperationTimeout)))};
+  }
+  if (!mirror.can_write_channel(request.channel)) return std::nullopt;
+  const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
+  if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
+  if (request.kind == Kind::kRecoverChannel) return advance_recovery(operation, stored);
+  return advance_deletion(operation, stored);
+}
+
+std::optional<AdminService::Reply> AdminService::advance_creation(Operation& operation,
+                                                                  const pb::ChannelRecord* stored) {
+  const std::string& name = operation.request.channel;
+  pb::ChannelRecord& target =
+      operation.target.value();  // NOLINT(bugprone-unchecked-optional-access)
+  if (has_same_key(stored, target)) {
+    operation.was_stored = true;
+    if (!stored->config().initialized()) return await_replicas(operation, *stored);
+    const nlohmann::json body = {{"channel", name}, {"stream_key", operation.request.stream_key}};
+    return Reply{200, body.dump()};
+  }
+  if (is_established(stored)) {
+    return Reply{409, format_error(Error("channel_exists", "channel={} already exists", name))};
+  }
+  if (operation.was_stored) {
+    return Reply{409,
+                 format_error(Error("conflict", "a concurrent request replaced channel={}", name))};
+  }
+  if (stored == nullptr && state_.get_mirror().get_channels().size() >= kMaxChannelNameCount) {
+    return Reply{507, format_error(Error("too_many_channels",
+                                         "the limit is {} channel names, including deleted ones",
+                                         kMaxChannelNameCount))};
+  }
+  // This also replaces an unfinished creation, whose stream key no client has.
+  target.mutable_config()->set_generation(get_next_generation(stored));
+  return write_placement(operation, target);
+}
+
+std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& operation,
+                                                                  const pb::ChannelRecord* stored) {
+  const std::string& name = operation.request.channel;
+  if (!is_established(stored) || (operation.target && !has_same_key(stored, *operation.target))) {
+    return Reply{404, format_unknown_channel(name)};
+  }
+  if (!operation.target) {
+    pb::ChannelRecord& target = operation.target.emplace(*stored);
+    target.set_recovering(true);
+    target.clear_backfilling_replicas();
+    target.mutable_config()->set_initialized(false);
+    target.mutable_config()->set_generation(get_next_generation(stored));
+    operation.placement_time = context_.get_time();
+  }
+  const std::uint32_t generation = stored->config().generation();
+  if (generation < operation.target->config().generation()) {
+    return write_placement(operation, *operation.target);
+  }
+  if (!stored->config().initialized()) return await_replicas(operation, *stored);
+  return Reply{200, nlohmann::json{{"channel", name}, {"generation", generation}}.dump()};
+}
+
+std::optional<AdminService::Reply> AdminService::advance_deletion(Operation& operation,
+                                                                  const pb::ChannelRecord* stored) {
+  const std::string& name = operation.request.channel;
+  if (!operation.target) {
+    if (!is_established(stored)) return Reply{404, format_unknown_channel(name)};
+    operation.target = *stored;
+  }
+  if (!has_same_key(stored, *operation.target)) {
+    return Reply{200, nlohmann::json{{"channel", name}, {"deleted", true}}.dump()};
+  }
+  state_.write_tombstone(stored->config(), {"channel_deleted"});
+  return std::nullopt;
+}
+
+std::optional<AdminService::Reply> AdminService::await_replicas(Operation& operation,
+                                                                const pb::ChannelRecord& stored) {
+  const pb::ChannelConfig& config = stored.config();
+  std::set<NodeId> inactive;
+  for (const NodeId& node_id : config.membership().replicas()) {
+    if (!state_.get_reports().get_replica(config.id(), node_id).active()) inactive.insert(node_id);
+  }
+  if (inactive.empty()) {
+    pb::ChannelRecord record = stored;
+    record.mutable_config()->set_initialized(true);
+    record.set_recovering(false);
+    state_.write_channel(record, {stored.recovering() ? "channel_recovered" : "channel_created",
+                                  fmt::format("generation={}, replicas=[{}]", config.generation(),
+                                              fmt::join(config.membership().replicas(), ","))});
+    return std::nullopt;
+  }
+  const MonotonicTime now = context_.get_time();
+  const bool has_timed_out = now - operation.placement_time >= kActivationTimeout;
+  bool has_failed = false;
+  for (const NodeId& node_id : inactive) {
+    if (!has_timed_out && state_.get_monitor().is_up(node_id)) continue;
+    operation.avoided_nodes.insert(node_id);
+    has_failed = true;
+  }
+  if (has_failed) return write_placement(operation, stored);
+  if (operation.push_throttle.try_acquire(now, kPushInterval)) {
+    state_.push_channel(config, inactive);
+  }
+  return std::nullopt;
+}
+
+std::optional<AdminService::Reply> AdminService::write_placement(Operation& operation,
+                                                                 pb::ChannelRecord record) {
+  const MonotonicTime now = context_.get_time();
+  // A new id, so that no replica of an earlier attempt counts for this one.
+  record.mutable_config()->set_id(context_.generate_token());
+  const std::size_t cabinet_count = state_.get_monitor().get_up_cabinet_count();
+  if (cabinet_count >= kReplicaCount &&
+      place_channel(state_.get_load_model(), record, operation.avoided_nodes)) {
+    operation.placement_time = now;
+    operation.push_throttle.reset();
+    std::ignore = operation.push_throttle.try_acquire(now, kPushInterval);  // The commit pushes.
+    state_.write_channel(record, {"channel_placed"});
+    return std::nullopt;
+  }
+  if (const auto* stored = state_.get_mirror().find_channel(operation.request.channel)) {
+    state_.get_load_model().set_channel(*stored);  // place_channel removed it.
+  }
+  if (now - operation.start_time < kCabinetWaitTimeout) return std::nullopt;
+  return Reply{503, format_error(Error("insufficient_cabinets",
+                                       "channel={} needs {} cabinets with a node whose disk is "
+                                       "available; {} cabinets are up",
+                                       operation.request.channel, kReplicaCount, cabinet_count))};
+}
+
+}  // namespace vmesh::control

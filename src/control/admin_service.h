@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/cluster_state.h"
+
+namespace vmesh::control {
+
+// Executes admin requests. A request first waits for a read barrier. Each later step is derived
+// from the mirror, so a write with an unknown outcome needs no special handling.
+class AdminService {
+ public:
+  AdminService(ControllerContext& context, ClusterState& state)
+      : context_(context), state_(state) {}
+
+  void handle_request(ControlRequest request);
+  // Continues the recovery of `name` for a controller that died, unless one is in progress here.
+  void resume_recovery(const std::string& name);
+  // Runs the next step of every request that can proceed.
+  void advance_operations();
+  [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
+
+ private:
+  struct Operation {
+    ControlRequest request;  // request_id is 0 if no client waits.
+    std::uint64_t barrier = 0;
+    MonotonicTime start_time;
+    // The channel to initialize or delete, identified by its stream key hash and generation.
+    std::optional<pb::ChannelRecord> target;
+    bool was_stored = false;  // The mirror has shown `target`.
+    MonotonicTime placement_time;
+    std::set<NodeId> avoided_nodes;
+    Throttle push_throttle;
+  };
+  struct Reply {
+    int status = 0;
+    std::string json;
+  };
+
+  // Each returns nothing while the operation is unfinished.
+  std::optional<Reply> advance_operation(Operation& operation);
+  std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
+  std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
+  std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
+  std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
+  std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  std::list<Operation> operations_;
+};
+
+}  // namespace vmesh::control

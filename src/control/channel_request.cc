@@ -1,0 +1,138 @@
+#include "control/channel_request.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <initializer_list>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/channel.h"
+#include "core/error.h"
+
+namespace vmesh::control {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxBodyBytes = 16 << 10;
+constexpr std::size_t kMaxLadderSize = 8;
+constexpr std::uint64_t kMinBitrateBps = 1000;
+constexpr std::uint64_t kMaxBitrateBps = 100'000'000;
+constexpr std::uint64_t kMaxCpuUsPerFrame = 1'000'000;
+constexpr std::size_t kMaxQuotedLength = 80;
+constexpr std::string_view kNamePattern = "[a-z0-9][a-z0-9_-]{0,62}";
+constexpr std::string_view kDefaultLadder = R"([
+    {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
+    {"name": "480p", "bitrate_bps": 1500000, "cpu_us_per_frame": 8000},
+    {"name": "360p", "bitrate_bps": 750000, "cpu_us_per_frame": 5000}])";
+
+// Returns a bounded ASCII rendering of `value` for an error message.
+std::string format_value(const Json& value) {
+  if (value.is_structured()) return value.type_name();
+  return value.dump(-1, ' ', true, Json::error_handler_t::replace).substr(0, kMaxQuotedLength);
+}
+
+const Json& get_field(const Json& object, const char* key) {
+  static const Json missing_value;
+  return object.contains(key) ? object[key] : missing_value;
+}
+
+void check_object(const Json& value, const char* code, std::string_view location,
+                  std::initializer_list<std::string_view> keys) {
+  if (!value.is_object()) {
+    throw Error(code, "{}={}, expected an object", location, format_value(value));
+  }
+  for (const auto& item : value.items()) {
+    if (std::ranges::find(keys, item.key()) == keys.end()) {
+      throw Error(code, "{} has the unknown field {}", location, format_value(item.key()));
+    }
+  }
+}
+
+std::uint64_t get_integer(const Json& entry, std::size_t index, const char* key,
+                          std::uint64_t minimum, std::uint64_t maximum) {
+  const Json& value = get_field(entry, key);
+  if (!value.is_number_unsigned() || value < minimum || value > maximum) {
+    throw Error("bad_ladder", "ladder[{}].{}={}, expected an integer from {} to {}", index, key,
+                format_value(value), minimum, maximum);
+  }
+  return value.get<std::uint64_t>();
+}
+
+std::vector<pb::RenditionConfig> parse_ladder(const Json& ladder) {
+  if (!ladder.is_array()) {
+    throw Error("bad_ladder", "ladder={}, expected an array", format_value(ladder));
+  }
+  if (ladder.size() > kMaxLadderSize) {
+    throw Error("bad_ladder", "ladder has {} entries, expected at most {}", ladder.size(),
+                kMaxLadderSize);
+  }
+  std::vector<pb::RenditionConfig> renditions;
+  std::set<std::string> names = {std::string(kSourceRenditionName)};
+  for (std::size_t index = 0; index < ladder.size(); ++index) {
+    const Json& entry = ladder[index];
+    check_object(entry, "bad_ladder", fmt::format("ladder[{}]", index),
+                 {"name", "bitrate_bps", "cpu_us_per_frame"});
+    const Json& name = get_field(entry, "name");
+    if (!name.is_string() || !is_valid_name(name.get<std::string>())) {
+      throw Error("bad_ladder", "ladder[{}].name={}, expected a name that matches {}", index,
+                  format_value(name), kNamePattern);
+    }
+    if (!names.insert(name.get<std::string>()).second) {
+      throw Error("bad_ladder", "ladder[{}].name={}, expected a unique name other than \"source\"",
+                  index, format_value(name));
+    }
+    pb::RenditionConfig& rendition = renditions.emplace_back();
+    rendition.set_name(name.get<std::string>());
+    rendition.set_bitrate_bps(
+        get_integer(entry, index, "bitrate_bps", kMinBitrateBps, kMaxBitrateBps));
+    rendition.set_cpu_us_per_frame(static_cast<std::uint32_t>(
+        get_integer(entry, index, "cpu_us_per_frame", 0, kMaxCpuUsPerFrame)));
+  }
+  std::ranges::stable_sort(renditions, std::greater(), &pb::RenditionConfig::bitrate_bps);
+  return renditions;
+}
+
+}  // namespace
+
+void check_channel_name(std::string_view name) {
+  if (is_valid_name(name)) return;
+  throw Error("bad_name", "channel={}, expected a name that matches {}", format_value(name),
+              kNamePattern);
+}
+
+pb::ChannelConfig parse_channel_request(std::string_view body) {
+  if (body.size() > kMaxBodyBytes) {
+    throw Error("bad_request", "body has {} bytes, expected at most {}", body.size(),
+                kMaxBodyBytes);
+  }
+  const Json request = Json::parse(body, nullptr, false);
+  if (request.is_discarded()) throw Error("bad_request", "body is not valid JSON");
+  check_object(request, "bad_request", "body", {"channel", "ladder", "divergent"});
+
+  const Json& name = get_field(request, "channel");
+  if (!name.is_string()) {
+    throw Error("bad_request", "channel={}, expected a string", format_value(name));
+  }
+  check_channel_name(name.get<std::string>());
+  const Json& divergent = get_field(request, "divergent");
+  if (!divergent.is_null() && !divergent.is_boolean()) {
+    throw Error("bad_request", "divergent={}, expected true or false", format_value(divergent));
+  }
+
+  pb::ChannelConfig config;
+  config.set_name(name.get<std::string>());
+  config.set_divergent(divergent.is_boolean() && divergent.get<bool>());
+  config.add_renditions()->set_name(std::string(kSourceRenditionName));
+  const Json& ladder = get_field(request, "ladder");
+  const bool uses_default = ladder.is_null() || (ladder.is_array() && ladder.empty());
+  for (const pb::RenditionConfig& rendition :
+       uses_default ? parse_ladder(Json::parse(kDefaultLadder)) : parse_ladder(ladder)) {
+    *config.add_renditions() = rendition;
+  }
+  return config;
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,116 @@
+#include "control/cluster_state.h"
+
+#include <utility>
+
+namespace vmesh::control {
+namespace {
+
+std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
+  const pb::Membership& membership = config.membership();
+  std::set<NodeId> node_ids(membership.replicas().begin(), membership.replicas().end());
+  node_ids.insert(membership.next_replicas().begin(), membership.next_replicas().end());
+  node_ids.insert(membership.retiring_replicas().begin(), membership.retiring_replicas().end());
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    node_ids.insert(rendition.candidates().begin(), rendition.candidates().end());
+  }
+  return node_ids;
+}
+
+}  // namespace
+
+LoadModel& ClusterState::get_load_model() {
+  if (health_throttle_.try_acquire(context_.get_time(), kControllerTickInterval)) {
+    for (const auto& [node_id, node] : mirror_.get_nodes()) update_model_node(node.record);
+  }
+  return model_;
+}
+
+void ClusterState::update_model_node(const pb::NodeRecord& record) {
+  const pb::NodeInfo& info = record.info();
+  NodeHealth health = record.down() ? NodeHealth::kDown : NodeHealth::kSilent;
+  if (monitor_.is_up(info.id())) {
+    health = info.suppressed() ? NodeHealth::kSuppressed : NodeHealth::kHealthy;
+  }
+  model_.set_node(info, health, monitor_.get_node_state(info.id()).summary.disk_unavailable());
+}
+
+void ClusterState::apply_store_changes() {
+  const StoreMirror::Changes changes = mirror_.take_changes();
+  for (const NodeId& controller_id : changes.controllers) {
+    context_.emit(UpdatePeer{mirror_.get_controllers().at(controller_id).record});
+  }
+  for (const NodeId& node_id : changes.nodes) {
+    const pb::NodeRecord& record = mirror_.find_node(node_id)->record;
+    if (has_loaded_ && model_.find_node(node_id) == nullptr) monitor_.handle_registration(node_id);
+    context_.emit(UpdatePeer{record.info()});
+    update_model_node(record);
+  }
+  for (const std::string& name : changes.channels) apply_channel_change(name);
+  has_loaded_ = mirror_.get_revision() != 0;
+}
+
+void ClusterState::apply_channel_change(const std::string& name) {
+  const pb::ChannelRecord* record = mirror_.find_channel(name);
+  if (record == nullptr) return model_.remove_channel(name);
+  model_.set_channel(*record);
+
+  const pb::ChannelConfig& config = record->config();
+  ChannelState& state = channels_[name];
+  initialized_ids_.erase(state.id);
+  if (config.initialized()) initialized_ids_.insert(config.id());
+  if (state.id != config.id() || state.membership_number != config.membership().number()) {
+    state = {config.id(), config.membership().number(), context_.get_time()};
+  }
+}
+
+Duration ClusterState::get_membership_age(const std::string& name) const {
+  return context_.get_time() - channels_.at(name).membership_time;
+}
+
+void ClusterState::write_channel(const pb::ChannelRecord& record, RepairStep step) {
+  const std::string& name = record.config().name();
+  std::set<NodeId> destinations = get_role_nodes(record.config());
+  if (const pb::ChannelRecord* previous = mirror_.find_channel(name)) {
+    destinations.merge(get_role_nodes(previous->config()));
+  }
+  model_.set_channel(record);
+  mirror_.write_channel(
+      record, [this, name, destinations = std::move(destinations), step = std::move(step)] {
+        const pb::ChannelConfig& config = mirror_.find_channel(name)->config();
+        context_.emit(Event{
+            .name = step.name, .log_id = {config.id()}, .channel = name, .detail = step.detail});
+        push_channel(config, destinations);
+      });
+}
+
+void ClusterState::write_tombstone(const pb::ChannelConfig& config, RepairStep step) {
+  pb::ChannelRecord record;
+  pb::ChannelConfig& tombstone = *record.mutable_config();
+  tombstone.set_id(config.id());
+  tombstone.set_name(config.name());
+  tombstone.set_generation(config.generation());
+  tombstone.set_initialized(config.initialized());
+  tombstone.set_deleted(true);
+  write_channel(record, std::move(step));
+}
+
+pb::DirectoryEntries ClusterState::create_entries(const pb::ChannelConfig& config) const {
+  pb::DirectoryEntries entries;
+  *entries.add_channels() = config;
+  for (const NodeId& node_id : get_role_nodes(config)) {
+    if (const auto* node = mirror_.find_node(node_id)) *entries.add_nodes() = node->record.info();
+  }
+  return entries;
+}
+
+void ClusterState::push_channel(const pb::ChannelConfig& config,
+                                const std::set<NodeId>& destinations) {
+  pb::ControlMessage message;
+  *message.mutable_push() = create_entries(config);
+  for (const NodeId& node_id : destinations) {
+    const auto* node = mirror_.find_node(node_id);
+    if (node != nullptr && !node->record.down()) context_.send(node_id, message);
+  }
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "control/channel_reports.h"
+#include "control/controller_context.h"
+#include "control/fleet_monitor.h"
+#include "control/load_model.h"
+#include "control/repair.h"
+#include "control/store_mirror.h"
+
+namespace vmesh::control {
+
+// Everything that one controller knows about the cluster, and the way to change a channel.
+class ClusterState {
+ public:
+  explicit ClusterState(ControllerContext& context)
+      : context_(context), mirror_(context), monitor_(context, mirror_) {}
+
+  [[nodiscard]] StoreMirror& get_mirror() { return mirror_; }
+  [[nodiscard]] const StoreMirror& get_mirror() const { return mirror_; }
+  [[nodiscard]] FleetMonitor& get_monitor() { return monitor_; }
+  [[nodiscard]] const FleetMonitor& get_monitor() const { return monitor_; }
+  [[nodiscard]] ChannelReports& get_reports() { return reports_; }
+  // Returns the model with current node health. It includes this controller's pending writes.
+  [[nodiscard]] LoadModel& get_load_model();
+
+  // Propagates the mirror's changes to the load model and the transport.
+  void apply_store_changes();
+  // True if the mirror has an initialized channel with this id.
+  [[nodiscard]] bool is_initialized(ChannelId channel_id) const {
+    return initialized_ids_.contains(channel_id);
+  }
+  // Time since this controller first saw the channel's current membership number.
+  [[nodiscard]] Duration get_membership_age(const std::string& name) const;
+
+  // Requires can_write_channel. Once the write commits, logs `step` and pushes the configuration to
+  // the nodes that have or had a role.
+  void write_channel(const pb::ChannelRecord& record, RepairStep step);
+  void write_tombstone(const pb::ChannelConfig& config, RepairStep step);
+  // Returns `config` and the addresses of the nodes that have a role in it.
+  [[nodiscard]] pb::DirectoryEntries create_entries(const pb::ChannelConfig& config) const;
+  void push_channel(const pb::ChannelConfig& config, const std::set<NodeId>& destinations);
+
+ private:
+  struct ChannelState {
+    ChannelId id = 0;
+    std::uint64_t membership_number = 0;
+    MonotonicTime membership_time;
+  };
+
+  void update_model_node(const pb::NodeRecord& record);
+  void apply_channel_change(const std::string& name);
+
+  ControllerContext& context_;
+  StoreMirror mirror_;
+  FleetMonitor monitor_;
+  ChannelReports reports_;
+  LoadModel model_;
+  Throttle health_throttle_;
+  bool has_loaded_ = false;
+  std::map<std::string, ChannelState> channels_;
+  std::set<ChannelId> initialized_ids_;
+};
+
+}  // namespace vmesh::control

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "control/controller_core.h"
+
+namespace vmesh::control {
+
+// What the parts of one ControllerCore share: settings, the time, randomness and the effects.
+class ControllerContext {
+ public:
+  ControllerContext(ControllerSettings settings, std::uint64_t seed, MonotonicTime now)
+      : settings_(std::move(settings)), random_(seed), now_(now) {}
+
+  [[nodiscard]] const ControllerSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const NodeId& get_id() const { return settings_.self.id(); }
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+  void set_time(MonotonicTime now) { now_ = now; }
+
+  // Returns a non-zero random number.
+  [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
+
+  void send(const NodeId& destination, pb::ControlMessage control) {
+    pb::Message message;
+    *message.mutable_control() = std::move(control);
+    emit(SendMessage{destination, Lane::kStream, std::move(message)});
+  }
+  void emit(ControllerEffect effect) { effects_.push_back(std::move(effect)); }
+  [[nodiscard]] std::vector<ControllerEffect> take_effects() { return std::exchange(effects_, {}); }
+
+ private:
+  ControllerSettings settings_;
+  std::mt19937_64 random_;
+  MonotonicTime now_;
+  std::vector<ControllerEffect> effects_;
+};
+
+}  // namespace vmesh::control

@@ -1,0 +1,135 @@
+#include "control/controller_core.h"
+
+#include <utility>
+
+#include "control/admin_service.h"
+#include "control/cluster_state.h"
+#include "control/node_service.h"
+#include "control/placement.h"
+#include "control/repair_service.h"
+#include "core/overloaded.h"
+
+namespace vmesh::control {
+namespace {
+
+// Bounds the writes that two processes with one id can cause.
+constexpr Duration kRegistrationInterval = 1s;
+
+}  // namespace
+
+class ControllerCore::Services {
+ public:
+  Services(ControllerSettings settings, std::uint64_t seed, MonotonicTime now)
+      : context_(std::move(settings), seed, now),
+        state_(context_),
+        nodes_(context_, state_),
+        admin_(context_, state_),
+        repair_(context_, state_, admin_) {}
+
+  std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now) {
+    context_.set_time(now);
+    state_.get_monitor().detect_pause();
+    std::visit(Overloaded{
+                   [&](Tick&) { handle_tick(); },
+                   [&](PeerMessage& peer) { handle_message(peer.source, peer.message.control()); },
+                   [&](StoreReadResult& result) {
+                     state_.get_mirror().handle_read_result(result);
+                     handle_store_change();
+                   },
+                   [&](StoreWriteResult& result) {
+                     state_.get_mirror().handle_write_result(result);
+                     handle_store_change();
+                   },
+                   [&](ControlRequest& request) { admin_.handle_request(std::move(request)); },
+               },
+               input);
+    return context_.take_effects();
+  }
+
+  [[nodiscard]] const ClusterState& get_state() const { return state_; }
+
+ private:
+  void handle_tick() {
+    state_.get_mirror().handle_tick();
+    state_.get_monitor().handle_tick();
+    nodes_.handle_tick();
+    handle_store_change();
+    repair_.handle_tick();
+  }
+
+  void handle_message(const NodeId& source, const pb::ControlMessage& message) {
+    switch (message.body_case()) {
+      case pb::ControlMessage::kReportRequest:
+        nodes_.handle_report(source, message.report_request());
+        return advance_creations();
+      case pb::ControlMessage::kForwardedReports:
+        nodes_.handle_forwarded_reports(message.forwarded_reports());
+        return advance_creations();
+      case pb::ControlMessage::kProbe:
+        return nodes_.handle_probe(source);
+      case pb::ControlMessage::kLookupRequest:
+        return nodes_.handle_lookup(source, message.lookup_request());
+      case pb::ControlMessage::kFleetSummary:
+        return state_.get_monitor().handle_summary(source, message.fleet_summary());
+      default:
+        return;
+    }
+  }
+
+  // A report may complete a creation. With many in progress, the next store result or tick does.
+  void advance_creations() {
+    if (admin_.get_operation_count() <= kMaxEagerOperationCount) admin_.advance_operations();
+  }
+
+  void handle_store_change() {
+    state_.apply_store_changes();
+    register_controller();
+    nodes_.answer_lookups();
+    admin_.advance_operations();
+  }
+
+  void register_controller() {
+    StoreMirror& mirror = state_.get_mirror();
+    if (!mirror.is_fresh() ||
+        !registration_throttle_.try_acquire(context_.get_time(), kRegistrationInterval)) {
+      return;
+    }
+    pb::NodeInfo self = context_.get_settings().self;
+    const auto stored = mirror.get_controllers().find(self.id());
+    if (stored != mirror.get_controllers().end()) {
+      self.set_version(stored->second.revision);
+      if (self.SerializeAsString() == stored->second.record.SerializeAsString()) return;
+    }
+    mirror.write_controller(context_.get_settings().self);
+  }
+
+  static constexpr std::size_t kMaxEagerOperationCount = 32;
+
+  ControllerContext context_;
+  ClusterState state_;
+  NodeService nodes_;
+  AdminService admin_;
+  RepairService repair_;
+  Throttle registration_throttle_;
+};
+
+ControllerCore::ControllerCore(ControllerSettings settings, std::uint64_t seed, MonotonicTime now)
+    : services_(std::make_unique<Services>(std::move(settings), seed, now)) {}
+
+ControllerCore::~ControllerCore() = default;
+
+std::vector<ControllerEffect> ControllerCore::handle(ControllerInput input, MonotonicTime now) {
+  return services_->handle(std::move(input), now);
+}
+
+bool ControllerCore::is_ready() const {
+  const ClusterState& state = services_->get_state();
+  return state.get_mirror().is_fresh() &&
+         state.get_monitor().get_up_cabinet_count() >= kReplicaCount;
+}
+
+bool ControllerCore::can_declare_failures() const {
+  return services_->get_state().get_monitor().can_declare_failures();
+}
+
+}  // namespace vmesh::control

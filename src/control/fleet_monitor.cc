@@ -1,0 +1,186 @@
+#include "control/fleet_monitor.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "control/ownership.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr std::size_t kShardCount = 256;
+constexpr Duration kSummaryInterval = 500ms;
+constexpr Duration kControllerTimeout = 2s;
+constexpr Duration kReportTimeout = 3s;
+// A longer interval between two inputs means that the process was paused.
+constexpr Duration kPauseThreshold = 1s;
+// Time for nodes to fail over to a new owner, and for its summary to arrive.
+constexpr Duration kTakeoverDelay = 2s;
+
+}  // namespace
+
+FleetMonitor::FleetMonitor(ControllerContext& context, const StoreMirror& mirror)
+    : context_(context),
+      mirror_(mirror),
+      input_time_(context.get_time()),
+      observation_start_time_(context.get_time()),
+      owners_change_time_(context.get_time()),
+      shard_owners_(kShardCount) {}
+
+void FleetMonitor::detect_pause() {
+  const MonotonicTime now = context_.get_time();
+  if (now - std::exchange(input_time_, now) > kPauseThreshold) observation_start_time_ = now;
+}
+
+void FleetMonitor::handle_tick() {
+  if (summary_throttle_.try_acquire(context_.get_time(), kSummaryInterval)) {
+    count_cabinets();
+    send_summary();
+  }
+  if (!hears_majority_) observation_start_time_ = context_.get_time();
+  update_owners();
+}
+
+void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& report) {
+  if (mirror_.find_node(node_id) == nullptr) return;
+  pb::NodeSummary summary;
+  summary.set_id(node_id);
+  for (const pb::PrimaryReport& primary : report.primaries()) {
+    summary.set_encoder_cores(summary.encoder_cores() + primary.cores());
+  }
+  summary.set_primary_count(static_cast<std::uint32_t>(report.primaries_size()));
+  summary.set_replica_count(static_cast<std::uint32_t>(report.replicas_size()));
+  summary.set_egress_bps(report.egress_bps());
+  summary.set_viewer_connection_count(report.viewer_connection_count());
+  summary.set_disk_unavailable(report.disk_unavailable());
+  summary.set_cpu_overloaded(report.cpu_overloaded());
+  update_node(std::move(summary), context_.get_time());
+  nodes_[node_id].direct_report_time = context_.get_time();
+}
+
+void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary) {
+  if (!mirror_.get_controllers().contains(controller_id)) return;
+  const MonotonicTime now = context_.get_time();
+  controllers_[controller_id] = {now, summary.accepts_ownership()};
+  for (const pb::NodeSummary& node : summary.nodes()) {
+    if (mirror_.find_node(node.id()) == nullptr) continue;
+    update_node(node, now - std::chrono::milliseconds(node.report_age_ms()));
+  }
+}
+
+void FleetMonitor::handle_registration(const NodeId& node_id) {
+  if (nodes_.contains(node_id)) return;
+  pb::NodeSummary summary;
+  summary.set_id(node_id);
+  update_node(std::move(summary), context_.get_time());
+}
+
+void FleetMonitor::update_node(pb::NodeSummary summary, MonotonicTime report_time) {
+  NodeState& state = nodes_[summary.id()];
+  if (report_time < state.report_time) return;
+  // The other controllers learn at the next tick that a node has appeared.
+  if (report_time - state.report_time >= kReportTimeout) summary_throttle_.reset();
+  state.report_time = report_time;
+  if (!summary.disk_unavailable()) {
+    state.disk_failure_time.reset();
+  } else if (!state.disk_failure_time) {
+    state.disk_failure_time = report_time;
+  }
+  state.summary = std::move(summary);
+}
+
+const FleetMonitor::NodeState& FleetMonitor::get_node_state(const NodeId& node_id) const {
+  static const NodeState unknown_state;
+  const auto node = nodes_.find(node_id);
+  return node == nodes_.end() ? unknown_state : node->second;
+}
+
+Duration FleetMonitor::get_report_age(const NodeId& node_id) const {
+  return context_.get_time() - get_node_state(node_id).report_time;
+}
+
+bool FleetMonitor::is_up(const NodeId& node_id) const {
+  const auto* node = mirror_.find_node(node_id);
+  return node != nullptr && !node->record.down() && get_report_age(node_id) < kReportTimeout;
+}
+
+bool FleetMonitor::is_controller_up(const NodeId& controller_id) const {
+  const auto controller = controllers_.find(controller_id);
+  return controller_id == context_.get_id() ||
+         (controller != controllers_.end() &&
+          context_.get_time() - controller->second.summary_time < kControllerTimeout);
+}
+
+void FleetMonitor::count_cabinets() {
+  std::set<std::string_view> expected_cabinets;
+  std::set<std::string_view> heard_cabinets;
+  std::set<std::string_view> up_cabinets;
+  for (const auto& [node_id, node] : mirror_.get_nodes()) {
+    const std::string& cabinet = node.record.info().cabinet();
+    const bool is_heard = get_report_age(node_id) < kReportTimeout;
+    if (is_heard || !node.record.down()) expected_cabinets.insert(cabinet);
+    if (is_heard) heard_cabinets.insert(cabinet);
+    if (is_heard && !node.record.down()) up_cabinets.insert(cabinet);
+  }
+  up_cabinet_count_ = up_cabinets.size();
+  // Exactly half suffices if those cabinets can hold a channel's three replicas.
+  const std::size_t tie_breaker = heard_cabinets.size() >= 3 ? 1 : 0;
+  hears_majority_ = 2 * heard_cabinets.size() + tie_breaker > expected_cabinets.size();
+}
+
+bool FleetMonitor::accepts_ownership() const {
+  return !is_degraded() &&
+         context_.get_time() - observation_start_time_ >= context_.get_settings().node_timeout;
+}
+
+bool FleetMonitor::can_declare_failures() const {
+  return accepts_ownership() && context_.get_time() - owners_change_time_ >= kTakeoverDelay;
+}
+
+void FleetMonitor::update_owners() {
+  std::set<NodeId> owners;
+  if (accepts_ownership()) owners.insert(context_.get_id());
+  for (const auto& [controller_id, state] : controllers_) {
+    if (state.accepts_ownership && is_controller_up(controller_id)) owners.insert(controller_id);
+  }
+  if (std::ranges::equal(owners, owners_)) return;
+  owners_.assign(owners.begin(), owners.end());
+  owners_change_time_ = context_.get_time();
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    shard_owners_[shard] = select_owner(std::to_string(shard));
+  }
+}
+
+NodeId FleetMonitor::select_owner(const std::string& key) const {
+  const auto owner = std::ranges::max_element(
+      owners_, {}, [&](const NodeId& id) { return get_owner_weight(id, key); });
+  return owner == owners_.end() ? NodeId() : *owner;
+}
+
+const NodeId& FleetMonitor::get_channel_owner(ChannelId channel_id) const {
+  return shard_owners_[(channel_id >> 1U) % kShardCount];  // Bit 0 of an id is always set.
+}
+
+bool FleetMonitor::owns_cabinet(const std::string& cabinet) const {
+  return select_owner(cabinet) == context_.get_id();
+}
+
+void FleetMonitor::send_summary() {
+  const MonotonicTime now = context_.get_time();
+  pb::ControlMessage message;
+  pb::FleetSummary* summary = message.mutable_fleet_summary();
+  summary->set_accepts_ownership(accepts_ownership());
+  for (const auto& [node_id, state] : nodes_) {
+    if (now - state.direct_report_time >= kReportTimeout) continue;
+    pb::NodeSummary* node = summary->add_nodes();
+    *node = state.summary;
+    node->set_report_age_ms(static_cast<std::uint32_t>((now - state.direct_report_time) / 1ms));
+  }
+  for (const auto& [controller_id, entry] : mirror_.get_controllers()) {
+    if (controller_id != context_.get_id()) context_.send(controller_id, message);
+  }
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/controller_context.h"
+#include "control/store_mirror.h"
+
+namespace vmesh::control {
+
+// Tracks which nodes and controllers are alive, from node reports and other controllers' summaries,
+// and derives which controller owns each cabinet and channel. Two controllers may disagree about an
+// owner; that costs only a failed compare-and-swap.
+class FleetMonitor {
+ public:
+  struct NodeState {
+    pb::NodeSummary summary;
+    MonotonicTime report_time = kDistantPast;
+    MonotonicTime direct_report_time = kDistantPast;  // Of a report to this controller.
+    std::optional<MonotonicTime> disk_failure_time;
+  };
+
+  FleetMonitor(ControllerContext& context, const StoreMirror& mirror);
+
+  // Call for every input, before handling it, so that a pause is noticed before any decision.
+  void detect_pause();
+  void handle_tick();
+  void handle_report(const NodeId& node_id, const pb::NodeReport& report);
+  void handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary);
+  // Counts a registration that another controller just wrote as a report.
+  void handle_registration(const NodeId& node_id);
+
+  [[nodiscard]] const NodeState& get_node_state(const NodeId& node_id) const;
+  [[nodiscard]] Duration get_report_age(const NodeId& node_id) const;
+  // True if the node has missed at most one report, and is not marked down.
+  [[nodiscard]] bool is_up(const NodeId& node_id) const;
+  [[nodiscard]] bool is_controller_up(const NodeId& controller_id) const;
+  [[nodiscard]] std::size_t get_up_cabinet_count() const { return up_cabinet_count_; }
+
+  // True if this controller cannot reach the store or most cabinets.
+  [[nodiscard]] bool is_degraded() const { return !mirror_.is_fresh() || !hears_majority_; }
+  // True if a missing report proves something about the node, and not about this controller.
+  [[nodiscard]] bool can_declare_failures() const;
+
+  // Controllers that accept ownership, in order of id. May exclude this one, and may be empty.
+  [[nodiscard]] const std::vector<NodeId>& get_owners() const { return owners_; }
+  // Returns an empty id if there is no owner.
+  [[nodiscard]] const NodeId& get_channel_owner(ChannelId channel_id) const;
+  [[nodiscard]] bool owns_cabinet(const std::string& cabinet) const;
+
+ private:
+  struct ControllerState {
+    MonotonicTime summary_time = kDistantPast;
+    bool accepts_ownership = false;
+  };
+
+  void update_node(pb::NodeSummary summary, MonotonicTime report_time);
+  void count_cabinets();
+  [[nodiscard]] bool accepts_ownership() const;
+  void update_owners();
+  [[nodiscard]] NodeId select_owner(const std::string& key) const;
+  void send_summary();
+
+  ControllerContext& context_;
+  const StoreMirror& mirror_;
+  std::map<NodeId, NodeState> nodes_;
+  std::map<NodeId, ControllerState> controllers_;
+  std::size_t up_cabinet_count_ = 0;
+  bool hears_majority_ = false;
+
+  MonotonicTime input_time_;
+  MonotonicTime observation_start_time_;  // Last start, pause or loss of the majority.
+  std::vector<NodeId> owners_;
+  MonotonicTime owners_change_time_;
+  std::vector<NodeId> shard_owners_;
+  Throttle summary_throttle_;
+};
+
+}  // namespace vmesh::control

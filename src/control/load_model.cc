@@ -1,0 +1,144 @@
+#include "control/load_model.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "core/digest.h"
+
+namespace vmesh::control {
+namespace {
+
+// The rest of a node's CPU is for replicas and viewers.
+constexpr double kEncoderBudgetFraction = 0.75;
+// What a primary costs besides its encoder. It also spreads source renditions evenly.
+constexpr Microcores kPrimaryOverhead = 10'000;
+
+}  // namespace
+
+Microcores get_rendition_cost(const pb::ChannelRecord& record,
+                              const pb::RenditionConfig& rendition) {
+  const double frames_per_second =
+      record.frames_per_second() > 0 ? record.frames_per_second() : kDefaultFramesPerSecond;
+  return kPrimaryOverhead +
+         static_cast<Microcores>(rendition.cpu_us_per_frame() * frames_per_second);
+}
+
+LoadModel::Takeover LoadModel::Node::get_takeover(std::size_t lost_cabinet_index) const {
+  const auto takeover = takeovers.find(lost_cabinet_index);
+  return takeover == takeovers.end() ? Takeover{} : takeover->second;
+}
+
+Microcores LoadModel::Node::get_max_takeover_load() const {
+  Microcores max_load = 0;
+  for (const auto& [index, takeover] : takeovers) max_load = std::max(max_load, takeover.load);
+  return max_load;
+}
+
+void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable) {
+  const auto [node_index, is_new] = node_indexes_.try_emplace(info.id(), nodes_.size());
+  if (is_new) nodes_.push_back({.id = info.id(), .id_hash = compute_hash(info.id())});
+  Node& node = nodes_[node_index->second];
+  if (node.health == NodeHealth::kHealthy) --cabinets_[node.cabinet_index].healthy_node_count;
+
+  node.cabinet_index = cabinet_indexes_.try_emplace(info.cabinet(), cabinets_.size()).first->second;
+  cabinets_.resize(cabinet_indexes_.size());
+  node.slot = info.slot();
+  node.budget =
+      std::max<Microcores>(1, static_cast<Microcores>(info.cores() * kEncoderBudgetFraction * 1e6));
+  node.health = health;
+  node.disk_unavailable = disk_unavailable;
+  if (health == NodeHealth::kHealthy) ++cabinets_[node.cabinet_index].healthy_node_count;
+}
+
+void LoadModel::set_channel(const pb::ChannelRecord& record) {
+  const pb::ChannelConfig& config = record.config();
+  remove_channel(config.name());
+  if (config.deleted()) return;
+
+  std::vector<Role>& roles = channel_roles_[config.name()];
+  const auto add_role = [&](const NodeId& node_id, Role role) {
+    const auto index = node_indexes_.find(node_id);
+    if (index == node_indexes_.end()) return;
+    role.node_index = index->second;
+    role.cabinet_index = nodes_[index->second].cabinet_index;
+    apply_role(role, 1);
+    roles.push_back(role);
+  };
+  for (const NodeId& node_id : get_members(config.membership())) {
+    add_role(node_id, {Role::Kind::kReplica});
+    if (!contains_node(config.membership().replicas(), node_id) ||
+        contains_node(record.backfilling_replicas(), node_id)) {
+      add_role(node_id, {Role::Kind::kRepair});
+    }
+  }
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    const Node* primary =
+        rendition.candidates().empty() ? nullptr : find_node(rendition.candidates(0));
+    if (primary == nullptr) continue;
+    for (int rank = 0; rank < rendition.candidates_size(); ++rank) {
+      const Role::Kind standby_kind = rank == 1 ? Role::Kind::kFirstStandby : Role::Kind::kStandby;
+      add_role(rendition.candidates(rank), {.kind = rank == 0 ? Role::Kind::kPrimary : standby_kind,
+                                            .primary_cabinet_index = primary->cabinet_index,
+                                            .cost = get_rendition_cost(record, rendition)});
+    }
+  }
+}
+
+void LoadModel::remove_channel(const std::string& name) {
+  const auto channel = channel_roles_.find(name);
+  if (channel == channel_roles_.end()) return;
+  for (const Role& role : channel->second) apply_role(role, -1);
+  channel_roles_.erase(channel);
+}
+
+void LoadModel::apply_role(const Role& role, int sign) {
+  Node& node = nodes_[role.node_index];
+  switch (role.kind) {
+    case Role::Kind::kPrimary:
+      node.primary_load += sign * role.cost;
+      break;
+    case Role::Kind::kFirstStandby: {
+      node.standby_count += sign;
+      Takeover& takeover = node.takeovers[role.primary_cabinet_index];
+      takeover.count += sign;
+      takeover.load += sign * role.cost;
+      if (takeover.count == 0) node.takeovers.erase(role.primary_cabinet_index);
+      std::vector<int>& counts = cabinets_[role.primary_cabinet_index].takeover_counts;
+      counts.resize(cabinets_.size());
+      counts[role.cabinet_index] += sign;
+      break;
+    }
+    case Role::Kind::kStandby:
+      node.standby_count += sign;
+      break;
+    case Role::Kind::kReplica:
+      node.replica_count += sign;
+      break;
+    case Role::Kind::kRepair:
+      node.repair_count += sign;
+      break;
+  }
+}
+
+const LoadModel::Node* LoadModel::find_node(const NodeId& node_id) const {
+  const auto index = node_indexes_.find(node_id);
+  return index == node_indexes_.end() ? nullptr : &nodes_[index->second];
+}
+
+NodeHealth LoadModel::get_health(const NodeId& node_id) const {
+  const Node* node = find_node(node_id);
+  return node == nullptr ? NodeHealth::kDown : node->health;
+}
+
+int LoadModel::count_healthy_cabinets() const {
+  return static_cast<int>(std::ranges::count_if(
+      cabinets_, [](const Cabinet& cabinet) { return cabinet.healthy_node_count > 0; }));
+}
+
+std::vector<int> LoadModel::get_takeover_counts(std::size_t lost_cabinet_index) const {
+  std::vector<int> counts = cabinets_[lost_cabinet_index].takeover_counts;
+  counts.resize(cabinets_.size());
+  return counts;
+}
+
+}  // namespace vmesh::control

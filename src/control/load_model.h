@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+#include "proto/control.pb.h"
+
+namespace vmesh::control {
+
+using Microcores = std::int64_t;  // CPU microseconds per second.
+
+inline constexpr double kDefaultFramesPerSecond = 30;
+
+// Ordered from best to worst for receiving a role.
+enum class NodeHealth : std::uint8_t {
+  kHealthy,
+  kSuppressed,  // Up, but flapped recently. Chosen only if no healthy node qualifies.
+  kSilent,      // Not heard recently. Keeps its roles and gets no new one.
+  kDown,        // Marked down in the store.
+};
+
+// Returns the CPU that the primary of `rendition` needs.
+[[nodiscard]] Microcores get_rendition_cost(const pb::ChannelRecord& record,
+                                            const pb::RenditionConfig& rendition);
+
+// The load that the configured roles put on each node, now and after the loss of a cabinet. It
+// counts a rendition's first candidate as its primary.
+class LoadModel {
+ public:
+  struct Takeover {
+    int count = 0;
+    Microcores load = 0;
+  };
+  struct Node {
+    NodeId id;
+    std::uint64_t id_hash = 0;
+    std::size_t cabinet_index = 0;
+    std::uint32_t slot = 0;
+    Microcores budget = 0;
+    NodeHealth health = NodeHealth::kSilent;
+    bool disk_unavailable = false;
+
+    Microcores primary_load = 0;
+    int standby_count = 0;
+    int replica_count = 0;
+    int repair_count = 0;  // Replicas that are still copying data to this node.
+    // By cabinet index: the renditions that move here if that cabinet is lost. No zero counts.
+    std::map<std::size_t, Takeover> takeovers;
+
+    [[nodiscard]] Takeover get_takeover(std::size_t lost_cabinet_index) const;
+    [[nodiscard]] Microcores get_max_takeover_load() const;
+  };
+
+  void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable);
+  // Replaces the roles of the channel with this name. Ignores roles on unknown nodes.
+  void set_channel(const pb::ChannelRecord& record);
+  void remove_channel(const std::string& name);
+
+  [[nodiscard]] const std::vector<Node>& get_nodes() const { return nodes_; }
+  [[nodiscard]] const Node* find_node(const NodeId& node_id) const;
+  // Returns kDown for an unknown node.
+  [[nodiscard]] NodeHealth get_health(const NodeId& node_id) const;
+  // Cabinets with at least one healthy node.
+  [[nodiscard]] int count_healthy_cabinets() const;
+  // By cabinet index: the number of renditions that move there if `lost_cabinet_index` is lost.
+  [[nodiscard]] std::vector<int> get_takeover_counts(std::size_t lost_cabinet_index) const;
+
+ private:
+  struct Role {
+    enum class Kind : std::uint8_t { kPrimary, kFirstStandby, kStandby, kReplica, kRepair };
+    Kind kind = Kind::kPrimary;
+    std::size_t node_index = 0;
+    std::size_t cabinet_index = 0;
+    std::size_t primary_cabinet_index = 0;  // kFirstStandby only.
+    Microcores cost = 0;
+  };
+  struct Cabinet {
+    int healthy_node_count = 0;
+    std::vector<int> takeover_counts;  // May be shorter than cabinets_.
+  };
+
+  // `sign` is 1 to add the role, and -1 to remove it.
+  void apply_role(const Role& role, int sign);
+
+  std::vector<Node> nodes_;
+  std::map<NodeId, std::size_t> node_indexes_;
+  std::vector<Cabinet> cabinets_;
+  std::map<std::string, std::size_t> cabinet_indexes_;
+  std::map<std::string, std::vector<Role>> channel_roles_;
+};
+
+}  // namespace vmesh::control

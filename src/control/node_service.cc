@@ -1,0 +1,157 @@
+#include "control/node_service.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr std::size_t kMaxNodeCount = 20'000;
+constexpr std::size_t kMaxPendingLookupCount = 16384;
+constexpr Duration kLookupTimeout = 1s;
+constexpr double kMaxCores = 1e6;
+// Bounds the writes that two processes with one id can cause.
+constexpr Duration kMinRegistrationInterval = 2s;
+
+}  // namespace
+
+void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& request) {
+  const pb::NodeInfo& node = request.node();
+  const StoreMirror& mirror = state_.get_mirror();
+  const bool is_known = mirror.find_node(source) != nullptr;
+  if (node.id() != source || !is_valid_name(source) || !is_valid_name(node.cabinet()) ||
+      !(node.cores() >= 0 && node.cores() <= kMaxCores) ||
+      (!is_known && mirror.get_nodes().size() >= kMaxNodeCount)) {
+    if (rejection_throttle_.try_acquire(context_.get_time(), 1s)) {
+      context_.emit(Event{.severity = Severity::kWarning,
+                          .name = "registration_rejected",
+                          .detail = fmt::format(
+                              "source={}, id={}, cabinet={}, cores={}, node_count={}", source,
+                              node.id(), node.cabinet(), node.cores(), mirror.get_nodes().size())});
+    }
+    return;
+  }
+  if (!is_known) context_.emit(UpdatePeer{node});
+  register_node(node);
+  state_.get_monitor().handle_report(source, request.report());
+  if (is_known) route_channel_reports(source, request.report());
+
+  pb::ControlMessage message;
+  *message.mutable_report_response() = mirror.create_delta(request.revision());
+  // Before its registration commits, a node stays with any controller that can write it.
+  message.mutable_report_response()->set_degraded(is_known ? state_.get_monitor().is_degraded()
+                                                           : !mirror.is_fresh());
+  context_.send(source, std::move(message));
+}
+
+void NodeService::register_node(const pb::NodeInfo& node) {
+  StoreMirror& mirror = state_.get_mirror();
+  pb::NodeRecord record;
+  pb::NodeInfo info = node;
+  if (const auto* stored = mirror.find_node(node.id())) {
+    info.set_suppressed(stored->record.info().suppressed());
+    info.set_version(stored->revision);
+    if (info.SerializeAsString() == stored->record.info().SerializeAsString() ||
+        context_.get_time() - stored->update_time < kMinRegistrationInterval) {
+      return;
+    }
+    record = stored->record;
+  }
+  if (!mirror.can_write_node(node.id())) return;
+  *record.mutable_info() = std::move(info);
+  mirror.write_node(std::move(record), [this, node] {
+    context_.emit(Event{.name = "node_registered",
+                        .detail = fmt::format("node={}, cabinet={}, host={}", node.id(),
+                                              node.cabinet(), node.host())});
+  });
+}
+
+void NodeService::route_channel_reports(const NodeId& source, const pb::NodeReport& report) {
+  const FleetMonitor& monitor = state_.get_monitor();
+  const auto is_remote = [&](const NodeId& id) { return !id.empty() && id != context_.get_id(); };
+  bool is_urgent = false;
+  for (const pb::ReplicaReport& replica : report.replicas()) {
+    state_.get_reports().add_replica(source, replica, context_.get_time());
+    if (state_.is_initialized(replica.channel_id())) {
+      const NodeId& owner = monitor.get_channel_owner(replica.channel_id());
+      if (is_remote(owner)) *get_forwarded_entry(owner, source).add_replicas() = replica;
+    } else if (replica.active()) {
+      // The controller that is creating the channel may be any of them.
+      is_urgent = true;
+      for (const auto& [id, entry] : state_.get_mirror().get_controllers()) {
+        if (is_remote(id)) *get_forwarded_entry(id, source).add_replicas() = replica;
+      }
+    }
+  }
+  for (const pb::PrimaryReport& primary : report.primaries()) {
+    state_.get_reports().add_primary(source, primary, context_.get_time());
+    const NodeId& owner = monitor.get_channel_owner(primary.channel_id());
+    if (is_remote(owner)) *get_forwarded_entry(owner, source).add_primaries() = primary;
+  }
+  if (is_urgent) send_forwarded_reports();
+}
+
+pb::ForwardedReports::Entry& NodeService::get_forwarded_entry(const NodeId& controller_id,
+                                                              const NodeId& node_id) {
+  auto& entries = *forwarded_reports_[controller_id].mutable_forwarded_reports()->mutable_entries();
+  if (entries.empty() || entries.rbegin()->node_id() != node_id) {
+    entries.Add()->set_node_id(node_id);
+  }
+  return *entries.rbegin();
+}
+
+void NodeService::send_forwarded_reports() {
+  for (auto& [controller_id, message] : std::exchange(forwarded_reports_, {})) {
+    context_.send(controller_id, std::move(message));
+  }
+}
+
+void NodeService::handle_forwarded_reports(const pb::ForwardedReports& forwarded) {
+  for (const pb::ForwardedReports::Entry& entry : forwarded.entries()) {
+    for (const pb::ReplicaReport& replica : entry.replicas()) {
+      state_.get_reports().add_replica(entry.node_id(), replica, context_.get_time());
+    }
+    for (const pb::PrimaryReport& primary : entry.primaries()) {
+      state_.get_reports().add_primary(entry.node_id(), primary, context_.get_time());
+    }
+  }
+}
+
+void NodeService::handle_probe(const NodeId& source) {
+  pb::ControlMessage message;
+  message.mutable_report_response()->set_degraded(state_.get_monitor().is_degraded());
+  context_.send(source, std::move(message));
+}
+
+void NodeService::handle_lookup(const NodeId& source, const pb::LookupRequest& request) {
+  if (lookups_.size() >= kMaxPendingLookupCount || !is_valid_name(request.name())) return;
+  lookups_.push_back({source, request, state_.get_mirror().request_barrier(),
+                      context_.get_time() + kLookupTimeout});
+}
+
+void NodeService::answer_lookups() {
+  const StoreMirror& mirror = state_.get_mirror();
+  for (; !lookups_.empty() && mirror.has_passed(lookups_.front().barrier); lookups_.pop_front()) {
+    const PendingLookup& lookup = lookups_.front();
+    pb::ControlMessage message;
+    pb::LookupResponse* response = message.mutable_lookup_response();
+    response->set_token(lookup.request.token());
+    response->set_name(lookup.request.name());
+    if (const pb::ChannelRecord* record = mirror.find_channel(lookup.request.name())) {
+      *response->mutable_entries() = state_.create_entries(record->config());
+    }
+    context_.send(lookup.source, std::move(message));
+  }
+}
+
+void NodeService::handle_tick() {
+  send_forwarded_reports();
+  while (!lookups_.empty() && lookups_.front().deadline <= context_.get_time()) {
+    lookups_.pop_front();
+  }
+}
+
+}  // namespace vmesh::control

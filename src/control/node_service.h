@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "control/cluster_state.h"
+
+namespace vmesh::control {
+
+// The controller's side of Agent: registers nodes, answers their reports and lookups, and forwards
+// what they report about a channel to its owner.
+class NodeService {
+ public:
+  NodeService(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
+
+  void handle_report(const NodeId& source, const pb::ReportRequest& request);
+  void handle_probe(const NodeId& source);
+  void handle_lookup(const NodeId& source, const pb::LookupRequest& request);
+  void handle_forwarded_reports(const pb::ForwardedReports& forwarded);
+  void handle_tick();
+  // Answers the lookups whose read barrier has passed.
+  void answer_lookups();
+
+ private:
+  struct PendingLookup {
+    NodeId source;
+    pb::LookupRequest request;
+    std::uint64_t barrier = 0;
+    MonotonicTime deadline;
+  };
+
+  void register_node(const pb::NodeInfo& node);
+  void route_channel_reports(const NodeId& source, const pb::NodeReport& report);
+  pb::ForwardedReports::Entry& get_forwarded_entry(const NodeId& controller_id,
+                                                   const NodeId& node_id);
+  void send_forwarded_reports();
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  std::deque<PendingLookup> lookups_;
+  std::map<NodeId, pb::ControlMessage> forwarded_reports_;  // By controller, until the next tick.
+  Throttle rejection_throttle_;
+};
+
+}  // namespace vmesh::control

@@ -1,0 +1,244 @@
+#include "control/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "core/digest.h"
+
+namespace vmesh::control {
+namespace {
+
+using Node = LoadModel::Node;
+
+// Which nodes qualify for one role.
+struct Constraints {
+  std::vector<std::size_t> excluded_cabinet_indexes;
+  NodeHealth worst_health = NodeHealth::kSuppressed;
+  bool requires_disk = false;
+  const Node* excluded_node = nullptr;
+  const std::set<NodeId>* avoided_nodes = nullptr;
+  std::uint64_t seed = 0;
+};
+
+template <typename Range>
+std::vector<std::size_t> get_cabinet_indexes(const LoadModel& model, const Range& node_ids) {
+  std::vector<std::size_t> indexes;
+  for (const NodeId& node_id : node_ids) {
+    if (const Node* node = model.find_node(node_id)) indexes.push_back(node->cabinet_index);
+  }
+  return indexes;
+}
+
+// Returns the qualifying node with the lowest score, preferring healthy ones, or null.
+template <typename GetScore>
+const Node* choose_node(const LoadModel& model, const Constraints& constraints,
+                        const GetScore& get_score) {
+  const auto get_rank = [&](const Node& node) {
+    const bool is_avoided =
+        constraints.avoided_nodes != nullptr && constraints.avoided_nodes->contains(node.id);
+    const std::uint64_t tie_breaker = (node.id_hash ^ constraints.seed) * 0x9E3779B97F4A7C15ULL;
+    return std::tuple(is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
+                      tie_breaker);
+  };
+  const Node* best = nullptr;
+  decltype(get_rank(*best)) best_rank;
+  for (const Node& node : model.get_nodes()) {
+    if (node.health > constraints.worst_health || &node == constraints.excluded_node ||
+        (constraints.requires_disk && node.disk_unavailable) ||
+        std::ranges::count(constraints.excluded_cabinet_indexes, node.cabinet_index) != 0) {
+      continue;
+    }
+    const auto rank = get_rank(node);
+    if (best == nullptr || rank < best_rank) {
+      best = &node;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+std::optional<NodeId> get_id(const Node* node) {
+  return node == nullptr ? std::nullopt : std::optional(node->id);
+}
+
+double get_utilization(const Node& node, Microcores added_load) {
+  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
+}
+
+// Returns 0 if `added_load` fits into the node's budget.
+double get_overload(const Node& node, Microcores added_load) {
+  return std::max(0.0, get_utilization(node, added_load) - 1);
+}
+
+// How the first standbys of one cabinet's primaries are spread over the other cabinets.
+class TakeoverSpread {
+ public:
+  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count)
+      : cabinet_index_(cabinet_index), counts_(model.get_takeover_counts(cabinet_index)) {
+    const double even_share = std::accumulate(counts_.begin(), counts_.end(), added_count) /
+                              std::max(1.0, model.count_healthy_cabinets() - 1.0);
+    target_count_ = static_cast<int>(std::ceil(even_share)) + 1;
+    max_count_ = static_cast<int>(std::ceil(1.5 * even_share)) + 1;
+  }
+
+  [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
+  [[nodiscard]] int get_target_count() const { return target_count_; }
+  [[nodiscard]] int get_max_count() const { return max_count_; }
+  [[nodiscard]] double get_takeover_overload(const Node& node, Microcores added_load) const {
+    return get_overload(node, node.get_takeover(cabinet_index_).load + added_load);
+  }
+
+  // Scores `node` as the first standby of one more rendition. Lower is better.
+  [[nodiscard]] auto get_score(const Node& node, Microcores cost, std::uint32_t slot) const {
+    const int count = get_count(node);
+    const LoadModel::Takeover takeover = node.get_takeover(cabinet_index_);
+    return std::tuple(count >= max_count_, get_overload(node, takeover.load + cost),
+                      count >= target_count_, takeover.count, node.slot != slot, count,
+                      get_utilization(node, node.get_max_takeover_load() + cost));
+  }
+
+ private:
+  std::size_t cabinet_index_;
+  std::vector<int> counts_;
+  int target_count_ = 0;  // Per cabinet, unless CPU is short.
+  int max_count_ = 0;     // Per cabinet, in any case.
+};
+
+const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecord& record,
+                                  const pb::RenditionConfig& rendition, Constraints constraints) {
+  const std::uint32_t slot = record.config().slot();
+  const Microcores cost = get_rendition_cost(record, rendition);
+  const std::vector<std::size_t> cabinets = get_cabinet_indexes(model, rendition.candidates());
+  constraints.excluded_cabinet_indexes = cabinets;
+  constraints.seed = compute_hash(rendition.name(), record.config().id() + cabinets.size());
+
+  if (cabinets.empty()) {
+    return choose_node(model, constraints, [&](const Node& node) {
+      // Room for takeovers counts only among the nodes that can run the primary at all.
+      const bool lacks_reserve = get_overload(node, node.get_max_takeover_load() + cost) > 0;
+      return std::tuple(get_overload(node, cost), lacks_reserve,
+                        !lacks_reserve && node.slot != slot, get_utilization(node, cost));
+    });
+  }
+  // A second standby becomes the first standby of the candidate before it.
+  const TakeoverSpread spread(model, cabinets.back(), 1);
+  if (cabinets.size() == 1) {
+    return choose_node(model, constraints,
+                       [&](const Node& node) { return spread.get_score(node, cost, slot); });
+  }
+  return choose_node(model, constraints, [&](const Node& node) {
+    return std::tuple(get_overload(node, cost) > 0, node.slot != slot, node.standby_count,
+                      spread.get_count(node));
+  });
+}
+
+// Returns the least loaded slot, preferring slots that three cabinets have.
+std::uint32_t choose_slot(const LoadModel& model, ChannelId channel_id) {
+  struct SlotLoad {
+    int node_count = 0;
+    int replica_count = 0;
+    Microcores load = 0;
+    Microcores budget = 0;
+  };
+  std::map<std::uint32_t, SlotLoad> slots;
+  for (const Node& node : model.get_nodes()) {
+    if (node.health != NodeHealth::kHealthy) continue;
+    SlotLoad& slot = slots[node.slot];
+    ++slot.node_count;
+    slot.replica_count += node.replica_count;
+    slot.load += node.primary_load;
+    slot.budget += node.budget;
+  }
+  const auto best = std::ranges::min_element(slots, {}, [&](const auto& entry) {
+    const SlotLoad& slot = entry.second;
+    return std::tuple(slot.node_count < kReplicaCount,
+                      static_cast<double>(slot.load) / static_cast<double>(slot.budget),
+                      static_cast<double>(slot.replica_count) / slot.node_count,
+                      compute_hash({}, channel_id + entry.first));
+  });
+  return best == slots.end() ? 0 : best->first;
+}
+
+}  // namespace
+
+bool place_channel(LoadModel& model, pb::ChannelRecord& record,
+                   const std::set<NodeId>& avoided_nodes) {
+  pb::ChannelConfig& config = *record.mutable_config();
+  model.remove_channel(config.name());
+  config.set_slot(choose_slot(model, config.id()));
+  config.clear_membership();
+  config.mutable_membership()->set_number(1);
+  Constraints constraints{
+      .requires_disk = true, .avoided_nodes = &avoided_nodes, .seed = config.id()};
+  for (int index = 0; index < kReplicaCount; ++index) {
+    const Node* replica = choose_node(model, constraints, [&](const Node& node) {
+      return std::tuple(node.slot != config.slot(), node.replica_count);
+    });
+    if (replica == nullptr) return false;
+    config.mutable_membership()->add_replicas(replica->id);
+    constraints.excluded_cabinet_indexes.push_back(replica->cabinet_index);
+  }
+
+  for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_candidates();
+  for (pb::RenditionConfig& rendition : *config.mutable_renditions()) {
+    // The replicas' three cabinets qualify, so there is always a next candidate.
+    for (int rank = 0; rank < kCandidateCount; ++rank) {
+      rendition.add_candidates(
+          choose_next_candidate(model, record, rendition, {.avoided_nodes = &avoided_nodes})->id);
+    }
+    model.set_channel(record);
+  }
+  return true;
+}
+
+std::optional<NodeId> choose_candidate(const LoadModel& model, const pb::ChannelRecord& record,
+                                       const pb::RenditionConfig& rendition,
+                                       NodeHealth worst_health) {
+  return get_id(choose_next_candidate(model, record, rendition, {.worst_health = worst_health}));
+}
+
+std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
+                                                 const pb::ChannelConfig& config,
+                                                 const NodeId& old_member) {
+  std::vector<NodeId> remaining(config.membership().replicas().begin(),
+                                config.membership().replicas().end());
+  std::erase(remaining, old_member);
+  const Constraints constraints{.excluded_cabinet_indexes = get_cabinet_indexes(model, remaining),
+                                .requires_disk = true,
+                                .excluded_node = model.find_node(old_member),
+                                .seed = compute_hash({}, config.id() + config.version())};
+  return get_id(choose_node(model, constraints, [&](const Node& node) {
+    return std::tuple(node.repair_count, node.slot != config.slot(), node.replica_count);
+  }));
+}
+
+std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::ChannelRecord& record,
+                                            const pb::RenditionConfig& rendition) {
+  const Node& primary = *model.find_node(rendition.candidates(0));
+  const Node& standby = *model.find_node(rendition.candidates(1));
+  const TakeoverSpread spread(model, primary.cabinet_index, 0);
+  const int count = spread.get_count(standby);
+  if (count <= spread.get_target_count() && spread.get_takeover_overload(standby, 0) == 0) {
+    return std::nullopt;
+  }
+  const Microcores cost = get_rendition_cost(record, rendition);
+  const Constraints constraints{
+      .excluded_cabinet_indexes = {primary.cabinet_index, standby.cabinet_index},
+      .worst_health = NodeHealth::kHealthy,
+      .seed = compute_hash(rendition.name(), record.config().id())};
+  const Node* best = choose_node(model, constraints, [&](const Node& node) {
+    return spread.get_score(node, cost, record.config().slot());
+  });
+  if (best == nullptr) return std::nullopt;
+  const bool fits = spread.get_count(*best) < spread.get_target_count() &&
+                    spread.get_takeover_overload(*best, cost) == 0;
+  const bool restores_bound =
+      count > spread.get_max_count() && spread.get_count(*best) < spread.get_max_count();
+  return fits || restores_bound ? std::optional(best->id) : std::nullopt;
+}
+
+}  // namespace vmesh::control

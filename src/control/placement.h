@@ -1,0 +1,41 @@
+#pragma once
+
+// Chooses nodes for a channel's roles. The results depend only on the arguments; ties are broken by
+// a hash of the channel id. No function chooses a node that is silent or down.
+
+#include <optional>
+#include <set>
+
+#include "control/load_model.h"
+
+namespace vmesh::control {
+
+inline constexpr int kReplicaCount = 3;
+inline constexpr int kCandidateCount = 3;
+
+// Sets the slot, the replicas and the candidates of `record`, and adds them to `model`. Nodes in
+// `avoided_nodes` rank as suppressed. If CPU is short, it uses the least loaded nodes. Returns
+// false, with the channel removed from `model`, unless three cabinets have a node with a disk.
+[[nodiscard]] bool place_channel(LoadModel& model, pb::ChannelRecord& record,
+                                 const std::set<NodeId>& avoided_nodes = {});
+
+// Returns the best node to append to the candidates of `rendition`: in a cabinet that has none of
+// them, and with a health no worse than `worst_health`.
+[[nodiscard]] std::optional<NodeId> choose_candidate(const LoadModel& model,
+                                                     const pb::ChannelRecord& record,
+                                                     const pb::RenditionConfig& rendition,
+                                                     NodeHealth worst_health);
+
+// Returns a node to replace the replica `old_member`, in neither other replica's cabinet.
+[[nodiscard]] std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
+                                                               const pb::ChannelConfig& config,
+                                                               const NodeId& old_member);
+
+// Returns a better first standby if the loss of the primary's cabinet would send too many
+// renditions to the current one's cabinet, or overload its node. Applying the results repeatedly
+// reaches a fixed point. Requires at least two candidates, both in `model`.
+[[nodiscard]] std::optional<NodeId> choose_better_standby(const LoadModel& model,
+                                                          const pb::ChannelRecord& record,
+                                                          const pb::RenditionConfig& rendition);
+
+}  // namespace vmesh::control

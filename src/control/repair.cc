@@ -1,0 +1,252 @@
+#include "control/repair.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "control/placement.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+// One outage suppresses a node for 8 s after its return, and many for at most 68 s.
+constexpr double kPenaltyPerOutage = 1;
+constexpr double kMaxPenalty = 8;
+constexpr double kReusePenalty = 0.75;
+constexpr Duration kPenaltyHalfLife = 20s;
+
+constexpr Duration kJointPhaseTimeout = 40s;
+constexpr int kMaxRetiringReplicaCount = 3;
+constexpr double kFrameRateTolerance = 0.2;
+constexpr double kMaxFramesPerSecond = 1000;
+
+using NodeIds = google::protobuf::RepeatedPtrField<std::string>;
+
+void remove_node(NodeIds& node_ids, const NodeId& node_id) {
+  node_ids.erase(std::remove(node_ids.begin(), node_ids.end(), node_id), node_ids.end());
+}
+
+// Returns the first node of `left` that `right` lacks, or an empty id.
+NodeId find_difference(const NodeIds& left, const NodeIds& right) {
+  const auto node_id = std::find_if(left.begin(), left.end(),
+                                    [&](const NodeId& id) { return !contains_node(right, id); });
+  return node_id == left.end() ? NodeId() : *node_id;
+}
+
+RepairStep advance_membership(pb::Membership& membership, std::string_view name,
+                              const NodeId& old_member, const NodeId& new_member) {
+  membership.set_number(membership.number() + 1);
+  return {name, fmt::format("old_member={}, new_member={}, membership_number={}", old_member,
+                            new_member, membership.number())};
+}
+
+std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
+                                            const ChannelReports& reports,
+                                            Duration membership_age) {
+  pb::Membership& membership = *record.mutable_config()->mutable_membership();
+  const NodeId old_member = find_difference(membership.replicas(), membership.next_replicas());
+  const NodeId new_member = find_difference(membership.next_replicas(), membership.replicas());
+  const pb::ReplicaReport& report = reports.get_replica(record.config().id(), new_member);
+  if (report.active() && report.reconciled_membership_number() == membership.number()) {
+    *membership.mutable_replicas() = membership.next_replicas();
+    membership.clear_next_replicas();
+    NodeIds& retiring = *membership.mutable_retiring_replicas();
+    remove_node(retiring, new_member);
+    if (retiring.size() >= kMaxRetiringReplicaCount) retiring.erase(retiring.begin());
+    membership.add_retiring_replicas(old_member);
+    remove_node(*record.mutable_backfilling_replicas(), old_member);
+    record.add_backfilling_replicas(new_member);
+    return advance_membership(membership, "replica_replaced", old_member, new_member);
+  }
+  // The new member reconciles with both remaining members, so it cannot finish without either.
+  const bool is_blocked = std::ranges::any_of(membership.next_replicas(), [&](const NodeId& id) {
+    return model.get_health(id) == NodeHealth::kDown ||
+           (id == new_member && model.find_node(id)->disk_unavailable);
+  });
+  if (!is_blocked && membership_age < kJointPhaseTimeout) return std::nullopt;
+  membership.clear_next_replicas();
+  return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
+}
+
+std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const LoadModel& model,
+                                            const ChannelReports& reports,
+                                            const NodeId& old_member) {
+  for (const NodeId& node_id : config.membership().replicas()) {
+    if (node_id != old_member && (model.get_health(node_id) > NodeHealth::kSuppressed ||
+                                  !reports.get_replica(config.id(), node_id).active())) {
+      return std::nullopt;
+    }
+  }
+  const std::optional<NodeId> new_member = choose_replacement_replica(model, config, old_member);
+  if (!new_member) return std::nullopt;
+  pb::Membership& membership = *config.mutable_membership();
+  for (const NodeId& node_id : membership.replicas()) {
+    membership.add_next_replicas(node_id == old_member ? *new_member : node_id);
+  }
+  return advance_membership(membership, "replica_replacement_started", old_member, *new_member);
+}
+
+// Returns the lease holder, unless it is unknown or marked down.
+const NodeId* find_holder(LogId log_id, const LoadModel& model, const ChannelReports& reports) {
+  const ChannelReports::Primary* primary = reports.find_primary(log_id);
+  if (primary == nullptr || model.get_health(primary->node_id) == NodeHealth::kDown) return nullptr;
+  return &primary->node_id;
+}
+
+// Rebuilds the candidates of `rendition`, which is part of `record`.
+void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& rendition,
+                        const NodeId* holder, const LoadModel& model) {
+  std::vector<NodeId> previous(rendition.candidates().begin(), rendition.candidates().end());
+  // A deposed primary ranks last: it may be on a link that flaps.
+  if (holder != nullptr && !previous.empty() && previous.front() != *holder) {
+    std::rotate(previous.begin(), previous.begin() + 1, previous.end());
+  }
+  rendition.clear_candidates();
+  const auto append = [&](const NodeId& node_id) {
+    const LoadModel::Node* node = model.find_node(node_id);
+    if (node == nullptr || rendition.candidates_size() == kCandidateCount) return;
+    for (const NodeId& other : rendition.candidates()) {
+      if (model.find_node(other)->cabinet_index == node->cabinet_index) return;
+    }
+    rendition.add_candidates(node_id);
+  };
+  const auto append_previous = [&](const auto& predicate) {
+    for (const NodeId& node_id : previous) {
+      if (predicate(model.get_health(node_id))) append(node_id);
+    }
+  };
+  const auto append_new = [&](NodeHealth worst_health) {
+    while (rendition.candidates_size() < kCandidateCount) {
+      const auto node_id = choose_candidate(model, record, rendition, worst_health);
+      if (!node_id) return;
+      rendition.add_candidates(*node_id);
+    }
+  };
+
+  if (holder != nullptr) append(*holder);
+  // If the holder is unknown, any candidate that is not down may be the holder.
+  append_previous([&](NodeHealth health) {
+    return health != NodeHealth::kDown && (holder == nullptr || health != NodeHealth::kSuppressed);
+  });
+  append_new(NodeHealth::kHealthy);
+  append_previous([](NodeHealth health) { return health != NodeHealth::kDown; });
+  append_new(NodeHealth::kSuppressed);
+  append_previous([](NodeHealth) { return true; });
+}
+
+std::string format_candidates(const pb::RenditionConfig& rendition) {
+  return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
+}
+
+}  // namespace
+
+std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
+                                             const NodeObservation& observation) {
+  const auto create_step = [&](std::string_view name, double penalty) {
+    record.set_flap_penalty(penalty);
+    return RepairStep{name,
+                      fmt::format("node={}, flap_penalty={:.2f}", record.info().id(), penalty)};
+  };
+  if (record.down()) {
+    if (observation.report_age >= observation.node_timeout / 2) return std::nullopt;
+    record.set_down(false);
+    return create_step("node_up", record.flap_penalty());
+  }
+  const double penalty = record.flap_penalty() * std::exp2(-to_seconds(observation.record_age) /
+                                                           to_seconds(kPenaltyHalfLife));
+  if (observation.report_age >= observation.node_timeout) {
+    record.set_down(true);
+    record.mutable_info()->set_suppressed(true);
+    return create_step("node_down", std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
+  }
+  if (!record.info().suppressed() || penalty >= kReusePenalty ||
+      observation.report_age >= observation.node_timeout / 2) {
+    return std::nullopt;
+  }
+  record.mutable_info()->set_suppressed(false);
+  return create_step("node_stable", penalty);
+}
+
+std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const LoadModel& model,
+                                            const ChannelReports& reports,
+                                            const MembershipObservation& observation) {
+  pb::ChannelConfig& config = *record.mutable_config();
+  pb::Membership& membership = *config.mutable_membership();
+  if (!membership.next_replicas().empty()) {
+    return leave_joint_phase(record, model, reports, observation.membership_age);
+  }
+  for (const NodeId& node_id : membership.replicas()) {
+    if (!observation.is_lost(node_id)) continue;
+    if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
+  }
+  const auto has_backfilled = [&](const NodeId& node_id) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+    return report.active() && report.backfilled();
+  };
+  if (membership.retiring_replicas().empty() ||
+      !std::ranges::all_of(record.backfilling_replicas(), has_backfilled)) {
+    return std::nullopt;
+  }
+  RepairStep step{"replica_backfilled",
+                  fmt::format("released=[{}]", fmt::join(membership.retiring_replicas(), ","))};
+  membership.clear_retiring_replicas();
+  record.clear_backfilling_replicas();
+  return step;
+}
+
+std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel& model,
+                                            const ChannelReports& reports) {
+  std::vector<std::string> changes;
+  LogId log_id{record.config().id(), kFrameLog};
+  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
+    ++log_id.number;
+    const NodeIds previous = rendition.candidates();
+    rebuild_candidates(record, rendition, find_holder(log_id, model, reports), model);
+    if (std::ranges::equal(previous, rendition.candidates())) continue;
+    changes.push_back(format_candidates(rendition));
+    model.set_channel(record);
+  }
+  if (changes.empty()) return std::nullopt;
+  return RepairStep{"candidates_changed", fmt::to_string(fmt::join(changes, ", "))};
+}
+
+std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
+                                            const ChannelReports& reports) {
+  double reported_rate = 0;
+  for (LogNumber number = kSourceLog; number < get_log_count(record.config()); ++number) {
+    const std::uint32_t cost_us = get_rendition(record.config(), number).cpu_us_per_frame();
+    const ChannelReports::Primary* primary = reports.find_primary({record.config().id(), number});
+    if (primary == nullptr || cost_us == 0) continue;
+    reported_rate = std::max(reported_rate, primary->report.cores() * 1e6 / cost_us);
+  }
+  reported_rate = std::min(reported_rate, kMaxFramesPerSecond);
+  const double rate =
+      record.frames_per_second() > 0 ? record.frames_per_second() : kDefaultFramesPerSecond;
+  if (reported_rate <= 0 || std::abs(reported_rate - rate) <= kFrameRateTolerance * rate) {
+    return std::nullopt;
+  }
+  record.set_frames_per_second(reported_rate);
+  return RepairStep{"frame_rate_changed", fmt::format("frames_per_second={:.1f}", reported_rate)};
+}
+
+std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber log_number,
+                                            const LoadModel& model, const ChannelReports& reports) {
+  pb::RenditionConfig& rendition =
+      *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog));
+  const NodeId* holder = find_holder({record.config().id(), log_number}, model, reports);
+  if (holder == nullptr || rendition.candidates_size() != kCandidateCount ||
+      rendition.candidates(0) != *holder ||
+      model.get_health(rendition.candidates(1)) != NodeHealth::kHealthy) {
+    return std::nullopt;
+  }
+  const std::optional<NodeId> standby = choose_better_standby(model, record, rendition);
+  if (!standby) return std::nullopt;
+  rendition.set_candidates(2, rendition.candidates(1));
+  rendition.set_candidates(1, *standby);
+  return RepairStep{"standby_rebalanced", format_candidates(rendition)};
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,64 @@
+#pragma once
+
+// The steps of self-repair. Each function derives the next step from the stored record and recent
+// reports alone, so any controller can continue a change that another one started.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "control/channel_reports.h"
+#include "control/load_model.h"
+#include "core/time.h"
+
+namespace vmesh::control {
+
+// Describes a change for the log.
+struct RepairStep {
+  std::string_view name;  // A string literal.
+  std::string detail;
+};
+
+struct NodeObservation {
+  Duration report_age{};
+  Duration record_age{};  // Time since the record last changed.
+  Duration node_timeout{};
+};
+
+// Marks a silent node down and suppressed, and adds to its flap penalty. A node that returns stays
+// suppressed until the penalty has decayed.
+[[nodiscard]] std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
+                                                           const NodeObservation& observation);
+
+struct MembershipObservation {
+  // True if the node has been down, or without a disk, for long enough to be replaced.
+  std::function<bool(const NodeId&)> is_lost;
+  Duration membership_age{};  // Time since membership.number changed.
+};
+
+// Starts, completes or aborts the joint phase of a replica replacement, or releases the retiring
+// replicas.
+[[nodiscard]] std::optional<RepairStep> update_membership(pb::ChannelRecord& record,
+                                                          const LoadModel& model,
+                                                          const ChannelReports& reports,
+                                                          const MembershipObservation& observation);
+
+// Moves each rendition's lease holder to the front of its candidates, and replaces standbys that
+// are down or suppressed. Keeps such a standby if no better node exists. Updates `model`.
+[[nodiscard]] std::optional<RepairStep> update_candidates(pb::ChannelRecord& record,
+                                                          LoadModel& model,
+                                                          const ChannelReports& reports);
+
+// Records the frame rate that the primaries' reported CPU cost implies.
+[[nodiscard]] std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
+                                                          const ChannelReports& reports);
+
+// Gives the rendition of `log_number` a better first standby, and demotes the current one. Acts
+// only if the first candidate is known to hold the lease.
+[[nodiscard]] std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record,
+                                                          LogNumber log_number,
+                                                          const LoadModel& model,
+                                                          const ChannelReports& reports);
+
+}  // namespace vmesh::control

@@ -1,0 +1,131 @@
+#include "control/repair_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr Duration kRepairInterval = 250ms;
+constexpr Duration kRebalanceInterval = 1s;
+constexpr int kMaxRebalanceCount = 16;  // Per interval.
+// Exceeds the time for which any admin request works on a channel without writing it.
+constexpr Duration kAbandonmentTimeout = 25s;
+// Controllers start replacing replicas this far apart, so each sees the targets of the others.
+constexpr Duration kRepairStagger = 500ms;
+constexpr std::ptrdiff_t kMaxStaggerCount = 16;
+
+}  // namespace
+
+void RepairService::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  if (!repair_throttle_.try_acquire(now, kRepairInterval)) return;
+  state_.get_reports().remove_expired(now);
+  if (!state_.get_monitor().can_declare_failures()) return;
+
+  const std::set<std::string> cabinets = get_owned_cabinets();
+  repair_nodes(cabinets);
+  for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    if (!config.deleted() &&
+        state_.get_monitor().get_channel_owner(config.id()) == context_.get_id() &&
+        state_.get_mirror().can_write_channel(name)) {
+      repair_channel(entry);
+    }
+  }
+  if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_standbys(cabinets);
+}
+
+std::set<std::string> RepairService::get_owned_cabinets() const {
+  std::set<std::string> cabinets;
+  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
+    cabinets.insert(node.record.info().cabinet());
+  }
+  std::erase_if(cabinets, [&](const std::string& cabinet) {
+    return !state_.get_monitor().owns_cabinet(cabinet);
+  });
+  return cabinets;
+}
+
+void RepairService::repair_nodes(const std::set<std::string>& cabinets) {
+  StoreMirror& mirror = state_.get_mirror();
+  for (const auto& [node_id, node] : mirror.get_nodes()) {
+    if (!cabinets.contains(node.record.info().cabinet()) || !mirror.can_write_node(node_id))
+      continue;
+    pb::NodeRecord record = node.record;
+    std::optional<RepairStep> step =
+        update_node_health(record, {.report_age = state_.get_monitor().get_report_age(node_id),
+                                    .record_age = context_.get_time() - node.update_time,
+                                    .node_timeout = context_.get_settings().node_timeout});
+    if (!step) continue;
+    Event event{.severity = record.down() ? Severity::kWarning : Severity::kInfo,
+                .name = step->name,
+                .detail = std::move(step->detail)};
+    mirror.write_node(std::move(record),
+                      [this, event = std::move(event)] { context_.emit(event); });
+  }
+}
+
+bool RepairService::is_lost(const NodeId& node_id) const {
+  const auto* node = state_.get_mirror().find_node(node_id);
+  if (node == nullptr) return false;
+  const FleetMonitor& monitor = state_.get_monitor();
+  const ControllerSettings& settings = context_.get_settings();
+  const std::vector<NodeId>& owners = monitor.get_owners();
+  const std::ptrdiff_t rank = std::ranges::find(owners, context_.get_id()) - owners.begin();
+  const MonotonicTime latest_failure_time =
+      context_.get_time() - settings.replica_timeout - (rank % kMaxStaggerCount) * kRepairStagger;
+  if (node->record.down()) {
+    return node->update_time <= latest_failure_time &&
+           monitor.get_report_age(node_id) >= settings.node_timeout;
+  }
+  const std::optional<MonotonicTime>& disk_failure_time =
+      monitor.get_node_state(node_id).disk_failure_time;
+  return disk_failure_time && *disk_failure_time <= latest_failure_time;
+}
+
+void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
+  const pb::ChannelConfig& config = entry.record.config();
+  if (!config.initialized()) {
+    if (context_.get_time() - entry.update_time < kAbandonmentTimeout) return;
+    if (entry.record.recovering()) return admin_.resume_recovery(config.name());
+    return state_.write_tombstone(config, {"channel_creation_abandoned"});
+  }
+  pb::ChannelRecord record = entry.record;
+  LoadModel& model = state_.get_load_model();
+  const ChannelReports& reports = state_.get_reports();
+  std::optional<RepairStep> step =
+      update_membership(record, model, reports,
+                        {.is_lost = [this](const NodeId& node_id) { return is_lost(node_id); },
+                         .membership_age = state_.get_membership_age(config.name())});
+  if (!step) step = update_candidates(record, model, reports);
+  if (!step) step = update_frame_rate(record, reports);
+  if (step) state_.write_channel(record, *std::move(step));
+}
+
+void RepairService::rebalance_standbys(const std::set<std::string>& cabinets) {
+  const StoreMirror& mirror = state_.get_mirror();
+  int rebalance_count = 0;
+  for (const auto& [name, entry] : mirror.get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+      const pb::RenditionConfig& rendition = get_rendition(config, number);
+      const auto* primary =
+          rendition.candidates().empty() ? nullptr : mirror.find_node(rendition.candidates(0));
+      if (primary == nullptr || !cabinets.contains(primary->record.info().cabinet()) ||
+          !mirror.can_write_channel(name)) {
+        continue;
+      }
+      pb::ChannelRecord record = entry.record;
+      std::optional<RepairStep> step =
+          rebalance_standby(record, number, state_.get_load_model(), state_.get_reports());
+      if (!step) continue;
+      state_.write_channel(record, *std::move(step));
+      if (++rebalance_count == kMaxRebalanceCount) return;
+    }
+  }
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "control/admin_service.h"
+#include "control/cluster_state.h"
+
+namespace vmesh::control {
+
+// Periodically applies the steps of control/repair.h to the cabinets and channels that this
+// controller owns.
+class RepairService {
+ public:
+  RepairService(ControllerContext& context, ClusterState& state, AdminService& admin)
+      : context_(context), state_(state), admin_(admin) {}
+
+  void handle_tick();
+
+ private:
+  [[nodiscard]] std::set<std::string> get_owned_cabinets() const;
+  [[nodiscard]] bool is_lost(const NodeId& node_id) const;
+  void repair_nodes(const std::set<std::string>& cabinets);
+  void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
+  void rebalance_standbys(const std::set<std::string>& cabinets);
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  AdminService& admin_;
+  Throttle repair_throttle_;
+  Throttle rebalance_throttle_;
+};
+
+}  // namespace vmesh::control
