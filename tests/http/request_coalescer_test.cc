@@ -1,0 +1,166 @@
+#include "http/request_coalescer.h"
+
+#include <gmock/gmock.h>
+
+namespace vmesh::http {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr std::string_view kSegment = "/live/a/720p/5.seg";
+constexpr std::string_view kPlaylist = "/live/a/720p/playlist.m3u8";
+
+std::string get_reload_target(Sequence sequence) {
+  return fmt::format("{}?_HLS_msn={}", kPlaylist, sequence);
+}
+
+class RequestCoalescerTest : public testing::Test {
+ protected:
+  // Returns the status of an immediate response, or 0.
+  int submit_request(std::string_view target, WaiterId waiter = 0) {
+    const auto response = coalescer_.submit_request(parse_resource(target), waiter, now_);
+    return response ? response->status : 0;
+  }
+
+  RequestId take_only_request() {
+    const std::vector<ViewerRequest> requests = coalescer_.take_requests();
+    EXPECT_EQ(requests.size(), 1);
+    return requests.at(0).request_id;
+  }
+
+  // Returns the status that each answered waiter receives.
+  std::map<WaiterId, int> take_statuses() {
+    std::map<WaiterId, int> statuses;
+    for (const auto& delivery : coalescer_.take_deliveries()) {
+      for (const WaiterId waiter : delivery.waiters) statuses[waiter] = delivery.response->status;
+    }
+    return statuses;
+  }
+
+  std::map<WaiterId, int> send_response(RequestId id, int status, Sequence next_sequence = 0) {
+    coalescer_.handle_response({.request_id = id,
+                                .status = status,
+                                .body = std::make_shared<std::string>("body"),
+                                .next_sequence = next_sequence},
+                               now_);
+    return take_statuses();
+  }
+
+  // Makes waiter 1 wait for the returned request, and waiter 2 arrive after it was issued.
+  RequestId submit_early_and_late(std::string_view target) {
+    submit_request(target, 1);
+    const RequestId id = take_only_request();
+    submit_request(target, 2);
+    EXPECT_THAT(coalescer_.take_requests(), IsEmpty());
+    return id;
+  }
+
+  MonotonicTime now_;
+  RequestCoalescer coalescer_{{}};
+};
+
+TEST_F(RequestCoalescerTest, SharesSegmentAndCachesItForOneSecond) {
+  EXPECT_THAT(send_response(submit_early_and_late(kSegment), 200),
+              ElementsAre(Pair(1, 200), Pair(2, 200)));
+  now_ += 999ms;
+  EXPECT_EQ(submit_request(kSegment), 200);
+  for (const char* other : {"/live/b/720p/5.seg", "/live/a/480p/5.seg", "/live/a/720p/6.seg"}) {
+    EXPECT_EQ(submit_request(other), 0);
+  }
+  now_ += 1ms;
+  EXPECT_EQ(submit_request(kSegment), 0);
+}
+
+TEST_F(RequestCoalescerTest, RepeatsRequestForLateWaitersAfter404Or400) {
+  for (const int status : {404, 400}) {
+    for (const std::string& target : {std::string(kSegment), get_reload_target(5)}) {
+      now_ += 2s;
+      EXPECT_THAT(send_response(submit_early_and_late(target), status),
+                  ElementsAre(Pair(1, status)));
+      EXPECT_THAT(send_response(take_only_request(), 200, 6), ElementsAre(Pair(2, 200)));
+    }
+  }
+}
+
+TEST_F(RequestCoalescerTest, SharesButDoesNotCacheOtherErrors) {
+  EXPECT_THAT(send_response(submit_early_and_late(kSegment), 503),
+              ElementsAre(Pair(1, 503), Pair(2, 503)));
+  EXPECT_EQ(submit_request(kSegment), 0);
+}
+
+TEST_F(RequestCoalescerTest, AnswersPlainPlaylistOnlyFromRequestIssuedAfterArrival) {
+  const RequestId first = submit_early_and_late(kPlaylist);
+  submit_request(kPlaylist, 3);
+  EXPECT_THAT(send_response(first, 200, 6), ElementsAre(Pair(1, 200)));
+  EXPECT_EQ(submit_request(kPlaylist, 4), 0);
+  const RequestId second = take_only_request();
+  submit_request(kPlaylist, 5);
+  EXPECT_THAT(send_response(second, 200, 6), ElementsAre(Pair(2, 200), Pair(3, 200), Pair(4, 200)));
+}
+
+TEST_F(RequestCoalescerTest, SharesBlockingReloadOnlyIfItListsRequestedSegment) {
+  EXPECT_THAT(send_response(submit_early_and_late(get_reload_target(5)), 200, 6),
+              ElementsAre(Pair(1, 200), Pair(2, 200)));
+  EXPECT_THAT(send_response(submit_early_and_late(get_reload_target(6)), 200, 6),
+              ElementsAre(Pair(1, 200)));
+}
+
+TEST_F(RequestCoalescerTest, AnswersBlockingReloadFromNewestRecentPlaylist) {
+  submit_request(get_reload_target(3));
+  const RequestId older = take_only_request();
+  submit_request(kPlaylist);
+  send_response(take_only_request(), 200, 8);
+  send_response(older, 200, 4);
+  EXPECT_EQ(submit_request(get_reload_target(7)), 200);
+  EXPECT_EQ(submit_request(get_reload_target(8)), 0);
+  now_ += 1s;
+  EXPECT_EQ(submit_request(get_reload_target(7)), 0);
+}
+
+TEST_F(RequestCoalescerTest, NeverSharesJoins) {
+  submit_request("/live/a/index.m3u8?x", 1);
+  submit_request("/live/a/index.m3u8?x", 2);
+  const auto requests = coalescer_.take_requests();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[1].query, "x");
+  EXPECT_THAT(send_response(requests[1].request_id, 200), ElementsAre(Pair(2, 200)));
+  EXPECT_EQ(submit_request("/live/a/index.m3u8?x"), 0);
+}
+
+TEST_F(RequestCoalescerTest, Answers503AfterTimeoutAndIgnoresLateResponse) {
+  const RequestId id = submit_early_and_late(kSegment);
+  coalescer_.handle_tick(now_ + 9s);
+  EXPECT_THAT(take_statuses(), IsEmpty());
+  coalescer_.handle_tick(now_ + 10s);
+  EXPECT_THAT(take_statuses(), ElementsAre(Pair(1, 503), Pair(2, 503)));
+  EXPECT_THAT(send_response(id, 200), IsEmpty());
+  EXPECT_TRUE(coalescer_.is_idle());
+}
+
+TEST_F(RequestCoalescerTest, RefusesRequestsAboveLimitsUntilResponseArrives) {
+  coalescer_ = RequestCoalescer({.max_pending_count = 1, .max_waiter_count = 2});
+  EXPECT_EQ(submit_request(kSegment), 0);
+  EXPECT_EQ(submit_request(kPlaylist), 503);
+  EXPECT_EQ(submit_request(kSegment), 0);
+  EXPECT_EQ(submit_request(kSegment), 503);
+  send_response(take_only_request(), 200);
+  EXPECT_EQ(submit_request(kPlaylist), 0);
+}
+
+TEST_F(RequestCoalescerTest, CachesNothingAboveSizeLimitUntilEntriesExpire) {
+  coalescer_ = RequestCoalescer({.max_cache_size = 7});
+  for (const std::string_view target : {kSegment, std::string_view("/live/a/720p/6.seg")}) {
+    submit_request(target);
+    send_response(take_only_request(), 200);
+  }
+  EXPECT_EQ(submit_request("/live/a/720p/6.seg"), 0);
+  now_ += 1s;
+  coalescer_.handle_tick(now_);
+  send_response(take_only_request(), 200);
+  EXPECT_EQ(submit_request("/live/a/720p/6.seg"), 200);
+}
+
+}  // namespace
+}  // namespace vmesh::http

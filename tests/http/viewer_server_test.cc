@@ -1,0 +1,274 @@
+#include "http/viewer_server.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/blocking_queue.h"
+#include "support/tcp_client.h"
+
+namespace vmesh::http {
+namespace {
+
+using test::TcpClient;
+using testing::HasSubstr;
+
+constexpr std::string_view kSegment = "/live/a/720p/5.seg";
+constexpr std::string_view kPlaylist = "/live/a/720p/playlist.m3u8";
+constexpr std::string_view kHeldSegment = "/live/held/720p/5.seg";
+
+std::shared_ptr<const std::string> create_body(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
+}
+
+// Larger than the socket buffers.
+std::shared_ptr<const std::string> create_large_body() {
+  std::string text(std::size_t{24} << 20, '\0');
+  for (std::size_t index = 0; index < text.size(); index += 251) text[index] = index % 127;
+  return create_body(std::move(text));
+}
+
+// The test answers requests for the channel "held". The fixture answers all others at once.
+class ViewerServerTest : public testing::Test {
+ protected:
+  std::uint16_t start_server(ViewerServerOptions options = {}) {
+    options.host = test::kLoopbackHost;
+    server_.emplace(options, [this](ViewerRequest request) {
+      if (request.channel == "held") return held_requests_.push(std::move(request));
+      const bool is_segment = request.kind == ViewerRequest::Kind::kSegment;
+      get_server().execute({.request_id = request.request_id,
+                            .status = 200,
+                            .body = create_body(is_segment ? "0123456789" : "#EXTM3U\n"),
+                            .etag = is_segment ? "tag" : "",
+                            .next_sequence = is_segment ? 0U : 6U});
+    });
+    return get_server().get_port();
+  }
+
+  ViewerServer& get_server() { return *server_; }  // NOLINT(bugprone-unchecked-optional-access)
+
+  void answer_held_request(ViewerResponse response) {
+    response.request_id = held_requests_.pop().request_id;
+    get_server().execute(std::move(response));
+  }
+
+  bool wait_for_connection_count(std::uint64_t expected) {
+    return test::wait_until(
+        [&] { return get_server().get_statistics().connection_count == expected; });
+  }
+
+  test::BlockingQueue<ViewerRequest> held_requests_;
+  std::optional<ViewerServer> server_;
+};
+
+TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {
+  auto response = TcpClient(start_server()).fetch_target(kSegment);
+  EXPECT_EQ(response.status, 200);
+  EXPECT_EQ(response.body, "0123456789");
+  EXPECT_EQ(response.fields["ETag"], "\"tag\"");
+  EXPECT_THAT(response.fields["Cache-Control"], HasSubstr("immutable"));
+  EXPECT_EQ(response.fields["Access-Control-Allow-Origin"], "*");
+  EXPECT_THAT(response.fields["Date"], testing::MatchesRegex("..., .. ... .... ..:..:.. GMT"));
+}
+
+TEST_F(ViewerServerTest, PermitsCachingOnlyOfBlockingPlaylists) {
+  TcpClient client(start_server());
+  auto response = client.fetch_target(kPlaylist);
+  EXPECT_EQ(response.fields["Content-Type"], "application/vnd.apple.mpegurl");
+  EXPECT_EQ(response.fields["Cache-Control"], "no-store");
+  EXPECT_EQ(client.fetch_target("/live/a/index.m3u8").fields["Cache-Control"], "no-store");
+  response = client.fetch_target(fmt::format("{}?_HLS_msn=5", kPlaylist));
+  EXPECT_EQ(response.fields["Cache-Control"], "max-age=12");
+}
+
+TEST_F(ViewerServerTest, AnswersHeadAndOptionsWithoutBody) {
+  TcpClient client(start_server());
+  client.send_request("HEAD", kSegment);
+  EXPECT_EQ(client.read_response_header().fields["Content-Length"], "10");
+  client.send_request("OPTIONS", kSegment, "Connection: close\r\n");
+  auto response = client.read_response();
+  EXPECT_EQ(response.status, 204);
+  EXPECT_EQ(response.fields["Access-Control-Allow-Headers"], "*");
+  EXPECT_EQ(client.read_until_closed(), "");
+}
+
+TEST_F(ViewerServerTest, ServesSingleRangesAndIgnoresOthers) {
+  TcpClient client(start_server());
+  const auto fetch_range = [&](std::string_view range) {
+    auto response = client.fetch_target(kSegment, fmt::format("Range: {}\r\n", range));
+    return fmt::format("{}|{}|{}", response.status, response.fields["Content-Range"],
+                       response.body);
+  };
+  EXPECT_EQ(fetch_range("bytes=2-4"), "206|bytes 2-4/10|234");
+  EXPECT_EQ(fetch_range("bytes=8-"), "206|bytes 8-9/10|89");
+  EXPECT_EQ(fetch_range("bytes=9-99"), "206|bytes 9-9/10|9");
+  EXPECT_EQ(fetch_range("bytes=-3"), "206|bytes 7-9/10|789");
+  EXPECT_EQ(fetch_range("bytes=-99"), "206|bytes 0-9/10|0123456789");
+  EXPECT_EQ(fetch_range("bytes=0-0\r\nIf-Range: \"tag\""), "206|bytes 0-0/10|0");
+  for (const char* range : {"bytes=10-", "bytes=-0"}) {
+    EXPECT_THAT(fetch_range(range), testing::StartsWith("416|bytes */10|{")) << range;
+  }
+  for (const char* range : {"bytes=4-2", "bytes=-", "bytes=1", "bytes=0-1,3-4", "items=0-1",
+                            "bytes=0-0\r\nIf-Range: \"other\""}) {
+    EXPECT_EQ(fetch_range(range), "200||0123456789") << range;
+  }
+}
+
+TEST_F(ViewerServerTest, Answers304OnlyForMatchingEtag) {
+  TcpClient client(start_server());
+  EXPECT_EQ(client.fetch_target(kSegment, "If-None-Match: \"x\", W/\"tag\"\r\n").status, 304);
+  EXPECT_EQ(client.fetch_target(kSegment, "If-None-Match: *\r\n").status, 304);
+  EXPECT_EQ(client.fetch_target(kSegment, "If-None-Match: \"tags\"\r\n").status, 200);
+}
+
+TEST_F(ViewerServerTest, AnswersPipelinedRequestsInOrderAfterClientShutdown) {
+  TcpClient client(start_server());
+  client.send_request("GET", kHeldSegment);
+  for (int index = 0; index < 300; ++index) {
+    client.send_request("GET", index % 2 == 0 ? kSegment : "/unknown");
+  }
+  client.shut_down_output();
+  answer_held_request({.status = 410});
+  EXPECT_EQ(client.read_response().status, 410);
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_EQ(client.read_response().status, index % 2 == 0 ? 200 : 404);
+  }
+  EXPECT_EQ(client.read_until_closed(), "");
+  EXPECT_EQ(get_server().get_statistics().responses_total,
+            (std::map<int, std::uint64_t>{{200, 150}, {404, 150}, {410, 1}}));
+}
+
+TEST_F(ViewerServerTest, ReassemblesRequestSentByteByByte) {
+  TcpClient client(start_server());
+  for (const char byte : fmt::format("GET {} HTTP/1.0\r\n\r\n", kSegment)) {
+    ASSERT_FALSE(client.wait_for_input(1ms));
+    client.send_bytes({&byte, 1});
+  }
+  const std::string response = client.read_until_closed();
+  EXPECT_THAT(response, testing::EndsWith("Connection: close\r\n\r\n0123456789"));
+  EXPECT_EQ(get_server().get_statistics().bytes_total, response.size());
+}
+
+TEST_F(ViewerServerTest, ForwardsRetryAfterAndLocationButNoControlCharacters) {
+  TcpClient client(start_server());
+  const auto fetch_with = [&](const ViewerResponse& response) {
+    client.send_request("GET", "/live/held/index.m3u8");
+    answer_held_request(response);
+    return client.read_response();
+  };
+  EXPECT_EQ(fetch_with({.status = 503, .retry_after_s = 3}).fields["Retry-After"], "3");
+  EXPECT_EQ(fetch_with({.status = 307, .location = "/other"}).fields["Location"], "/other");
+  EXPECT_EQ(fetch_with({.status = 307, .location = "/a\r\nX: y"}).status, 500);
+}
+
+TEST_F(ViewerServerTest, RejectsMalformedAndOversizedRequestsThenCloses) {
+  const std::uint16_t port = start_server();
+  const std::string padding(1'000'000, 'a');
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"bad_request", "\x16\x03\x01 nonsense\r\n\r\n"},
+      {"bad_request", "GET / HTTP/2.0\r\n\r\n"},
+      {"bad_request", "GET / HTTP/1.1\n\n"},
+      {"bad_request", "GET / HTTP/1.1\r\nno colon\r\n\r\n"},
+      {"bad_request", "GET / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n" + padding},
+      {"bad_request", "GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"},
+      {"method_not_allowed", "POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"},
+      {"header_too_large", "GET /" + padding},
+      {"header_too_large", "GET / HTTP/1.1\r\nX: " + padding + "\r\n\r\n"}};
+  for (const auto& [expected_code, request] : cases) {
+    SCOPED_TRACE(request.substr(0, 50));
+    TcpClient client(port);
+    client.send_bytes(request);
+    EXPECT_EQ(nlohmann::json::parse(client.read_response().body)["code"], expected_code);
+    EXPECT_EQ(client.read_until_closed(), "");
+  }
+  EXPECT_TRUE(wait_for_connection_count(0));
+}
+
+TEST_F(ViewerServerTest, SendsOneCoreRequestPerThreadForManyViewers) {
+  const std::uint16_t port = start_server({.thread_count = 3});
+  get_server().set_frozen(true);
+  std::vector<TcpClient> clients;
+  while (clients.size() < 100) clients.emplace_back(port).send_request("GET", kHeldSegment);
+  get_server().set_frozen(false);
+  ASSERT_TRUE(wait_for_connection_count(clients.size()));
+  for (int count = 0; count < 3; ++count) {
+    answer_held_request({.status = 200, .body = create_body("shared")});
+  }
+  for (TcpClient& client : clients) EXPECT_EQ(client.read_response().body, "shared");
+  EXPECT_EQ(get_server().get_statistics().core_requests_total, 3);
+}
+
+TEST_F(ViewerServerTest, DoesNotSendResponseOfClosedConnectionToItsSuccessor) {
+  const std::uint16_t port = start_server();
+  TcpClient closed_client(port);
+  closed_client.send_request("GET", kHeldSegment);
+  const RequestId first_id = held_requests_.pop().request_id;
+  closed_client.reset_connection();
+  ASSERT_TRUE(wait_for_connection_count(0));
+  TcpClient client(port);
+  client.send_request("GET", "/live/held/720p/6.seg");
+  const RequestId second_id = held_requests_.pop().request_id;
+  get_server().execute({first_id, 200, create_body("5")});
+  EXPECT_FALSE(client.wait_for_input(50ms));
+  get_server().execute({second_id, 200, create_body("6")});
+  EXPECT_EQ(client.read_response().body, "6");
+}
+
+TEST_F(ViewerServerTest, ServesOthersWhileSlowClientReceivesLargeBody) {
+  const std::uint16_t port = start_server();
+  const auto body = create_large_body();
+  TcpClient slow_client(port);
+  slow_client.send_request("GET", kHeldSegment);
+  answer_held_request({.status = 200, .body = body});
+  EXPECT_EQ(TcpClient(port).fetch_target(kSegment).status, 200);
+  EXPECT_TRUE(slow_client.read_response().body == *body);
+}
+
+TEST_F(ViewerServerTest, ClosesStalledClientAndReleasesBody) {
+  TcpClient client(start_server({.write_timeout = 50ms}));
+  const auto body = create_large_body();
+  client.send_request("GET", kHeldSegment);
+  answer_held_request({.status = 200, .body = body});
+  EXPECT_TRUE(wait_for_connection_count(0));
+  EXPECT_TRUE(test::wait_until([&] { return body.use_count() == 1; }));
+}
+
+TEST_F(ViewerServerTest, ClosesIdleConnection) {
+  EXPECT_EQ(TcpClient(start_server({.idle_timeout = 20ms})).read_until_closed(), "");
+}
+
+TEST_F(ViewerServerTest, TimesOutIncompleteRequestAndMissingCoreResponse) {
+  TcpClient client(start_server({.request_timeout = 20ms, .response_timeout = 20ms}));
+  EXPECT_EQ(client.fetch_target(kHeldSegment).status, 503);
+  client.send_bytes("GET /live");
+  EXPECT_EQ(client.read_response().status, 408);
+}
+
+TEST_F(ViewerServerTest, RefusesConnectionsAboveLimitWithRetryAfter) {
+  const std::uint16_t port = start_server({.thread_count = 2, .max_connection_count = 1});
+  TcpClient admitted(port);
+  EXPECT_EQ(admitted.fetch_target(kSegment).status, 200);
+  auto response = TcpClient(port).fetch_target(kSegment);
+  EXPECT_EQ(response.status, 503);
+  EXPECT_EQ(response.fields["Retry-After"], "1");
+  EXPECT_EQ(admitted.fetch_target(kSegment).status, 200);
+}
+
+TEST_F(ViewerServerTest, TransfersNothingWhileFrozen) {
+  TcpClient client(start_server());
+  client.send_request("GET", kHeldSegment);
+  ASSERT_TRUE(held_requests_.wait_for_value(10s));
+  get_server().set_frozen(true);
+  answer_held_request({.status = 410});
+  EXPECT_FALSE(client.wait_for_input(50ms));
+  get_server().set_frozen(false);
+  EXPECT_EQ(client.read_response().status, 410);
+}
+
+TEST_F(ViewerServerTest, FailsToListenOnPortOfAnotherServer) {
+  const ViewerServerOptions options{test::kLoopbackHost, start_server({.thread_count = 2})};
+  EXPECT_THROW(ViewerServer(options, [](const ViewerRequest&) {}), Error);
+}
+
+}  // namespace
+}  // namespace vmesh::http
