@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "core/effects.h"
@@ -18,6 +19,10 @@ struct ProcessConfig {
   Severity log_level = Severity::kInfo;
   bool allow_fault_injection = false;
 };
+
+// Returns the canonical text of an IPv4 or IPv6 address. Throws Error("bad_config").
+[[nodiscard]] std::string read_ip_address(TomlTable& table, std::string_view key,
+                                          std::optional<std::string> default_value = {});
 
 // Reads id, cabinet, host, advertise_host, peer_port, admin_port, data_directory, pid_file,
 // log_file, log_level and allow_fault_injection. Throws Error("bad_config").

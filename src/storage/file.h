@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 namespace vmesh::storage {
 
@@ -26,6 +27,7 @@ class File {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_size() const;
+  [[nodiscard]] bool is_deleted() const;
 
   // Reads `size` bytes at the current offset, or fewer at the end of the file.
   [[nodiscard]] std::string read_bytes(std::size_t size) const;
@@ -44,7 +46,10 @@ class File {
 
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 
+// Returns the sorted entries of `path`, or none if it does not exist.
+[[nodiscard]] std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path);
+
 // Creates `path` and its missing parents, and syncs the parent of each new directory.
-void create_directories(const std::filesystem::path& path);
+void ensure_directory(const std::filesystem::path& path);
 
 }  // namespace vmesh::storage

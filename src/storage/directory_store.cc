@@ -1,0 +1,73 @@
+#include "storage/directory_store.h"
+
+#include "core/error.h"
+#include "storage/file_format.h"
+
+namespace vmesh::storage {
+
+DirectoryStore::DirectoryStore(Disk& disk, Handlers handlers, Duration retry_interval)
+    : disk_(disk),
+      handlers_(std::move(handlers)),
+      retry_interval_(retry_interval),
+      path_(disk.get_root() / "directory"),
+      thread_([this] { run_writer(); }) {}
+
+DirectoryStore::~DirectoryStore() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  state_changed_.notify_one();
+  thread_.join();
+}
+
+std::string DirectoryStore::load_snapshot() const {
+  try {
+    return std::string(decode_file_header(kDirectoryMagic, disk_.read_file(path_)).payload);
+  } catch (const Error& error) {
+    const std::string cause = fmt::format("{}: {}", path_.string(), error.get_message());
+    if (error.get_code() == "unsupported_format") throw Error(error.get_code(), "{}", cause);
+    if (error.get_code() != "file_not_found") {
+      handlers_.on_event(
+          {.severity = Severity::kWarning, .name = "directory_file_corrupt", .detail = cause});
+    }
+    return {};
+  }
+}
+
+void DirectoryStore::execute(SaveDirectory effect) {
+  {
+    const std::lock_guard lock(mutex_);
+    pending_snapshot_ = std::move(effect.snapshot);
+  }
+  state_changed_.notify_one();
+}
+
+void DirectoryStore::run_writer() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    state_changed_.wait(lock, [this] { return stopping_ || pending_snapshot_.has_value(); });
+    std::optional<std::string> snapshot = std::exchange(pending_snapshot_, std::nullopt);
+    if (!snapshot) return;
+    const bool is_last_attempt = stopping_;
+    lock.unlock();
+    const bool is_written = try_write_snapshot(*snapshot);
+    lock.lock();
+    if (is_written || is_last_attempt) continue;
+    if (!pending_snapshot_) pending_snapshot_ = std::move(snapshot);
+    state_changed_.wait_for(lock, retry_interval_, [this] { return stopping_; });
+  }
+}
+
+bool DirectoryStore::try_write_snapshot(const std::string& snapshot) {
+  try {
+    disk_.replace_file(path_, {encode_file_header(kDirectoryMagic, snapshot)});
+    return true;
+  } catch (const Error& error) {
+    handlers_.on_event(
+        {.severity = Severity::kWarning, .name = "directory_save_failed", .detail = error.what()});
+    return false;
+  }
+}
+
+}  // namespace vmesh::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "storage/disk.h"
+#include "storage/handlers.h"
+
+namespace vmesh::storage {
+
+// Persists the directory snapshot on its own thread. Only the newest waiting snapshot is written,
+// and a failed write is retried. The destructor makes one last attempt.
+class DirectoryStore {
+ public:
+  DirectoryStore(Disk& disk, Handlers handlers, Duration retry_interval = 5s);
+  ~DirectoryStore();
+  DirectoryStore(const DirectoryStore&) = delete;
+  DirectoryStore& operator=(const DirectoryStore&) = delete;
+
+  // Returns an empty string if the file is missing or corrupt. Throws Error("unsupported_format").
+  [[nodiscard]] std::string load_snapshot() const;
+
+  // Does not wait for the disk.
+  void execute(SaveDirectory effect);
+
+ private:
+  void run_writer();
+  [[nodiscard]] bool try_write_snapshot(const std::string& snapshot);
+
+  Disk& disk_;
+  const Handlers handlers_;
+  const Duration retry_interval_;
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::optional<std::string> pending_snapshot_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace vmesh::storage

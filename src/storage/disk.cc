@@ -1,0 +1,145 @@
+#include "storage/disk.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <thread>
+
+#include "core/error.h"
+
+namespace vmesh::storage {
+namespace {
+
+std::uint64_t get_file_size(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uint64_t size = std::filesystem::file_size(path, error);
+  return error ? 0 : size;
+}
+
+}  // namespace
+
+Disk::Disk(std::filesystem::path root, std::uint64_t limit_bytes)
+    : root_(std::move(root)), limit_bytes_(limit_bytes) {
+  ensure_directory(root_);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(
+           root_, std::filesystem::directory_options::skip_permission_denied)) {
+    used_bytes_ += get_file_size(entry.path());
+  }
+}
+
+std::uint64_t Disk::get_free_bytes() const {
+  std::error_code error;
+  const std::uint64_t available_bytes = std::filesystem::space(root_, error).available;
+  const std::lock_guard lock(mutex_);
+  // A deleted root says nothing about the disk; the next write creates it again.
+  if (faults_.disk_full || (error && error.value() != ENOENT)) return 0;
+  if (limit_bytes_ == 0) return available_bytes;
+  return std::min(available_bytes, limit_bytes_ - std::min(limit_bytes_, used_bytes_));
+}
+
+std::uint64_t Disk::get_used_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return used_bytes_;
+}
+
+void Disk::set_faults(const net::EmulatedFaults& faults) {
+  const std::lock_guard lock(mutex_);
+  faults_ = faults;
+}
+
+std::string Disk::read_file(const std::filesystem::path& path) {
+  wait_for_operation_slot();
+  return storage::read_file(path);
+}
+
+File Disk::create_file(const std::filesystem::path& path) {
+  ensure_directory(path.parent_path());
+  remove_file(path);
+  return {path, O_WRONLY | O_CREAT | O_EXCL | O_APPEND};
+}
+
+void Disk::append_bytes(const File& file, std::initializer_list<std::string_view> parts) {
+  std::uint64_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  const std::uint64_t expected_file_size = file.get_size() + size;
+  {
+    const std::lock_guard lock(mutex_);
+    if (faults_.disk_full) throw_file_error("write (emulated fault)", file.get_path(), ENOSPC);
+    if (limit_bytes_ != 0 && used_bytes_ + size > limit_bytes_) {
+      throw Error("disk_full", "cannot write {} bytes to {}: {} bytes are used, the limit is {}",
+                  size, file.get_path().string(), used_bytes_, limit_bytes_);
+    }
+    used_bytes_ += size;
+  }
+  try {
+    file.write_bytes(parts);
+  } catch (const Error&) {
+    release_bytes(expected_file_size - file.get_size());
+    throw;
+  }
+}
+
+void Disk::truncate_file(const File& file, std::uint64_t size) {
+  const std::uint64_t previous_size = file.get_size();
+  if (previous_size <= size) return;
+  file.truncate(size);
+  release_bytes(previous_size - size);
+}
+
+void Disk::sync_file(const File& file) {
+  wait_for_operation_slot();
+  {
+    const std::lock_guard lock(mutex_);
+    if (faults_.disk_fails_sync) throw_file_error("sync (emulated fault)", file.get_path(), EIO);
+  }
+  file.sync();
+}
+
+void Disk::sync_directory(const std::filesystem::path& path) {
+  sync_file(File(path, O_RDONLY | O_DIRECTORY));
+}
+
+void Disk::remove_file(const std::filesystem::path& path) {
+  const std::uint64_t size = get_file_size(path);
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_file_error("delete", path, errno);
+  release_bytes(size);
+}
+
+void Disk::replace_file(const std::filesystem::path& path,
+                        std::initializer_list<std::string_view> parts) {
+  const std::filesystem::path temporary_path = path.string() + std::string(kTemporarySuffix);
+  try {
+    const File file = create_file(temporary_path);
+    append_bytes(file, parts);
+    sync_file(file);
+    const std::uint64_t previous_size = get_file_size(path);
+    if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      throw_file_error("rename", temporary_path, errno);
+    }
+    release_bytes(previous_size);
+  } catch (const Error&) {
+    remove_file(temporary_path);
+    throw;
+  }
+  sync_directory(path.parent_path());
+}
+
+void Disk::release_bytes(std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  used_bytes_ -= std::min(size, used_bytes_);
+}
+
+void Disk::wait_for_operation_slot() {
+  std::unique_lock lock(mutex_);
+  if (faults_.disk_iops == 0) return;
+  next_operation_time_ =
+      std::max(next_operation_time_, MonotonicClock::now()) + Duration(1s) / faults_.disk_iops;
+  const MonotonicTime completion_time = next_operation_time_;
+  lock.unlock();
+  std::this_thread::sleep_until(completion_time);
+}
+
+}  // namespace vmesh::storage

@@ -1,0 +1,132 @@
+#include "storage/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <vector>
+
+#include "core/error.h"
+
+namespace vmesh::storage {
+namespace {
+
+struct stat get_status(int descriptor, const std::filesystem::path& path) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) throw_file_error("stat", path, errno);
+  return status;
+}
+
+}  // namespace
+
+void throw_file_error(std::string_view operation, const std::filesystem::path& path,
+                      int error_number) {
+  const char* code = "io_error";
+  if (error_number == ENOSPC || error_number == EDQUOT) code = "disk_full";
+  if (error_number == ENOENT) code = "file_not_found";
+  throw Error(code, "cannot {} {}: {}", operation, path.string(),
+              std::generic_category().message(error_number));
+}
+
+File::File(std::filesystem::path path, int flags)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, 0644)) {
+  if (descriptor_ < 0) throw_file_error("open", path_, errno);
+}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+std::uint64_t File::get_size() const {
+  return static_cast<std::uint64_t>(get_status(descriptor_, path_).st_size);
+}
+
+bool File::is_deleted() const { return get_status(descriptor_, path_).st_nlink == 0; }
+
+std::string File::read_bytes(std::size_t size) const {
+  std::string bytes(size, '\0');
+  std::size_t offset = 0;
+  while (offset < size) {
+    const ssize_t count = ::read(descriptor_, bytes.data() + offset, size - offset);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) throw_file_error("read", path_, errno);
+    if (count > 0) offset += static_cast<std::size_t>(count);
+  }
+  bytes.resize(offset);
+  return bytes;
+}
+
+void File::write_bytes(std::initializer_list<std::string_view> parts) const {
+  std::vector<std::string_view> remaining_parts(parts);
+  while (true) {
+    std::vector<iovec> vectors;
+    for (const std::string_view part : remaining_parts) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): writev only reads the buffers.
+      if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    }
+    if (vectors.empty()) return;
+    const ssize_t count = ::writev(descriptor_, vectors.data(), static_cast<int>(vectors.size()));
+    if (count < 0 && errno != EINTR) throw_file_error("write", path_, errno);
+    auto written_size = static_cast<std::size_t>(std::max<ssize_t>(count, 0));
+    for (std::string_view& part : remaining_parts) {
+      const std::size_t size = std::min(part.size(), written_size);
+      part.remove_prefix(size);
+      written_size -= size;
+    }
+  }
+}
+
+void File::truncate(std::uint64_t size) const {
+  if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) {
+    throw_file_error("truncate", path_, errno);
+  }
+}
+
+void File::sync() const {
+  if (::fdatasync(descriptor_) != 0) throw_file_error("sync", path_, errno);
+}
+
+bool File::try_lock() const {
+  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) throw_file_error("lock", path_, errno);
+  return false;
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const File file(path, O_RDONLY);
+  return file.read_bytes(file.get_size());
+}
+
+std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error && error.value() != ENOENT) throw_file_error("list", path, error.value());
+  std::sort(paths.begin(), paths.end());
+  return paths;
+}
+
+void ensure_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) return;
+  std::filesystem::path prefix = path.is_absolute() ? "/" : ".";
+  for (const std::filesystem::path& component : path.relative_path()) {
+    const std::filesystem::path parent = prefix;
+    prefix /= component;
+    if (::mkdir(prefix.c_str(), 0755) == 0) {
+      File(parent, O_RDONLY | O_DIRECTORY).sync();
+    } else if (errno != EEXIST) {
+      throw_file_error("create directory", prefix, errno);
+    }
+  }
+}
+
+}  // namespace vmesh::storage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/disk.h"
+#include "storage/file_format.h"
+
+namespace vmesh::storage {
+
+// The chain of files that holds a write-ahead log. Each file's header names its predecessor and
+// that file's synced size. Every method blocks on the disk. Not thread-safe.
+class WalFiles {
+ public:
+  explicit WalFiles(Disk& disk) : disk_(disk), directory_(disk.get_root() / "wal") {}
+
+  // Call once, first. Returns the entries in order and makes them durable, or returns none if the
+  // log is corrupt. Throws Error if a file has an unsupported version or cannot be opened.
+  [[nodiscard]] std::vector<std::string> recover_entries(
+      const std::function<void(Event)>& on_event);
+
+  // Writes and syncs one batch. If it throws Error, the next batch starts a new file.
+  void append_batch(std::string_view batch_body);
+  // The next batch starts a new file.
+  void close_file() { file_.reset(); }
+  // Deletes every file but the open one. Throws Error.
+  void delete_closed_files();
+
+ private:
+  [[nodiscard]] std::vector<std::uint64_t> list_file_numbers() const;
+  [[nodiscard]] std::filesystem::path get_path(std::uint64_t file_number) const;
+  [[nodiscard]] std::optional<WalContent> read_content(std::uint64_t file_number,
+                                                       std::size_t max_size);
+  [[nodiscard]] std::vector<std::string> read_chain(const std::vector<std::uint64_t>& file_numbers,
+                                                    const std::function<void(Event)>& on_event);
+  void create_file(std::string_view first_batch_body);
+  void write_batch(const File& file, std::uint64_t offset, std::string_view batch_body);
+
+  Disk& disk_;
+  std::filesystem::path directory_;
+  std::uint64_t last_file_number_ = 0;
+  WalPosition end_;           // Of the last synced batch.
+  std::optional<File> file_;  // If set, it is the file of end_.
+  std::uint64_t salt_ = 0;
+};
+
+}  // namespace vmesh::storage
