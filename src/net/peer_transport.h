@@ -50,7 +50,8 @@ class PeerTransport {
   // recently is reachable without this.
   void update_peer(const pb::NodeInfo& node);
 
-  // Connects on demand. `destination` may be this process.
+  // Connects on demand. `destination` may be this process. A message that is too large for a
+  // datagram uses kStream. The limits of the stream lanes are in peer_framing.h.
   void send(const NodeId& destination, Lane lane, const pb::Message& message);
 
   // Replaces the emulated isolation, delay and loss.

@@ -1,0 +1,20 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/config_flags.h"
+#include "node/node_host.h"
+
+namespace vmesh::cli {
+
+void add_node_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("node", "Run one node until SIGINT or SIGTERM");
+  const auto load_config =
+      add_config_flags(command, {{"slot", "Position of the node in its cabinet"},
+                                 {"http_port", "Port for viewers"},
+                                 {"ingest_port", "Port for broadcasters"},
+                                 {"cores", "CPU budget of the encoders"},
+                                 {"uplink_mbps", "Bandwidth budget in Mbit/s"}});
+  command.callback([load_config] { node::NodeHost(node::read_node_config(load_config())).run(); });
+}
+
+}  // namespace vmesh::cli

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "net/peer_framing.h"
+#include "net/peer_transport.h"
+#include "net/tcp_listener.h"
+
+namespace vmesh::net {
+
+// Accepts peer connections and decodes their frames. A peer's new connection replaces its earlier
+// one on the same lane. Invalid input closes only its connection. Not thread-safe.
+class InboundStreams {
+ public:
+  static constexpr std::size_t kMaxConnectionCount = 16384;
+  static constexpr Duration kHandshakeTimeout = 5s;
+
+  struct Handlers {
+    std::function<void(const pb::PeerHandshake&)> on_handshake;
+    PeerTransport::MessageHandler on_message;
+    std::function<void(Event)> on_event;
+  };
+
+  // Throws Error("listen_failed").
+  InboundStreams(boost::asio::io_context& io_context, const PeerTransportOptions& options,
+                 PeerStatistics& statistics, Handlers handlers);
+  InboundStreams(const InboundStreams&) = delete;
+  InboundStreams& operator=(const InboundStreams&) = delete;
+
+  [[nodiscard]] std::uint16_t get_port() const { return listener_->get_port(); }
+  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] bool has_connection(const NodeId& source) const;
+  void close_idle_connections(MonotonicTime now);
+
+ private:
+  struct Connection;
+
+  void add_connection(boost::asio::ip::tcp::socket socket);
+  void wait_for_input(const std::shared_ptr<Connection>& connection);
+  void read_input(const std::shared_ptr<Connection>& connection);
+  void close_predecessor(const Connection& connection, const pb::PeerHandshake& handshake);
+  void report_rejection(const boost::asio::ip::tcp::endpoint& endpoint, std::string_view cause);
+
+  const NodeId own_id_;
+  const Duration idle_timeout_;
+  PeerStatistics& statistics_;
+  const Handlers handlers_;
+  std::string read_buffer_;  // Shared by all connections.
+  std::uint64_t next_connection_number_ = 0;
+  std::map<std::uint64_t, std::shared_ptr<Connection>> connections_;
+  std::shared_ptr<TcpListener> listener_;
+};
+
+}  // namespace vmesh::net

@@ -1,0 +1,296 @@
+#include "net/peer_transport.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+#include <random>
+
+#include "core/error.h"
+#include "net/datagram_socket.h"
+#include "net/inbound_streams.h"
+#include "net/link_emulator.h"
+#include "net/outbound_stream.h"
+#include "net/peer_framing.h"
+
+namespace vmesh::net {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr std::size_t kMaxLearnedPeerCount = 8192;
+constexpr Duration kMaxSweepInterval = 2s;
+constexpr Duration kWarningInterval = 1s;
+
+struct Peer {
+  tcp::endpoint endpoint;
+  std::string cabinet;
+  bool is_learned = true;  // Known only from its own traffic, and forgotten when idle.
+  MonotonicTime last_use_time = kDistantPast;
+  std::array<std::shared_ptr<OutboundStream>, 2> streams;  // kStream and kBulk. Null until used.
+
+  void set_endpoint(const tcp::endpoint& new_endpoint) {
+    if (std::exchange(endpoint, new_endpoint) != new_endpoint) streams = {};
+  }
+};
+
+PeerTransportOptions apply_defaults(PeerTransportOptions options) {
+  if (options.bind_host.empty()) options.bind_host = options.self.host();
+  return options;
+}
+
+}  // namespace
+
+class PeerTransport::Implementation : public std::enable_shared_from_this<Implementation> {
+ public:
+  Implementation(asio::io_context& io_context, PeerTransportOptions options,
+                 MessageHandler on_message, EventHandler on_event)
+      : options_(apply_defaults(std::move(options))),
+        on_message_(std::move(on_message)),
+        on_event_(std::move(on_event)),
+        inbound_streams_(io_context, options_, statistics_,
+                         {std::bind_front(&Implementation::handle_handshake, this),
+                          std::bind_front(&Implementation::handle_message, this),
+                          std::bind_front(&Implementation::report_event, this)}),
+        port_(inbound_streams_.get_port()),
+        environment_{io_context, asio::ip::make_address(options_.bind_host), statistics_,
+                     std::bind_front(&Implementation::report_event, this)},
+        datagram_socket_(io_context, {environment_.local_address, port_},
+                         std::bind_front(&Implementation::handle_datagram, this)),
+        emulator_(std::random_device()()),
+        release_timer_(io_context),
+        sweep_timer_(io_context) {}
+
+  void update_peer(const pb::NodeInfo& node) {
+    boost::system::error_code error;
+    const auto address = asio::ip::make_address(node.host(), error);
+    if (error || node.peer_port() == 0 || node.peer_port() > UINT16_MAX) {
+      report_warning("peer_address_invalid", fmt::format("peer={}, host={}, peer_port={}",
+                                                         node.id(), node.host(), node.peer_port()));
+      return;
+    }
+    const auto [entry, is_new] = peers_.try_emplace(node.id());
+    Peer& peer = entry->second;
+    if (std::exchange(peer.is_learned, false) && !is_new) --learned_peer_count_;
+    peer.set_endpoint({address, static_cast<std::uint16_t>(node.peer_port())});
+    if (!node.cabinet().empty()) peer.cabinet = node.cabinet();
+  }
+
+  void send(const NodeId& destination, Lane lane, const pb::Message& message) {
+    if (destination == options_.self.id()) {
+      post_action([this, message] { on_message_(options_.self.id(), message); });
+      return;
+    }
+    const std::size_t size = message.ByteSizeLong();
+    if (lane == Lane::kDatagram && size > kMaxDatagramMessageSize) lane = Lane::kStream;
+    const std::size_t max_size = lane == Lane::kBulk ? kMaxBulkMessageSize : kMaxStreamMessageSize;
+    const auto entry = peers_.find(destination);
+    if (entry == peers_.end() || size > max_size) {
+      ++statistics_.dropped_message_count;
+      report_warning(size > max_size ? "peer_message_too_large" : "peer_unknown",
+                     fmt::format("peer={}, size={}, max_size={}", destination, size, max_size));
+      return;
+    }
+    Packet packet{destination, lane,
+                  lane == Lane::kDatagram
+                      ? encode_datagram(options_.self.id(), destination, message)
+                      : encode_frame(message)};
+    const bool is_in_own_cabinet = entry->second.cabinet == options_.self.cabinet();
+    const MonotonicTime now = MonotonicClock::now();
+    const auto release_time = emulator_.get_next_release_time();
+    if (auto due_packet = emulator_.submit_packet(std::move(packet), is_in_own_cabinet, now)) {
+      transmit_packet(entry->second, std::move(*due_packet), now);
+    } else if (emulator_.get_next_release_time() != release_time) {
+      schedule_release();
+    }
+  }
+
+  void set_faults(const EmulatedFaults& faults) { emulator_.set_faults(faults); }
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+
+  [[nodiscard]] PeerStatistics get_statistics() const {
+    PeerStatistics statistics = statistics_;
+    statistics.connection_count += inbound_streams_.get_connection_count();
+    return statistics;
+  }
+
+  void schedule_sweep() {
+    sweep_timer_.expires_after(std::min(kMaxSweepInterval, options_.idle_timeout));
+    sweep_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code) {
+      if (const auto self = weak_self.lock()) self->remove_idle_state();
+    });
+  }
+
+ private:
+  void transmit_packet(Peer& peer, Packet packet, MonotonicTime now) {
+    if (emulator_.get_faults().drops_outbound && !is_exempt(peer)) return;
+    peer.last_use_time = now;
+    if (packet.lane != Lane::kDatagram) {
+      auto& stream = peer.streams.at(packet.lane == Lane::kBulk ? 1 : 0);
+      if (!stream) stream = create_stream(packet.destination, peer.endpoint, packet.lane);
+      stream->send_frame(std::move(packet.bytes), now);
+    } else if (datagram_socket_.send_datagram(packet.bytes,
+                                              {peer.endpoint.address(), peer.endpoint.port()})) {
+      statistics_.sent_bytes += packet.bytes.size();
+    } else {
+      ++statistics_.dropped_message_count;
+    }
+  }
+
+  std::shared_ptr<OutboundStream> create_stream(const NodeId& destination,
+                                                const tcp::endpoint& endpoint, Lane lane) {
+    pb::PeerHandshake handshake;
+    handshake.set_version(kPeerProtocolVersion);
+    handshake.set_source_id(options_.self.id());
+    handshake.set_source_cabinet(options_.self.cabinet());
+    handshake.set_source_host(options_.self.host());
+    handshake.set_source_port(port_);
+    handshake.set_destination_id(destination);
+    handshake.set_bulk(lane == Lane::kBulk);
+    return std::make_shared<OutboundStream>(
+        environment_, endpoint, encode_frame(handshake),
+        fmt::format("peer={}, lane={}", destination, handshake.bulk() ? "bulk" : "stream"));
+  }
+
+  void schedule_release() {
+    const auto release_time = emulator_.get_next_release_time();
+    if (!release_time) return;
+    release_timer_.expires_at(*release_time);
+    release_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
+      if (const auto self = weak_self.lock(); self && !error) self->release_packets();
+    });
+  }
+
+  void release_packets() {
+    const MonotonicTime now = MonotonicClock::now();
+    while (auto packet = emulator_.take_due_packet(now)) {
+      const auto entry = peers_.find(packet->destination);
+      if (entry != peers_.end()) transmit_packet(entry->second, std::move(*packet), now);
+    }
+    schedule_release();
+  }
+
+  // Returns null if the peer is new and the table is full.
+  Peer* find_or_learn_peer(const NodeId& id, const tcp::endpoint& endpoint) {
+    if (const auto entry = peers_.find(id); entry != peers_.end()) return &entry->second;
+    if (learned_peer_count_ >= kMaxLearnedPeerCount) return nullptr;
+    ++learned_peer_count_;
+    return &peers_.emplace(id, Peer{.endpoint = endpoint, .last_use_time = MonotonicClock::now()})
+                .first->second;
+  }
+
+  void handle_handshake(const pb::PeerHandshake& handshake) {
+    const tcp::endpoint endpoint(asio::ip::make_address(handshake.source_host()),
+                                 static_cast<std::uint16_t>(handshake.source_port()));
+    Peer* peer = find_or_learn_peer(handshake.source_id(), endpoint);
+    if (peer == nullptr) return;
+    if (peer->is_learned) peer->set_endpoint(endpoint);
+    if (peer->cabinet.empty()) peer->cabinet = handshake.source_cabinet();
+  }
+
+  void handle_datagram(std::string_view datagram, const DatagramSocket::Endpoint& source) {
+    statistics_.received_bytes += datagram.size();
+    PeerMessage input;
+    try {
+      input = parse_datagram(datagram, options_.self.id());
+    } catch (const Error& error) {
+      ++statistics_.rejected_input_count;
+      report_warning("peer_datagram_rejected",
+                     fmt::format("host={}, port={}: {}", source.address().to_string(),
+                                 source.port(), error.what()));
+      return;
+    }
+    find_or_learn_peer(input.source, {source.address(), source.port()});
+    handle_message(input.source, std::move(input.message));
+  }
+
+  void handle_message(const NodeId& source, pb::Message message) {
+    const auto entry = peers_.find(source);
+    if (entry == peers_.end()) return;
+    Peer& peer = entry->second;
+    if (emulator_.get_faults().drops_inbound && !is_exempt(peer)) return;
+    peer.last_use_time = MonotonicClock::now();
+    for (const auto& stream : peer.streams) {
+      if (stream && options_.redials_stalled_streams) {
+        stream->handle_peer_activity(peer.last_use_time);
+      }
+    }
+    on_message_(source, std::move(message));
+  }
+
+  [[nodiscard]] bool is_exempt(const Peer& peer) const {
+    return emulator_.get_faults().except_hosts.contains(peer.endpoint.address().to_string());
+  }
+
+  void remove_idle_state() {
+    const MonotonicTime now = MonotonicClock::now();
+    inbound_streams_.close_idle_connections(now);
+    for (auto& [id, peer] : peers_) {
+      for (auto& stream : peer.streams) {
+        if (stream && stream->is_idle(now, options_.idle_timeout)) stream.reset();
+      }
+    }
+    learned_peer_count_ -= std::erase_if(peers_, [&](const auto& entry) {
+      return entry.second.is_learned &&
+             now - entry.second.last_use_time > 2 * options_.idle_timeout &&
+             !inbound_streams_.has_connection(entry.first);
+    });
+    schedule_sweep();
+  }
+
+  void post_action(std::function<void()> action) {
+    asio::post(environment_.io_context, [weak_self = weak_from_this(), action = std::move(action)] {
+      if (const auto self = weak_self.lock()) action();
+    });
+  }
+
+  void report_event(Event event) {
+    post_action([this, event = std::move(event)] { on_event_(event); });
+  }
+
+  // For failures that can repeat with every message.
+  void report_warning(std::string_view name, std::string detail) {
+    if (!warning_throttles_[name].try_acquire(MonotonicClock::now(), kWarningInterval)) return;
+    report_event({.severity = Severity::kWarning, .name = name, .detail = std::move(detail)});
+  }
+
+  const PeerTransportOptions options_;
+  const MessageHandler on_message_;
+  const EventHandler on_event_;
+  PeerStatistics statistics_;
+  InboundStreams inbound_streams_;
+  const std::uint16_t port_;
+  const StreamEnvironment environment_;
+  DatagramSocket datagram_socket_;
+  std::map<NodeId, Peer> peers_;
+  std::size_t learned_peer_count_ = 0;
+  LinkEmulator emulator_;
+  asio::steady_timer release_timer_;
+  asio::steady_timer sweep_timer_;
+  std::map<std::string_view, Throttle> warning_throttles_;
+};
+
+PeerTransport::PeerTransport(asio::io_context& io_context, PeerTransportOptions options,
+                             MessageHandler on_message, EventHandler on_event)
+    : implementation_(std::make_shared<Implementation>(
+          io_context, std::move(options), std::move(on_message), std::move(on_event))) {
+  implementation_->schedule_sweep();
+}
+
+PeerTransport::~PeerTransport() = default;
+
+void PeerTransport::update_peer(const pb::NodeInfo& node) { implementation_->update_peer(node); }
+
+void PeerTransport::send(const NodeId& destination, Lane lane, const pb::Message& message) {
+  implementation_->send(destination, lane, message);
+}
+
+void PeerTransport::set_faults(const EmulatedFaults& faults) {
+  implementation_->set_faults(faults);
+}
+
+std::uint16_t PeerTransport::get_port() const { return implementation_->get_port(); }
+
+PeerStatistics PeerTransport::get_statistics() const { return implementation_->get_statistics(); }
+
+}  // namespace vmesh::net

@@ -1,0 +1,103 @@
+#include "node/node_config.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+namespace vmesh::node {
+namespace {
+
+constexpr std::int64_t kMaxMebibytes = std::int64_t{1} << 30;
+constexpr std::int64_t kMaxThreadCount = 256;
+
+std::uint64_t read_mebibytes(TomlTable& table, std::string_view key, std::uint64_t default_bytes,
+                             std::int64_t minimum) {
+  const auto default_value = static_cast<std::int64_t>(default_bytes >> 20);
+  return static_cast<std::uint64_t>(table.get_integer(key, default_value, minimum, kMaxMebibytes))
+         << 20;
+}
+
+void read_node_info(TomlTable& table, pb::NodeInfo& self) {
+  self.set_slot(static_cast<std::uint32_t>(table.get_integer("slot", 0, 0, 65535)));
+  self.set_http_port(table.get_port("http_port", 8080));
+  self.set_https_port(table.get_port("https_port", 8443));
+  self.set_ingest_port(table.get_port("ingest_port", 7000));
+  self.set_cores(table.get_number("cores", 4.0, 0.01, 1024));
+  self.set_uplink_bps(
+      static_cast<std::uint64_t>(table.get_number("uplink_mbps", 10'000, 0.1, 1e7) * 1e6));
+}
+
+std::vector<pb::NodeInfo> read_controllers(TomlTable& table) {
+  std::vector<pb::NodeInfo> controllers;
+  for (TomlTable& entry : table.get_tables("controllers")) {
+    pb::NodeInfo controller;
+    controller.set_id(entry.get_name("id"));
+    controller.set_host(read_ip_address(entry, "host"));
+    controller.set_peer_port(entry.get_port("peer_port", 7100));
+    entry.reject_unknown_keys();
+    if (std::any_of(controllers.begin(), controllers.end(),
+                    [&](const pb::NodeInfo& other) { return other.id() == controller.id(); })) {
+      entry.reject_value("id", "an id that no other controller has");
+    }
+    controllers.push_back(std::move(controller));
+  }
+  return controllers;
+}
+
+void read_durations(TomlTable& table, Settings& settings) {
+  static constexpr std::array kFields{
+      std::pair{"lease_duration", &Settings::lease_duration},
+      std::pair{"heartbeat_interval", &Settings::heartbeat_interval},
+      std::pair{"progress_timeout", &Settings::progress_timeout},
+      std::pair{"chunk_duration", &Settings::chunk_duration},
+      std::pair{"session_timeout", &Settings::session_timeout},
+      std::pair{"retention", &Settings::retention},
+      std::pair{"max_backfill_lag", &Settings::max_backfill_lag}};
+  for (const auto& [key, field] : kFields) {
+    settings.*field = table.get_duration(key, settings.*field);
+  }
+  if (settings.lease_duration < 3 * settings.heartbeat_interval) {
+    table.reject_value("lease_duration", fmt::format("at least 3 times heartbeat_interval ({}ms)",
+                                                     settings.heartbeat_interval / 1ms));
+  }
+}
+
+}  // namespace
+
+NodeConfig read_node_config(TomlTable table) {
+  NodeConfig config{.process = read_process_config(table)};
+  Settings& settings = config.settings;
+  settings.self = config.process.self;
+  read_node_info(table, settings.self);
+  settings.controllers = read_controllers(table);
+  read_durations(table, settings);
+  settings.cache_bytes = read_mebibytes(table, "cache_mib", settings.cache_bytes, 1);
+  settings.wal_file_bytes = read_mebibytes(table, "wal_file_mib", settings.wal_file_bytes, 1);
+  settings.disk_reserve_bytes =
+      read_mebibytes(table, "disk_reserve_mib", settings.disk_reserve_bytes, 1);
+  settings.repair_bytes_per_second =
+      read_mebibytes(table, "repair_mib_per_second", settings.repair_bytes_per_second, 1);
+
+  const auto core_count = static_cast<std::int64_t>(std::ceil(settings.self.cores()));
+  config.http_thread_count = static_cast<std::size_t>(
+      table.get_integer("http_threads", std::min(core_count, kMaxThreadCount), 1, kMaxThreadCount));
+  config.storage_limit_bytes = read_mebibytes(table, "storage_limit_mib", 0, 0);
+  if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
+    config.encoder_cost_mode = codec::CostMode::kTimer;
+  }
+  table.reject_unknown_keys();
+  if (settings.controllers.empty()) {
+    table.reject_value("controllers", "at least one {id, host, peer_port}");
+  }
+  if (config.storage_limit_bytes != 0 &&
+      config.storage_limit_bytes <= settings.disk_reserve_bytes) {
+    table.reject_value("storage_limit_mib", fmt::format("0, or more than disk_reserve_mib ({})",
+                                                        settings.disk_reserve_bytes >> 20));
+  }
+  return config;
+}
+
+}  // namespace vmesh::node

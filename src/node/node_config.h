@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "codec/encoder_pool.h"
+#include "core/settings.h"
+#include "core/toml_file.h"
+#include "node/process_config.h"
+
+namespace vmesh::node {
+
+struct NodeConfig {
+  ProcessConfig process;
+  Settings settings;
+  std::size_t http_thread_count = 1;
+  std::uint64_t storage_limit_bytes = 0;  // 0 leaves only the file system's limit.
+  codec::CostMode encoder_cost_mode = codec::CostMode::kCpu;
+};
+
+// Reads the keys of docs/configuration.md. Throws Error("bad_config"), also for an unknown key.
+[[nodiscard]] NodeConfig read_node_config(TomlTable table);
+
+}  // namespace vmesh::node

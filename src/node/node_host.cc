@@ -1,0 +1,209 @@
+#include "node/node_host.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <boost/asio/post.hpp>
+#include <random>
+#include <stdexcept>
+
+#include "core/overloaded.h"
+#include "node/process_routes.h"
+
+namespace vmesh::node {
+namespace {
+
+constexpr Duration kBusySampleInterval = 250ms;
+constexpr Duration kIdleSampleInterval = 1s;
+constexpr std::size_t kMaxAdminRequestCount = 1024;
+
+std::uint64_t generate_seed() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>()(random);
+}
+
+std::string format_report(const pb::NodeReport& report) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.always_print_primitive_fields = true;
+  std::string json;
+  const auto status = google::protobuf::util::MessageToJsonString(report, &json, options);
+  if (!status.ok()) throw std::runtime_error(status.ToString());
+  return json;
+}
+
+std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(port); }
+
+}  // namespace
+
+NodeHost::NodeHost(const NodeConfig& config)
+    : process_(config.process),
+      disk_(config.process.data_directory, config.storage_limit_bytes),
+      wal_(disk_, create_storage_handlers()),
+      segment_store_(disk_, create_storage_handlers()),
+      directory_store_(disk_, create_storage_handlers()),
+      core_(create_core(config.settings)),
+      transport_(
+          process_.get_io_context(),
+          {.self = config.settings.self, .bind_host = config.process.bind_host},
+          [this](const NodeId& source, pb::Message message) {
+            handle_input(PeerMessage{source, std::move(message)});
+          },
+          [this](const Event& event) { process_.report_event(event); }),
+      encoder_pool_({.cores = config.settings.self.cores(), .cost_mode = config.encoder_cost_mode},
+                    [this](EncoderFinished result) { post_input(std::move(result)); }),
+      ingest_server_(
+          process_.get_io_context(),
+          {.host = config.process.bind_host, .port = to_port(config.settings.self.ingest_port())},
+          [this](Input input) { handle_input(std::move(input)); }),
+      viewer_server_({.host = config.process.bind_host,
+                      .port = to_port(config.settings.self.http_port()),
+                      .thread_count = config.http_thread_count},
+                     [this](ViewerRequest request) { post_input(std::move(request)); }),
+      admin_server_(
+          process_.get_io_context(),
+          {.host = config.process.bind_host, .port = to_port(config.settings.self.admin_port())}),
+      sample_timer_(process_.get_io_context()) {
+  for (const pb::NodeInfo& controller : config.settings.controllers) {
+    transport_.update_peer(controller);
+  }
+  add_admin_routes(config.process);
+  add_metrics();
+}
+
+void NodeHost::run() {
+  sample_resources();
+  process_.run([this] { handle_input(Tick{}); });
+}
+
+storage::Handlers NodeHost::create_storage_handlers() {
+  return {.on_input = [this](Input input) { post_input(std::move(input)); },
+          .on_event =
+              [this](Event event) {
+                boost::asio::post(process_.get_io_context(), [this, event = std::move(event)] {
+                  process_.report_event(event);
+                });
+              }};
+}
+
+NodeCore NodeHost::create_core(const Settings& settings) {
+  const RecoveredState recovered{wal_.take_recovered_entries(), segment_store_.recover_keys(),
+                                 directory_store_.load_snapshot()};
+  process_.report_event(
+      {.name = "storage_recovered",
+       .detail = fmt::format("wal_entry_count={}, segment_count={}, directory_size={}",
+                             recovered.wal_entries.size(), recovered.segment_keys.size(),
+                             recovered.directory.size())});
+  return {settings, recovered, generate_seed(), MonotonicClock::now()};
+}
+
+void NodeHost::add_admin_routes(const ProcessConfig& config) {
+  add_process_routes(
+      admin_server_, process_, config, [this] { return core_.is_ready(); },
+      [this](const net::EmulatedFaults& faults) { set_faults(faults); });
+  admin_server_.add_route("GET", "/v1/node",
+                          [this](const net::AdminRequest&, const net::AdminResponder& respond) {
+                            respond({.body = format_report(core_.create_report())});
+                          });
+  admin_server_.add_route(
+      "GET", "/v1/channels/*",
+      [this](const net::AdminRequest& request, net::AdminResponder respond) {
+        if (admin_responders_.size() >= kMaxAdminRequestCount) {
+          respond(net::create_error_reply(503, "overloaded", "too many status requests wait"));
+          return;
+        }
+        const RequestId request_id = next_admin_request_id_++;
+        admin_responders_.emplace(request_id, std::move(respond));
+        post_input(ChannelStatusRequest{request_id, request.parameter});
+      });
+}
+
+void NodeHost::add_metrics() {
+  process_.add_transport_metrics(transport_);
+  Metrics& metrics = process_.get_metrics();
+  metrics.add_gauge("vmesh_ready", "1 once the node is in its own directory.",
+                    [this] { return core_.is_ready() ? 1 : 0; });
+  metrics.add_gauge("vmesh_replicas", "Channels of which the node is a replica.",
+                    [this] { return core_.create_report().replicas_size(); });
+  metrics.add_gauge("vmesh_primaries", "Renditions whose lease the node holds.",
+                    [this] { return core_.create_report().primaries_size(); });
+  metrics.add_gauge("vmesh_cpu_overloaded", "1 while the encoders exceed the node's cores.",
+                    [this] { return core_.create_report().cpu_overloaded() ? 1 : 0; });
+  metrics.add_gauge("vmesh_disk_used_bytes", "Size of the files in the data directory.",
+                    [this] { return disk_.get_used_bytes(); });
+  metrics.add_gauge("vmesh_disk_free_bytes", "Free space within storage_limit_mib.",
+                    [this] { return disk_.get_free_bytes(); });
+  metrics.add_gauge("vmesh_ingest_connections", "Open broadcaster connections.",
+                    [this] { return ingest_server_.get_connection_count(); });
+  metrics.add_gauge("vmesh_viewer_connections", "Open viewer connections.",
+                    [this] { return viewer_server_.get_statistics().connection_count; });
+  metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
+                      [this] { return viewer_server_.get_statistics().bytes_total; });
+}
+
+void NodeHost::set_faults(const net::EmulatedFaults& faults) {
+  transport_.set_faults(faults);
+  disk_.set_faults(faults);
+  encoder_pool_.set_hung(faults.hangs_encoders);
+  ingest_server_.set_frozen(faults.freezes_clients);
+  viewer_server_.set_frozen(faults.freezes_clients);
+}
+
+void NodeHost::sample_resources() {
+  const http::ViewerStatistics viewers = viewer_server_.get_statistics();
+  handle_input(ResourceSample{.disk_free_bytes = disk_.get_free_bytes(),
+                              .viewer_bytes_total = viewers.bytes_total,
+                              .peer_bytes_total = transport_.get_statistics().sent_bytes,
+                              .viewer_connection_count = viewers.connection_count});
+  sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
+                                                           : kIdleSampleInterval);
+  sample_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) sample_resources();
+  });
+}
+
+void NodeHost::post_input(Input input) {
+  boost::asio::post(process_.get_io_context(),
+                    [this, input = std::move(input)]() mutable { handle_input(std::move(input)); });
+}
+
+void NodeHost::handle_input(Input input) {
+  for (Effect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
+    execute_effect(std::move(effect));
+  }
+  wal_.submit_commands(std::exchange(wal_commands_, {}));
+  process_.schedule_tick(core_.get_next_tick_time());
+}
+
+void NodeHost::execute_effect(Effect effect) {
+  std::visit(
+      Overloaded{
+          [this](SendMessage& send) { transport_.send(send.destination, send.lane, send.message); },
+          [this](UpdatePeer& update) { transport_.update_peer(update.node); },
+          [this](AppendWal& append) { wal_commands_.emplace_back(std::move(append)); },
+          [this](RotateWal& rotate) { wal_commands_.emplace_back(rotate); },
+          [this](TrimWal& trim) { wal_commands_.emplace_back(trim); },
+          [this](StoreSegment& store) { segment_store_.execute(std::move(store)); },
+          [this](LoadSegment& load) { segment_store_.execute(load); },
+          [this](DeleteSegment& deletion) { segment_store_.execute(deletion); },
+          [this](SaveDirectory& save) { directory_store_.execute(std::move(save)); },
+          [this](StartEncoder& start) { encoder_pool_.execute(std::move(start)); },
+          [this](RunEncoder& job) { encoder_pool_.execute(std::move(job)); },
+          [this](StopEncoder& stop) { encoder_pool_.execute(stop); },
+          [this](SendIngest& send) { ingest_server_.execute(send); },
+          [this](CloseIngest& close) { ingest_server_.execute(close); },
+          [this](PauseIngest& pause) { ingest_server_.execute(pause); },
+          [this](ViewerResponse& response) { viewer_server_.execute(std::move(response)); },
+          [this](AdminResponse& response) { send_admin_response(std::move(response)); },
+          [this](Event& event) { process_.report_event(event); },
+      },
+      effect);
+}
+
+void NodeHost::send_admin_response(AdminResponse response) {
+  if (const auto entry = admin_responders_.extract(response.request_id)) {
+    entry.mapped()({.status = response.status, .body = std::move(response.json)});
+  }
+}
+
+}  // namespace vmesh::node
