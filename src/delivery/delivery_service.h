@@ -1,13 +1,21 @@
 #pragma once
 
+#include <set>
+
 #include "core/channel_resolver.h"
 #include "core/context.h"
 #include "core/inputs.h"
+#include "delivery/admission.h"
+#include "delivery/join_router.h"
+#include "delivery/media_responder.h"
+#include "delivery/origin.h"
+#include "delivery/stream_table.h"
 #include "log/saved_segments.h"
 
 namespace vmesh::delivery {
 
-// A node's part of the relay tree, and its answers to viewers. Performs no I/O.
+// A node's part of the relay tree, and its answers to viewers. Performs no I/O. `resolver` and
+// `saved_segments` must run no callback after this object is destroyed.
 class DeliveryService {
  public:
   DeliveryService(Context& context, ChannelResolver& resolver, log::SavedSegments& saved_segments);
@@ -24,6 +32,28 @@ class DeliveryService {
   [[nodiscard]] bool is_busy() const;
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
+  [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
+    return streams_.get_cache_size_bytes();
+  }
+
+ private:
+  void dispatch_request(const ViewerRequest& request, const pb::ChannelConfig& config,
+                        MonotonicTime arrival_time);
+  void handle_resolution(const ViewerRequest& request, Resolution resolution,
+                         MonotonicTime arrival_time);
+  void handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
+                             pb::Message message);
+  void update_stream(LogId log_id);
+
+  Context& context_;
+  ChannelResolver& resolver_;
+  Origin origin_;
+  StreamTable streams_;
+  Admission admission_;
+  MediaResponder responder_;
+  JoinRouter join_router_;
+  std::set<LogId> busy_streams_;  // Updated on every tick; the others only on each sweep.
+  Throttle sweep_throttle_;
 };
 
 }  // namespace vmesh::delivery

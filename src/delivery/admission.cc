@@ -1,0 +1,90 @@
+#include "delivery/admission.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/channel.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr double kPackUtilization = 0.50;
+constexpr double kSpillUtilization = 0.70;
+constexpr double kRefusalUtilization = 0.90;
+// Time constant of a reservation: about the delay until a new viewer shows in the meter.
+constexpr Duration kReservationLifetime = 2500ms;
+
+}  // namespace
+
+void Admission::handle_resource_sample(const ResourceSample& sample) {
+  viewer_connection_count_ = sample.viewer_connection_count;
+  meter_.add_sample(context_.get_time(), sample.viewer_bytes_total + sample.peer_bytes_total);
+  const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
+  const double utilization = compute_utilization(0);
+  shedder_.update(context_.get_time(), utilization, max_withdrawn_count_);
+  if (previous_state == std::pair{is_refusing_rewind(), get_withdrawn_count()}) return;
+  context_.report(
+      {.severity = Severity::kWarning,
+       .name = "bandwidth_shedding_changed",
+       .detail = fmt::format("utilization={:.2f}, refusing_rewind={}, withdrawn={}", utilization,
+                             is_refusing_rewind(), get_withdrawn_count())});
+}
+
+void Admission::register_ladder(const pb::ChannelConfig& config) {
+  const auto withdrawable_count =
+      static_cast<std::size_t>(std::max(config.renditions_size() - 1, 0));
+  max_withdrawn_count_ = std::max(max_withdrawn_count_, withdrawable_count);
+}
+
+pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
+  const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
+  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kReservationLifetime));
+  reserved_mean_bps_ *= decay;
+  reserved_lowest_bps_ *= decay;
+
+  pb::AdmitReply reply;
+  reply.set_token(request.token());
+  reply.set_admitted(has_room(request));
+  reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
+  if (reply.admitted()) {
+    reserved_mean_bps_ += static_cast<double>(request.mean_bitrate_bps());
+    reserved_lowest_bps_ += static_cast<double>(request.lowest_bitrate_bps());
+  }
+  return reply;
+}
+
+void Admission::fill_report(pb::NodeReport& report) const {
+  report.set_egress_bps(static_cast<std::uint64_t>(meter_.get_rate_bps()));
+  report.set_viewer_connection_count(viewer_connection_count_);
+}
+
+double Admission::compute_utilization(double extra_bps) const {
+  const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
+  return uplink_bps == 0 ? 0 : (meter_.get_rate_bps() + extra_bps) / uplink_bps;
+}
+
+bool Admission::has_room(const pb::AdmitRequest& request) const {
+  if (request.bound() != pb::AdmitRequest::BOUND_CAPACITY) {
+    const bool is_packing = request.bound() == pb::AdmitRequest::BOUND_PACK;
+    return get_withdrawn_count() == 0 && compute_utilization(reserved_mean_bps_) <
+                                             (is_packing ? kPackUtilization : kSpillUtilization);
+  }
+  // While renditions can still be withdrawn, only a burst of joins that would fill the uplink even
+  // at the lowest bitrate is refused.
+  if (get_withdrawn_count() < max_withdrawn_count_) {
+    const double lowest_share = static_cast<double>(request.lowest_bitrate_bps()) /
+                                std::max(1.0, static_cast<double>(request.mean_bitrate_bps()));
+    const double sheddable_bps = meter_.get_rate_bps() * (1 - std::min(lowest_share, 1.0));
+    return compute_utilization(0) < 1 &&
+           compute_utilization(reserved_lowest_bps_ - sheddable_bps) < kRefusalUtilization;
+  }
+  return compute_utilization(reserved_lowest_bps_) < kRefusalUtilization;
+}
+
+bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number, std::size_t withdrawn_count) {
+  return number - kSourceLog < withdrawn_count && number + 1 < get_log_count(config);
+}
+
+}  // namespace vmesh::delivery

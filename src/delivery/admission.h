@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/context.h"
+#include "core/inputs.h"
+#include "delivery/egress_meter.h"
+#include "delivery/load_shedder.h"
+
+namespace vmesh::delivery {
+
+// A node's uplink budget: which joins it admits, and what it sheds. With
+// Settings::self.uplink_bps = 0 the budget is unlimited.
+class Admission {
+ public:
+  explicit Admission(Context& context) : context_(context) {}
+
+  void handle_resource_sample(const ResourceSample& sample);
+  // Records that viewers watch `config`, so that shedding can reach its lowest rendition.
+  void register_ladder(const pb::ChannelConfig& config);
+  // Reserves bandwidth for the viewer if it is admitted.
+  [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
+
+  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
+  [[nodiscard]] std::size_t get_withdrawn_count() const { return shedder_.get_withdrawn_count(); }
+  void fill_report(pb::NodeReport& report) const;
+
+ private:
+  [[nodiscard]] double compute_utilization(double extra_bps) const;
+  [[nodiscard]] bool has_room(const pb::AdmitRequest& request) const;
+
+  Context& context_;
+  EgressMeter meter_;
+  LoadShedder shedder_;
+  std::size_t max_withdrawn_count_ = 0;
+  std::uint64_t viewer_connection_count_ = 0;
+  // Bitrates of recent joins, which decay as the meter starts to include them.
+  double reserved_mean_bps_ = 0;
+  double reserved_lowest_bps_ = 0;
+  MonotonicTime decay_time_ = kDistantPast;
+};
+
+// True if a node that withdraws `withdrawn_count` top renditions does not offer log `number`. Never
+// true for the lowest rendition.
+[[nodiscard]] bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number,
+                                std::size_t withdrawn_count);
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,136 @@
+#include "delivery/delivery_service.h"
+
+#include "core/channel.h"
+#include "delivery/messages.h"
+#include "delivery/responses.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr Duration kSweepInterval = 200ms;
+
+}  // namespace
+
+DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
+                                 log::SavedSegments& saved_segments)
+    : context_(context),
+      resolver_(resolver),
+      origin_(context, saved_segments),
+      streams_(context),
+      admission_(context),
+      responder_(context, streams_, admission_),
+      join_router_(context, streams_, admission_) {}
+
+void DeliveryService::handle_request(const ViewerRequest& request) {
+  const MonotonicTime now = context_.get_time();
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(request.channel);
+  if (config != nullptr && config->initialized()) {
+    dispatch_request(request, *config, now);
+  } else if (!is_valid_name(request.channel)) {
+    handle_resolution(request, Resolution::kUnknown, now);
+  } else {
+    resolver_.resolve_channel(request.channel, [this, request, now](Resolution resolution) {
+      handle_resolution(request, resolution, now);
+    });
+  }
+}
+
+void DeliveryService::handle_message(const NodeId& source, pb::Message message) {
+  const LogId log_id = get_log_id(message);
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(log_id.channel_id);
+  if (config == nullptr || log_id.number == kFrameLog) return;
+  const pb::DeliveryMessage& body = message.delivery();
+  if (body.has_admit_request()) {
+    admission_.register_ladder(*config);
+    pb::DeliveryMessage reply;
+    *reply.mutable_admit_reply() = admission_.admit_viewer(body.admit_request());
+    send_message(context_, source, log_id, std::move(reply));
+  } else if (body.has_admit_reply()) {
+    join_router_.handle_reply(source, body.admit_reply());
+  } else if (body.to_origin()) {
+    origin_.handle_request(source, log_id, body);
+  } else {
+    handle_stream_message(source, *config, std::move(message));
+  }
+}
+
+void DeliveryService::handle_channel_change(ChannelId channel_id) {
+  responder_.abort_obsolete_requests();
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  if (config == nullptr) return;
+  for (LogNumber number = kSourceLog; number < get_log_count(*config); ++number) {
+    update_stream({channel_id, number});
+  }
+}
+
+void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
+  admission_.handle_resource_sample(sample);
+}
+
+void DeliveryService::handle_tick() {
+  const bool sweep = sweep_throttle_.try_acquire(context_.get_time(), kSweepInterval);
+  const std::set<LogId> busy_streams = std::exchange(busy_streams_, {});
+  if (sweep) {
+    for (const LogId log_id : streams_.get_log_ids()) update_stream(log_id);
+    origin_.remove_expired();
+    streams_.remove_expired();
+    responder_.abort_obsolete_requests();
+    join_router_.remove_expired();
+  } else {
+    for (const LogId log_id : busy_streams) update_stream(log_id);
+  }
+  join_router_.handle_tick();
+}
+
+bool DeliveryService::is_busy() const { return !busy_streams_.empty() || join_router_.is_busy(); }
+
+void DeliveryService::fill_report(pb::NodeReport& report) const { admission_.fill_report(report); }
+
+void DeliveryService::dispatch_request(const ViewerRequest& request,
+                                       const pb::ChannelConfig& config,
+                                       MonotonicTime arrival_time) {
+  admission_.register_ladder(config);
+  if (request.kind == ViewerRequest::Kind::kJoin) {
+    join_router_.handle_join(request, config);
+    return;
+  }
+  const Stream& stream = responder_.handle_request(request, config, arrival_time);
+  if (stream.is_busy()) busy_streams_.insert(stream.get_log_id());
+}
+
+void DeliveryService::handle_resolution(const ViewerRequest& request, Resolution resolution,
+                                        MonotonicTime arrival_time) {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(request.channel);
+  if (config != nullptr && config->initialized()) {
+    dispatch_request(request, *config, arrival_time);
+  } else if (resolution == Resolution::kUnknown) {
+    context_.emit(create_error_response(request, kStatusNotFound, "unknown_channel",
+                                        "the channel does not exist"));
+  } else {
+    context_.emit(create_error_response(request, kStatusUnavailable, "unavailable",
+                                        "no controller confirmed whether the channel exists"));
+  }
+}
+
+void DeliveryService::handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
+                                            pb::Message message) {
+  const LogId log_id = get_log_id(message);
+  const pb::DeliveryMessage& body = message.delivery();
+  const bool is_demand = (body.has_subscribe() && !body.subscribe().cancel()) ||
+                         body.has_barrier_request() || body.has_fetch_request();
+  Stream* stream =
+      is_demand ? &streams_.get_stream(config, log_id.number) : streams_.find_stream(log_id);
+  if (stream == nullptr) return;
+  stream->handle_message(source, std::move(message));
+  update_stream(log_id);
+  join_router_.handle_live_edge(log_id.channel_id);
+}
+
+void DeliveryService::update_stream(LogId log_id) {
+  Stream* stream = streams_.find_stream(log_id);
+  if (stream == nullptr) return;
+  responder_.update(*stream, stream->update());
+  if (stream->is_busy()) busy_streams_.insert(log_id);
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,288 @@
+#include "delivery/join_router.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+
+#include "core/channel.h"
+#include "delivery/messages.h"
+#include "delivery/responses.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr std::size_t kMaxJoinCount = 16384;
+constexpr Duration kLiveEdgeTimeout = 400ms;
+constexpr Duration kAskTimeout = 150ms;
+constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
+constexpr Duration kRefusalLifetime = 500ms;
+constexpr Duration kSilenceLifetime = 3s;
+constexpr Duration kJoinRateTimeConstant = 10s;
+constexpr double kHotJoinCount = 3;
+constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
+constexpr int kDrawCount = 8;
+constexpr int kRetryAfterSpreadS = 3;
+constexpr std::uint64_t kDefaultSourceBitrateBps = 6'000'000;
+
+template <typename Container>
+const auto& draw_element(Context& context, const Container& container) {
+  const std::uint64_t index = (context.generate_token() >> 1U) % container.size();
+  return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
+}
+
+// Returns the source's peak segment bitrate, or an estimate from the ladder before any segment.
+std::uint64_t estimate_source_bitrate(const pb::ChannelConfig& config,
+                                      const pb::LiveEdge& live_edge) {
+  constexpr std::uint64_t kBitMicrosecondsPerByteSecond = 8'000'000;
+  constexpr std::uint32_t kMinDurationUs = 1'000'000;  // A partial GOP is mostly its keyframe.
+  std::uint64_t peak_bps = 0;
+  for (const pb::SegmentInfo& info : live_edge.window()) {
+    if (info.duration_us() < kMinDurationUs) continue;
+    peak_bps = std::max(peak_bps, info.size() * kBitMicrosecondsPerByteSecond / info.duration_us());
+  }
+  if (peak_bps > 0) return peak_bps;
+  return config.renditions_size() > 1 ? 2 * config.renditions(1).bitrate_bps()
+                                      : kDefaultSourceBitrateBps;
+}
+
+std::string format_channel_url(const pb::NodeInfo& node, const ViewerRequest& request) {
+  const bool is_ipv6 = node.host().find(':') != std::string::npos;
+  return fmt::format("{}://{}:{}/live/{}/", request.secure ? "https" : "http",
+                     is_ipv6 ? "[" + node.host() + "]" : node.host(),
+                     request.secure ? node.https_port() : node.http_port(), request.channel);
+}
+
+}  // namespace
+
+void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  if (joins_.size() >= kMaxJoinCount) {
+    refuse_join(request, "overloaded", "too many joins are waiting");
+    return;
+  }
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    streams_.get_stream(config, number).demand_notices();
+  }
+  const std::uint64_t token = context_.generate_token();
+  joins_[token] = {request, config.id(), context_.get_time(), select_candidates(config)};
+  if (has_live_edges(config)) {
+    advance_join(token);
+  } else {
+    live_edge_waiters_[config.id()].push_back(token);
+  }
+}
+
+void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply) {
+  const auto entry = joins_.find(reply.token());
+  if (entry == joins_.end()) return;
+  Join& join = entry->second;
+  if (!join.ask_time || join.candidates.front().node_id != source) return;
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
+  const pb::NodeInfo* target = context_.get_directory().find_node(source);
+  if (reply.admitted() && config != nullptr && target != nullptr) {
+    accept_join(reply.token(), *config, *target, reply.withdrawn_count());
+    return;
+  }
+  refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime};
+  join.candidates.pop_front();
+  join.ask_time.reset();
+  advance_join(reply.token());
+}
+
+void JoinRouter::handle_live_edge(ChannelId channel_id) {
+  if (!live_edge_waiters_.contains(channel_id)) return;
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  if (config != nullptr && !has_live_edges(*config)) return;
+  const auto waiters = live_edge_waiters_.extract(channel_id);
+  for (const std::uint64_t token : waiters.mapped()) advance_join(token);
+}
+
+void JoinRouter::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  std::vector<std::uint64_t> due_tokens;
+  for (auto& [token, join] : joins_) {
+    if (join.ask_time && now - *join.ask_time >= kAskTimeout) {
+      refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
+                                                    now + kSilenceLifetime};
+      join.ask_time.reset();
+      due_tokens.push_back(token);
+    }
+  }
+  std::erase_if(live_edge_waiters_, [&](const auto& entry) {
+    if (now - joins_.at(entry.second.front()).start_time < kLiveEdgeTimeout) return false;
+    due_tokens.insert(due_tokens.end(), entry.second.begin(), entry.second.end());
+    return true;
+  });
+  for (const std::uint64_t token : due_tokens) advance_join(token);
+}
+
+void JoinRouter::remove_expired() {
+  const MonotonicTime now = context_.get_time();
+  std::erase_if(refusals_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::erase_if(join_rates_, [&](const auto& entry) {
+    return now - entry.second.update_time >= 3 * kJoinRateTimeConstant;
+  });
+}
+
+void JoinRouter::advance_join(std::uint64_t token) {
+  Join& join = joins_.at(token);
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
+  for (; config != nullptr && !join.candidates.empty(); join.candidates.pop_front()) {
+    const Candidate& candidate = join.candidates.front();
+    pb::DeliveryMessage message;
+    *message.mutable_admit_request() = create_admit_request(*config, token, candidate.bound);
+    if (candidate.node_id == context_.get_node_id()) {
+      const pb::AdmitReply reply = admission_.admit_viewer(message.admit_request());
+      if (!reply.admitted()) continue;
+      accept_join(token, *config, context_.get_settings().self, reply.withdrawn_count());
+      return;
+    }
+    if (has_refused(candidate) || context_.get_time() - join.start_time >= kRemoteSearchTimeout) {
+      continue;
+    }
+    send_message(context_, candidate.node_id, {config->id(), kSourceLog}, std::move(message));
+    join.ask_time = context_.get_time();
+    return;
+  }
+  if (config == nullptr) {
+    refuse_join(join.request, "unavailable", "the channel was deleted during the request");
+  } else {
+    refuse_join(join.request, "overloaded", "no node has uplink capacity for another viewer");
+  }
+  joins_.erase(token);
+}
+
+bool JoinRouter::has_live_edges(const pb::ChannelConfig& config) {
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    if (streams_.get_stream(config, number).find_live_edge() == nullptr) return false;
+  }
+  return true;
+}
+
+bool JoinRouter::count_join(ChannelId channel_id) {
+  const MonotonicTime now = context_.get_time();
+  JoinRate& rate = join_rates_.try_emplace(channel_id, JoinRate{0, now}).first->second;
+  const double age = to_seconds(now - rate.update_time) / to_seconds(kJoinRateTimeConstant);
+  rate = {rate.count * std::exp(-age) + 1, now};
+  return rate.count > kHotJoinCount;
+}
+
+std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::ChannelConfig& config) {
+  const pb::NodeInfo& self = context_.get_settings().self;
+  std::deque<Candidate> candidates;
+  if (!count_join(config.id())) {
+    for (const NodeId& node_id : streams_.get_route(config).relays) {
+      const pb::NodeInfo* node = context_.get_directory().find_node(node_id);
+      if (!node->suppressed()) candidates.push_back({node_id, pb::AdmitRequest::BOUND_PACK});
+    }
+  }
+  candidates.push_back({self.id(), pb::AdmitRequest::BOUND_SPILL});
+  const pb::NodeInfo* node = nullptr;
+  for (int index = 0; index < 2 * kSpillCandidateCount; ++index) {
+    node =
+        index < kSpillCandidateCount ? draw_node(self.cabinet()) : draw_remote_node(self.cabinet());
+    if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
+  }
+  candidates.push_back({self.id(), pb::AdmitRequest::BOUND_CAPACITY});
+  if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_CAPACITY});
+  return candidates;
+}
+
+bool JoinRouter::has_refused(const Candidate& candidate) const {
+  const auto entry = refusals_.find(candidate.node_id);
+  return entry != refusals_.end() && candidate.bound <= entry->second.bound &&
+         context_.get_time() < entry->second.expiry_time;
+}
+
+const pb::NodeInfo* JoinRouter::draw_node(const std::string& cabinet) {
+  const Directory& directory = context_.get_directory();
+  const auto entry = directory.get_cabinets().find(cabinet);
+  if (entry == directory.get_cabinets().end()) return nullptr;
+  for (int draw = 0; draw < kDrawCount; ++draw) {
+    const pb::NodeInfo* node = directory.find_node(draw_element(context_, entry->second));
+    if (!node->suppressed() && node->id() != context_.get_node_id()) return node;
+  }
+  return nullptr;
+}
+
+const pb::NodeInfo* JoinRouter::draw_remote_node(const std::string& excluded_cabinet) {
+  const Directory::CabinetMap& cabinets = context_.get_directory().get_cabinets();
+  if (cabinets.empty()) return nullptr;
+  auto entry = cabinets.find(draw_element(context_, cabinets).first);
+  for (std::size_t count = 0; count < cabinets.size(); ++count) {
+    if (entry->first != excluded_cabinet) {
+      if (const pb::NodeInfo* node = draw_node(entry->first)) return node;
+    }
+    if (++entry == cabinets.end()) entry = cabinets.begin();
+  }
+  return nullptr;
+}
+
+const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
+                                              const pb::NodeInfo& target) {
+  const pb::NodeInfo& self = context_.get_settings().self;
+  if (target.cabinet() != self.cabinet()) return &self;
+  // Random backups spread the viewers of a failed cabinet over the whole fleet.
+  const pb::NodeInfo* node = draw_remote_node(target.cabinet());
+  const auto rate = join_rates_.find(config.id());
+  if (node == nullptr || (rate != join_rates_.end() && rate->second.count > kHotJoinCount)) {
+    return node;
+  }
+  const Directory& directory = context_.get_directory();
+  return directory.find_node(select_relays(directory, config, node->cabinet()).front());
+}
+
+std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
+                                               std::size_t withdrawn_count) {
+  std::vector<Variant> variants;
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const pb::LiveEdge* known = streams_.get_stream(config, number).find_live_edge();
+    const pb::LiveEdge& live_edge = known != nullptr ? *known : pb::LiveEdge::default_instance();
+    if (live_edge.paused() || is_withdrawn(config, number, withdrawn_count)) continue;
+    const pb::RenditionConfig& rendition = get_rendition(config, number);
+    variants.push_back({format_rendition_name(rendition.name(), live_edge.generation()),
+                        number == kSourceLog ? estimate_source_bitrate(config, live_edge)
+                                             : rendition.bitrate_bps()});
+  }
+  return variants;
+}
+
+pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& config,
+                                                  std::uint64_t token, Bound bound) {
+  pb::AdmitRequest request;
+  request.set_token(token);
+  request.set_bound(bound);
+  const std::vector<Variant> variants = list_variants(config, 0);
+  if (variants.empty()) return request;
+  std::uint64_t total_bps = 0;
+  for (const Variant& variant : variants) total_bps += variant.bandwidth_bps;
+  request.set_mean_bitrate_bps(total_bps / variants.size());
+  request.set_lowest_bitrate_bps(variants.back().bandwidth_bps);
+  return request;
+}
+
+void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& config,
+                             const pb::NodeInfo& target, std::size_t withdrawn_count) {
+  const ViewerRequest request = std::move(joins_.extract(token).mapped().request);
+  const std::vector<Variant> variants = list_variants(config, withdrawn_count);
+  if (variants.empty()) {
+    refuse_join(request, "overloaded", "every rendition is shed");
+    return;
+  }
+  std::vector<std::string> urls = {format_channel_url(target, request)};
+  if (const pb::NodeInfo* backup = select_backup(config, target)) {
+    urls.push_back(format_channel_url(*backup, request));
+  }
+  context_.emit(create_text_response(request, format_multivariant_playlist(variants, urls)));
+}
+
+void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,
+                             std::string_view reason) {
+  ViewerResponse response = create_error_response(request, kStatusUnavailable, code, reason);
+  // Jitter keeps refused viewers from returning together.
+  response.retry_after_s += static_cast<int>(context_.generate_token() % kRetryAfterSpreadS);
+  context_.emit(std::move(response));
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,251 @@
+#include "delivery/media_responder.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+
+#include "core/channel.h"
+#include "core/defects.h"
+#include "core/digest.h"
+#include "delivery/playlist.h"
+#include "delivery/responses.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr std::size_t kMaxHeldCount = 65536;
+constexpr Duration kBlockingTimeout = 3 * kTargetDuration;
+constexpr Duration kSegmentTimeout = 4s;
+constexpr std::string_view kUnconfirmedReason = "no quorum of replicas confirmed the live edge";
+// No live edge reaches this generation, so a request for it ends in 404 after a barrier.
+constexpr std::uint32_t kUnknownGeneration = std::numeric_limits<std::uint32_t>::max();
+
+struct RenditionName {
+  LogNumber number = kSourceLog;
+  std::uint32_t generation = kUnknownGeneration;
+};
+
+// The inverse of format_rendition_name.
+RenditionName parse_rendition_name(const pb::ChannelConfig& config, std::string_view name) {
+  const std::size_t separator = name.find('.');
+  std::uint32_t suffix = 1;
+  if (separator != std::string_view::npos) {
+    std::from_chars(name.data() + separator + 1, name.data() + name.size(), suffix);
+  }
+  for (LogNumber number = kSourceLog; number < get_log_count(config) && suffix > 0; ++number) {
+    if (name == format_rendition_name(get_rendition(config, number).name(), suffix - 1)) {
+      return {number, suffix - 1};
+    }
+  }
+  return {};
+}
+
+ViewerResponse create_not_found(const ViewerRequest& request, std::string_view code) {
+  return create_error_response(request, kStatusNotFound, code,
+                               "the channel has no such rendition or saved segment");
+}
+
+ViewerResponse create_expired(const ViewerRequest& request) {
+  return create_error_response(request, kStatusGone, "segment_expired",
+                               "the segment is past its retention period");
+}
+
+ViewerResponse create_unavailable(const ViewerRequest& request, std::string_view code,
+                                  std::string_view reason) {
+  return create_error_response(request, kStatusUnavailable, code, reason);
+}
+
+ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32_t generation,
+                                       const SegmentPointer& segment) {
+  if (segment->info().generation() != generation) {
+    return create_not_found(request, "unknown_segment");
+  }
+  return {.request_id = request.request_id,
+          .status = kStatusOk,
+          .body = {segment, &segment->body()},
+          .etag = encode_hex(segment->info().digest())};
+}
+
+bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
+  return sequence < live_edge.next_sequence() - static_cast<Sequence>(live_edge.window_size());
+}
+
+// True if the committed log proves that `generation` never includes `sequence`.
+bool is_outside_generation(const pb::LiveEdge& live_edge, std::uint32_t generation,
+                           Sequence sequence) {
+  return sequence < live_edge.first_sequence() ? generation >= live_edge.generation()
+                                               : generation < live_edge.generation();
+}
+
+}  // namespace
+
+Stream& MediaResponder::handle_request(const ViewerRequest& request,
+                                       const pb::ChannelConfig& config,
+                                       MonotonicTime arrival_time) {
+  const RenditionName name = parse_rendition_name(config, request.rendition);
+  Stream& stream = streams_.get_stream(config, name.number);
+  const pb::LiveEdge* live_edge = stream.find_live_edge();
+  const bool follows_live_edge =
+      request.kind == ViewerRequest::Kind::kPlaylist
+          ? !is_withdrawn(config, name.number, admission_.get_withdrawn_count())
+          : live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0));
+  if (follows_live_edge && name.generation != kUnknownGeneration) {
+    stream.demand_segments();
+  } else {
+    stream.demand_notices();
+  }
+
+  HeldRequest held{request, arrival_time, config.generation(), name.generation};
+  if (Decision response = decide_response(held, stream, {})) {
+    context_.emit(std::move(*response));
+  } else if (held_count_ >= kMaxHeldCount) {
+    context_.emit(create_unavailable(request, "overloaded", "too many requests are waiting"));
+  } else {
+    held_requests_[stream.get_log_id()].push_back(std::move(held));
+    ++held_count_;
+  }
+  return stream;
+}
+
+void MediaResponder::update(Stream& stream, const std::vector<FetchResult>& results) {
+  const auto entry = held_requests_.find(stream.get_log_id());
+  if (entry == held_requests_.end()) return;
+  for (HeldRequest& held : std::exchange(entry->second, {})) {
+    if (Decision response = decide_response(held, stream, results)) {
+      context_.emit(std::move(*response));
+      --held_count_;
+    } else {
+      entry->second.push_back(std::move(held));
+    }
+  }
+  if (entry->second.empty()) held_requests_.erase(entry);
+}
+
+void MediaResponder::abort_obsolete_requests() {
+  std::erase_if(held_requests_, [&](const auto& entry) {
+    if (streams_.find_stream(entry.first) != nullptr) return false;
+    for (const HeldRequest& held : entry.second) {
+      context_.emit(create_unavailable(held.request, "unavailable",
+                                       "the channel was deleted or replaced during the request"));
+    }
+    held_count_ -= entry.second.size();
+    return true;
+  });
+}
+
+MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stream& stream,
+                                                         const std::vector<FetchResult>& results) {
+  const pb::ChannelConfig& config =
+      *context_.get_directory().find_channel(stream.get_log_id().channel_id);
+  if (config.generation() != held.channel_generation) {
+    // held.ticket belongs to a stream that no longer exists.
+    held = {held.request, held.arrival_time, config.generation(), held.generation};
+  }
+  return held.request.kind == ViewerRequest::Kind::kPlaylist
+             ? decide_playlist(held, stream, config)
+             : decide_segment(held, stream, config, results);
+}
+
+MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stream& stream,
+                                                         const pb::ChannelConfig& config) {
+  const ViewerRequest& request = held.request;
+  if (held.generation != kUnknownGeneration &&
+      is_withdrawn(config, stream.get_log_id().number, admission_.get_withdrawn_count())) {
+    return create_unavailable(request, "overloaded",
+                              "the node's uplink is full; use a lower rendition");
+  }
+  const pb::LiveEdge* live_edge = stream.find_live_edge();
+  if (live_edge == nullptr || held.generation > live_edge->generation()) {
+    if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_rendition");
+    return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+  }
+  if (live_edge->paused() || held.generation < live_edge->generation()) {
+    return create_unavailable(request, "rendition_shed",
+                              "the rendition is shed; reload the multivariant playlist");
+  }
+
+  const Sequence next_sequence = std::max(live_edge->next_sequence(), get_first_sequence(config));
+  const bool is_too_far = request.sequence && *request.sequence > next_sequence + 1;
+  if (is_too_far || (!request.sequence && !has_defect("stale_playlist"))) {
+    if (!confirm_live_edge(held, stream)) {
+      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    }
+  }
+  if (is_too_far) {
+    return create_error_response(request, kStatusBadRequest, "bad_request",
+                                 fmt::format("expected _HLS_msn of at most {}", next_sequence + 1));
+  }
+  if (request.sequence && *request.sequence >= next_sequence) {
+    return check_timeout(held, kBlockingTimeout, "no such segment within 3 target durations");
+  }
+  ViewerResponse response =
+      create_text_response(request, format_media_playlist(*live_edge, next_sequence));
+  response.next_sequence = next_sequence;
+  return response;
+}
+
+MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Stream& stream,
+                                                        const pb::ChannelConfig& config,
+                                                        const std::vector<FetchResult>& results) {
+  const ViewerRequest& request = held.request;
+  const Sequence sequence = request.sequence.value_or(0);
+  if (sequence < get_first_sequence(config)) return create_expired(request);
+  const pb::LiveEdge* live_edge = stream.find_live_edge();
+  if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
+    return create_not_found(request, "unknown_segment");
+  }
+  if (live_edge != nullptr && !held.fetching && admission_.is_refusing_rewind() &&
+      is_before_window(*live_edge, sequence)) {
+    return create_unavailable(request, "overloaded", "the node's uplink is too full for rewind");
+  }
+  for (const FetchResult& result : results) {
+    if (result.sequence != sequence) continue;
+    if (result.segment) return create_segment_response(request, held.generation, result.segment);
+    if (result.expired) return create_expired(request);
+    if (held.was_known_saved) {
+      return create_unavailable(request, "unavailable", "no replica supplied the segment");
+    }
+  }
+  if (const SegmentPointer segment = stream.find_segment(sequence)) {
+    return create_segment_response(request, held.generation, segment);
+  }
+  return fetch_segment(held, stream);
+}
+
+MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream& stream) {
+  const Sequence sequence = held.request.sequence.value_or(0);
+  const pb::LiveEdge* live_edge = stream.find_live_edge();
+  const bool is_saved = live_edge != nullptr && sequence < live_edge->next_sequence() &&
+                        held.generation <= live_edge->generation();
+  if (!is_saved && confirm_live_edge(held, stream)) {
+    return create_not_found(held.request, "unknown_segment");
+  }
+  // Without a live edge the fetch runs beside the barrier. That saves a round trip, and works while
+  // the replicas have no quorum.
+  const bool is_speculative =
+      live_edge == nullptr && !held.fetching && held.generation != kUnknownGeneration;
+  if (is_speculative || (is_saved && !held.was_known_saved)) {
+    if (!stream.get_fetcher().start_fetch(sequence, false)) {
+      return create_unavailable(held.request, "overloaded", "too many fetches are in progress");
+    }
+    held.fetching = true;
+    held.was_known_saved = is_saved;
+  }
+  return is_saved ? check_timeout(held, kSegmentTimeout, "no replica supplied the segment in time")
+                  : check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+}
+
+bool MediaResponder::confirm_live_edge(HeldRequest& held, Stream& stream) {
+  if (!held.ticket) held.ticket = stream.get_barrier().issue_ticket();
+  return stream.get_barrier().is_confirmed(*held.ticket);
+}
+
+MediaResponder::Decision MediaResponder::check_timeout(const HeldRequest& held, Duration timeout,
+                                                       std::string_view reason) const {
+  if (context_.get_time() - held.arrival_time < timeout) return std::nullopt;
+  return create_unavailable(held.request, "unavailable", reason);
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,50 @@
+#include "delivery/messages.h"
+
+#include "delivery/push_message.h"
+
+namespace vmesh::delivery {
+
+void send_message(Context& context, const NodeId& destination, LogId log_id,
+                  pb::DeliveryMessage body) {
+  const Lane lane =
+      body.has_push() || body.fetch_reply().has_segment() ? Lane::kBulk : Lane::kStream;
+  pb::Message message = context.create_message(log_id);
+  *message.mutable_delivery() = std::move(body);
+  context.send(destination, std::move(message), lane);
+}
+
+const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge, Sequence sequence) {
+  for (const pb::SegmentInfo& entry : live_edge.window()) {
+    if (entry.sequence() == sequence) return &entry;
+  }
+  return nullptr;
+}
+
+pb::DeliveryMessage create_push_message(const pb::LiveEdge& live_edge, const pb::Segment& segment) {
+  pb::DeliveryMessage message;
+  *message.mutable_push()->mutable_live_edge() = live_edge;
+  *message.mutable_push()->mutable_segment() = segment;
+  return message;
+}
+
+pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
+                                         const pb::LiveEdge& live_edge) {
+  pb::DeliveryMessage message;
+  pb::BarrierReply& reply = *message.mutable_barrier_reply();
+  reply.set_token(request.token());
+  if (live_edge.log_index() >= request.next_log_index()) *reply.mutable_live_edge() = live_edge;
+  return message;
+}
+
+pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request,
+                                       const SegmentPointer& segment, bool expired) {
+  pb::DeliveryMessage message;
+  pb::FetchReply& reply = *message.mutable_fetch_reply();
+  reply.set_token(request.token());
+  reply.set_sequence(request.sequence());
+  reply.set_expired(expired);
+  if (segment) *reply.mutable_segment() = *segment;
+  return message;
+}
+
+}  // namespace vmesh::delivery

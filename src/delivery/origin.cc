@@ -1,0 +1,95 @@
+#include "delivery/origin.h"
+
+#include "delivery/messages.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr std::size_t kMaxReadCount = 256;
+constexpr Duration kReadTimeout = 5s;
+
+}  // namespace
+
+Origin::Origin(Context& context, log::SavedSegments& saved_segments)
+    : context_(context), saved_segments_(saved_segments) {
+  saved_segments_.set_listener(
+      [this](LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
+        publish_change(log_id, live_edge, segment);
+      });
+}
+
+void Origin::handle_request(const NodeId& source, LogId log_id,
+                            const pb::DeliveryMessage& request) {
+  if (request.has_subscribe()) {
+    handle_subscribe(source, log_id, request.subscribe());
+  } else if (request.has_barrier_request()) {
+    handle_barrier(source, log_id, request.barrier_request());
+  } else if (request.has_fetch_request()) {
+    handle_fetch(source, log_id, request.fetch_request());
+  }
+}
+
+void Origin::remove_expired() {
+  for (auto& [log_id, publication] : publications_) publication.subscribers.remove_expired();
+  std::erase_if(publications_,
+                [](const auto& entry) { return entry.second.subscribers.is_empty(); });
+  std::erase_if(reads_, [&](const auto& entry) {
+    return context_.get_time() - entry.second.start_time >= kReadTimeout;
+  });
+}
+
+void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request) {
+  const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
+  const Sequence next_sequence = live_edge == nullptr ? 0 : live_edge->next_sequence();
+  Publication& publication =
+      publications_.try_emplace(log_id, Publication{{context_, log_id}, next_sequence})
+          .first->second;
+  publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
+}
+
+void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request) {
+  saved_segments_.confirm_live_edge(
+      log_id, [this, source, log_id, request](const pb::LiveEdge& live_edge) {
+        pb::DeliveryMessage reply = create_barrier_reply(request, live_edge);
+        reply.mutable_barrier_reply()->set_from_origin(true);
+        send_message(context_, source, log_id, std::move(reply));
+      });
+}
+
+void Origin::handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request) {
+  const SegmentKey key{log_id, request.sequence()};
+  if (reads_.size() >= kMaxReadCount && !reads_.contains(key)) {
+    send_message(context_, source, log_id, create_fetch_reply(request, nullptr, false));
+    return;
+  }
+  const auto [entry, inserted] = reads_.try_emplace(key, Read{.start_time = context_.get_time()});
+  entry->second.requests[source] = request;
+  if (!inserted) return;
+  saved_segments_.read_segment(
+      key, [this, key](const log::SegmentRead& result) { finish_read(key, result); });
+}
+
+void Origin::finish_read(SegmentKey key, const log::SegmentRead& result) {
+  const auto read = reads_.extract(key);
+  if (read.empty()) return;
+  const bool expired = result.status == log::SegmentRead::Status::kExpired;
+  for (const auto& [node_id, request] : read.mapped().requests) {
+    send_message(context_, node_id, key.log_id,
+                 create_fetch_reply(request, result.segment, expired));
+  }
+}
+
+void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
+                            const SegmentPointer& segment) {
+  const auto entry = publications_.find(log_id);
+  if (entry == publications_.end()) return;
+  auto& [subscribers, next_sequence] = entry->second;
+  // A replica that catches up advances its live edge past segments that it never offers.
+  const Sequence first_offered = segment ? segment->info().sequence() : live_edge.next_sequence();
+  if (first_offered > next_sequence) subscribers.skip_pushes(first_offered);
+  next_sequence = live_edge.next_sequence();
+  subscribers.publish_live_edge(live_edge);
+  if (segment) subscribers.publish_segment(live_edge, *segment);
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+#include "core/time.h"
+#include "proto/segment.pb.h"
+
+namespace vmesh::delivery {
+
+inline constexpr std::chrono::seconds kTargetDuration = 2s;
+
+// Returns the media playlist of `live_edge`. An empty window starts at `next_sequence`.
+[[nodiscard]] std::string format_media_playlist(const pb::LiveEdge& live_edge,
+                                                Sequence next_sequence);
+
+struct Variant {
+  std::string name;  // As in URLs.
+  std::uint64_t bandwidth_bps = 0;
+};
+
+// Lists `variants` under each of `channel_urls` in turn. Players treat the entries under later URLs
+// as fallbacks. Each URL ends with "/".
+[[nodiscard]] std::string format_multivariant_playlist(
+    const std::vector<Variant>& variants, const std::vector<std::string>& channel_urls);
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,84 @@
+#include "delivery/read_barrier.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr Duration kPacingInterval = 20ms;
+constexpr Duration kProbeDelay = 100ms;
+constexpr Duration kRetryInterval = 250ms;
+// Responsive relays are usually waiting for a commit, and bypassing them at once would send every
+// edge of a hot channel to the replicas.
+constexpr Duration kBypassDelay = 750ms;
+
+}  // namespace
+
+ReadBarrier::Ticket ReadBarrier::issue_ticket() {
+  issued_number_ = started_number_ + 1;
+  issue_time_ = context_.get_time();
+  update();
+  return issued_number_;
+}
+
+bool ReadBarrier::is_outstanding(std::uint64_t token) const {
+  return std::any_of(barriers_.begin(), barriers_.end(),
+                     [&](const Barrier& barrier) { return barrier.token == token; });
+}
+
+bool ReadBarrier::is_waiting() const {
+  return issued_number_ > confirmed_number_ && context_.get_time() - issue_time_ < kTimeout;
+}
+
+void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
+                               const pb::Membership& membership) {
+  const pb::BarrierReply& reply = message.delivery().barrier_reply();
+  const auto barrier = std::find_if(barriers_.begin(), barriers_.end(), [&](const Barrier& entry) {
+    return entry.token == reply.token();
+  });
+  if (barrier == barriers_.end()) return;
+  if (reply.from_origin()) {
+    barrier->membership_numbers[source] = message.membership_number();
+    const auto has_answered = [&](const NodeId& node_id) {
+      const auto answer = barrier->membership_numbers.find(node_id);
+      return answer != barrier->membership_numbers.end() && answer->second == membership.number();
+    };
+    if (!has_quorum(membership, has_answered)) return;
+  }
+  confirmed_number_ = barrier->number;
+  barriers_.erase(barriers_.begin(), barrier + 1);
+}
+
+void ReadBarrier::update() {
+  const MonotonicTime now = context_.get_time();
+  while (!barriers_.empty() && now - barriers_.front().start_time >= kTimeout) {
+    barriers_.pop_front();
+  }
+  if (!is_waiting()) return;
+  if (now - start_time_ >= (issued_number_ > started_number_ ? kPacingInterval : kRetryInterval)) {
+    start_barrier();
+  }
+  if (!barriers_.empty() && now - barriers_.front().start_time >= kProbeDelay) {
+    for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
+  }
+}
+
+void ReadBarrier::start_barrier() {
+  start_time_ = context_.get_time();
+  barriers_.push_back({++started_number_, context_.generate_token(), start_time_});
+  const bool bypass =
+      upstream_.is_using_fallback() || start_time_ - barriers_.front().start_time >= kBypassDelay;
+  pb::DeliveryMessage request;
+  request.mutable_barrier_request()->set_token(barriers_.back().token);
+  request.mutable_barrier_request()->set_next_log_index(upstream_.get_next_log_index());
+  for (const Upstream::Link& link : upstream_.get_links()) {
+    const Source::Role role = link.source.role;
+    if (role == Source::Role::kRegular || (role == Source::Role::kFallback && bypass)) {
+      upstream_.send_request(link, request);
+    }
+  }
+}
+
+}  // namespace vmesh::delivery

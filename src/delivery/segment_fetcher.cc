@@ -1,0 +1,114 @@
+#include "delivery/segment_fetcher.h"
+
+#include <algorithm>
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr std::size_t kMaxFetchCount = 512;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kProbeDelay = 50ms;
+// For a source whose health no subscription monitors, or that was already unhealthy.
+constexpr Duration kUnmonitoredTimeout = 250ms;
+// For a healthy source. It grows with transfer times, so that a slow link carries no duplicates.
+constexpr Duration kMinAttemptTimeout = 700ms;
+constexpr Duration kMaxAttemptTimeout = 3s;
+
+}  // namespace
+
+bool SegmentFetcher::start_fetch(Sequence sequence, bool is_live) {
+  if (const auto entry = fetches_.find(sequence); entry != fetches_.end()) {
+    if (is_live) {
+      // Refusals from before the segment was saved say nothing about it now.
+      entry->second.is_live = true;
+      entry->second.refused_tokens.clear();
+    }
+    return true;
+  }
+  if (fetches_.size() >= kMaxFetchCount && !is_live) return false;
+  const MonotonicTime now = context_.get_time();
+  Fetch& fetch = fetches_[sequence];
+  fetch = {.start_time = now, .is_live = is_live, .attempt_time = now};
+  for (const Upstream::Link& link : upstream_.get_links()) {
+    if (is_live && Upstream::will_push(link, sequence) && upstream_.is_healthy(link)) {
+      fetch.token = link.token;
+      fetch.awaits_push = true;
+      return true;
+    }
+  }
+  start_attempt(sequence, fetch);
+  return true;
+}
+
+void SegmentFetcher::handle_segment(const SegmentPointer& segment) {
+  const auto entry = fetches_.find(segment->info().sequence());
+  if (entry == fetches_.end()) return;
+  transfer_duration_ = context_.get_time() - entry->second.start_time;
+  finish_fetch({.sequence = entry->first, .segment = segment});
+}
+
+void SegmentFetcher::handle_expiry(Sequence sequence) {
+  finish_fetch({.sequence = sequence, .expired = true});
+}
+
+void SegmentFetcher::handle_refusal(Sequence sequence, std::uint64_t token) {
+  const auto entry = fetches_.find(sequence);
+  if (entry != fetches_.end()) entry->second.refused_tokens.insert(token);
+}
+
+void SegmentFetcher::update() {
+  const MonotonicTime now = context_.get_time();
+  for (auto entry = fetches_.begin(); entry != fetches_.end();) {
+    auto& [sequence, fetch] = *entry++;
+    if (now - fetch.start_time >= kFetchTimeout ||
+        (has_attempt_failed(sequence, fetch) && !start_attempt(sequence, fetch))) {
+      finish_fetch({.sequence = sequence});
+    } else if (now - fetch.attempt_time >= kProbeDelay) {
+      upstream_.probe_link(fetch.token);
+    }
+  }
+}
+
+bool SegmentFetcher::has_attempt_failed(Sequence sequence, const Fetch& fetch) const {
+  const Upstream::Link* link = upstream_.find_link(fetch.token);
+  if (link == nullptr || fetch.refused_tokens.contains(fetch.token)) return true;
+  if (fetch.awaits_push && !Upstream::will_push(*link, sequence)) return true;
+  const Duration age = context_.get_time() - fetch.attempt_time;
+  if (!link->subscribed || !fetch.link_was_healthy) return age >= kUnmonitoredTimeout;
+  return !upstream_.is_healthy(*link) ||
+         age >= std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout);
+}
+
+bool SegmentFetcher::start_attempt(Sequence sequence, Fetch& fetch) {
+  std::vector<const Upstream::Link*> links = upstream_.rank_links();
+  std::erase_if(links,
+                [&](const auto* link) { return fetch.refused_tokens.contains(link->token); });
+  if (links.empty()) return false;
+  auto next = std::find_if(links.begin(), links.end(), [&](const auto* link) {
+    return !fetch.asked_tokens.contains(link->token);
+  });
+  if (next == links.end()) {
+    fetch.asked_tokens.clear();
+    next = links.begin();
+  }
+  const Upstream::Link& link = **next;
+  fetch.token = link.token;
+  fetch.awaits_push = false;
+  fetch.link_was_healthy = upstream_.is_healthy(link);
+  fetch.attempt_time = context_.get_time();
+  fetch.asked_tokens.insert(link.token);
+  pb::DeliveryMessage request;
+  request.mutable_fetch_request()->set_token(link.token);
+  request.mutable_fetch_request()->set_sequence(sequence);
+  upstream_.send_request(link, std::move(request));
+  return true;
+}
+
+void SegmentFetcher::finish_fetch(FetchResult result) {
+  const auto fetch = fetches_.extract(result.sequence);
+  if (fetch.empty()) return;
+  result.is_live = fetch.mapped().is_live;
+  results_.push_back(std::move(result));
+}
+
+}  // namespace vmesh::delivery

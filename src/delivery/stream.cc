@@ -1,0 +1,260 @@
+#include "delivery/stream.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/digest.h"
+#include "delivery/messages.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr Duration kDemandDuration = 10s;
+constexpr std::size_t kMaxBarrierWaiterCount = 8192;
+
+bool contradicts_window(const pb::LiveEdge& live_edge, const pb::SegmentInfo& info) {
+  const pb::SegmentInfo* entry = find_window_entry(live_edge, info.sequence());
+  return entry != nullptr && entry->digest() != info.digest();
+}
+
+// True if `offered` is not a prefix of the history that led to `known`.
+bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
+  return offered.log_index() > known.log_index() ||
+         offered.next_sequence() > known.next_sequence() ||
+         std::any_of(offered.window().begin(), offered.window().end(),
+                     [&](const pb::SegmentInfo& info) { return contradicts_window(known, info); });
+}
+
+}  // namespace
+
+Stream::Stream(Context& context, SegmentCache& cache, LogId log_id, const Route& route)
+    : context_(context),
+      cache_(cache),
+      log_id_(log_id),
+      upstream_(context, log_id),
+      barrier_(context, upstream_),
+      fetcher_(context, upstream_),
+      subscribers_(context, log_id) {
+  set_route(route);
+}
+
+void Stream::set_route(const Route& route) {
+  tier_ = route.tier;
+  membership_ = route.membership;
+  upstream_.set_route(route);
+}
+
+void Stream::close() {
+  upstream_.set_route({});
+  cache_.remove_log(log_id_);
+}
+
+void Stream::demand_notices() {
+  notice_demand_time_ = context_.get_time();
+  upstream_.update(needs_segments());
+}
+
+void Stream::demand_segments() {
+  segment_demand_time_ = context_.get_time();
+  demand_notices();
+}
+
+void Stream::handle_message(const NodeId& source, pb::Message message) {
+  pb::DeliveryMessage& body = *message.mutable_delivery();
+  if (body.has_notice()) {
+    handle_notice(source, body.notice());
+  } else if (body.has_push()) {
+    handle_push(source, *body.mutable_push());
+  } else if (body.has_barrier_reply()) {
+    handle_barrier_reply(source, message);
+  } else if (body.has_fetch_reply()) {
+    handle_fetch_reply(source, *body.mutable_fetch_reply());
+  } else {
+    handle_request(source, body);
+  }
+}
+
+std::vector<FetchResult> Stream::update() {
+  upstream_.update(needs_segments());
+  barrier_.update();
+  fetcher_.update();
+  answer_barrier_waiters();
+  std::vector<FetchResult> results = fetcher_.take_results();
+  for (const FetchResult& result : results) forward_result(result);
+  return results;
+}
+
+SegmentPointer Stream::find_segment(Sequence sequence) {
+  return cache_.find_segment({log_id_, sequence}, context_.get_time());
+}
+
+bool Stream::is_busy() const { return !live_edge_ || barrier_.is_waiting() || !fetcher_.is_idle(); }
+
+bool Stream::has_demand() const {
+  return context_.get_time() - notice_demand_time_ < kDemandDuration || !subscribers_.is_empty() ||
+         barrier_.is_waiting() || !fetcher_.is_idle();
+}
+
+void Stream::handle_request(const NodeId& source, const pb::DeliveryMessage& request) {
+  // The sender's directory differs from this node's, and forwarding its request could form a cycle.
+  const bool refused = request.sender_tier() != pb::DeliveryMessage::TIER_OTHER_CABINET &&
+                       request.sender_tier() <= tier_;
+  if (request.has_subscribe()) {
+    pb::Subscribe subscribe = request.subscribe();
+    subscribe.set_cancel(subscribe.cancel() || refused);
+    subscribers_.handle_subscribe(source, subscribe, find_live_edge(), upstream_.is_connected());
+  } else if (request.has_fetch_request() && refused) {
+    send_message(context_, source, log_id_,
+                 create_fetch_reply(request.fetch_request(), nullptr, false));
+  } else if (request.has_fetch_request()) {
+    handle_fetch_request(source, request.fetch_request());
+  } else if (request.has_barrier_request() && !refused &&
+             barrier_waiters_.size() < kMaxBarrierWaiterCount) {
+    barrier_waiters_.push_back(
+        {source, request.barrier_request(), barrier_.issue_ticket(), context_.get_time()});
+  }
+}
+
+void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& request) {
+  upstream_.update(needs_segments());
+  const SegmentPointer segment = find_segment(request.sequence());
+  if (!segment && fetcher_.start_fetch(request.sequence(), false)) {
+    fetch_waiters_[request.sequence()][source] = request;
+  } else {
+    send_message(context_, source, log_id_, create_fetch_reply(request, segment, false));
+  }
+}
+
+void Stream::handle_notice(const NodeId& source, const pb::Notice& notice) {
+  if (!is_upstream(source, notice.token())) return;
+  upstream_.handle_notice(notice);
+  if (notice.has_live_edge()) accept_live_edge(source, notice.live_edge());
+}
+
+void Stream::handle_push(const NodeId& source, pb::Push& push) {
+  const Sequence sequence = push.segment().info().sequence();
+  const Epoch epoch = push.live_edge().epoch();
+  if (!is_upstream(source, push.token())) {
+    // Only a subscription proves that output was committed. This also protects a node that has not
+    // yet learned the epoch that deposed the sender.
+    const bool is_stale = live_edge_ && epoch < live_edge_->epoch();
+    report_rejection(is_stale ? "stale_output_rejected" : "unsolicited_output_rejected", source,
+                     epoch, sequence);
+    return;
+  }
+  const bool is_listed = find_window_entry(push.live_edge(), sequence) != nullptr &&
+                         !contradicts_window(push.live_edge(), push.segment().info());
+  if (!is_listed) report_rejection("digest_mismatch", source, epoch, sequence);
+  if (!is_listed || !accept_live_edge(source, push.live_edge()) ||
+      !accept_segment(source, std::move(*push.mutable_segment()))) {
+    fetcher_.handle_refusal(sequence, push.token());
+  }
+}
+
+void Stream::handle_barrier_reply(const NodeId& source, const pb::Message& message) {
+  const pb::BarrierReply& reply = message.delivery().barrier_reply();
+  if (!barrier_.is_outstanding(reply.token())) return;
+  if (reply.has_live_edge() && !accept_live_edge(source, reply.live_edge())) return;
+  if (live_edge_) barrier_.handle_reply(source, message, membership_);
+}
+
+void Stream::handle_fetch_reply(const NodeId& source, pb::FetchReply& reply) {
+  if (!is_upstream(source, reply.token())) return;
+  if (reply.expired()) {
+    fetcher_.handle_expiry(reply.sequence());
+  } else if (!reply.has_segment() || reply.segment().info().sequence() != reply.sequence() ||
+             !accept_segment(source, std::move(*reply.mutable_segment()))) {
+    fetcher_.handle_refusal(reply.sequence(), reply.token());
+  }
+}
+
+bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edge) {
+  if (live_edge_ && live_edge.epoch() < live_edge_->epoch() &&
+      adds_output(live_edge, *live_edge_)) {
+    report_rejection("stale_output_rejected", source, live_edge.epoch(),
+                     std::max<Sequence>(live_edge.next_sequence(), 1) - 1);
+    return false;
+  }
+  if (live_edge_ && live_edge.log_index() <= live_edge_->log_index()) return true;
+
+  const Sequence first_new = (live_edge_ ? *live_edge_ : live_edge).next_sequence();
+  live_edge_ = live_edge;
+  upstream_.set_next_log_index(get_next_log_index(&live_edge));
+  subscribers_.publish_live_edge(live_edge);
+  if (!needs_segments()) return true;
+  for (const pb::SegmentInfo& info : live_edge.window()) {
+    if (info.sequence() < first_new) continue;
+    if (const SegmentPointer segment = find_segment(info.sequence())) {
+      subscribers_.publish_segment(live_edge, *segment);
+    } else {
+      fetcher_.start_fetch(info.sequence(), true);
+    }
+  }
+  return true;
+}
+
+bool Stream::accept_segment(const NodeId& source, pb::Segment segment) {
+  const pb::SegmentInfo& info = segment.info();
+  const SegmentKey key{log_id_, info.sequence()};
+  if ((live_edge_ && contradicts_window(*live_edge_, info)) ||
+      compute_digest(segment.body()) != info.digest()) {
+    report_rejection("digest_mismatch", source, info.epoch(), key.sequence);
+    return false;
+  }
+  const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
+  cache_.insert_segment(key, pointer, context_.get_time());
+  fetcher_.handle_segment(pointer);
+  return true;
+}
+
+void Stream::report_rejection(std::string_view name, const NodeId& source, Epoch epoch,
+                              Sequence sequence) {
+  context_.report({.severity = Severity::kWarning,
+                   .name = name,
+                   .log_id = log_id_,
+                   .epoch = epoch,
+                   .sequence = sequence,
+                   .detail = fmt::format("source={}, highest_epoch={}", source,
+                                         live_edge_ ? live_edge_->epoch() : 0)});
+}
+
+void Stream::forward_result(const FetchResult& result) {
+  bool pushed = false;
+  if (result.is_live && result.segment && live_edge_ &&
+      find_window_entry(*live_edge_, result.sequence) != nullptr) {
+    subscribers_.publish_segment(*live_edge_, *result.segment);
+    pushed = true;
+  }
+  const auto waiters = fetch_waiters_.extract(result.sequence);
+  if (waiters.empty()) return;
+  for (const auto& [node_id, request] : waiters.mapped()) {
+    if (pushed && subscribers_.is_pushed(node_id, result.sequence)) continue;
+    send_message(context_, node_id, log_id_,
+                 create_fetch_reply(request, result.segment, result.expired));
+  }
+}
+
+void Stream::answer_barrier_waiters() {
+  for (; !barrier_waiters_.empty(); barrier_waiters_.pop_front()) {
+    const BarrierWaiter& waiter = barrier_waiters_.front();
+    if (live_edge_ && barrier_.is_confirmed(waiter.ticket)) {
+      send_message(context_, waiter.node_id, log_id_,
+                   create_barrier_reply(waiter.request, *live_edge_));
+    } else if (context_.get_time() - waiter.arrival_time < ReadBarrier::kTimeout) {
+      return;
+    }
+  }
+}
+
+bool Stream::is_upstream(const NodeId& source, std::uint64_t token) const {
+  const Upstream::Link* link = upstream_.find_link(token);
+  return link != nullptr && link->source.node_id == source;
+}
+
+bool Stream::needs_segments() const {
+  return context_.get_time() - segment_demand_time_ < kDemandDuration ||
+         subscribers_.has_push_subscriber();
+}
+
+}  // namespace vmesh::delivery

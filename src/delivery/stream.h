@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/context.h"
+#include "delivery/read_barrier.h"
+#include "delivery/relay_tree.h"
+#include "delivery/segment_cache.h"
+#include "delivery/segment_fetcher.h"
+#include "delivery/subscriber_table.h"
+#include "delivery/upstream.h"
+
+namespace vmesh::delivery {
+
+// A node's state for one rendition that viewers or other nodes demand: its live edge, its
+// subscriptions, and the requests of nodes further down the tree.
+//
+// Invariants: the live edge's log_index and epoch never decrease, and every segment in the cache or
+// in a FetchResult matches its digest.
+class Stream {
+ public:
+  Stream(Context& context, SegmentCache& cache, LogId log_id, const Route& route);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+
+  void set_route(const Route& route);
+  // Cancels the subscriptions and drops the cached segments.
+  void close();
+
+  // Each keeps the stream subscribed for 10 s: to notices, or to notices and segments.
+  void demand_notices();
+  void demand_segments();
+
+  // The caller runs update afterwards.
+  void handle_message(const NodeId& source, pb::Message message);
+  // Runs timers and answers other nodes. Returns the fetches that finished since the last call.
+  [[nodiscard]] std::vector<FetchResult> update();
+  void remove_expired_subscribers() { subscribers_.remove_expired(); }
+
+  [[nodiscard]] LogId get_log_id() const { return log_id_; }
+  // Returns null before the first notice.
+  [[nodiscard]] const pb::LiveEdge* find_live_edge() const {
+    return live_edge_ ? &*live_edge_ : nullptr;
+  }
+  [[nodiscard]] SegmentPointer find_segment(Sequence sequence);
+  [[nodiscard]] ReadBarrier& get_barrier() { return barrier_; }
+  [[nodiscard]] SegmentFetcher& get_fetcher() { return fetcher_; }
+  // True while a timer needs ticks 10 ms apart.
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool has_demand() const;
+
+ private:
+  struct BarrierWaiter {
+    NodeId node_id;
+    pb::BarrierRequest request;
+    ReadBarrier::Ticket ticket = 0;
+    MonotonicTime arrival_time;
+  };
+
+  void handle_request(const NodeId& source, const pb::DeliveryMessage& request);
+  void handle_fetch_request(const NodeId& source, const pb::FetchRequest& request);
+  void handle_notice(const NodeId& source, const pb::Notice& notice);
+  void handle_push(const NodeId& source, pb::Push& push);
+  void handle_barrier_reply(const NodeId& source, const pb::Message& message);
+  void handle_fetch_reply(const NodeId& source, pb::FetchReply& reply);
+  // Adopts `live_edge` if it is newer. Returns false if it is rejected, not merely old.
+  bool accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edge);
+  // Caches `segment` unless it differs from its own digest or from the live edge's.
+  bool accept_segment(const NodeId& source, pb::Segment segment);
+  void report_rejection(std::string_view name, const NodeId& source, Epoch epoch,
+                        Sequence sequence);
+  void forward_result(const FetchResult& result);
+  void answer_barrier_waiters();
+  [[nodiscard]] bool is_upstream(const NodeId& source, std::uint64_t token) const;
+  [[nodiscard]] bool needs_segments() const;
+
+  Context& context_;
+  SegmentCache& cache_;
+  LogId log_id_;
+  Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
+  pb::Membership membership_;
+  Upstream upstream_;
+  ReadBarrier barrier_;
+  SegmentFetcher fetcher_;
+  SubscriberTable subscribers_;
+  std::optional<pb::LiveEdge> live_edge_;
+  std::deque<BarrierWaiter> barrier_waiters_;  // Oldest first.
+  std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
+  MonotonicTime notice_demand_time_ = kDistantPast;
+  MonotonicTime segment_demand_time_ = kDistantPast;
+};
+
+}  // namespace vmesh::delivery

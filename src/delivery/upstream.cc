@@ -1,0 +1,183 @@
+#include "delivery/upstream.h"
+
+#include <algorithm>
+
+#include "delivery/messages.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kMinReplyTimeout = 150ms;
+constexpr Duration kMaxReplyTimeout = 1s;
+// A notice may trail another source's by this much plus one round trip.
+constexpr Duration kLagTolerance = 50ms;
+// The push returns to a preferred source after it has been healthy for this long.
+constexpr Duration kDemotionDuration = 6s;
+
+}  // namespace
+
+void Upstream::set_route(const Route& route) {
+  std::vector<Link> old_links = std::exchange(links_, {});
+  for (const Source& source : route.sources) {
+    const auto old_link = std::find_if(old_links.begin(), old_links.end(), [&](const Link& link) {
+      return link.source.node_id == source.node_id && link.source.is_origin == source.is_origin;
+    });
+    if (old_link == old_links.end()) {
+      links_.push_back({.token = context_.generate_token()});
+    } else {
+      links_.push_back(std::move(*old_link));
+      old_links.erase(old_link);
+    }
+    links_.back().source = source;
+  }
+  for (Link& link : old_links) cancel_subscription(link);
+  tier_ = route.tier;
+}
+
+void Upstream::set_next_log_index(LogIndex next_log_index) {
+  next_log_index_ = next_log_index;
+  for (Link& link : links_) {
+    if (link.subscribed && link.next_log_index < next_log_index && !link.lagging_since) {
+      link.lagging_since = context_.get_time();
+    }
+  }
+}
+
+void Upstream::handle_notice(const pb::Notice& notice) {
+  Link& link = *find_mutable_link(notice.token());
+  if (!link.subscribed) return;
+  if (notice.is_reply() && link.unanswered_since) {
+    // The estimate at most doubles per sample, so one outage does not slow the next detection.
+    const Duration sample = context_.get_time() - *link.unanswered_since;
+    link.round_trip_time = std::min(sample, 2 * link.round_trip_time + kLagTolerance);
+    link.unanswered_since.reset();
+  }
+  link.connected = notice.connected();
+  link.next_log_index = notice.next_log_index();
+  if (link.next_log_index >= next_log_index_) link.lagging_since.reset();
+  link.first_push_sequence.reset();
+  if (notice.has_first_push_sequence()) link.first_push_sequence = notice.first_push_sequence();
+}
+
+void Upstream::update(bool push) {
+  const MonotonicTime now = context_.get_time();
+  using_fallback_ = std::none_of(links_.begin(), links_.end(), [&](const Link& link) {
+    return link.source.role == Source::Role::kRegular && is_responsive(link);
+  });
+  const Link* best_link = nullptr;
+  for (Link& link : links_) {
+    if (!is_healthy(link)) link.unhealthy_time = now;
+    if (!is_enabled(link)) {
+      cancel_subscription(link);
+    } else if (best_link == nullptr || compute_penalty(link) < compute_penalty(*best_link)) {
+      best_link = &link;
+    }
+  }
+  for (Link& link : links_) {
+    if (!is_enabled(link)) continue;
+    const bool link_push = push && &link == best_link;
+    const Duration interval = is_healthy(link) ? kRenewalInterval : kRetryInterval;
+    if (!link.subscribed || link.push_requested != link_push ||
+        now - link.request_time >= interval) {
+      send_subscribe(link, link_push);
+    }
+  }
+}
+
+void Upstream::probe_link(std::uint64_t token) {
+  Link* link = find_mutable_link(token);
+  if (link != nullptr && link->subscribed && !link->unanswered_since &&
+      context_.get_time() - link->request_time >= kProbeInterval) {
+    send_subscribe(*link, link->push_requested);
+  }
+}
+
+void Upstream::send_request(const Link& link, pb::DeliveryMessage request) {
+  request.set_to_origin(link.source.is_origin);
+  if (link.source.is_local) request.set_sender_tier(tier_);
+  send_message(context_, link.source.node_id, log_id_, std::move(request));
+}
+
+const Upstream::Link* Upstream::find_link(std::uint64_t token) const {
+  const auto link = std::find_if(links_.begin(), links_.end(),
+                                 [&](const Link& candidate) { return candidate.token == token; });
+  return link == links_.end() ? nullptr : &*link;
+}
+
+Upstream::Link* Upstream::find_mutable_link(std::uint64_t token) {
+  const Link* link = find_link(token);
+  return link == nullptr ? nullptr : &links_[static_cast<std::size_t>(link - links_.data())];
+}
+
+std::vector<const Upstream::Link*> Upstream::rank_links() const {
+  std::vector<const Link*> ranking;
+  ranking.reserve(links_.size());
+  for (const Link& link : links_) ranking.push_back(&link);
+  std::stable_sort(ranking.begin(), ranking.end(), [&](const Link* left, const Link* right) {
+    return compute_penalty(*left) < compute_penalty(*right);
+  });
+  return ranking;
+}
+
+bool Upstream::is_healthy(const Link& link) const {
+  if (!is_responsive(link)) return false;
+  if (!link.lagging_since) return true;
+  Duration round_trip_time{};
+  for (const Link& other : links_) {
+    if (other.subscribed) round_trip_time = std::max(round_trip_time, other.round_trip_time);
+  }
+  return context_.get_time() - *link.lagging_since < kLagTolerance + round_trip_time;
+}
+
+bool Upstream::will_push(const Link& link, Sequence sequence) {
+  return link.push_requested && link.first_push_sequence && *link.first_push_sequence <= sequence;
+}
+
+bool Upstream::is_connected() const {
+  return std::any_of(links_.begin(), links_.end(),
+                     [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
+}
+
+bool Upstream::is_responsive(const Link& link) const {
+  const Duration timeout = std::clamp(3 * link.round_trip_time, kMinReplyTimeout, kMaxReplyTimeout);
+  return link.connected &&
+         (!link.unanswered_since || context_.get_time() - *link.unanswered_since < timeout);
+}
+
+bool Upstream::is_enabled(const Link& link) const {
+  return link.source.role == Source::Role::kRegular ||
+         (link.source.role == Source::Role::kFallback && using_fallback_);
+}
+
+int Upstream::compute_penalty(const Link& link) const {
+  if (!is_healthy(link)) return 3;
+  if (!is_enabled(link)) return 2;
+  return context_.get_time() - link.unhealthy_time < kDemotionDuration ? 1 : 0;
+}
+
+void Upstream::send_subscribe(Link& link, bool push) {
+  if (link.push_requested != push) link.first_push_sequence.reset();
+  link.subscribed = true;
+  link.push_requested = push;
+  link.request_time = context_.get_time();
+  if (!link.unanswered_since) link.unanswered_since = link.request_time;
+  pb::DeliveryMessage request;
+  request.mutable_subscribe()->set_token(link.token);
+  request.mutable_subscribe()->set_next_log_index(next_log_index_);
+  request.mutable_subscribe()->set_push(push);
+  send_request(link, std::move(request));
+}
+
+void Upstream::cancel_subscription(Link& link) {
+  if (!link.subscribed) return;
+  link = Link{.source = link.source, .token = link.token};
+  pb::DeliveryMessage request;
+  request.mutable_subscribe()->set_token(link.token);
+  request.mutable_subscribe()->set_cancel(true);
+  send_request(link, std::move(request));
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/context.h"
+#include "delivery/relay_tree.h"
+
+namespace vmesh::delivery {
+
+// One rendition's subscriptions to its sources, and the health of each.
+//
+// Every subscribed source sends notices, and at most one pushes segments. A source is unhealthy if
+// it leaves a renewal unanswered, reports no path to a replica, or lags behind another source's
+// notice. The push then moves to the next source.
+class Upstream {
+ public:
+  struct Link {
+    Source source;
+    std::uint64_t token = 0;  // Identifies the link in requests and replies.
+    bool subscribed = false;
+    bool push_requested = false;
+    bool connected = true;
+    std::optional<Sequence> first_push_sequence;
+    LogIndex next_log_index = 0;
+    Duration round_trip_time{};
+    MonotonicTime request_time = kDistantPast;
+    MonotonicTime unhealthy_time = kDistantPast;  // Last time at which the link was unhealthy.
+    std::optional<MonotonicTime> unanswered_since;
+    std::optional<MonotonicTime> lagging_since;
+  };
+
+  Upstream(Context& context, LogId log_id) : context_(context), log_id_(log_id) {}
+
+  // Keeps the links whose source stays, and cancels the others. Invalidates pointers to links.
+  void set_route(const Route& route);
+  // Records that this node's live edge advanced, from any source.
+  void set_next_log_index(LogIndex next_log_index);
+  // Requires that find_link(notice.token()) is not null.
+  void handle_notice(const pb::Notice& notice);
+  // Sends the subscription requests that are due. `push` asks one source for segments.
+  void update(bool push);
+  // Renews the subscription early, so that a dead source is detected within the reply timeout.
+  void probe_link(std::uint64_t token);
+  void send_request(const Link& link, pb::DeliveryMessage request);
+
+  [[nodiscard]] const Link* find_link(std::uint64_t token) const;
+  [[nodiscard]] const std::vector<Link>& get_links() const { return links_; }
+  // Returns every link, best first.
+  [[nodiscard]] std::vector<const Link*> rank_links() const;
+  [[nodiscard]] bool is_healthy(const Link& link) const;
+  [[nodiscard]] static bool will_push(const Link& link, Sequence sequence);
+  // True if a subscribed source is responsive.
+  [[nodiscard]] bool is_connected() const;
+  // True if no regular source was responsive at the last update.
+  [[nodiscard]] bool is_using_fallback() const { return using_fallback_; }
+  [[nodiscard]] LogIndex get_next_log_index() const { return next_log_index_; }
+
+ private:
+  [[nodiscard]] bool is_responsive(const Link& link) const;
+  [[nodiscard]] bool is_enabled(const Link& link) const;
+  [[nodiscard]] int compute_penalty(const Link& link) const;
+  [[nodiscard]] Link* find_mutable_link(std::uint64_t token);
+  void send_subscribe(Link& link, bool push);
+  void cancel_subscription(Link& link);
+
+  Context& context_;
+  LogId log_id_;
+  Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
+  std::vector<Link> links_;
+  LogIndex next_log_index_ = 0;
+  bool using_fallback_ = false;
+};
+
+}  // namespace vmesh::delivery
