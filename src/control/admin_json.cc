@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "net/error_json.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -67,7 +69,7 @@ Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
 }  // namespace
 
 std::string format_error(const Error& error) {
-  return dump_json({{"code", error.get_code()}, {"message", error.get_message()}});
+  return net::format_error_json(error.get_code(), error.get_message());
 }
 
 std::string format_channel_list(const StoreMirror& mirror) {

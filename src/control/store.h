@@ -18,6 +18,7 @@ struct StoreEntry {
   std::string key;
   std::string value;
   Revision revision = 0;  // Of the key's last write.
+  bool operator==(const StoreEntry&) const = default;
 };
 
 // Reads every entry whose revision exceeds `after_revision`.

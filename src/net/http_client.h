@@ -18,6 +18,7 @@ namespace vmesh::net {
 struct HttpAddress {
   std::string host;  // An IP address or a DNS name.
   std::uint16_t port = 0;
+  bool operator==(const HttpAddress&) const = default;
 };
 
 // Parses "HOST:PORT" or "http://HOST:PORT". Throws Error "bad_address".

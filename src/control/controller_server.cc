@@ -1,0 +1,147 @@
+#include "control/controller_server.h"
+
+#include <fmt/core.h>
+#include <openssl/rand.h>
+
+#include <stdexcept>
+#include <utility>
+
+#include "core/digest.h"
+#include "core/overloaded.h"
+#include "node/process_routes.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+
+constexpr int kStreamKeyBytes = 16;
+constexpr std::size_t kMaxAdminConnectionCount = 2048;
+constexpr Duration kStoreWarningInterval = 10s;
+
+std::string generate_secret() {
+  std::string bytes(kStreamKeyBytes, '\0');
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), kStreamKeyBytes) != 1) {
+    throw std::runtime_error("RAND_bytes failed");
+  }
+  return encode_hex(bytes);
+}
+
+std::uint64_t generate_seed() { return compute_hash(generate_secret()); }
+
+}  // namespace
+
+ControllerServer::ControllerServer(ControllerConfig config)
+    : config_(std::move(config)),
+      process_(config_.process),
+      core_(config_.settings, generate_seed(), MonotonicClock::now()),
+      transport_(
+          process_.get_io_context(),
+          {.self = config_.process.self, .bind_host = config_.process.bind_host},
+          [this](const NodeId& source, pb::Message message) {
+            handle_input(PeerMessage{source, std::move(message)});
+          },
+          [this](const Event& event) { process_.report_event(event); }),
+      admin_server_(process_.get_io_context(),
+                    {.host = config_.process.bind_host,
+                     .port = static_cast<std::uint16_t>(config_.process.self.admin_port()),
+                     .max_connection_count = kMaxAdminConnectionCount}),
+      etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints),
+      etcd_members_(config_, etcd_, generate_seed(),
+                    [this](const Event& event) { process_.report_event(event); }) {
+  add_routes();
+  add_metrics();
+}
+
+void ControllerServer::run() {
+  process_.report_event({.name = "controller_started"});
+  process_.schedule_tick(MonotonicClock::now());
+  process_.run([this] {
+    process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
+    handle_input(Tick{});
+    etcd_members_.handle_tick(core_.can_declare_failures());
+  });
+}
+
+void ControllerServer::add_routes() {
+  node::add_process_routes(
+      admin_server_, process_, config_.process, [this] { return core_.is_ready(); },
+      [this](const net::EmulatedFaults& faults) {
+        transport_.set_faults(faults);
+        etcd_.set_faults(faults);
+      });
+  add_control_route("POST", "/v1/channels", Kind::kCreateChannel);
+  add_control_route("GET", "/v1/channels", Kind::kListChannels);
+  add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
+  add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
+  add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
+}
+
+void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
+  admin_server_.add_route(
+      std::move(method), std::move(path),
+      [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
+        std::string stream_key = kind == Kind::kCreateChannel ? generate_secret() : std::string();
+        responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
+          if (kind == Kind::kGetCluster && reply.status == 200) {
+            nlohmann::json body = nlohmann::json::parse(reply.body);
+            body["etcd"] = etcd_members_.format_members();
+            reply.body = body.dump();
+          }
+          respond(std::move(reply));
+        };
+        handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
+                                    std::move(stream_key)});
+      });
+}
+
+void ControllerServer::add_metrics() {
+  process_.add_transport_metrics(transport_);
+  node::Metrics& metrics = process_.get_metrics();
+  metrics.add_gauge("vmesh_controller_store_available", "1 if the last read of etcd succeeded.",
+                    [this] { return is_store_available_ ? 1 : 0; });
+  metrics.add_gauge("vmesh_controller_repair_enabled",
+                    "1 if this controller hears enough of the fleet to declare failures.",
+                    [this] { return core_.can_declare_failures() ? 1 : 0; });
+}
+
+void ControllerServer::handle_input(ControllerInput input) {
+  for (ControllerEffect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
+    execute_effect(effect);
+  }
+}
+
+void ControllerServer::execute_effect(ControllerEffect& effect) {
+  std::visit(
+      Overloaded{
+          [&](SendMessage& send) { transport_.send(send.destination, send.lane, send.message); },
+          [&](UpdatePeer& update) { transport_.update_peer(update.node); },
+          [&](StoreRead& read) {
+            etcd_.read_entries(read, [this](StoreReadResult result) {
+              report_store_result(result.error);
+              handle_input(std::move(result));
+            });
+          },
+          [&](StoreWrite& write) {
+            etcd_.write_entry(write, [this](StoreWriteResult result) { handle_input(result); });
+          },
+          [&](AdminResponse& response) {
+            responders_.at(response.request_id)({response.status, std::move(response.json)});
+            responders_.erase(response.request_id);
+          },
+          [&](Event& event) { process_.report_event(event); },
+      },
+      effect);
+}
+
+void ControllerServer::report_store_result(const std::string& error) {
+  const bool was_available = std::exchange(is_store_available_, error.empty());
+  if (is_store_available_ && !was_available) process_.report_event({.name = "etcd_available"});
+  if (!is_store_available_ &&
+      store_warning_throttle_.try_acquire(MonotonicClock::now(), kStoreWarningInterval)) {
+    process_.report_event(
+        {.severity = Severity::kWarning, .name = "etcd_unavailable", .detail = error});
+  }
+}
+
+}  // namespace vmesh::control

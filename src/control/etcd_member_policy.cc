@@ -1,0 +1,68 @@
+#include "control/etcd_member_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vmesh::control {
+namespace {
+
+constexpr Duration kMaxCountedInterval = 3s;
+constexpr std::size_t kMinVoterCountForRemoval = 3;
+
+}  // namespace
+
+std::string get_etcd_cabinet(const std::string& member_name) {
+  const std::size_t suffix = member_name.rfind("-etcd");
+  return suffix == std::string::npos ? std::string() : member_name.substr(0, suffix);
+}
+
+void EtcdMemberPolicy::update_durations(const std::vector<EtcdMember>& members, MonotonicTime now) {
+  Duration interval = now - std::exchange(update_time_, now);
+  if (interval > kMaxCountedInterval) interval = {};
+  std::map<std::uint64_t, Duration> durations;
+  for (const EtcdMember& member : members) {
+    if (member.is_healthy && !member.is_learner) continue;
+    const auto previous = failure_durations_.find(member.id);
+    durations[member.id] =
+        previous == failure_durations_.end() ? Duration() : previous->second + interval;
+  }
+  failure_durations_ = std::move(durations);
+  const bool has_vacancy = members.size() < options_.member_count;
+  vacancy_duration_ = has_vacancy ? vacancy_duration_ + interval : Duration();
+  if (!has_vacancy) has_removed_member_ = false;
+}
+
+std::optional<EtcdAction> EtcdMemberPolicy::choose_action(const std::vector<EtcdMember>& members,
+                                                          MonotonicTime now) {
+  update_durations(members, now);
+  const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
+  if (learner != members.end()) {
+    if (failure_durations_[learner->id] < options_.member_timeout / 2) {
+      if (!learner->is_healthy) return std::nullopt;
+      return EtcdAction{EtcdAction::Kind::kPromote, learner->id};
+    }
+    return EtcdAction{EtcdAction::Kind::kRemove, learner->id};
+  }
+  const auto is_in_cabinet = [&](const EtcdMember& member) {
+    return get_etcd_cabinet(member.name) == options_.cabinet;
+  };
+  if (members.size() < options_.member_count && std::ranges::none_of(members, is_in_cabinet) &&
+      (has_removed_member_ || vacancy_duration_ >= options_.member_timeout / 3)) {
+    return EtcdAction{EtcdAction::Kind::kAddSelf};
+  }
+  if (members.size() < kMinVoterCountForRemoval) return std::nullopt;
+  for (const EtcdMember& lost : members) {
+    if (lost.is_healthy || failure_durations_[lost.id] < options_.member_timeout) continue;
+    // A member that nobody replaces is better kept: it may return.
+    if (std::ranges::any_of(members, [&](const EtcdMember& member) {
+          return member.id != lost.id && is_in_cabinet(member);
+        })) {
+      continue;
+    }
+    has_removed_member_ = true;
+    return EtcdAction{EtcdAction::Kind::kRemove, lost.id};
+  }
+  return std::nullopt;
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/channel_request.h"
+#include "control/test_cluster.h"
+#include "core/channel.h"
+#include "core/error.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+using testing::HasSubstr;
+
+class AdminServiceTest : public testing::Test {
+ protected:
+  TestCluster::Reply send_request(Kind kind, const std::string& channel = "final") {
+    return cluster.wait_for_reply(
+        cluster.start_request("c2-controller", {.kind = kind, .channel = channel}));
+  }
+  void set_activation(bool activates) {
+    for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).activates = activates;
+  }
+
+  TestCluster cluster{6, 2, 3};
+};
+
+TEST_F(AdminServiceTest, AnswersCreationOnlyAfterEveryReplicaIsActive) {
+  set_activation(false);
+  const RequestId request_id = cluster.start_creation("final");
+  cluster.run_for(1s);
+  const pb::ChannelConfig placed = cluster.get_stored_config("final");
+  ASSERT_EQ(placed.membership().number(), 1);
+  cluster.get_node(placed.membership().replicas(0)).activates = true;
+  cluster.get_node(placed.membership().replicas(1)).activates = true;
+  cluster.run_for(2s);
+  EXPECT_FALSE(cluster.get_stored_config("final").initialized());
+
+  set_activation(true);
+  const TestCluster::Reply reply = cluster.wait_for_reply(request_id);
+  ASSERT_EQ(reply.status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  EXPECT_TRUE(config.initialized());
+  EXPECT_EQ(config.id(), placed.id());
+  const std::string stream_key = reply.body["stream_key"];
+  EXPECT_EQ(config.stream_key_hash(), hash_stream_key(stream_key));
+  EXPECT_THAT(config.SerializeAsString(), testing::Not(HasSubstr(stream_key)));
+}
+
+TEST_F(AdminServiceTest, PlacesAgainUnderNewIdWhenReplicaDiesDuringCreation) {
+  set_activation(false);
+  const RequestId request_id = cluster.start_creation("final");
+  cluster.run_for(200ms);
+  const pb::ChannelConfig placed = cluster.get_stored_config("final");
+  cluster.set_isolated(placed.membership().replicas(0), true);
+  set_activation(true);
+
+  EXPECT_EQ(cluster.wait_for_reply(request_id).status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  EXPECT_NE(config.id(), placed.id());
+  EXPECT_EQ(config.generation(), 0);
+  EXPECT_FALSE(is_member(config.membership(), placed.membership().replicas(0)));
+}
+
+TEST_F(AdminServiceTest, GivesKeyToExactlyOneOfConcurrentCreations) {
+  const RequestId first_id = cluster.start_creation("final", "c1-controller");
+  const RequestId second_id = cluster.start_creation("final", "c2-controller");
+  const TestCluster::Reply first = cluster.wait_for_reply(first_id);
+  const TestCluster::Reply second = cluster.wait_for_reply(second_id);
+  ASSERT_THAT((std::vector{first.status, second.status}), testing::UnorderedElementsAre(200, 409));
+  const std::string stream_key = (first.status == 200 ? first : second).body["stream_key"];
+  EXPECT_EQ(cluster.get_stored_config("final").stream_key_hash(), hash_stream_key(stream_key));
+  EXPECT_EQ(cluster.create_channel("final").body["code"], "channel_exists");
+}
+
+TEST_F(AdminServiceTest, CompletesRequestsWhenWriteResultsAreLost) {
+  cluster.set_write_results_lost(true);
+  EXPECT_EQ(cluster.create_channel("final").status, 200);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["generation"], 1);
+  EXPECT_EQ(send_request(Kind::kDeleteChannel).status, 200);
+}
+
+TEST_F(AdminServiceTest, RaisesGenerationAndVersionWhenNameIsCreatedAgain) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig first = cluster.get_stored_config("final");
+  EXPECT_EQ(send_request(Kind::kListChannels).body["channels"].size(), 1);
+  ASSERT_EQ(send_request(Kind::kDeleteChannel).status, 200);
+  EXPECT_EQ(send_request(Kind::kListChannels).body["channels"].size(), 0);
+  EXPECT_EQ(send_request(Kind::kDeleteChannel).status, 404);
+  const TestCluster::Node& replica = cluster.get_node(first.membership().replicas(0));
+  EXPECT_EQ(replica.context->get_directory().find_channel("final"), nullptr);
+
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig second = cluster.get_stored_config("final");
+  EXPECT_EQ(second.generation(), 1);
+  EXPECT_GT(second.version(), first.version() + 1);
+  EXPECT_NE(second.id(), first.id());
+}
+
+TEST_F(AdminServiceTest, DeletesUnfinishedCreationOfDeadController) {
+  set_activation(false);
+  cluster.start_creation("final");
+  cluster.run_for(200ms);
+  cluster.set_paused("c1-controller", true);
+  set_activation(true);
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_stored_config("final").deleted(); }, 40s));
+  EXPECT_EQ(cluster.wait_for_reply(cluster.start_creation("final", "c2-controller")).status, 200);
+  EXPECT_EQ(cluster.get_stored_config("final").generation(), 0);
+}
+
+TEST_F(AdminServiceTest, FinishesRecoveryOfDeadControllerWithSameKey) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig lost = cluster.get_stored_config("final");
+  set_activation(false);
+  cluster.start_request("c1-controller", {.kind = Kind::kRecoverChannel, .channel = "final"});
+  cluster.run_for(200ms);
+  cluster.set_paused("c1-controller", true);
+  set_activation(true);
+  EXPECT_EQ(cluster.wait_for_reply(cluster.start_creation("final", "c2-controller")).status, 409);
+
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_stored_config("final").initialized(); }, 40s));
+  const pb::ChannelConfig recovered = cluster.get_stored_config("final");
+  EXPECT_EQ(recovered.generation(), 1);
+  EXPECT_EQ(recovered.stream_key_hash(), lost.stream_key_hash());
+}
+
+TEST_F(AdminServiceTest, RefusesCreationButDescribesClusterWhileStoreIsDown) {
+  cluster.set_store_available(false);
+  EXPECT_EQ(cluster.create_channel("final").body["code"], "unavailable");
+  const TestCluster::Reply reply = send_request(Kind::kGetCluster);
+  EXPECT_EQ(reply.body["store_available"], false);
+  ASSERT_EQ(reply.body["nodes"].size(), 12);
+  for (const nlohmann::json& node : reply.body["nodes"]) EXPECT_EQ(node["up"], true);
+}
+
+TEST_F(AdminServiceTest, RefusesCreationWithTwoCabinets) {
+  for (const char* cabinet : {"c3", "c4", "c5", "c6"}) cluster.set_cabinet_isolated(cabinet, true);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.create_channel("final").body["code"], "insufficient_cabinets");
+}
+
+TEST(ChannelRequestTest, SortsLadderAfterSourceAndDefaultsEmptyLadder) {
+  const pb::ChannelConfig config = parse_channel_request(R"({"channel": "a", "ladder": [
+      {"name": "low", "bitrate_bps": 1000, "cpu_us_per_frame": 0},
+      {"name": "high", "bitrate_bps": 9000, "cpu_us_per_frame": 5}]})");
+  ASSERT_EQ(config.renditions_size(), 3);
+  EXPECT_EQ(config.renditions(0).name(), "source");
+  EXPECT_EQ(config.renditions(1).name(), "high");
+  EXPECT_EQ(parse_channel_request(R"({"channel": "a", "ladder": []})").renditions(1).name(),
+            "720p");
+}
+
+TEST(ChannelRequestTest, NamesInvalidField) {
+  const auto create_body = [](const std::string& entry) {
+    return R"({"channel": "a", "ladder": [)" + entry + "]}";
+  };
+  const std::string entry = R"({"name": "x", "bitrate_bps": 1000, "cpu_us_per_frame": 1})";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"{", "not valid JSON"},
+      {"[]", "body=array"},
+      {std::string(20'000, ' '), "20000 bytes"},
+      {R"({"channel": 1})", "channel=1"},
+      {R"({"channel": "Final"})", R"(bad_name: channel="Final")"},
+      {R"({"channel": "a", "divergent": 1})", "divergent=1"},
+      {R"({"channel": "a", "lader": []})", R"(unknown field "lader")"},
+      {create_body("1,1,1,1,1,1,1,1,1"), "9 entries"},
+      {create_body(entry + "," + entry), R"(ladder[1].name="x")"},
+      {create_body(R"({"name": "source"})"), R"(ladder[0].name="source")"},
+      {create_body(R"({"name": "x", "bitrate_bps": -1})"), "bitrate_bps=-1"},
+      {create_body(R"({"name": "x", "bitrate_bps": 18446744073709551615})"), "bitrate_bps=1844"},
+      {create_body(R"({"name": "x", "bitrate_bps": 1000})"), "cpu_us_per_frame=null"}};
+  for (const auto& [body, expected_text] : cases) {
+    const std::string& request = body;
+    EXPECT_THAT([&] { std::ignore = parse_channel_request(request); },
+                testing::ThrowsMessage<Error>(HasSubstr(expected_text)));
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::control

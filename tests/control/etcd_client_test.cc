@@ -1,0 +1,140 @@
+#include "control/etcd_client.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <csignal>
+#include <filesystem>
+#include <optional>
+#include <random>
+
+#include "control/child_process.h"
+#include "support/memory_store.h"
+
+namespace vmesh::control {
+namespace {
+
+namespace fs = std::filesystem;
+using boost::asio::ip::tcp;
+
+constexpr std::size_t kMemberCount = 3;
+constexpr Duration kRecoveryTimeout = 60s;
+
+// Runs three real etcd members on free loopback ports.
+class EtcdClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::vector<std::uint16_t> ports;
+    {
+      std::vector<tcp::acceptor> acceptors;
+      while (ports.size() < 2 * kMemberCount) {
+        acceptors.emplace_back(io_context,
+                               tcp::endpoint(boost::asio::ip::address_v4::loopback(), 0));
+        ports.push_back(acceptors.back().local_endpoint().port());
+      }
+    }
+    const auto format_url = [&](std::size_t index) {
+      return fmt::format("http://127.0.0.1:{}", ports[index]);
+    };
+    const std::string peers =
+        fmt::format("0={},1={},2={}", format_url(3), format_url(4), format_url(5));
+    for (std::size_t index = 0; index < kMemberCount; ++index) {
+      endpoints.push_back(net::parse_http_address(format_url(index)));
+      members[index] = std::make_unique<ChildProcess>(std::vector<std::string>{
+          "/usr/bin/etcd", fmt::format("--name={}", index),
+          fmt::format("--data-dir={}/{}", directory.string(), index),
+          "--listen-client-urls=" + format_url(index),
+          "--advertise-client-urls=" + format_url(index),
+          "--listen-peer-urls=" + format_url(kMemberCount + index),
+          "--initial-advertise-peer-urls=" + format_url(kMemberCount + index),
+          "--initial-cluster=" + peers, "--pre-vote", "--logger=zap", "--log-outputs=/dev/null"});
+    }
+    client = std::make_unique<EtcdClient>(io_context, "127.0.0.1", endpoints);
+    ASSERT_EQ(read_until_success().revision, 1);
+  }
+  void TearDown() override {
+    members = {};
+    fs::remove_all(directory);
+  }
+
+  template <typename Result, typename Start>
+  Result wait_for_result(const Start& start) {
+    Result result;
+    bool is_done = false;
+    start([&](Result value) {
+      result = std::move(value);
+      is_done = true;
+    });
+    io_context.restart();
+    while (!is_done) io_context.run_one();
+    return result;
+  }
+  StoreReadResult execute(const StoreRead& read) {
+    return wait_for_result<StoreReadResult>(
+        [&](auto callback) { client->read_entries(read, callback); });
+  }
+  StoreWriteResult execute(const StoreWrite& write) {
+    return wait_for_result<StoreWriteResult>(
+        [&](auto callback) { client->write_entry(write, callback); });
+  }
+  StoreReadResult read_until_success() {
+    const MonotonicTime deadline = MonotonicClock::now() + kRecoveryTimeout;
+    while (true) {
+      StoreReadResult result = execute(StoreRead{});
+      if (result.error.empty() || MonotonicClock::now() > deadline) return result;
+      io_context.restart();
+      io_context.run_for(50ms);
+    }
+  }
+  [[nodiscard]] ChildProcess& find_selected_member() {
+    const auto response = wait_for_result<EtcdClient::Response>(
+        [&](auto callback) { client->read_revision(callback); });
+    return *members.at(std::ranges::find(endpoints, response.endpoint) - endpoints.begin());
+  }
+
+  fs::path directory = fs::temp_directory_path() / fmt::format("vmesh-etcd-test-{}", ::getpid());
+  boost::asio::io_context io_context;
+  std::array<std::unique_ptr<ChildProcess>, kMemberCount> members;
+  std::vector<net::HttpAddress> endpoints;
+  std::unique_ptr<EtcdClient> client;
+};
+
+TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
+  MemoryStore expected_store;
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 60; ++step) {
+    StoreWrite write{.key = fmt::format("channels/{}", random() % 5),
+                     .value = std::string(random() % 5, static_cast<char>(random()))};
+    const auto entry = expected_store.get_entries().find(write.key);
+    if (entry != expected_store.get_entries().end())
+      write.expected_revision = entry->second.revision;
+    if (random() % 3 == 0) write.expected_revision = random() % expected_store.get_revision();
+    ASSERT_EQ(execute(write).revision, expected_store.execute(write).revision);
+
+    const StoreRead read{.after_revision = random() % (expected_store.get_revision() + 1)};
+    const StoreReadResult actual = execute(read);
+    const StoreReadResult expected = expected_store.execute(read);
+    ASSERT_EQ(actual.revision, expected.revision) << actual.error;
+    EXPECT_EQ(actual.entries, expected.entries);
+  }
+}
+
+TEST_F(EtcdClientTest, FailsOverFromPausedMemberAndFailsWithoutQuorum) {
+  ASSERT_EQ(execute(StoreWrite{.key = "key", .value = "value"}).revision, 2);
+  ::kill(find_selected_member().get_pid(), SIGSTOP);
+  EXPECT_EQ(read_until_success().entries, (std::vector<StoreEntry>{{"key", "value", 2}}));
+
+  const ChildProcess* survivor = &find_selected_member();
+  for (const auto& member : members) {
+    if (member.get() == survivor) continue;
+    ::kill(member->get_pid(), SIGSTOP);
+  }
+  EXPECT_EQ(execute(StoreWrite{.key = "other"}).revision, 0);
+  EXPECT_NE(execute(StoreRead{}).error, "");
+}
+
+}  // namespace
+}  // namespace vmesh::control

@@ -1,0 +1,76 @@
+#include "control/etcd_member_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace vmesh::control {
+namespace {
+
+using Kind = EtcdAction::Kind;
+
+class EtcdMemberPolicyTest : public testing::Test {
+ protected:
+  // Polls once a second, and expects the first action after `expected_delay`.
+  void expect_action(EtcdMemberPolicy& policy, Duration expected_delay, EtcdAction expected) {
+    const MonotonicTime start_time = now;
+    const std::optional<EtcdAction> action = wait_for_action(policy);
+    ASSERT_TRUE(action.has_value());
+    EXPECT_NEAR(to_seconds(now - start_time), to_seconds(expected_delay), 1.5);
+    EXPECT_EQ(action.value_or(expected).kind, expected.kind);
+    EXPECT_EQ(action.value_or(expected).member_id, expected.member_id);
+  }
+  std::optional<EtcdAction> wait_for_action(EtcdMemberPolicy& policy, int poll_count = 200) {
+    for (int poll = 0; poll < poll_count; ++poll) {
+      if (auto action = policy.choose_action(members, now += 1s)) return action;
+    }
+    return std::nullopt;
+  }
+
+  MonotonicTime now;
+  std::vector<EtcdMember> members = {{.id = 1, .name = "c1-etcd", .is_healthy = true},
+                                     {.id = 2, .name = "c2-etcd", .is_healthy = true},
+                                     {.id = 3, .name = "c3-etcd"}};
+  EtcdMemberPolicy spare{{.cabinet = "c4"}};
+};
+
+TEST_F(EtcdMemberPolicyTest, RemovesAddsAndPromotesAfterTimeout) {
+  expect_action(spare, 45s, {Kind::kRemove, 3});
+  members.pop_back();
+  expect_action(spare, 1s, {Kind::kAddSelf});
+  members.push_back(
+      {.id = 4, .name = "c4-etcd-replacement", .is_learner = true, .is_healthy = true});
+  expect_action(spare, 1s, {Kind::kPromote, 4});
+  members.back().is_learner = false;
+  EXPECT_FALSE(wait_for_action(spare));
+}
+
+TEST_F(EtcdMemberPolicyTest, PutsNoSecondMemberInOneCabinet) {
+  EtcdMemberPolicy policy({.cabinet = "c1"});
+  EXPECT_FALSE(wait_for_action(policy));
+  members.pop_back();
+  EXPECT_FALSE(wait_for_action(policy));
+}
+
+TEST_F(EtcdMemberPolicyTest, ReplacesLostMemberOfOwnCabinet) {
+  EtcdMemberPolicy policy({.cabinet = "c3"});
+  expect_action(policy, 45s, {Kind::kRemove, 3});
+}
+
+TEST_F(EtcdMemberPolicyTest, ContinuesReplacementOfDeadController) {
+  members.back() = {.id = 5, .is_learner = true};
+  expect_action(spare, 23s, {Kind::kRemove, 5});
+  members.pop_back();
+  expect_action(spare, 15s, {Kind::kAddSelf});
+}
+
+TEST_F(EtcdMemberPolicyTest, CountsNoTimeWithoutQuorumAndForgetsEarlierOutage) {
+  EXPECT_FALSE(wait_for_action(spare, 40));
+  members.back().is_healthy = true;
+  EXPECT_FALSE(wait_for_action(spare, 1));
+  members.back().is_healthy = false;
+  EXPECT_FALSE(wait_for_action(spare, 1));
+  now += 600s;
+  expect_action(spare, 45s, {Kind::kRemove, 3});
+}
+
+}  // namespace
+}  // namespace vmesh::control

@@ -1,0 +1,257 @@
+#include "control/placement.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "control/channel_request.h"
+#include "control/repair.h"
+#include "control/test_cluster.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr double kBudgetCores = 3;
+
+// Measures a placement from the channel records alone, without LoadModel's counters.
+struct Spread {
+  int max_takeover_count = 0;       // From one cabinet to one cabinet.
+  int max_bound_excess = -1000;     // Of that count over P17's bound.
+  int max_node_takeover_count = 0;  // From one cabinet to one node.
+  double max_cores = 0;
+  double max_cores_after_loss = 0;
+  int off_slot_count = 0;
+};
+
+class Fleet {
+ public:
+  Fleet(int cabinet_count, int cabinet_size, std::uint64_t seed = 1)
+      : cabinet_count_(cabinet_count), cabinet_size_(cabinet_size), random_(seed) {
+    for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
+      set_cabinet(cabinet, NodeHealth::kHealthy);
+    }
+  }
+
+  void set_cabinet(int cabinet, NodeHealth health, bool disk_unavailable = false) {
+    for (int number = 1; number <= cabinet_size_; ++number) {
+      model.set_node(create_node_info(cabinet, number), health, disk_unavailable);
+    }
+  }
+
+  bool add_channels(int count) {
+    for (int index = 0; index < count; ++index) {
+      pb::ChannelRecord& record = records.emplace_back();
+      *record.mutable_config() =
+          parse_channel_request(fmt::format(R"({{"channel": "{}"}})", records.size()));
+      record.mutable_config()->set_id(random_());
+      if (!place_channel(model, record)) return false;
+    }
+    return true;
+  }
+
+  // Reports the first candidate that is not down as each rendition's holder.
+  [[nodiscard]] ChannelReports report_holders() const {
+    ChannelReports reports;
+    for (const pb::ChannelRecord& record : records) {
+      pb::PrimaryReport report;
+      report.set_channel_id(record.config().id());
+      for (const pb::RenditionConfig& rendition : record.config().renditions()) {
+        report.set_log_number(report.log_number() + 1);
+        const bool is_down = model.get_health(rendition.candidates(0)) == NodeHealth::kDown;
+        reports.add_primary(rendition.candidates(is_down ? 1 : 0), report, {});
+      }
+    }
+    return reports;
+  }
+
+  // Runs one pass of candidate repair and rebalancing. Returns the number of steps.
+  int repair_candidates() {
+    const ChannelReports reports = report_holders();
+    int step_count = 0;
+    for (pb::ChannelRecord& record : records) {
+      if (update_candidates(record, model, reports)) ++step_count;
+      for (LogNumber number = kSourceLog; number < get_log_count(record.config()); ++number) {
+        if (!rebalance_standby(record, number, model, reports)) continue;
+        model.set_channel(record);
+        ++step_count;
+      }
+    }
+    return step_count;
+  }
+
+  [[nodiscard]] Spread measure_spread(int lost_cabinet_count = 0) const {
+    Spread spread;
+    std::map<NodeId, double> cores;
+    std::map<std::string, int> primary_counts;
+    std::map<std::pair<std::string, std::string>, int> pair_counts;
+    std::map<std::pair<std::string, NodeId>, std::pair<int, double>> node_takeovers;
+    for (const pb::ChannelRecord& record : records) {
+      EXPECT_EQ(count_cabinets(record.config().membership().replicas()), 3);
+      for (const pb::RenditionConfig& rendition : record.config().renditions()) {
+        EXPECT_EQ(count_cabinets(rendition.candidates()), 3);
+        const std::string cabinet = get_cabinet(rendition.candidates(0));
+        const double cost = rendition.cpu_us_per_frame() * 30e-6;
+        cores[rendition.candidates(0)] += cost;
+        ++primary_counts[cabinet];
+        ++pair_counts[{cabinet, get_cabinet(rendition.candidates(1))}];
+        ++node_takeovers[{cabinet, rendition.candidates(1)}].first;
+        node_takeovers[{cabinet, rendition.candidates(1)}].second += cost;
+        for (const NodeId& id : rendition.candidates()) {
+          if (model.find_node(id)->slot != record.config().slot()) ++spread.off_slot_count;
+        }
+      }
+    }
+    for (const auto& [cabinets, count] : pair_counts) {
+      const double share =
+          primary_counts[cabinets.first] / (cabinet_count_ - lost_cabinet_count - 1.0);
+      const int bound = static_cast<int>(std::ceil(1.5 * share)) + 1;
+      spread.max_takeover_count = std::max(spread.max_takeover_count, count);
+      spread.max_bound_excess = std::max(spread.max_bound_excess, count - bound);
+    }
+    for (const auto& [id, load] : cores) spread.max_cores = std::max(spread.max_cores, load);
+    for (const auto& [key, takeover] : node_takeovers) {
+      spread.max_node_takeover_count = std::max(spread.max_node_takeover_count, takeover.first);
+      spread.max_cores_after_loss =
+          std::max(spread.max_cores_after_loss, cores[key.second] + takeover.second);
+    }
+    return spread;
+  }
+
+  LoadModel model;
+  std::vector<pb::ChannelRecord> records;
+
+ private:
+  int cabinet_count_;
+  int cabinet_size_;
+  std::mt19937_64 random_;
+};
+
+TEST(PlacementTest, SpreadsTakeoversOfThousandNodesEvenly) {
+  Fleet fleet(25, 40);
+  ASSERT_TRUE(fleet.add_channels(1250));
+  const Spread spread = fleet.measure_spread();
+  EXPECT_LE(spread.max_bound_excess, 0);
+  EXPECT_EQ(spread.max_node_takeover_count, 1);
+  EXPECT_LE(spread.max_cores_after_loss, kBudgetCores);
+  EXPECT_LE(spread.off_slot_count, 1250 * 12 / 100);
+  EXPECT_EQ(fleet.repair_candidates(), 0);
+}
+
+TEST(PlacementTest, KeepsTakeoverBoundAndConvergesAfterLossInRandomFleets) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const int cabinet_count = static_cast<int>(4 + random() % 8);
+    const int cabinet_size = static_cast<int>(1 + random() % 4);
+    const int node_count = cabinet_count * cabinet_size;
+    const int channel_count = static_cast<int>(1 + random() % (4 * node_count));
+    SCOPED_TRACE(fmt::format("seed={}, {} x {} nodes, {} channels", seed, cabinet_count,
+                             cabinet_size, channel_count));
+    Fleet fleet(cabinet_count, cabinet_size, seed);
+    ASSERT_TRUE(fleet.add_channels(channel_count));
+    const Spread spread = fleet.measure_spread();
+    EXPECT_LE(spread.max_bound_excess, 0);
+    // A channel needs 0.87 cores. Below 70% of the surviving budget, no loss overloads a node.
+    if (channel_count * 0.87 < 0.7 * kBudgetCores * (node_count - cabinet_size)) {
+      EXPECT_LE(std::max(spread.max_cores, spread.max_cores_after_loss), kBudgetCores);
+    }
+
+    fleet.set_cabinet(1, NodeHealth::kDown);
+    for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+    EXPECT_LE(fleet.measure_spread(1).max_bound_excess, 0);
+  }
+}
+
+TEST(PlacementTest, BalancesLoadWhenCapacityIsShort) {
+  Fleet fleet(3, 1);
+  ASSERT_TRUE(fleet.add_channels(30));
+  EXPECT_LE(fleet.measure_spread().max_cores, 30 * 0.87 / 3 + 0.48);
+}
+
+TEST(PlacementTest, UsesSuppressedCabinetOnlyWithoutAlternative) {
+  Fleet fleet(4, 2);
+  fleet.set_cabinet(1, NodeHealth::kSuppressed);
+  ASSERT_TRUE(fleet.add_channels(1));
+  EXPECT_THAT(fleet.records[0].SerializeAsString(), testing::Not(testing::HasSubstr("c1-")));
+  fleet.set_cabinet(2, NodeHealth::kDown);
+  ASSERT_TRUE(fleet.add_channels(1));
+  EXPECT_THAT(fleet.records[1].SerializeAsString(), testing::Not(testing::HasSubstr("c2-")));
+}
+
+TEST(PlacementTest, PutsNoReplicaOnFullDisk) {
+  Fleet fleet(4, 1);
+  fleet.set_cabinet(1, NodeHealth::kHealthy, true);
+  ASSERT_TRUE(fleet.add_channels(4));
+  for (const pb::ChannelRecord& record : fleet.records) {
+    EXPECT_FALSE(is_member(record.config().membership(), "c1-n1"));
+  }
+  fleet.set_cabinet(2, NodeHealth::kHealthy, true);
+  EXPECT_FALSE(fleet.add_channels(1));
+}
+
+TEST(CandidateRepairTest, KeepsDeadCandidateLastWithoutAlternative) {
+  Fleet fleet(3, 1);
+  ASSERT_TRUE(fleet.add_channels(3));
+  fleet.set_cabinet(2, NodeHealth::kDown);
+  fleet.repair_candidates();
+  for (const pb::ChannelRecord& record : fleet.records) {
+    for (const auto& rendition : record.config().renditions()) {
+      EXPECT_EQ(rendition.candidates(2), "c2-n1");
+    }
+  }
+  EXPECT_EQ(fleet.repair_candidates(), 0);
+}
+
+TEST(CandidateRepairTest, KeepsSuppressedHolderEvenWithoutItsReport) {
+  Fleet fleet(6, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  const NodeId holder = record.config().renditions(1).candidates(0);
+  fleet.set_cabinet(holder[1] - '0', NodeHealth::kSuppressed);
+  EXPECT_FALSE(update_candidates(record, fleet.model, {}));
+  fleet.repair_candidates();
+  EXPECT_EQ(record.config().renditions(1).candidates(0), holder);
+}
+
+TEST(CandidateRepairTest, RecordsFrameRateOnceWhenPrimariesReportAnother) {
+  Fleet fleet(3, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  pb::PrimaryReport report;
+  report.set_channel_id(record.config().id());
+  report.set_log_number(2);
+  report.set_cores(0.96);
+  ChannelReports reports;
+  reports.add_primary("c1-n1", report, {});
+  EXPECT_TRUE(update_frame_rate(record, reports));
+  EXPECT_NEAR(record.frames_per_second(), 60, 0.01);
+  EXPECT_FALSE(update_frame_rate(record, reports));
+}
+
+TEST(MembershipRepairTest, IgnoresReconciliationUnderEarlierMembership) {
+  Fleet fleet(4, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  const NodeId old_member = record.config().membership().replicas(0);
+  pb::ReplicaReport report;
+  report.set_channel_id(record.config().id());
+  report.set_active(true);
+  report.set_reconciled_membership_number(1);
+  ChannelReports reports;
+  for (const LoadModel::Node& node : fleet.model.get_nodes())
+    reports.add_replica(node.id, report, {});
+  MembershipObservation observation{[&](const NodeId& id) { return id == old_member; }};
+  ASSERT_TRUE(update_membership(record, fleet.model, reports, observation));
+  EXPECT_FALSE(update_membership(record, fleet.model, reports, observation));
+
+  observation.membership_age = 60s;
+  ASSERT_TRUE(update_membership(record, fleet.model, reports, observation));
+  EXPECT_EQ(get_members(record.config().membership()).at(0), old_member);
+  EXPECT_EQ(record.config().membership().number(), 3);
+}
+
+}  // namespace
+}  // namespace vmesh::control

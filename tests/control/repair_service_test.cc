@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/test_cluster.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+using testing::ElementsAre;
+
+class RepairServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster.create_channel("final").status, 200);
+    old_member = get_membership().replicas(0);
+  }
+  [[nodiscard]] pb::Membership get_membership() const {
+    return cluster.get_stored_config("final").membership();
+  }
+  [[nodiscard]] bool wait_for_membership(std::uint64_t number, Duration timeout) {
+    return cluster.wait_until([&] { return get_membership().number() == number; }, timeout);
+  }
+  // Loses old_member. Returns the new member, which does not activate.
+  NodeId enter_joint_phase() {
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      cluster.get_node(id).activates = is_member(get_membership(), id);
+    }
+    cluster.set_isolated(old_member, true);
+    EXPECT_TRUE(wait_for_membership(2, 30s));
+    return get_membership().next_replicas(0);
+  }
+
+  TestCluster cluster{6, 2, 6};
+  NodeId old_member;
+};
+
+TEST_F(RepairServiceTest, WritesNothingInSteadyState) {
+  const Revision revision = cluster.get_store().get_revision();
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_store().get_revision(), revision);
+}
+
+TEST_F(RepairServiceTest, ReplacesReplicaThroughJointPhaseWhenControllerDiesAtEachStep) {
+  const NodeId new_member = enter_joint_phase();
+  cluster.get_node(new_member).backfills = false;
+  EXPECT_EQ(get_membership().replicas(0), old_member);
+  EXPECT_EQ(count_cabinets(get_membership().next_replicas()), 3);
+  cluster.set_paused(cluster.get_event_source("replica_replacement_started"), true);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_membership().number(), 2);
+
+  cluster.get_node(new_member).activates = true;
+  ASSERT_TRUE(wait_for_membership(3, 5s));
+  EXPECT_EQ(get_membership().replicas(0), new_member);
+  EXPECT_TRUE(get_membership().next_replicas().empty());
+  cluster.set_paused(cluster.get_event_source("replica_replaced"), true);
+  cluster.run_for(10s);
+  EXPECT_THAT(get_membership().retiring_replicas(), ElementsAre(old_member));
+
+  cluster.get_node(new_member).backfills = true;
+  EXPECT_TRUE(cluster.wait_until([&] { return get_membership().retiring_replicas().empty(); }, 5s));
+  EXPECT_EQ(get_membership().number(), 3);
+}
+
+TEST_F(RepairServiceTest, ReturnsToOldSetWhenNewMemberDies) {
+  const NodeId new_member = enter_joint_phase();
+  cluster.set_isolated(new_member, true);
+  ASSERT_TRUE(wait_for_membership(3, 10s));
+  EXPECT_EQ(get_membership().replicas(0), old_member);
+  EXPECT_TRUE(get_membership().next_replicas().empty());
+  ASSERT_TRUE(wait_for_membership(4, 5s));
+  EXPECT_FALSE(is_member(get_membership(), new_member));
+}
+
+TEST_F(RepairServiceTest, ReturnsToOldSetWhenRemainingMemberDies) {
+  enter_joint_phase();
+  cluster.set_isolated(get_membership().replicas(1), true);
+  ASSERT_TRUE(wait_for_membership(3, 10s));
+  cluster.run_for(60s);
+  EXPECT_EQ(get_membership().number(), 3);
+}
+
+TEST_F(RepairServiceTest, KeepsReplicaWhileAnotherIsInactive) {
+  cluster.get_node(get_membership().replicas(1)).activates = false;
+  cluster.set_isolated(old_member, true);
+  EXPECT_FALSE(wait_for_membership(2, 60s));
+}
+
+TEST_F(RepairServiceTest, KeepsReplicaThatReturnsWithinTimeout) {
+  cluster.set_isolated(old_member, true);
+  cluster.run_for(15s);
+  cluster.set_isolated(old_member, false);
+  EXPECT_FALSE(wait_for_membership(2, 60s));
+}
+
+TEST_F(RepairServiceTest, ReplacesReplicaWhoseDiskStaysUnavailable) {
+  cluster.get_node(old_member).disk_unavailable = true;
+  ASSERT_TRUE(wait_for_membership(3, 30s));
+  EXPECT_FALSE(is_member(get_membership(), old_member));
+}
+
+TEST_F(RepairServiceTest, PromotesStandbyAndNeverFailsBack) {
+  const pb::RenditionConfig before = cluster.get_stored_config("final").renditions(1);
+  const std::string lost_cabinet = get_cabinet(before.candidates(0));
+  cluster.set_cabinet_isolated(lost_cabinet, true);
+  cluster.run_for(10s);
+  const pb::RenditionConfig after = cluster.get_stored_config("final").renditions(1);
+  EXPECT_EQ(after.candidates(0), before.candidates(1));
+  EXPECT_EQ(count_cabinets(after.candidates()), 3);
+  for (const NodeId& node_id : after.candidates()) EXPECT_NE(get_cabinet(node_id), lost_cabinet);
+  EXPECT_EQ(cluster.get_event_count("node_down"), 2);
+
+  cluster.set_cabinet_isolated(lost_cabinet, false);
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_stored_config("final").renditions(1).candidates(0), before.candidates(1));
+  EXPECT_EQ(cluster.get_event_count("node_stable"), 2);
+}
+
+TEST_F(RepairServiceTest, RestoresEveryRoleAfterSuccessiveCabinetLosses) {
+  std::set<std::string> lost_cabinets;
+  for (int loss = 0; loss < 3; ++loss) {
+    const std::string cabinet = get_cabinet(get_membership().replicas(0));
+    lost_cabinets.insert(cabinet);
+    cluster.set_cabinet_isolated(cabinet, true);
+    cluster.run_for(40s);
+    const pb::ChannelConfig config = cluster.get_stored_config("final");
+    std::vector<NodeId> role_nodes = get_members(config.membership());
+    ASSERT_EQ(count_cabinets(role_nodes), 3);
+    for (const pb::RenditionConfig& rendition : config.renditions()) {
+      EXPECT_EQ(count_cabinets(rendition.candidates()), 3);
+      role_nodes.insert(role_nodes.end(), rendition.candidates().begin(),
+                        rendition.candidates().end());
+    }
+    for (const NodeId& id : role_nodes) EXPECT_FALSE(lost_cabinets.contains(get_cabinet(id))) << id;
+  }
+}
+
+TEST_F(RepairServiceTest, SuppressesFlappingNodeUntilItIsStable) {
+  const auto is_suppressed = [&] { return cluster.get_stored_node("c6-n1").info().suppressed(); };
+  for (int flap = 0; flap < 5; ++flap) {
+    cluster.set_isolated("c6-n1", true);
+    cluster.run_for(6s);
+    cluster.set_isolated("c6-n1", false);
+    cluster.run_for(6s);
+  }
+  EXPECT_EQ(cluster.get_event_count("node_stable"), 0);
+  cluster.run_for(20s);
+  EXPECT_TRUE(is_suppressed());
+  EXPECT_TRUE(cluster.wait_until([&] { return !is_suppressed(); }, 60s));
+}
+
+TEST_F(RepairServiceTest, DeclaresNoNodeDownAfterControllerFaults) {
+  for (const char* id : {"c1-controller", "c2-controller", "c3-controller", "c4-controller"}) {
+    cluster.set_isolated(id, true);  // It still reaches the store.
+    cluster.run_for(30s);
+    cluster.set_isolated(id, false);
+    cluster.run_for(10s);
+    cluster.set_paused(id, true);
+    cluster.run_for(30s);
+    cluster.set_paused(id, false);
+    cluster.run_for(10s);
+    cluster.start_controller(id);
+    cluster.run_for(10s);
+  }
+  cluster.set_store_available(false);
+  cluster.run_for(30s);
+  cluster.set_store_available(true);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_event_count("node_down"), 0);
+}
+
+TEST(RepairSpreadTest, GivesEachRepairItsOwnTargetWhenNodesSuffice) {
+  constexpr int kChannelCount = 24;
+  TestCluster cluster(10, 3, 4);
+  for (int index = 0; index < kChannelCount; ++index) {
+    ASSERT_EQ(cluster.create_channel(std::to_string(index)).status, 200);
+  }
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).backfills = false;
+  cluster.set_cabinet_isolated("c7", true);
+  cluster.run_for(35s);
+  std::set<NodeId> targets;
+  for (const auto& [key, entry] : cluster.get_store().get_entries()) {
+    pb::ChannelRecord record;
+    if (!key.starts_with("channels/") || !record.ParseFromString(entry.value)) continue;
+    for (const NodeId& id : record.backfilling_replicas()) EXPECT_TRUE(targets.insert(id).second);
+  }
+  EXPECT_GE(targets.size(), 5);
+}
+
+}  // namespace
+}  // namespace vmesh::control

@@ -1,0 +1,224 @@
+#include "control/test_cluster.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/channel.h"
+#include "core/overloaded.h"
+
+namespace vmesh::control {
+
+pb::NodeInfo create_node_info(int cabinet, int number) {
+  pb::NodeInfo info;
+  info.set_id(fmt::format("c{}-n{}", cabinet, number));
+  info.set_cabinet(fmt::format("c{}", cabinet));
+  info.set_slot(static_cast<std::uint32_t>(number - 1));
+  info.set_cores(4);
+  return info;
+}
+
+TestCluster::TestCluster(int cabinet_count, int cabinet_size, int controller_count) {
+  std::vector<pb::NodeInfo> controllers;
+  for (int cabinet = 1; cabinet <= controller_count; ++cabinet) {
+    controllers.emplace_back().set_id(fmt::format("c{}-controller", cabinet));
+    start_controller(controllers.back().id());
+  }
+  for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
+    for (int number = 1; number <= cabinet_size; ++number) {
+      const pb::NodeInfo info = create_node_info(cabinet, number);
+      nodes_[info.id()].settings = {.self = info, .controllers = controllers};
+      start_node(info.id());
+    }
+  }
+  run_for(9s);
+}
+
+void TestCluster::start_node(const NodeId& node_id) {
+  Node& node = nodes_.at(node_id);
+  node.agent.reset();
+  node.context = std::make_unique<Context>(node.settings, next_seed_++, now_);
+  node.agent = std::make_unique<Agent>(*node.context, node.snapshot,
+                                       [this, &node] { return create_report(node); });
+}
+
+void TestCluster::start_controller(const NodeId& controller_id) {
+  ControllerSettings settings;
+  settings.self.set_id(controller_id);
+  settings.self.set_cabinet(get_cabinet(controller_id));
+  controllers_[controller_id] = std::make_unique<ControllerCore>(settings, next_seed_++, now_);
+}
+
+void TestCluster::set_isolated(const NodeId& id, bool isolated) {
+  isolated_ids_.erase(id);
+  if (isolated) isolated_ids_.insert(id);
+}
+
+void TestCluster::set_cabinet_isolated(const std::string& cabinet, bool isolated) {
+  set_isolated(cabinet + "-controller", isolated);
+  for (const auto& [node_id, node] : nodes_) {
+    if (get_cabinet(node_id) == cabinet) set_isolated(node_id, isolated);
+  }
+}
+
+void TestCluster::set_paused(const NodeId& id, bool paused) {
+  paused_ids_.erase(id);
+  if (paused) paused_ids_.insert(id);
+}
+
+void TestCluster::run_for(Duration duration) {
+  for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) run_step();
+}
+
+bool TestCluster::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const MonotonicTime deadline = now_ + timeout; !condition(); run_step()) {
+    if (now_ >= deadline) return false;
+  }
+  return true;
+}
+
+void TestCluster::run_step() {
+  now_ += kControllerTickInterval;
+  for (const auto& [id, controller] : controllers_) inputs_.emplace_back(id, Tick{});
+  for (auto& [id, node] : nodes_) {
+    if (paused_ids_.contains(id)) continue;
+    node.context->set_time(now_);
+    node.agent->handle_tick();
+    execute_node_effects(node);
+  }
+  while (!inputs_.empty()) {
+    auto [destination, input] = std::move(inputs_.front());
+    inputs_.pop_front();
+    deliver_input(destination, std::move(input));
+  }
+}
+
+void TestCluster::deliver_input(const NodeId& destination, ControllerInput input) {
+  if (paused_ids_.contains(destination)) return;
+  if (const auto node = nodes_.find(destination); node != nodes_.end()) {
+    const PeerMessage& peer = std::get<PeerMessage>(input);
+    node->second.agent->handle_message(peer.source, peer.message);
+    return execute_node_effects(node->second);
+  }
+  for (ControllerEffect& effect : controllers_.at(destination)->handle(std::move(input), now_)) {
+    execute_effect(destination, std::move(effect));
+  }
+}
+
+void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) {
+  std::visit(
+      Overloaded{
+          [&](SendMessage& send) { send_message(source, std::move(send)); },
+          [&](UpdatePeer&) {},
+          [&](StoreRead& read) {
+            inputs_.emplace_back(source, is_store_available_
+                                             ? store_.execute(read)
+                                             : StoreReadResult{read.request_id, "unavailable"});
+          },
+          [&](StoreWrite& write) {
+            StoreWriteResult result{write.request_id};
+            if (is_store_available_) result = store_.execute(write);
+            if (are_write_results_lost_) result.revision = 0;
+            inputs_.emplace_back(source, result);
+          },
+          [&](AdminResponse& response) {
+            replies_[response.request_id] = {response.status, nlohmann::json::parse(response.json)};
+          },
+          [&](Event& event) {
+            ++event_counts_[std::string(event.name)];
+            event_sources_[std::string(event.name)] = source;
+          },
+      },
+      effect);
+}
+
+void TestCluster::execute_node_effects(Node& node) {
+  const NodeId& node_id = node.settings.self.id();
+  Directory& directory = node.context->get_directory();
+  for (const ChannelId channel_id : directory.take_changed_channels()) {
+    const pb::ChannelConfig* config = directory.find_channel(channel_id);
+    if (config != nullptr && is_member(config->membership(), node_id)) node.agent->request_report();
+  }
+  for (Effect& effect : node.context->take_effects()) {
+    if (auto* send = std::get_if<SendMessage>(&effect)) send_message(node_id, std::move(*send));
+    if (auto* save = std::get_if<SaveDirectory>(&effect)) {
+      node.snapshot = std::move(save->snapshot);
+      ++node.save_count;
+    }
+  }
+}
+
+void TestCluster::send_message(const NodeId& source, SendMessage send) {
+  if (isolated_ids_.contains(source) || isolated_ids_.contains(send.destination)) return;
+  if (send.message.control().has_report_request()) ++report_counts_[send.destination];
+  inputs_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});
+}
+
+pb::NodeReport TestCluster::create_report(const Node& node) {
+  const NodeId& node_id = node.settings.self.id();
+  pb::NodeReport report;
+  report.set_disk_unavailable(node.disk_unavailable);
+  for (const auto& [name, config] : node.context->get_directory().get_channels()) {
+    if (is_member(config.membership(), node_id)) {
+      pb::ReplicaReport* replica = report.add_replicas();
+      replica->set_channel_id(config.id());
+      replica->set_active(node.activates);
+      replica->set_reconciled_membership_number(config.membership().number());
+      replica->set_backfilled(node.backfills);
+    }
+    if (!config.initialized()) continue;
+    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+      Lease& lease = leases_[{config.id(), number}];
+      const auto& candidates = get_rendition(config, number).candidates();
+      const auto is_reachable = [&](const NodeId& id) { return !isolated_ids_.contains(id); };
+      const auto successor = std::ranges::find_if(candidates, is_reachable);
+      if ((lease.holder.empty() || !is_reachable(lease.holder)) && successor != candidates.end()) {
+        lease = {*successor, lease.epoch + 1};
+      }
+      if (lease.holder != node_id) continue;
+      pb::PrimaryReport* primary = report.add_primaries();
+      primary->set_channel_id(config.id());
+      primary->set_log_number(number);
+      primary->set_epoch(lease.epoch);
+    }
+  }
+  return report;
+}
+
+RequestId TestCluster::start_request(const NodeId& controller_id, ControlRequest request) {
+  const RequestId request_id = replies_.size() + 1;
+  replies_[request_id] = {};
+  request.request_id = request_id;
+  request.stream_key = fmt::format("secret-{}", request_id);
+  inputs_.emplace_back(controller_id, std::move(request));
+  return request_id;
+}
+
+RequestId TestCluster::start_creation(const std::string& name, const NodeId& controller_id) {
+  return start_request(controller_id, {.kind = ControlRequest::Kind::kCreateChannel,
+                                       .body = nlohmann::json{{"channel", name}}.dump()});
+}
+
+TestCluster::Reply TestCluster::wait_for_reply(RequestId request_id) {
+  std::ignore = wait_until([&] { return replies_[request_id].status != 0; }, 20s);
+  return replies_[request_id];
+}
+
+pb::ChannelConfig TestCluster::get_stored_config(const std::string& name) const {
+  pb::ChannelRecord record;
+  const auto entry = store_.get_entries().find("channels/" + name);
+  if (entry != store_.get_entries().end()) record.ParseFromString(entry->second.value);
+  return record.config();
+}
+
+pb::NodeRecord TestCluster::get_stored_node(const NodeId& node_id) const {
+  pb::NodeRecord record;
+  record.ParseFromString(store_.get_entries().at("nodes/" + node_id).value);
+  return record;
+}
+
+std::map<NodeId, int> TestCluster::take_report_counts() {
+  return std::exchange(report_counts_, {});
+}
+
+}  // namespace vmesh::control
