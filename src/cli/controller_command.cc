@@ -1,0 +1,20 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/config_flags.h"
+#include "control/controller_server.h"
+
+namespace vmesh::cli {
+
+void add_controller_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("controller", "Run one controller until SIGINT or SIGTERM");
+  const auto load_config = add_config_flags(
+      command, {{"etcd_command", "Path of etcd, to let this controller replace a lost member"}});
+  command.callback([load_config] {
+    TomlTable table = load_config();
+    control::ControllerServer(control::read_controller_config(table)).run();
+  });
+}
+
+}  // namespace vmesh::cli
