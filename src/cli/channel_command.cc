@@ -1,0 +1,85 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "client/ladder.h"
+
+namespace vmesh::cli {
+namespace {
+
+using client::Json;
+
+struct ChannelOptions : ClusterOptions {
+  std::string name;
+  std::string ladder{client::kDefaultLadder};
+  bool divergent = false;
+};
+
+void run_create(const ChannelOptions& options) {
+  const Json ladder = client::parse_ladder(options.ladder);
+  const Json result = options.create_client().create_channel(
+      {{"channel", options.name}, {"ladder", ladder}, {"divergent", options.divergent}});
+  if (options.prints_json) return print_json(result);
+  fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
+             format_value(result.at("stream_key")));
+}
+
+void run_show(const ChannelOptions& options) {
+  const Json channel = options.create_client().get_channel(options.name);
+  (options.prints_json ? print_json : print_channel)(channel);
+}
+
+void run_list(const ChannelOptions& options) {
+  const Json result = options.create_client().list_channels();
+  if (options.prints_json) return print_json(result);
+  std::vector<std::vector<std::string>> rows = {{"CHANNEL", "REPLICAS"}};
+  for (const Json& channel : result.at("channels")) {
+    rows.push_back(
+        {format_value(channel.at("channel")), format_value(channel.value("replicas", Json()))});
+  }
+  print_table(rows);
+}
+
+void run_delete(const ChannelOptions& options) {
+  options.create_client().delete_channel(options.name);
+  if (options.prints_json) return print_json({{"channel", options.name}, {"deleted", true}});
+  fmt::print("Deleted channel {}.\n", options.name);
+}
+
+void run_recover(const ChannelOptions& options) {
+  options.create_client().recover_channel(options.name);
+  if (options.prints_json) return print_json({{"channel", options.name}, {"recovered", true}});
+  fmt::print("Channel {} continues with new segment numbers and the same stream key.\n",
+             options.name);
+}
+
+}  // namespace
+
+void add_channel_command(CLI::App& app) {
+  CLI::App& parent = *app.add_subcommand("channel", "Create, inspect or delete channels");
+  parent.require_subcommand(1);
+  const auto options = std::make_shared<ChannelOptions>();
+  const auto add_action = [&](const char* name, const char* description, auto* run_action) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    if (run_action != run_list) add_channel_option(*command, "name", options->name)->required();
+    add_cluster_options(*command, *options);
+    return command->callback([options, run_action] { run_action(*options); });
+  };
+  CLI::App* create = add_action("create", "Create a channel, and print its stream key", run_create);
+  create->add_option("--ladder", options->ladder, "Renditions besides source")
+      ->type_name("NAME:BITRATE_BPS:CPU_US_PER_FRAME,...")
+      ->capture_default_str();
+  create->add_flag("--divergent", options->divergent,
+                   "Make each owner of a rendition produce different valid bytes");
+  add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
+  add_action("list", "List the channels", run_list);
+  add_action("delete", "Delete a channel and its segments", run_delete);
+  add_action("recover",
+             "Continue a channel that lost two replicas for good, under new segment numbers",
+             run_recover);
+}
+
+}  // namespace vmesh::cli

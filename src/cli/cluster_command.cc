@@ -1,0 +1,180 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cluster/interrupt.h"
+#include "cluster/launcher.h"
+#include "cluster/process_control.h"
+#include "core/error.h"
+
+namespace vmesh::cli {
+namespace {
+
+using client::Json;
+
+struct UpOptions {
+  std::string directory;
+  int cabinet_count = 0;  // Zero or empty, here and below, means that the option is absent.
+  int nodes_per_cabinet = 0;
+  cluster::ClusterSpec spec{.cabinet_sizes = {}, .subnet = {}};
+  std::optional<Duration> timeout;
+  bool prints_json = false;
+};
+
+void apply_options(const UpOptions& options, cluster::ClusterSpec& spec) {
+  std::vector<int>& sizes = spec.cabinet_sizes;
+  if (options.cabinet_count != 0) sizes.resize(options.cabinet_count, sizes.at(0));
+  if (options.nodes_per_cabinet != 0) sizes.assign(sizes.size(), options.nodes_per_cabinet);
+  const auto replace_if_set = [](auto& value, const auto& option) {
+    if (!option.empty()) value = option;
+  };
+  replace_if_set(sizes, options.spec.cabinet_sizes);
+  replace_if_set(spec.subnet, options.spec.subnet);
+  replace_if_set(spec.node_options, options.spec.node_options);
+  replace_if_set(spec.controller_options, options.spec.controller_options);
+}
+
+void run_up(const UpOptions& options) {
+  cluster::catch_interrupts();
+  const MonotonicTime start_time = MonotonicClock::now();
+  const cluster::Manifest manifest = cluster::start_cluster(
+      options.directory, [&](cluster::ClusterSpec& spec) { apply_options(options, spec); },
+      options.timeout.value_or(cluster::kDefaultStartTimeout));
+  const double elapsed_s = to_seconds(MonotonicClock::now() - start_time);
+  const std::size_t node_count = filter_by_role(manifest.processes, cluster::kNodeRole).size();
+  const std::size_t cabinet_count = manifest.spec.cabinet_sizes.size();
+  const std::string path = cluster::get_manifest_path(options.directory);
+  if (options.prints_json) {
+    print_json({{"manifest", path},
+                {"node_count", node_count},
+                {"cabinet_count", cabinet_count},
+                {"elapsed_s", elapsed_s}});
+  } else {
+    fmt::print("{} nodes in {} cabinets are ready after {:.1f} s. {} lists the processes.\n",
+               node_count, cabinet_count, elapsed_s, path);
+  }
+}
+
+void add_up_command(CLI::App& parent) {
+  const auto options = std::make_shared<UpOptions>();
+  CLI::App& command = *parent.add_subcommand(
+      "up", "Start a local cluster, or the stopped processes of an existing one");
+  command.add_option("--dir", options->directory, "Directory for configuration, logs and data")
+      ->required();
+  CLI::Option* cabinets =
+      command.add_option("--cabinets", options->cabinet_count, "Number of cabinets (default 6)")
+          ->check(CLI::Range(3, 254));
+  CLI::Option* nodes =
+      command.add_option("--nodes-per-cabinet", options->nodes_per_cabinet, "(default 2)")
+          ->check(CLI::Range(1, 250));
+  command
+      .add_option("--cabinet-sizes", options->spec.cabinet_sizes,
+                  "Node count of each cabinet, such as 2,2,3")
+      ->delimiter(',')
+      ->excludes(cabinets, nodes);
+  command.add_option("--subnet", options->spec.subnet,
+                     "First two octets of the loopback addresses (default 127.77)");
+  command.add_option("--node-option", options->spec.node_options, "Set a key of each node.toml")
+      ->type_name("KEY=VALUE");
+  command
+      .add_option("--controller-option", options->spec.controller_options,
+                  "Set a key of each controller.toml")
+      ->type_name("KEY=VALUE");
+  add_duration_option(command, "--timeout", options->timeout, "Limit of the startup (default 90s)");
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  command.callback([options] { run_up(*options); });
+}
+
+void add_down_command(CLI::App& parent) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App& command = *parent.add_subcommand("down", "Stop a local cluster, and keep its data");
+  command.add_option("--dir", options->directory, "Directory of the cluster")->required();
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  command.callback([options] {
+    const std::size_t stopped_count = cluster::stop_cluster(options->directory);
+    if (options->prints_json) return print_json({{"stopped_count", stopped_count}});
+    fmt::print("Stopped {} processes. The data stays in {}.\n", stopped_count, options->directory);
+  });
+}
+
+// Returns the controllers' view of one process, or "-" if they have none.
+std::string get_health(const Json& overview, const std::string& process_id) {
+  for (const char* group : {"nodes", "controllers", "etcd"}) {
+    for (const Json& entry : overview.value(group, Json::array())) {
+      if (entry.value("id", "") != process_id) continue;
+      if (entry.value("leader", false)) return "leader";
+      if (!entry.contains("up")) return "member";
+      if (entry["up"] != true) return "down";
+      return entry.value("suppressed", false) ? "suppressed" : "up";
+    }
+  }
+  return "-";
+}
+
+// A local cluster's processes are listed even if no controller answers.
+Json get_status(const ClusterOptions& options) {
+  const client::AdminClient admin = options.create_client();
+  const std::vector<cluster::Process> processes = admin.list_processes();
+  Json status = Json::object();
+  try {
+    status = admin.get_overview();
+  } catch (const Error& error) {
+    status["error"] = {{"code", error.get_code()}, {"message", error.get_message()}};
+  }
+  const auto running = cluster::find_running(processes);
+  Json entries = Json::array();
+  for (const cluster::Process& process : processes) {
+    Json entry = {{"id", process.id},
+                  {"role", process.role},
+                  {"cabinet", process.cabinet},
+                  {"host", process.host},
+                  {"pid", nullptr},
+                  {"state", process.argv.empty() ? "remote" : "stopped"},
+                  {"health", get_health(status, process.id)}};
+    if (const auto found = running.find(process.id); found != running.end()) {
+      entry["pid"] = found->second;
+      entry["state"] = cluster::is_paused(found->second) ? "paused" : "running";
+    }
+    entries.push_back(std::move(entry));
+  }
+  status["processes"] = std::move(entries);
+  return status;
+}
+
+void print_status(const Json& status) {
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "ROLE", "CABINET", "HOST", "PID", "STATE", "HEALTH"}};
+  for (const Json& entry : status.at("processes")) {
+    rows.emplace_back();
+    for (const char* key : {"id", "role", "cabinet", "host", "pid", "state", "health"}) {
+      rows.back().push_back(format_value(entry.at(key)));
+    }
+  }
+  print_table(rows);
+  if (status.contains("error")) {
+    fmt::print("HEALTH is unknown: {}\n", format_value(status["error"]["message"]));
+  }
+}
+
+void add_status_command(CLI::App& parent) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App& command = *parent.add_subcommand("status", "List the processes and their health");
+  add_cluster_options(command, *options);
+  command.callback(
+      [options] { (options->prints_json ? print_json : print_status)(get_status(*options)); });
+}
+
+}  // namespace
+
+void add_cluster_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("cluster", "Start, stop or inspect a cluster");
+  command.require_subcommand(1);
+  add_up_command(command);
+  add_down_command(command);
+  add_status_command(command);
+}
+
+}  // namespace vmesh::cli

@@ -1,0 +1,105 @@
+#include "cli/options.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "core/channel.h"
+#include "core/toml_file.h"
+
+namespace vmesh::cli {
+
+using client::Json;
+
+client::AdminClient ClusterOptions::create_client() const {
+  if (addresses.empty()) return client::AdminClient(std::filesystem::path(directory));
+  return client::AdminClient(parse_addresses(addresses));
+}
+
+std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& texts) {
+  std::vector<net::HttpAddress> addresses;
+  addresses.reserve(texts.size());
+  for (const std::string& text : texts) addresses.push_back(net::parse_http_address(text));
+  return addresses;
+}
+
+CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
+  command.add_flag("--json", options.prints_json, "Print JSON");
+  CLI::App* group = command.add_option_group("Cluster");
+  group->add_option("--dir", options.directory, "Directory of a local cluster");
+  group->add_option("--address", options.addresses, "Admin addresses of controllers")
+      ->type_name("HOST:PORT,...")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  group->require_option(1);
+  return group;
+}
+
+CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std::string& name) {
+  return command.add_option(flag, name, "Name of the channel")->check([](const std::string& text) {
+    if (is_valid_name(text)) return std::string();
+    return fmt::format("bad_name: channel=\"{}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", text);
+  });
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
+                                 std::optional<Duration>& duration,
+                                 const std::string& description) {
+  const auto parse_value = [&duration, flag](const std::string& text) {
+    duration = parse_duration(text);
+    if (duration) return;
+    throw CLI::ValidationError(flag, fmt::format("\"{}\", expected a value such as 6s", text));
+  };
+  return command.add_option_function<std::string>(flag, parse_value, description)
+      ->type_name("DURATION");
+}
+
+void print_json(const Json& document) {
+  fmt::print("{}\n", document.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+std::string format_value(const Json& value) {
+  if (value.empty()) return "-";
+  if (value.is_string()) return value.get<std::string>();
+  if (!value.is_array()) return value.dump();
+  std::vector<std::string> items;
+  for (const Json& item : value) items.push_back(format_value(item));
+  return fmt::format("{}", fmt::join(items, ","));
+}
+
+void print_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<std::size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size() + 2);
+    }
+  }
+  for (const auto& row : rows) {
+    std::string line;
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      line += fmt::format("{:{}}", row[index], widths[index]);
+    }
+    fmt::print("{}\n", line);
+  }
+}
+
+void print_channel(const Json& channel) {
+  const auto get_field = [](const Json& object, const char* key) {
+    return format_value(object.value(key, Json()));
+  };
+  fmt::print("channel {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
+             get_field(channel, "ingest"), get_field(channel, "replicas"));
+  std::vector<std::vector<std::string>> rows = {
+      {"RENDITION", "STATE", "PRIMARY", "STANDBYS", "EPOCH", "NEXT_SEQUENCE", "EPOCH_CAUSE"}};
+  for (const auto& [name, rendition] : channel.at("renditions").items()) {
+    rows.push_back({rendition.value("name", name)});
+    for (const char* key :
+         {"state", "primary", "standbys", "epoch", "next_sequence", "epoch_cause"}) {
+      rows.back().push_back(get_field(rendition, key));
+    }
+  }
+  print_table(rows);
+}
+
+}  // namespace vmesh::cli

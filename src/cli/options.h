@@ -1,0 +1,49 @@
+#pragma once
+
+// Options and output that several subcommands share.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/admin_client.h"
+#include "core/time.h"
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+class Option;
+}  // namespace CLI
+
+namespace vmesh::cli {
+
+struct ClusterOptions {
+  std::string directory;
+  std::vector<std::string> addresses;
+  bool prints_json = false;
+
+  [[nodiscard]] client::AdminClient create_client() const;
+};
+
+// Adds --json, and requires exactly one of --dir and --address. Returns the group of those two.
+CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options);
+
+CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std::string& name);
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
+                                 std::optional<Duration>& duration, const std::string& description);
+
+[[nodiscard]] std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& texts);
+
+// Prints `document` on one line.
+void print_json(const client::Json& document);
+
+// Formats a string without quotes, null as "-", and an array as a comma-separated list.
+[[nodiscard]] std::string format_value(const client::Json& value);
+
+// Prints rows with aligned columns.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+
+// Prints the result of AdminClient::get_channel.
+void print_channel(const client::Json& channel);
+
+}  // namespace vmesh::cli

@@ -1,0 +1,88 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "client/broadcaster.h"
+#include "cluster/interrupt.h"
+#include "core/error.h"
+#include "ingest/protocol.h"
+
+namespace vmesh::cli {
+namespace {
+
+struct PublishOptions : ClusterOptions {
+  client::BroadcastConfig config;
+  std::vector<std::string> node_addresses;
+  std::optional<Duration> duration;
+};
+
+std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
+  if (options.node_addresses.empty()) return options.create_client().list_shuffled_nodes();
+  std::vector<cluster::Process> nodes;
+  for (const std::string& text : options.node_addresses) {
+    const net::HttpAddress address = net::parse_http_address(text);
+    nodes.push_back(
+        {.id = text, .cabinet = text, .host = address.host, .ingest_port = address.port});
+  }
+  return nodes;
+}
+
+void run_publish(const PublishOptions& options) {
+  client::BroadcastConfig config = options.config;
+  if (config.get_frame_size() == 0 || config.get_frame_size() > ingest::kMaxFramePayloadSize) {
+    throw Error("bad_option", "bitrate={} at fps={} gives frames of {} bytes, expected 1 to {}",
+                config.bitrate_bps, config.fps, config.get_frame_size(),
+                ingest::kMaxFramePayloadSize);
+  }
+  if (options.duration) {
+    config.frame_count = std::max(1LL, std::llround(to_seconds(*options.duration) * config.fps));
+  }
+  config.nodes = list_nodes(options);
+  config.start_time = MonotonicClock::now();
+  config.should_stop = cluster::is_interrupted;
+  config.on_event = [&](const std::string& event, const std::string& detail) {
+    if (options.prints_json) return print_json({{"event", event}, {"detail", detail}});
+    fmt::print("{}: {}\n", event, detail);
+  };
+  cluster::catch_interrupts();
+  const client::BroadcastResult result = client::publish_session(config);
+  if (!options.prints_json) return;
+  print_json({{"event", "summary"},
+              {"session_id", result.session_id},
+              {"acknowledged_count", result.acknowledged_count},
+              {"attempt_count", result.attempt_count}});
+}
+
+}  // namespace
+
+void add_publish_command(CLI::App& app) {
+  const auto options = std::make_shared<PublishOptions>();
+  client::BroadcastConfig& config = options->config;
+  CLI::App& command =
+      *app.add_subcommand("publish", "Broadcast synthetic frames in real time, until Ctrl-C");
+  add_channel_option(command, "channel", config.channel)->required();
+  command.add_option("--key", config.stream_key, "Stream key from `vmesh channel create`")
+      ->envname("VMESH_STREAM_KEY")
+      ->required();
+  command.add_option("--bitrate", config.bitrate_bps, "Bits per second")->capture_default_str();
+  command.add_option("--fps", config.fps, "Frames per second")
+      ->check(CLI::Range(1U, ingest::kMaxFps))
+      ->capture_default_str();
+  CLI::Option* frames =
+      command.add_option("--frames", config.frame_count, "End after this many frames")
+          ->check(CLI::PositiveNumber);
+  add_duration_option(command, "--duration", options->duration, "End after this time")
+      ->excludes(frames);
+  add_cluster_options(command, *options)
+      ->add_option("--node", options->node_addresses, "Ingest addresses in different cabinets")
+      ->type_name("HOST:PORT,...")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  command.callback([options] { run_publish(*options); });
+}
+
+}  // namespace vmesh::cli

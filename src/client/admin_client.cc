@@ -1,0 +1,139 @@
+#include "client/admin_client.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <utility>
+
+#include "core/error.h"
+
+namespace vmesh::client {
+namespace {
+
+using cluster::Process;
+
+constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kMutationTimeout = 30s;
+constexpr std::size_t kMaxQueriedNodeCount = 8;
+
+bool is_ok(const net::ClientResponse& response) { return response.status == 200; }
+
+void append_processes(const Json& entries, std::string_view role, std::vector<Process>& processes) {
+  for (const Json& entry : entries) {
+    Process process{.id = entry.value("id", ""),
+                    .role = std::string(role),
+                    .cabinet = entry.value("cabinet", ""),
+                    .host = entry.value("host", "")};
+    process.http_port = entry.value("http_port", process.http_port);
+    process.ingest_port = entry.value("ingest_port", process.ingest_port);
+    process.admin_port = entry.value("admin_port", process.admin_port);
+    processes.push_back(std::move(process));
+  }
+}
+
+}  // namespace
+
+Json parse_response(const net::ClientResponse& response) {
+  if (response.status == 0) throw Error("unavailable", "{}", response.error);
+  Json body = response.body.empty() ? Json::object() : Json::parse(response.body, nullptr, false);
+  if (response.status / 100 == 2 && !body.is_discarded()) return body;
+  if (body.contains("code")) throw Error(body.value("code", ""), "{}", body.value("message", ""));
+  throw Error("bad_response", "{} answered status={} with an unexpected body: {:.200}",
+              net::format_http_address(response.address), response.status, response.body);
+}
+
+AdminClient::AdminClient(const std::filesystem::path& directory)
+    : local_processes_(cluster::read_manifest(directory).processes) {
+  for (const Process& process : filter_by_role(local_processes_, cluster::kControllerRole)) {
+    controllers_.push_back({process.host, process.admin_port});
+  }
+}
+
+AdminClient::AdminClient(std::vector<net::HttpAddress> addresses)
+    : controllers_(std::move(addresses)) {}
+
+Json AdminClient::create_channel(const Json& request) const {
+  return send_mutation({.method = "POST", .target = "/v1/channels", .body = request.dump()});
+}
+
+Json AdminClient::get_channel(const std::string& name) const {
+  return parse_response(
+      net::send_hedged_request(list_node_addresses(), {.target = "/v1/channels/" + name}));
+}
+
+Json AdminClient::list_channels() const {
+  return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/channels"}));
+}
+
+void AdminClient::delete_channel(const std::string& name) const {
+  send_mutation({.method = "DELETE", .target = "/v1/channels/" + name});
+}
+
+void AdminClient::recover_channel(const std::string& name) const {
+  send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/recover"});
+}
+
+Json AdminClient::get_overview() const {
+  return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
+}
+
+std::vector<Process> AdminClient::list_processes() const {
+  if (!local_processes_.empty()) return local_processes_;
+  const Json overview = get_overview();
+  std::vector<Process> processes;
+  append_processes(overview.at("etcd"), cluster::kEtcdRole, processes);
+  append_processes(overview.at("controllers"), cluster::kControllerRole, processes);
+  append_processes(overview.at("nodes"), cluster::kNodeRole, processes);
+  return processes;
+}
+
+std::vector<Process> AdminClient::list_shuffled_nodes() const {
+  std::vector<Process> nodes = filter_by_role(list_processes(), cluster::kNodeRole);
+  if (nodes.empty()) throw Error("unavailable", "no node has registered with the controllers");
+  std::shuffle(nodes.begin(), nodes.end(), std::random_device());
+  std::map<std::string, std::size_t> cabinet_indexes;
+  std::map<std::string, std::size_t> node_counts;
+  std::map<std::pair<std::size_t, std::size_t>, Process> ordered;
+  for (const Process& node : nodes) {
+    cabinet_indexes.try_emplace(node.cabinet, cabinet_indexes.size());
+    ordered[{node_counts[node.cabinet]++, cabinet_indexes[node.cabinet]}] = node;
+  }
+  nodes.clear();
+  for (const auto& [rank, node] : ordered) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<net::HttpAddress> AdminClient::list_viewer_addresses() const {
+  std::vector<net::HttpAddress> addresses;
+  for (const Process& node : list_shuffled_nodes())
+    addresses.push_back({node.host, node.http_port});
+  return addresses;
+}
+
+// A mutation is not idempotent, so only the search for a ready controller is hedged.
+Json AdminClient::send_mutation(net::ClientRequest request) const {
+  const net::ClientResponse probe =
+      net::send_hedged_request(controllers_, {.target = "/readyz"}, kHedgeDelay, is_ok);
+  if (probe.status == 0) throw Error("unavailable", "no controller answered: {}", probe.error);
+  request.timeout = kMutationTimeout;
+  const net::ClientResponse response = net::send_request(probe.address, request);
+  if (response.status == 0) {
+    throw Error("unknown_outcome", "{} {} may or may not have taken effect: {}", request.method,
+                request.target, response.error);
+  }
+  return parse_response(response);
+}
+
+std::vector<net::HttpAddress> AdminClient::list_node_addresses() const {
+  if (local_processes_.empty() &&
+      net::send_hedged_request(controllers_, {.target = "/v1/cluster"}).status == 404) {
+    return controllers_;  // They are nodes.
+  }
+  std::vector<net::HttpAddress> addresses;
+  for (const Process& node : list_shuffled_nodes()) {
+    if (addresses.size() < kMaxQueriedNodeCount) addresses.push_back({node.host, node.admin_port});
+  }
+  return addresses;
+}
+
+}  // namespace vmesh::client

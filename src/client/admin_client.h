@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cluster/manifest.h"
+#include "net/http_client.h"
+
+namespace vmesh::client {
+
+using Json = nlohmann::json;
+
+// Returns the JSON body of a 2xx response. Otherwise throws Error with the server's code, or
+// "unavailable" if no server answered.
+Json parse_response(const net::ClientResponse& response);
+
+// Calls the admin API of a cluster. Requests are hedged across cabinets, so a silent cabinet costs
+// 100 ms. Each method blocks, and throws Error.
+class AdminClient {
+ public:
+  // Reads the addresses from cluster.json in `directory`.
+  explicit AdminClient(const std::filesystem::path& directory);
+  // `addresses` are admin addresses of controllers. For get_channel, they may be those of nodes.
+  explicit AdminClient(std::vector<net::HttpAddress> addresses);
+
+  // `request` is the body of POST /v1/channels. Returns {"channel", "stream_key"}.
+  [[nodiscard]] Json create_channel(const Json& request) const;
+  [[nodiscard]] Json get_channel(const std::string& name) const;
+  [[nodiscard]] Json list_channels() const;
+  void delete_channel(const std::string& name) const;
+  void recover_channel(const std::string& name) const;
+
+  // Returns the body of GET /v1/cluster.
+  [[nodiscard]] Json get_overview() const;
+  // Needs no controller in a local cluster.
+  [[nodiscard]] std::vector<cluster::Process> list_processes() const;
+  // Returns the nodes in a random order that cycles through the cabinets.
+  [[nodiscard]] std::vector<cluster::Process> list_shuffled_nodes() const;
+  // Returns the HTTP addresses of list_shuffled_nodes().
+  [[nodiscard]] std::vector<net::HttpAddress> list_viewer_addresses() const;
+
+ private:
+  Json send_mutation(net::ClientRequest request) const;
+  [[nodiscard]] std::vector<net::HttpAddress> list_node_addresses() const;
+
+  std::vector<cluster::Process> local_processes_;  // Empty for a remote cluster.
+  std::vector<net::HttpAddress> controllers_;
+};
+
+}  // namespace vmesh::client

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "cluster/manifest.h"
+#include "core/time.h"
+
+namespace vmesh::client {
+
+struct BroadcastConfig {
+  std::string channel;
+  std::string stream_key;
+  std::vector<cluster::Process> nodes;  // Tried in order. Not empty.
+  std::uint32_t fps = 30;
+  std::uint64_t bitrate_bps = 6'000'000;
+  std::uint64_t frame_count = std::numeric_limits<std::uint64_t>::max();
+  MonotonicTime start_time = MonotonicClock::now();
+  Duration progress_timeout = 30s;  // Limit of the time without an acknowledged frame.
+
+  // Once this returns true, the session ends after the frames already sent.
+  std::function<bool()> should_stop = [] { return false; };
+  // Receives "ready", "disconnected" and "ended", each with a description.
+  std::function<void(const std::string& event, const std::string& detail)> on_event;
+
+  [[nodiscard]] std::size_t get_frame_size() const { return bitrate_bps / 8 / fps; }
+  [[nodiscard]] MonotonicTime get_send_time(std::uint64_t frame_index) const {
+    return start_time + from_seconds(static_cast<double>(frame_index) / fps);
+  }
+};
+
+struct BroadcastResult {
+  std::uint64_t session_id = 0;
+  std::uint64_t acknowledged_count = 0;
+  std::uint64_t attempt_count = 0;
+};
+
+// Publishes one session of synthetic frames in real time, and resumes it in another cabinet after
+// a failure. Blocks until the end of the session is committed. Throws Error with the code of a
+// non-retryable refusal, "protocol_violation", or "unavailable" after config.progress_timeout.
+BroadcastResult publish_session(const BroadcastConfig& config);
+
+}  // namespace vmesh::client

@@ -1,0 +1,54 @@
+#include "client/ingest_connection.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/write.hpp>
+
+#include "core/error.h"
+
+namespace vmesh::client {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+IngestConnection::IngestConnection(const std::string& host, std::uint16_t port) {
+  const auto endpoints = tcp::resolver(io_context_).resolve(host, std::to_string(port), error_);
+  if (error_) return;
+  asio::async_connect(socket_, endpoints, [this](error_code error, const tcp::endpoint&) {
+    error_ = error;
+    if (!error_) socket_.set_option(tcp::no_delay(true), error_);
+    if (error_) return;
+    is_writable_ = true;
+    start_read();
+  });
+}
+
+void IngestConnection::send_message(std::uint8_t type, std::string_view body) {
+  is_writable_ = false;
+  write_buffer_ = net::encode_ingest_message(type, body);
+  // The read reports a failure, after the ERROR message that may have preceded it.
+  asio::async_write(socket_, asio::buffer(write_buffer_),
+                    [this](error_code error, std::size_t) { is_writable_ = !error; });
+}
+
+std::optional<net::FramedMessage> IngestConnection::receive_message(MonotonicTime deadline) {
+  if (messages_.empty()) {
+    if (error_) throw Error("disconnected", "{}", error_.message());
+    if (io_context_.poll() == 0) io_context_.run_one_until(deadline);
+    if (messages_.empty()) return std::nullopt;
+  }
+  net::FramedMessage message = std::move(messages_.front());
+  messages_.pop_front();
+  return message;
+}
+
+void IngestConnection::start_read() {
+  socket_.async_read_some(asio::buffer(read_buffer_), [this](error_code error, std::size_t size) {
+    std::string_view input(read_buffer_.data(), size);
+    while (auto message = parser_.parse_message(input)) messages_.push_back(std::move(*message));
+    error_ = error;
+    if (!error_) start_read();
+  });
+}
+
+}  // namespace vmesh::client

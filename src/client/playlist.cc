@@ -1,0 +1,76 @@
+#include "client/playlist.h"
+
+#include <charconv>
+#include <filesystem>
+#include <sstream>
+
+#include "core/error.h"
+
+namespace vmesh::client {
+namespace {
+
+constexpr std::string_view kSequenceTag = "#EXT-X-MEDIA-SEQUENCE:";
+constexpr std::string_view kScheme = "http://";
+
+// Omits empty lines.
+std::vector<std::string> split_lines(std::string_view text) {
+  if (!text.starts_with("#EXTM3U")) {
+    throw Error("bad_playlist", "the playlist starts with \"{:.20}\", expected #EXTM3U", text);
+  }
+  std::vector<std::string> lines;
+  std::istringstream stream{std::string(text)};
+  for (std::string line; std::getline(stream, line);) {
+    if (line.ends_with('\r')) line.pop_back();
+    if (!line.empty()) lines.push_back(line);
+  }
+  return lines;
+}
+
+Variant parse_variant(std::string_view url) {
+  Variant variant;
+  if (const std::size_t query_start = url.find('?'); query_start != std::string_view::npos) {
+    variant.query = url.substr(query_start + 1);
+    url = url.substr(0, query_start);
+  }
+  variant.rendition = std::filesystem::path(url).parent_path().filename();
+  if (variant.rendition.empty() || !url.ends_with("/playlist.m3u8")) {
+    throw Error("bad_playlist", "variant URL is {}, expected RENDITION/playlist.m3u8", url);
+  }
+  if (url.starts_with(kScheme)) {
+    variant.address = net::parse_http_address(url.substr(0, url.find('/', kScheme.size())));
+  }
+  return variant;
+}
+
+}  // namespace
+
+std::vector<Variant> parse_multivariant_playlist(std::string_view text) {
+  std::vector<Variant> variants;
+  for (const std::string& line : split_lines(text)) {
+    if (line[0] != '#') variants.push_back(parse_variant(line));
+  }
+  if (variants.empty()) throw Error("bad_playlist", "the multivariant playlist has no variant");
+  return variants;
+}
+
+MediaPlaylist parse_media_playlist(std::string_view text) {
+  MediaPlaylist playlist;
+  for (const std::string& line : split_lines(text)) {
+    if (line.starts_with(kSequenceTag)) {
+      const std::string_view value = std::string_view(line).substr(kSequenceTag.size());
+      const auto [end, error] =
+          std::from_chars(value.begin(), value.end(), playlist.first_sequence);
+      if (error != std::errc{} || end != value.end()) {
+        throw Error("bad_playlist", "cannot parse {}", line);
+      }
+    } else if (line[0] != '#') {
+      if (line.substr(0, line.find('?')) != fmt::format("{}.seg", playlist.get_end_sequence())) {
+        throw Error("bad_playlist", "sequence={} has URI {}", playlist.get_end_sequence(), line);
+      }
+      playlist.uris.push_back(line);
+    }
+  }
+  return playlist;
+}
+
+}  // namespace vmesh::client

@@ -1,0 +1,250 @@
+#include "client/viewer.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "client/admin_client.h"
+#include "client/playlist.h"
+#include "core/channel.h"
+#include "core/error.h"
+
+namespace vmesh::client {
+namespace {
+
+constexpr Duration kSegmentDuration = 2s;
+constexpr Duration kStallTimeout = 300ms;
+constexpr Duration kOverdueReloadTimeout = 1s;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kJoinRetryDelay = 250ms;
+constexpr Duration kJoinTimeout = 10s;
+constexpr std::ptrdiff_t kMaxHedgeCount = 3;
+
+bool is_ok(const net::ClientResponse& response) { return response.status == 200; }
+bool is_missing(const net::ClientResponse& response) {
+  return response.status == 404 || response.status == 410;
+}
+bool is_ok_or_missing(const net::ClientResponse& response) {
+  return is_ok(response) || is_missing(response);
+}
+
+// The nodes that a viewer may ask, with the current one first.
+class NodeList {
+ public:
+  void add_address(const net::HttpAddress& address) {
+    if (find_address(address) == addresses_.end()) addresses_.push_back(address);
+  }
+  [[nodiscard]] const net::HttpAddress& get_current() const { return addresses_.at(0); }
+  void rotate() { std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end()); }
+
+  // The node that answers becomes the current one. A redirect counts as a failure.
+  net::ClientResponse fetch(const std::string& target, Duration timeout) {
+    const auto hedge_end = addresses_.begin() + std::min(kMaxHedgeCount, std::ssize(addresses_));
+    net::ClientResponse response = net::send_hedged_request({addresses_.begin(), hedge_end},
+                                                            {.target = target, .timeout = timeout},
+                                                            kStallTimeout, is_ok_or_missing);
+    const auto next = is_ok_or_missing(response) ? find_address(response.address) : hedge_end;
+    std::rotate(addresses_.begin(), next, addresses_.end());
+    return response;
+  }
+
+ private:
+  std::vector<net::HttpAddress>::iterator find_address(const net::HttpAddress& address) {
+    return std::find_if(addresses_.begin(), addresses_.end(), [&](const net::HttpAddress& known) {
+      return known.host == address.host && known.port == address.port;
+    });
+  }
+
+  std::vector<net::HttpAddress> addresses_;
+};
+
+// Rate control adds (size - budget) to the debt for each frame, so a segment implies its budget.
+std::uint64_t get_frame_budget(const codec::SyntheticSegment& segment) {
+  std::uint64_t total = static_cast<std::uint64_t>(segment.initial_state.rate_debt) -
+                        static_cast<std::uint64_t>(segment.final_state.rate_debt);
+  for (const codec::SyntheticFrame& frame : segment.frames) total += frame.data.size();
+  return total / segment.frames.size();
+}
+
+class RenditionViewer {
+ public:
+  RenditionViewer(const WatchConfig& config, Variant variant, NodeList nodes)
+      : config_(config), variant_(std::move(variant)), nodes_(std::move(nodes)) {}
+
+  void run() {
+    while (!is_finished()) {
+      if (!reload_playlist()) std::this_thread::sleep_for(kRetryDelay);
+      while (next_sequence_ && *next_sequence_ < playlist_.get_end_sequence() && !is_finished()) {
+        receive_segment(*next_sequence_);
+        ++*next_sequence_;
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_finished() const {
+    return verified_count_ >= config_.segment_count || config_.should_stop();
+  }
+
+  [[nodiscard]] std::string format_target(std::string_view rendition, std::string_view name,
+                                          std::string query = "") const {
+    if (!variant_.query.empty()) query += (query.empty() ? "" : "&") + variant_.query;
+    return fmt::format("/live/{}/{}/{}{}{}", config_.channel, rendition, name,
+                       query.empty() ? "" : "?", query);
+  }
+
+  // Returns false if no node answered with a playlist.
+  bool reload_playlist() {
+    const std::string target =
+        format_target(variant_.rendition, "playlist.m3u8",
+                      next_sequence_ ? fmt::format("_HLS_msn={}", *next_sequence_) : "");
+    net::ClientResponse response;
+    if (const Duration timeout = overdue_time_ - MonotonicClock::now(); timeout > 0s) {
+      response = net::send_request(nodes_.get_current(), {.target = target, .timeout = timeout});
+      if (!is_ok(response)) nodes_.rotate();
+    }
+    if (!is_ok(response)) response = nodes_.fetch(target, kOverdueReloadTimeout);
+    if (is_missing(response) && previous_) parse_response(response);  // The channel is deleted.
+    if (!is_ok(response)) return false;
+
+    MediaPlaylist playlist = parse_media_playlist(response.body);
+    if (playlist.first_sequence < playlist_.first_sequence ||
+        playlist.get_end_sequence() < playlist_.get_end_sequence()) {
+      throw Error("playlist_regressed", "{} listed [{},{}) after [{},{})",
+                  net::format_http_address(response.address), playlist.first_sequence,
+                  playlist.get_end_sequence(), playlist_.first_sequence,
+                  playlist_.get_end_sequence());
+    }
+    playlist_ = std::move(playlist);
+    next_sequence_ = next_sequence_.value_or(playlist_.first_sequence);
+    if (playlist_.get_end_sequence() == *next_sequence_) return false;
+    overdue_time_ = MonotonicClock::now() + kSegmentDuration + kStallTimeout;
+    return true;
+  }
+
+  // Retries until the segment arrives. Returns nothing if the watch stops first.
+  std::optional<net::ClientResponse> fetch_segment(std::string_view rendition, Sequence sequence) {
+    const std::string target = format_target(rendition, fmt::format("{}.seg", sequence));
+    while (!config_.should_stop()) {
+      net::ClientResponse response = nodes_.fetch(target, kFetchTimeout);
+      if (is_ok(response)) return response;
+      // The source rendition may save its segment later than this rendition.
+      if (response.status == 410 || (response.status == 404 && rendition == variant_.rendition)) {
+        throw Error("segment_lost", "{} answered status={} for the listed segment {}",
+                    net::format_http_address(response.address), response.status, target);
+      }
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+    return std::nullopt;
+  }
+
+  void receive_segment(Sequence sequence) {
+    const auto response = fetch_segment(variant_.rendition, sequence);
+    const MonotonicTime arrival_time = MonotonicClock::now();
+    const bool is_source = variant_.rendition == kSourceRenditionName;
+    const auto source_response =
+        is_source ? response : fetch_segment(kSourceRenditionName, sequence);
+    if (!response || !source_response) return;
+
+    codec::SyntheticSegment segment = codec::parse_segment(response->body);
+    const codec::SyntheticSegment source = codec::parse_segment(source_response->body);
+    if (segment.sequence != sequence || segment.session_id != source.session_id ||
+        segment.first_frame_index != source.first_frame_index ||
+        segment.frames.size() != source.frames.size()) {
+      throw Error("wrong_bytes", "segment {} (sequence={}) covers other frames than the source's",
+                  sequence, segment.sequence);
+    }
+    // With fps=1, the bitrate is the budget of one frame in bits.
+    const std::uint64_t bitrate_bps =
+        is_source ? 0 : std::max<std::uint64_t>(1, 8 * get_frame_budget(segment));
+    codec::verify_segment(segment, bitrate_bps, 1, [&](std::uint64_t frame_index) {
+      return std::string(source.frames.at(frame_index - source.first_frame_index).data);
+    });
+    if (previous_) codec::verify_link(*previous_, segment);
+    config_.on_segment(
+        {variant_.rendition, segment, response->body.size(), arrival_time, response->address});
+    previous_ = std::move(segment);
+    ++verified_count_;
+  }
+
+  const WatchConfig& config_;
+  Variant variant_;
+  NodeList nodes_;
+  MediaPlaylist playlist_;
+  std::optional<Sequence> next_sequence_;
+  MonotonicTime overdue_time_ = kDistantPast;
+  std::optional<codec::SyntheticSegment> previous_;  // Its frames' data is no longer valid.
+  std::uint64_t verified_count_ = 0;
+};
+
+std::vector<Variant> join_channel(const WatchConfig& config) {
+  NodeList nodes;
+  for (const net::HttpAddress& address : config.nodes) nodes.add_address(address);
+  const MonotonicTime deadline = MonotonicClock::now() + kJoinTimeout;
+  while (true) {
+    const auto response = nodes.fetch("/live/" + config.channel + "/index.m3u8", kFetchTimeout);
+    if (is_ok(response)) return parse_multivariant_playlist(response.body);
+    if (is_missing(response) || config.should_stop() || MonotonicClock::now() >= deadline) {
+      parse_response(response);
+    }
+    std::this_thread::sleep_for(kJoinRetryDelay);
+  }
+}
+
+std::vector<RenditionViewer> create_viewers(const WatchConfig& config) {
+  std::map<std::string, std::vector<Variant>> offered;
+  for (const Variant& variant : join_channel(config)) offered[variant.rendition].push_back(variant);
+  for (const std::string& name : config.renditions) {
+    if (offered.contains(name)) continue;
+    throw Error("unknown_rendition", "channel {} does not offer rendition={}", config.channel,
+                name);
+  }
+  const auto is_selected = [&names = config.renditions](const std::string& name) {
+    return names.empty() || std::find(names.begin(), names.end(), name) != names.end();
+  };
+  std::vector<RenditionViewer> viewers;
+  for (const auto& [name, variants] : offered) {
+    if (!is_selected(name)) continue;
+    NodeList nodes;
+    for (const Variant& variant : variants) {
+      if (variant.address) nodes.add_address(*variant.address);
+    }
+    for (const net::HttpAddress& address : config.nodes) nodes.add_address(address);
+    viewers.emplace_back(config, variants.front(), std::move(nodes));
+  }
+  return viewers;
+}
+
+}  // namespace
+
+void watch_channel(const WatchConfig& config) {
+  std::atomic<bool> has_failed = false;
+  std::mutex callback_mutex;
+  WatchConfig shared_config = config;
+  shared_config.should_stop = [&] { return has_failed || config.should_stop(); };
+  shared_config.on_segment = [&](const VerifiedSegment& segment) {
+    const std::lock_guard lock(callback_mutex);
+    config.on_segment(segment);
+  };
+  std::vector<RenditionViewer> viewers = create_viewers(shared_config);
+  std::vector<std::future<void>> results;
+  results.reserve(viewers.size());
+  for (RenditionViewer& viewer : viewers) {
+    results.push_back(std::async(std::launch::async, [&] {
+      try {
+        viewer.run();
+      } catch (...) {
+        has_failed = true;
+        throw;
+      }
+    }));
+  }
+  for (std::future<void>& result : results) result.get();
+}
+
+}  // namespace vmesh::client

@@ -1,0 +1,191 @@
+#include "cluster/layout.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/ip/address_v4.hpp>
+#include <cstdlib>
+#include <map>
+#include <sstream>
+
+#include "core/error.h"
+
+namespace vmesh::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kEtcdMemberCount = 3;
+constexpr int kMaxControllerCount = 8;
+constexpr int kMaxCabinetCount = 254;
+constexpr int kMaxCabinetSize = 250;
+constexpr int kControllerOctet = 251;
+constexpr int kEtcdOctet = 252;
+constexpr int kPeerPort = 7100;
+constexpr int kEtcdPeerPort = 2380;
+constexpr int kHttpThreadCount = 2;
+
+// cluster.json repeats these, so an option must not change them.
+constexpr std::array<std::string_view, 11> kAssignedKeys = {
+    "id",        "cabinet",    "slot",        "host",       "advertise_host", "peer_port",
+    "http_port", "https_port", "ingest_port", "admin_port", "data_directory"};
+
+void validate_spec(const ClusterSpec& spec) {
+  const auto cabinet_count = std::ssize(spec.cabinet_sizes);
+  if (cabinet_count < kEtcdMemberCount || cabinet_count > kMaxCabinetCount) {
+    throw Error("bad_option", "the cluster has {} cabinets, expected {} to {}", cabinet_count,
+                kEtcdMemberCount, kMaxCabinetCount);
+  }
+  for (const int size : spec.cabinet_sizes) {
+    if (size < 1 || size > kMaxCabinetSize) {
+      throw Error("bad_option", "a cabinet has {} nodes, expected 1 to {}", size, kMaxCabinetSize);
+    }
+  }
+  boost::system::error_code error;
+  if (!boost::asio::ip::make_address_v4(spec.subnet + ".1.1", error).is_loopback() || error) {
+    throw Error("bad_option", "subnet={}, expected two loopback octets such as 127.77",
+                spec.subnet);
+  }
+}
+
+std::string find_etcd() {
+  const char* search_path = std::getenv("PATH");
+  std::istringstream directories(fmt::format("/usr/bin:{}", search_path ? search_path : ""));
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const fs::path path = fs::path(directory) / "etcd";
+    if (path.is_absolute() && ::access(path.c_str(), X_OK) == 0) return path;
+  }
+  throw Error("etcd_not_found", "no etcd in /usr/bin or PATH; install the package etcd-server");
+}
+
+fs::path get_config_path(const Process& process) {
+  return process.get_directory() / (process.role + ".toml");
+}
+
+std::string format_url(const Process& process, int port) {
+  return fmt::format("http://{}:{}", process.host, port);
+}
+
+std::vector<std::string> create_etcd_argv(const Process& member,
+                                          const std::vector<Process>& members) {
+  std::vector<std::string> peers;
+  peers.reserve(members.size());
+  for (const Process& peer : members) {
+    peers.push_back(peer.id + "=" + format_url(peer, kEtcdPeerPort));
+  }
+  return {find_etcd(),
+          "--data-dir",
+          member.data_directory,
+          "--name=" + member.id,
+          "--listen-client-urls=" + format_url(member, kEtcdClientPort),
+          "--advertise-client-urls=" + format_url(member, kEtcdClientPort),
+          "--listen-peer-urls=" + format_url(member, kEtcdPeerPort),
+          "--initial-advertise-peer-urls=" + format_url(member, kEtcdPeerPort),
+          fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+          "--pre-vote",
+          "--auto-compaction-retention=1h",
+          "--logger=zap",
+          "--log-outputs=" + (member.get_directory() / "log.jsonl").string()};
+}
+
+// A value that is not TOML, such as 700ms, is a string.
+void apply_option(toml::table& table, const std::string& option) {
+  const std::size_t separator = option.find('=');
+  if (separator == 0 || separator == std::string::npos) {
+    throw Error("bad_option", "option is \"{}\", expected key=value", option);
+  }
+  const std::string key = option.substr(0, separator);
+  const std::string value = option.substr(separator + 1);
+  if (std::find(kAssignedKeys.begin(), kAssignedKeys.end(), key) != kAssignedKeys.end()) {
+    throw Error("bad_option", "cannot set key={}: the launcher assigns it", key);
+  }
+  try {
+    const toml::table parsed = toml::parse("value = " + value);
+    table.insert_or_assign(key, *parsed.get("value"));
+  } catch (const toml::parse_error&) {
+    table.insert_or_assign(key, value);
+  }
+}
+
+void write_process_config(const Process& process, toml::table table,
+                          const std::vector<std::string>& options) {
+  table.insert("id", process.id);
+  table.insert("cabinet", process.cabinet);
+  table.insert("host", process.host);
+  table.insert("data_directory", process.data_directory.string());
+  table.insert("pid_file", (process.get_directory() / "pid").string());
+  table.insert("log_file", (process.get_directory() / "log.jsonl").string());
+  table.insert("allow_fault_injection", true);
+  for (const std::string& option : options) apply_option(table, option);
+  std::ostringstream text;
+  text << table << '\n';
+  write_text_file(get_config_path(process), text.str());
+}
+
+}  // namespace
+
+std::string get_executable_path() { return fs::read_symlink("/proc/self/exe"); }
+
+Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
+  validate_spec(spec);
+  Manifest manifest{.spec = spec};
+  const auto add_process = [&](std::string_view role, int cabinet, std::string_view name,
+                               int octet) {
+    const std::string id = fmt::format("c{}-{}", cabinet, name);
+    manifest.processes.push_back({.id = id,
+                                  .role = std::string(role),
+                                  .cabinet = fmt::format("c{}", cabinet),
+                                  .host = fmt::format("{}.{}.{}", spec.subnet, cabinet, octet),
+                                  .data_directory = directory / id / "data"});
+  };
+  const int cabinet_count = static_cast<int>(spec.cabinet_sizes.size());
+  for (int cabinet = 1; cabinet <= kEtcdMemberCount; ++cabinet) {
+    add_process(kEtcdRole, cabinet, kEtcdRole, kEtcdOctet);
+  }
+  const std::vector<Process> etcd_members = manifest.processes;
+  for (int cabinet = 1; cabinet <= std::min(cabinet_count, kMaxControllerCount); ++cabinet) {
+    add_process(kControllerRole, cabinet, kControllerRole, kControllerOctet);
+  }
+  for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
+    for (int number = 1; number <= spec.cabinet_sizes[cabinet - 1]; ++number) {
+      add_process(kNodeRole, cabinet, fmt::format("n{}", number), number);
+    }
+  }
+  const std::string executable = get_executable_path();
+  for (Process& process : manifest.processes) {
+    if (process.role == kEtcdRole) {
+      process.argv = create_etcd_argv(process, etcd_members);
+    } else {
+      process.argv = {executable, process.role, "--config", get_config_path(process)};
+    }
+  }
+  return manifest;
+}
+
+void write_configuration(const Manifest& manifest) {
+  toml::array etcd_endpoints;
+  toml::array controllers;
+  std::map<std::string, int> next_slots;
+  for (const Process& process : manifest.processes) {
+    fs::create_directories(process.get_directory());
+    if (process.role == kEtcdRole) {
+      etcd_endpoints.push_back(format_url(process, kEtcdClientPort));
+    } else if (process.role == kControllerRole) {
+      controllers.push_back(
+          toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
+      write_process_config(process, toml::table{{"etcd_endpoints", etcd_endpoints}},
+                           manifest.spec.controller_options);
+    } else {
+      write_process_config(process,
+                           toml::table{{"slot", next_slots[process.cabinet]++},
+                                       {"http_threads", kHttpThreadCount},
+                                       {"controllers", controllers}},
+                           manifest.spec.node_options);
+    }
+  }
+}
+
+}  // namespace vmesh::cluster

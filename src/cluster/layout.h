@@ -1,0 +1,26 @@
+#pragma once
+
+// Assigns the addresses, command lines and configuration files of a local cluster.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "cluster/manifest.h"
+
+namespace vmesh::cluster {
+
+inline constexpr std::uint16_t kEtcdClientPort = 2379;
+
+// Returns the absolute path of the running program.
+[[nodiscard]] std::string get_executable_path();
+
+// Lists the etcd members, then the controllers, then the nodes. Writes no file. `directory` is
+// absolute. Throws Error "bad_option" or "etcd_not_found".
+[[nodiscard]] Manifest plan_cluster(const std::filesystem::path& directory,
+                                    const ClusterSpec& spec);
+
+// Creates each process's directory and configuration file. Throws Error "bad_option" or "io_error".
+void write_configuration(const Manifest& manifest);
+
+}  // namespace vmesh::cluster

@@ -1,0 +1,121 @@
+#include "cluster/manifest.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <system_error>
+
+#include "core/error.h"
+
+namespace vmesh::cluster {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kManifestVersion = 1;
+
+Json encode_process(const Process& process) {
+  Json entry = {{"id", process.id},
+                {"role", process.role},
+                {"cabinet", process.cabinet},
+                {"host", process.host},
+                {"pid", process.pid},
+                {"argv", process.argv},
+                {"data_directory", process.data_directory.string()}};
+  if (process.role == kNodeRole) {
+    entry["http_port"] = process.http_port;
+    entry["https_port"] = process.https_port;
+    entry["ingest_port"] = process.ingest_port;
+    entry["admin_port"] = process.admin_port;
+  }
+  return entry;
+}
+
+Process decode_process(const Json& entry) {
+  Process process{.id = entry.at("id"),
+                  .role = entry.at("role"),
+                  .cabinet = entry.at("cabinet"),
+                  .host = entry.at("host"),
+                  .pid = entry.at("pid"),
+                  .argv = entry.at("argv").get<std::vector<std::string>>(),
+                  .data_directory = entry.at("data_directory").get<std::string>()};
+  if (process.role == kNodeRole) {
+    process.http_port = entry.at("http_port");
+    process.https_port = entry.at("https_port");
+    process.ingest_port = entry.at("ingest_port");
+    process.admin_port = entry.at("admin_port");
+  }
+  return process;
+}
+
+}  // namespace
+
+std::filesystem::path get_manifest_path(const std::filesystem::path& directory) {
+  return directory / "cluster.json";
+}
+
+Manifest read_manifest(const std::filesystem::path& directory) {
+  const std::string path = get_manifest_path(directory);
+  std::ifstream file(path);
+  if (!file) {
+    throw Error("no_cluster", "cannot read {}: {}; `vmesh cluster up` creates it", path,
+                std::generic_category().message(errno));
+  }
+  try {
+    const Json document = Json::parse(file);
+    if (document.at("version") != kManifestVersion) {
+      throw Error("bad_manifest", "{} has version={}, expected {}", path,
+                  document.at("version").dump(), kManifestVersion);
+    }
+    Manifest manifest;
+    document.at("cabinet_sizes").get_to(manifest.spec.cabinet_sizes);
+    document.at("subnet").get_to(manifest.spec.subnet);
+    document.at("node_options").get_to(manifest.spec.node_options);
+    document.at("controller_options").get_to(manifest.spec.controller_options);
+    for (const Json& entry : document.at("processes")) {
+      manifest.processes.push_back(decode_process(entry));
+    }
+    return manifest;
+  } catch (const Json::exception& error) {
+    throw Error("bad_manifest", "cannot parse {}: {}", path, error.what());
+  }
+}
+
+void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
+  Json document = {{"version", kManifestVersion},
+                   {"cabinet_sizes", manifest.spec.cabinet_sizes},
+                   {"subnet", manifest.spec.subnet},
+                   {"node_options", manifest.spec.node_options},
+                   {"controller_options", manifest.spec.controller_options}};
+  for (const Process& process : manifest.processes) {
+    document["processes"].push_back(encode_process(process));
+  }
+  const std::filesystem::path temporary_path = directory / "cluster.json.tmp";
+  write_text_file(temporary_path, document.dump(2) + "\n");
+  std::filesystem::rename(temporary_path, get_manifest_path(directory));
+}
+
+void write_text_file(const std::filesystem::path& path, std::string_view text) {
+  std::ofstream file(path);
+  if (!(file << text << std::flush)) {
+    throw Error("io_error", "cannot write {}: {}", path.string(),
+                std::generic_category().message(errno));
+  }
+}
+
+std::vector<Process> filter_by_role(std::vector<Process> processes, std::string_view role) {
+  std::erase_if(processes, [&](const Process& process) { return process.role != role; });
+  return processes;
+}
+
+const Process& get_process(const std::vector<Process>& processes, std::string_view process_id) {
+  const auto found = std::find_if(processes.begin(), processes.end(),
+                                  [&](const Process& process) { return process.id == process_id; });
+  if (found == processes.end()) {
+    throw Error("unknown_process", "the cluster has no process with id={}", process_id);
+  }
+  return *found;
+}
+
+}  // namespace vmesh::cluster

@@ -1,0 +1,70 @@
+#pragma once
+
+// cluster.json, the list of a local cluster's processes. See docs/cli.md.
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace vmesh::cluster {
+
+inline constexpr std::string_view kNodeRole = "node";
+inline constexpr std::string_view kControllerRole = "controller";
+inline constexpr std::string_view kEtcdRole = "etcd";
+
+inline constexpr std::uint16_t kAdminPort = 9090;
+
+// A process of a cluster. In a remote cluster, `argv` and `data_directory` are empty.
+struct Process {
+  std::string id;
+  std::string role;
+  std::string cabinet;
+  std::string host;
+  pid_t pid = 0;  // At the last start by this program. Stale after a restart by hand.
+  std::vector<std::string> argv;
+  std::filesystem::path data_directory;
+  std::uint16_t http_port = 8080;
+  std::uint16_t https_port = 8443;
+  std::uint16_t ingest_port = 7000;
+  std::uint16_t admin_port = kAdminPort;
+
+  // Holds the configuration, the logs and `data_directory`.
+  [[nodiscard]] std::filesystem::path get_directory() const { return data_directory.parent_path(); }
+};
+
+struct ClusterSpec {
+  std::vector<int> cabinet_sizes = std::vector<int>(6, 2);  // Node count of each cabinet.
+  std::string subnet = "127.77";
+  std::vector<std::string> node_options;  // "key=value", added to each node.toml.
+  std::vector<std::string> controller_options;
+  bool operator==(const ClusterSpec&) const = default;
+};
+
+struct Manifest {
+  ClusterSpec spec;
+  std::vector<Process> processes;
+};
+
+[[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
+
+// Throws Error "no_cluster" or "bad_manifest".
+[[nodiscard]] Manifest read_manifest(const std::filesystem::path& directory);
+
+// Replaces cluster.json atomically.
+void write_manifest(const std::filesystem::path& directory, const Manifest& manifest);
+
+// Throws Error "io_error".
+void write_text_file(const std::filesystem::path& path, std::string_view text);
+
+[[nodiscard]] std::vector<Process> filter_by_role(std::vector<Process> processes,
+                                                  std::string_view role);
+
+// Throws Error "unknown_process".
+[[nodiscard]] const Process& get_process(const std::vector<Process>& processes,
+                                         std::string_view process_id);
+
+}  // namespace vmesh::cluster
