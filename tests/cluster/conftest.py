@@ -1,0 +1,78 @@
+import contextlib
+import ctypes
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("support")
+
+from support.cluster import Cluster, Vmesh  # noqa: E402
+from support.stream import Stream  # noqa: E402
+
+CLONE_NEWNET = 0x40000000
+
+
+def pytest_addoption(parser):
+    parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
+
+
+@pytest.fixture(autouse=True)
+def network_namespace():
+    """Move the test's thread, and thus its threads and processes, to a new network namespace."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+        cause = os.strerror(ctypes.get_errno())
+        pytest.fail(f"cannot create a network namespace: {cause}; run pytest under `unshare -r`")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@pytest.fixture
+def vmesh(request, tmp_path):
+    """The program. A sanitizer report from any process that it starts fails the test."""
+    program = Vmesh(Path(request.config.getoption("vmesh")).resolve(), tmp_path)
+    yield program
+    program.stop_commands()
+    program.check_sanitizer_reports()
+
+
+@pytest.fixture
+def enable_defect(vmesh):
+    """A function that activates a defect of src/core/defects.h in processes started later."""
+    if "VMESH_TEST_HOOKS:BOOL=ON" not in (vmesh.path.parent / "CMakeCache.txt").read_text():
+        pytest.skip("needs a build with VMESH_TEST_HOOKS")
+    return lambda name: vmesh.environment.update(VMESH_DEFECT=name)
+
+
+@pytest.fixture
+def unstarted_cluster(vmesh, tmp_path):
+    instance = Cluster(vmesh, tmp_path / "cluster")
+    yield instance
+    if (instance.directory / "cluster.json").exists():
+        instance.stop()
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    """Six cabinets of one node. Every process must be running at the end of the test."""
+    yield unstarted_cluster.start()
+    states = unstarted_cluster.get_process_states()
+    assert {name: state for name, state in states.items() if state != "running"} == {}
+
+
+@pytest.fixture
+def create_stream(unstarted_cluster):
+    """A function that creates a Stream. A violation that a viewer sees fails the test."""
+    with contextlib.ExitStack() as stack:
+
+        def create(name, **options):
+            instance = Stream(unstarted_cluster, name, **options)
+            stack.callback(instance.stop)
+            return instance
+
+        yield create
+
+
+@pytest.fixture
+def stream(cluster, create_stream):
+    return create_stream("final")

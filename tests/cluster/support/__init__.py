@@ -1,0 +1,1 @@
+"""Clients, checkers and cluster control for the tests in this directory."""
