@@ -1,0 +1,46 @@
+#include "storage/directory_store.h"
+
+#include "storage/file_format.h"
+#include "storage/storage_fixture.h"
+
+namespace vmesh::storage {
+namespace {
+
+class DirectoryStoreTest : public StorageFixture {
+ public:
+  std::string load_snapshot() { return DirectoryStore(disk, create_handlers()).load_snapshot(); }
+};
+
+TEST_F(DirectoryStoreTest, PersistsNewestSnapshot) {
+  EXPECT_EQ(load_snapshot(), "");
+  {
+    DirectoryStore store(disk, create_handlers());
+    for (int index = 0; index <= 100; ++index) store.execute({std::to_string(index)});
+  }
+  EXPECT_EQ(load_snapshot(), "100");
+}
+
+TEST_F(DirectoryStoreTest, RetriesAfterDiskWasFull) {
+  disk.set_faults({.disk_full = true});
+  DirectoryStore store(disk, create_handlers(), /*retry_interval=*/5ms);
+  store.execute({"snapshot"});
+  EXPECT_EQ(events.pop().name, "directory_save_failed");
+  disk.set_faults({});
+  EXPECT_TRUE(test::wait_until([&] { return store.load_snapshot() == "snapshot"; }));
+}
+
+TEST_F(DirectoryStoreTest, IgnoresCorruptFile) {
+  DirectoryStore(disk, create_handlers()).execute({"snapshot"});
+  flip_bit(root / "directory", 18);
+  EXPECT_EQ(load_snapshot(), "");
+  EXPECT_EQ(events.pop().name, "directory_file_corrupt");
+}
+
+TEST_F(DirectoryStoreTest, RefusesUnknownVersion) {
+  test::write_file(root / "directory", encode_file_header(kDirectoryMagic, "future", 2));
+  EXPECT_THAT(test::get_error_text([&] { return load_snapshot(); }),
+              testing::StartsWith("unsupported_format"));
+}
+
+}  // namespace
+}  // namespace vmesh::storage

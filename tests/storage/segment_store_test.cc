@@ -1,0 +1,91 @@
+#include "storage/segment_store.h"
+
+#include "core/digest.h"
+#include "storage/file_format.h"
+#include "storage/storage_fixture.h"
+
+namespace vmesh::storage {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr SegmentKey kKey{{7, 2}, 1841};
+constexpr SegmentKey kOtherKey{{7, 2}, 1842};
+
+SegmentPointer create_segment(const std::string& body) {
+  auto segment = std::make_shared<pb::Segment>();
+  segment->set_body(body);
+  segment->mutable_info()->set_size(body.size());
+  segment->mutable_info()->set_digest(compute_digest(body));
+  return segment;
+}
+
+class SegmentStoreTest : public StorageFixture {
+ public:
+  std::string store_segment(const SegmentKey& key, const std::string& body) {
+    store.execute(StoreSegment{key, create_segment(body)});
+    return pop_input<SegmentStored>().error;
+  }
+  std::string pop_loaded_body() {
+    const SegmentPointer segment = pop_input<SegmentLoaded>().segment;
+    return segment ? segment->body() : "null";
+  }
+  std::string load_body(const SegmentKey& key) {
+    store.execute(LoadSegment{key});
+    return pop_loaded_body();
+  }
+
+  SegmentStore store{disk, create_handlers()};
+};
+
+TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
+  for (int index = 0; index < 20; ++index) {
+    store.execute(StoreSegment{kKey, create_segment(std::to_string(index))});
+    store.execute(LoadSegment{kKey});
+    store.execute(DeleteSegment{kKey});
+    store.execute(LoadSegment{kKey});
+  }
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_THAT(pop_input<SegmentStored>().error, IsEmpty());
+    EXPECT_EQ(pop_loaded_body(), std::to_string(index));
+    EXPECT_EQ(pop_loaded_body(), "null");
+  }
+  EXPECT_EQ(disk.get_used_bytes(), 0);
+}
+
+TEST_F(SegmentStoreTest, RecoversKeysAndDeletesIncompleteFiles) {
+  ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
+  test::write_file(root / "segments" / (format_segment_file_name(kOtherKey) + ".tmp"), "partial");
+  EXPECT_EQ(SegmentStore(disk, create_handlers()).recover_keys(), std::vector{kKey});
+  EXPECT_EQ(list_directory(root / "segments").size(), 1);
+}
+
+TEST_F(SegmentStoreTest, LoadsNullAndLogsCauseWhenBodyIsDamaged) {
+  ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
+  const auto path = list_directory(root / "segments").at(0);
+  flip_bit(path, std::filesystem::file_size(path) - 1);
+  EXPECT_EQ(load_body(kKey), "null");
+  EXPECT_THAT(events.pop().detail, HasSubstr("fails its digest"));
+}
+
+TEST_F(SegmentStoreTest, RefusesStoreAtStorageLimitUntilDeleteFreesSpace) {
+  const std::string body(kLimitBytes * 2 / 3, 'x');
+  ASSERT_THAT(store_segment(kKey, body), IsEmpty());
+  EXPECT_LT(disk.get_free_bytes(), kLimitBytes - body.size());
+  EXPECT_THAT(store_segment(kOtherKey, body), HasSubstr("disk_full"));
+  store.execute(DeleteSegment{kKey});
+  EXPECT_EQ(load_body(kKey), "null");
+  EXPECT_THAT(store_segment(kOtherKey, body), IsEmpty());
+}
+
+TEST_F(SegmentStoreTest, KeepsPreviousContentWhenSyncFails) {
+  ASSERT_THAT(store_segment(kKey, "first"), IsEmpty());
+  disk.set_faults({.disk_fails_sync = true});
+  EXPECT_THAT(store_segment(kKey, "second"), HasSubstr("io_error"));
+  EXPECT_EQ(load_body(kKey), "first");
+  EXPECT_EQ(list_directory(root / "segments").size(), 1);
+}
+
+}  // namespace
+}  // namespace vmesh::storage
