@@ -26,7 +26,7 @@ struct Settings {
   // A rendition that lags by more than this cannot backfill, and returns under a new name.
   Duration max_backfill_lag = 20s;
 
-  std::uint64_t repair_bytes_per_second = 16 << 20;
+  std::uint64_t repair_bytes_per_second = 32 << 20;
   std::uint64_t cache_bytes = 256 << 20;
   std::uint64_t wal_file_bytes = 32 << 20;
   // With less free space than this, a replica refuses new frames.

@@ -26,6 +26,8 @@ inline constexpr std::size_t kFrameIndexSize = 8;
 inline constexpr std::size_t kMaxFramePayloadSize = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxHelloSize = 4096;
 inline constexpr std::uint32_t kMaxFps = 240;
+inline constexpr std::uint32_t kSegmentSeconds = 2;
+inline constexpr std::size_t kMaxGopSize = std::size_t{250} << 20;
 
 [[nodiscard]] inline std::string encode_frame_index(std::uint64_t index) {
   std::string bytes(kFrameIndexSize, '\0');

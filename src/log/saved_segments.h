@@ -33,9 +33,9 @@ class SavedSegments {
   [[nodiscard]] virtual const pb::LiveEdge* find_live_edge(LogId log_id) const = 0;
 
   // One replica's part of a read barrier. Calls `callback` once every record accepted so far that
-  // changes the playlist is committed or truncated, and the current membership is durable. Never
-  // calls it if that takes over 2 s, or this node is no active replica. The highest live edge from a
-  // quorum under one membership number includes every segment that was saved before the calls.
+  // changes the playlist is committed or truncated. Never calls it if that takes over 2 s, or this
+  // node is no active replica. The highest live edge from a quorum under one membership number
+  // includes every segment that was saved before the calls.
   virtual void confirm_live_edge(LogId log_id,
                                  std::function<void(const pb::LiveEdge&)> callback) = 0;
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "log/writer.h"
+
+namespace vmesh::ingest {
+
+// Acquires a channel's frame log once, and then writes it. It never acquires a lost lease again.
+class FrameLogOwner {
+ public:
+  virtual ~FrameLogOwner() = default;
+
+  void handle_message(const NodeId& source, const pb::Message& message);
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                              const pb::Heartbeat::Lease& lease);
+  void handle_tick();
+  void add_heartbeats(log::HeartbeatBatch& batch) const;
+
+  // Releases the lease. The owner may then be destroyed.
+  void finish();
+  [[nodiscard]] bool is_finished() const { return finished_; }
+  // 0 until acquire is called.
+  [[nodiscard]] ChannelId get_channel_id() const { return channel_id_; }
+
+ protected:
+  explicit FrameLogOwner(Context& context) : context_(context) {}
+
+  void acquire(ChannelId channel_id, std::optional<pb::SessionClaim> claim);
+  [[nodiscard]] Context& get_context() const { return context_; }
+  // Null except while the lease is being acquired.
+  [[nodiscard]] const log::Candidate* find_candidate() const;
+  // Null until the lease is granted.
+  [[nodiscard]] log::Writer* find_writer();
+
+ private:
+  // Returns the epoch-start record, whose state may differ from that of grant.tail.
+  [[nodiscard]] virtual pb::Record create_first_record(const log::Grant& grant) = 0;
+  // Runs after each message and tick.
+  virtual void advance() = 0;
+
+  Context& context_;
+  ChannelId channel_id_ = 0;
+  std::optional<log::Candidate> candidate_;
+  std::optional<log::Writer> writer_;
+  bool finished_ = false;
+};
+
+}  // namespace vmesh::ingest

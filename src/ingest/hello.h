@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace vmesh::ingest {
+
+struct Hello {
+  std::string channel;
+  std::string stream_key;
+  std::uint64_t session_id = 0;
+  std::uint64_t attempt = 0;
+  std::uint32_t fps = 0;
+};
+
+// Parses the body of a HELLO message. Throws Error with code bad_message.
+[[nodiscard]] Hello parse_hello(std::string_view body);
+
+}  // namespace vmesh::ingest

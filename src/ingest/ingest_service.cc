@@ -1,0 +1,60 @@
+#include "ingest/ingest_service.h"
+
+namespace vmesh::ingest {
+
+void IngestService::handle_client_message(IngestMessage message) {
+  const ConnectionId connection_id = message.connection_id;
+  Session& session = sessions_.try_emplace(connection_id, context_, connection_id).first->second;
+  if (const std::optional<std::string> name = session.handle_client_message(std::move(message))) {
+    resolver_.resolve_channel(*name, [this, connection_id](Resolution resolution) {
+      const auto entry = sessions_.find(connection_id);
+      if (entry != sessions_.end()) entry->second.handle_resolution(resolution);
+    });
+  }
+}
+
+void IngestService::handle_disconnect(ConnectionId connection_id) {
+  const auto entry = sessions_.find(connection_id);
+  if (entry != sessions_.end()) entry->second.handle_disconnect();
+}
+
+void IngestService::handle_channel_change(ChannelId channel_id) {
+  if (context_.get_directory().find_channel(channel_id) != nullptr) return;
+  finalizers_.erase(channel_id);
+  for (auto& [connection_id, session] : sessions_) {
+    if (session.get_channel_id() != channel_id) continue;
+    session.refuse(Error("unknown_channel", "the channel was deleted"));
+    session.finish();
+  }
+}
+
+void IngestService::handle_message(const NodeId& source, const pb::Message& message) {
+  visit_owners([&](FrameLogOwner& owner) {
+    if (owner.get_channel_id() == message.channel_id()) owner.handle_message(source, message);
+  });
+}
+
+void IngestService::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                                           const pb::Heartbeat::Lease& lease) {
+  visit_owners([&](FrameLogOwner& owner) {
+    if (owner.get_channel_id() == lease.channel_id()) {
+      owner.handle_heartbeat_reply(source, send_time, lease);
+    }
+  });
+}
+
+void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphans) {
+  for (const log::OrphanedFrameLog& orphan : orphans) {
+    finalizers_.try_emplace(orphan.channel_id, context_, orphan);
+  }
+  visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
+  const auto is_finished = [](const auto& entry) { return entry.second.is_finished(); };
+  std::erase_if(sessions_, is_finished);
+  std::erase_if(finalizers_, is_finished);
+}
+
+void IngestService::add_heartbeats(log::HeartbeatBatch& batch) {
+  visit_owners([&](const FrameLogOwner& owner) { owner.add_heartbeats(batch); });
+}
+
+}  // namespace vmesh::ingest

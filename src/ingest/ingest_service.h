@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "ingest/orphan_finalizer.h"
+#include "ingest/session.h"
+
+namespace vmesh::ingest {
+
+// Everything on one node that writes a frame log. Performs no I/O.
+class IngestService {
+ public:
+  IngestService(Context& context, ChannelResolver& resolver)
+      : context_(context), resolver_(resolver) {}
+
+  void handle_client_message(IngestMessage message);
+  void handle_disconnect(ConnectionId connection_id);
+  void handle_channel_change(ChannelId channel_id);
+  void handle_message(const NodeId& source, const pb::Message& message);
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                              const pb::Heartbeat::Lease& lease);
+  // `orphans` are the frame logs that this node's replicas want finalized.
+  void handle_tick(const std::vector<log::OrphanedFrameLog>& orphans);
+  void add_heartbeats(log::HeartbeatBatch& batch);
+
+  [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
+
+ private:
+  template <typename Visitor>
+  void visit_owners(Visitor visitor) {
+    for (auto& [connection_id, session] : sessions_) visitor(session);
+    for (auto& [channel_id, finalizer] : finalizers_) visitor(finalizer);
+  }
+
+  Context& context_;
+  ChannelResolver& resolver_;
+  std::map<ConnectionId, Session> sessions_;
+  std::map<ChannelId, OrphanFinalizer> finalizers_;
+};
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,37 @@
+#include "ingest/orphan_finalizer.h"
+
+#include "log/sessions.h"
+
+namespace vmesh::ingest {
+namespace {
+
+constexpr Duration kCommitTimeout = 2s;
+
+}  // namespace
+
+OrphanFinalizer::OrphanFinalizer(Context& context, const log::OrphanedFrameLog& orphan)
+    : FrameLogOwner(context), orphan_(orphan) {
+  acquire(orphan.channel_id, std::nullopt);
+}
+
+pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
+  pb::Record record = log::create_first_record(grant);
+  // Another tail means that the broadcaster has resumed since, or that this replica was behind.
+  const bool ends_session =
+      orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail;
+  if (ends_session) log::end_session(*record.mutable_state()->mutable_frames());
+  record.mutable_epoch_start()->set_cause(ends_session ? "session_timeout" : "tail_recovery");
+  return record;
+}
+
+void OrphanFinalizer::advance() {
+  const log::Writer* writer = find_writer();
+  if (writer == nullptr
+          ? !find_candidate()->is_probing()
+          : writer->is_all_committed() || writer->get_stall_duration() >= kCommitTimeout ||
+                writer->get_status() != log::Writer::Status::kLeading) {
+    finish();
+  }
+}
+
+}  // namespace vmesh::ingest

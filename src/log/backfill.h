@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "log/reconciler.h"
+
+namespace vmesh::log {
+
+// Limits the repair traffic that all replicas of a node receive.
+class RepairBudget {
+ public:
+  explicit RepairBudget(Context& context) : context_(context) {}
+
+  [[nodiscard]] bool is_available() const { return context_.get_time() >= available_time_; }
+  void charge(std::size_t byte_count);
+
+ private:
+  Context& context_;
+  MonotonicTime available_time_ = kDistantPast;
+};
+
+// Copies the retained segments that a peer has and this replica lacks, newest first. It serves new
+// members, replicas that were down, and segments that failed their digest.
+class Backfill {
+ public:
+  Backfill(ReplicaEnvironment& environment, ReplicaLogs& logs, RepairBudget& budget)
+      : environment_(environment), context_(environment.context), logs_(logs), budget_(budget) {}
+
+  void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
+  void handle_request(const NodeId& source, LogNumber number, const pb::BackfillRequest& request);
+  void handle_reply(LogNumber number, pb::BackfillReply reply);
+  void handle_tick();
+
+  // True if every other member has reported recently, and no peer holds a missing segment.
+  [[nodiscard]] bool is_complete(const pb::Membership& membership) const;
+
+ private:
+  struct PeerInventory {
+    pb::ReplicaStatus status;
+    MonotonicTime time;
+  };
+  struct MissingSegment {
+    NodeId source;
+    Sequence sequence = 0;
+  };
+  struct Transfer {
+    MissingSegment segment;
+    MonotonicTime deadline;
+  };
+
+  [[nodiscard]] std::optional<MissingSegment> find_missing(LogNumber number,
+                                                           std::uint64_t random_value) const;
+
+  ReplicaEnvironment& environment_;
+  Context& context_;
+  ReplicaLogs& logs_;
+  RepairBudget& budget_;
+  std::map<NodeId, PeerInventory> inventories_;
+  std::map<LogNumber, Transfer> transfers_;  // One at a time for each log.
+  bool needs_scan_ = false;
+};
+
+}  // namespace vmesh::log

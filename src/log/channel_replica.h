@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "log/backfill.h"
+#include "log/frame_feed.h"
+#include "log/reconciler.h"
+
+namespace vmesh::log {
+
+// A frame log that a replica should acquire, because its ingest node is gone.
+struct OrphanedFrameLog {
+  ChannelId channel_id = 0;
+  Position tail;
+  bool session_expired = false;  // Otherwise only the tail needs committing.
+};
+
+// One node's replica of all logs of one channel.
+class ChannelReplica {
+ public:
+  ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
+                 const SavedSegments::Listener& listener, const pb::ChannelConfig& config,
+                 StoredChannel stored);
+  ChannelReplica(const ChannelReplica&) = delete;
+  ChannelReplica& operator=(const ChannelReplica&) = delete;
+
+  // Requires a config that lists this node as a member or as a retiring replica.
+  void handle_config(const pb::ChannelConfig& config);
+  void handle_message(const NodeId& source, pb::Message message);
+  void handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease);
+  void handle_tick();
+
+  void handle_wal_rotation();
+  void write_snapshot();
+  // Deletes everything that the replica stores.
+  void drop();
+
+  [[nodiscard]] bool is_active() const { return environment_.active; }
+  // Returns null unless `number` is a rendition log of the channel.
+  [[nodiscard]] RenditionStore* find_store(LogNumber number);
+  [[nodiscard]] std::optional<OrphanedFrameLog> find_orphaned_frame_log() const;
+  [[nodiscard]] pb::ReplicaReport create_report() const;
+  [[nodiscard]] std::size_t get_byte_count() const;
+
+ private:
+  // When a rendition's primary last had nothing to do, and when it last consumed a frame.
+  struct Progress {
+    LogIndex input_index = 0;
+    MonotonicTime consume_time;
+    MonotonicTime idle_time;
+  };
+
+  void handle_member_message(const NodeId& source, const pb::Message& message);
+  void handle_writer_message(const NodeId& source, const pb::Message& message);
+  void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
+  void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
+  void begin_reconciliation();
+  void advance_reconciliation();
+  void supervise_primary(LogNumber number);
+  void trim_frames();
+  void track_session();
+  void send_peer_status();
+  void write_header();
+  [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
+
+  Context& context_;
+  ReplicaEnvironment environment_;
+  pb::ChannelConfig config_;
+  ReplicaLogs logs_;
+  FrameFeed frame_feed_;
+  Backfill backfill_;
+  bool intact_ = false;
+  std::optional<Reconciler> reconciler_;
+  // Set between the end of reconciliation and the sync of its result.
+  std::optional<std::uint64_t> activation_entry_number_;
+  std::uint64_t reconciled_membership_number_ = 0;
+  std::vector<Progress> progress_;                         // By log number.
+  std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
+  std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.
+  MonotonicTime last_frame_time_;
+  Throttle status_throttle_;
+};
+
+}  // namespace vmesh::log

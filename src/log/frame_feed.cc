@@ -1,0 +1,59 @@
+#include "log/frame_feed.h"
+
+#include <algorithm>
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kSubscriptionLifetime = 3s;
+constexpr std::size_t kBatchBytes = 256 << 10;
+
+}  // namespace
+
+void FrameFeed::handle_request(const NodeId& source, LogNumber reader_log,
+                               const pb::ReadRequest& request) {
+  if (request.limit_index() == 0) {
+    subscriptions_.erase({source, reader_log});
+    return;
+  }
+  Subscription& subscription = subscriptions_[{source, reader_log}];
+  subscription.next_index = request.rewind()
+                                ? request.next_index()
+                                : std::max(subscription.next_index, request.next_index());
+  subscription.limit_index = request.limit_index();
+  subscription.expiry_time = context_.get_time() + kSubscriptionLifetime;
+  push_records();
+}
+
+void FrameFeed::push_records() {
+  for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
+    const auto& [reader, reader_log] = entry->first;
+    entry =
+        push_to(reader, reader_log, entry->second) ? std::next(entry) : subscriptions_.erase(entry);
+  }
+}
+
+bool FrameFeed::push_to(const NodeId& reader, LogNumber reader_log, Subscription& subscription) {
+  if (context_.get_time() >= subscription.expiry_time) return false;
+  const bool trimmed = subscription.next_index <= frames_.get_base_index();
+  const LogIndex last_index = std::min(subscription.limit_index, frames_.get_commit_index());
+  while (trimmed || subscription.next_index <= last_index) {
+    pb::Message message = context_.create_message({channel_id_, reader_log});
+    pb::ReadReply& reply = *message.mutable_log()->mutable_read_reply();
+    reply.set_commit_index(frames_.get_commit_index());
+    if (trimmed) {
+      reply.set_trimmed_index(subscription.next_index);
+      context_.send(reader, std::move(message));
+      return false;
+    }
+    for (std::size_t size = 0; size < kBatchBytes && subscription.next_index <= last_index;) {
+      const pb::Record& record = frames_.get_record(subscription.next_index++);
+      *reply.add_records() = record;
+      size += get_record_size(record);
+    }
+    context_.send(reader, std::move(message));
+  }
+  return true;
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/context.h"
+
+namespace vmesh::log {
+
+// Reads the committed records of a channel's frame log in order. One replica pushes them. All
+// replicas report their commit index in heartbeat replies, and the reader moves to another one when
+// its source falls behind those reports.
+class FrameReader {
+ public:
+  // `reader_log` is the rendition log that this node writes.
+  FrameReader(Context& context, LogId reader_log, LogIndex next_index, NodeId source);
+
+  void handle_reply(pb::ReadReply reply);
+  void handle_commit_notice(const NodeId& replica, LogIndex commit_index);
+  void handle_tick();
+  void unsubscribe();
+
+  [[nodiscard]] std::optional<pb::Record> pop_record();
+  // If the replicas no longer hold the next record, returns the index of their live edge.
+  [[nodiscard]] std::optional<LogIndex> get_restart_index() const { return restart_index_; }
+
+ private:
+  void send_request(bool rewind);
+
+  Context& context_;
+  LogId reader_log_;
+  NodeId source_;
+  LogIndex next_index_;  // The next record to receive.
+  LogIndex limit_index_ = 0;
+  std::deque<pb::Record> records_;
+  std::size_t byte_count_ = 0;
+  std::optional<LogIndex> restart_index_;
+  std::optional<MonotonicTime> behind_since_;
+  Duration switch_timeout_;
+  MonotonicTime request_time_;
+  Throttle rewind_throttle_;
+};
+
+}  // namespace vmesh::log

@@ -1,0 +1,117 @@
+#include "log/reconciler.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "log/incarnations.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kRequestInterval = 100ms;
+constexpr int kRandomBitCount = 32;
+
+using NodeSet = google::protobuf::RepeatedPtrField<std::string>;
+
+// Returns the sets of `membership` that contain `node_id`.
+std::vector<const NodeSet*> get_own_sets(const pb::Membership& membership, const NodeId& node_id) {
+  std::vector<const NodeSet*> sets;
+  for (const NodeSet* set : {&membership.replicas(), &membership.next_replicas()}) {
+    if (contains_node(*set, node_id)) sets.push_back(set);
+  }
+  return sets;
+}
+
+}  // namespace
+
+Reconciler::Reconciler(ReplicaEnvironment& environment, ReplicaLogs& logs,
+                       const pb::ChannelConfig& config, bool intact)
+    : environment_(environment),
+      context_(environment.context),
+      logs_(logs),
+      config_(config),
+      intact_(intact) {
+  choose_incarnation(get_incarnation(environment_.incarnations, context_.get_node_id()));
+}
+
+void Reconciler::choose_incarnation(std::uint64_t highest_known) {
+  // The random bits keep two processes apart that read the same count from a rolled-back disk.
+  incarnation_ = ((highest_known >> kRandomBitCount) + 1) << kRandomBitCount |
+                 context_.generate_token() >> kRandomBitCount;
+  (*environment_.incarnations.mutable_by_node())[context_.get_node_id()] = incarnation_;
+  replies_.clear();
+  request_throttle_.reset();
+}
+
+void Reconciler::handle_reply(const NodeId& source, const pb::ReplicaStatus& status) {
+  if (status.request_token() != incarnation_) return;
+  const std::uint64_t known = get_incarnation(status.incarnations(), context_.get_node_id());
+  if (known != incarnation_) return choose_incarnation(known);
+  merge_incarnations(environment_.incarnations, status.incarnations());
+
+  PeerReply& reply = replies_[source];
+  // The first tails suffice, and later ones would move with the writer. They are replaced only by
+  // lower ones of an active peer, which has truncated records that can no longer be copied.
+  const bool replaces_tails = reply.tails.empty() || (status.active() && !reply.active);
+  reply.tails.resize(logs_.size());
+  for (std::size_t number = 0; number < logs_.size(); ++number) {
+    const pb::LogStatus& log_status = status.logs(static_cast<int>(number));
+    logs_[number]->merge_fence(log_status.fence());
+    reply.used |= log_status.fence().promised_epoch() > get_initial_epoch(config_);
+    const Position tail = get_position(log_status.tail());
+    if (replaces_tails || (status.active() && tail < reply.tails[number])) {
+      reply.tails[number] = tail;
+    }
+  }
+  reply.intact = replaces_tails ? status.intact() : reply.intact;
+  reply.active |= status.active();
+}
+
+bool Reconciler::has_sufficient_replies() const {
+  const NodeId& self = context_.get_node_id();
+  // A new member does not ask the one that it replaces, so the others must vouch for the logs.
+  const bool joining = !contains_node(config_.membership().replicas(), self);
+  const bool unused =
+      !config_.initialized() &&
+      std::ranges::none_of(replies_, [](const auto& entry) { return entry.second.used; });
+  for (const NodeSet* set : get_own_sets(config_.membership(), self)) {
+    int intact_count = intact_ ? 1 : 0;
+    for (const NodeId& peer : *set) {
+      if (peer == self) continue;
+      const auto reply = replies_.find(peer);
+      if (reply == replies_.end() || (joining && !reply->second.active)) return false;
+      intact_count += reply->second.intact ? 1 : 0;
+    }
+    // A majority of empty disks may have been the only holders of a committed record.
+    if (2 * intact_count <= set->size() && !unused) return false;
+  }
+  return true;
+}
+
+bool Reconciler::copy_missing_records() {
+  bool complete = true;
+  for (std::size_t number = 0; number < logs_.size(); ++number) {
+    const auto source = std::ranges::max_element(
+        replies_, {}, [&](const auto& entry) { return entry.second.tails[number]; });
+    if (source != replies_.end() &&
+        source->second.tails[number] > logs_[number]->get_records().get_tail()) {
+      logs_[number]->request_copy(source->first);
+      complete = false;
+    }
+  }
+  return complete;
+}
+
+bool Reconciler::advance() {
+  if (has_sufficient_replies() && copy_missing_records()) return true;
+  if (request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) {
+    pb::Message message = context_.create_message({config_.id(), kFrameLog});
+    message.mutable_log()->mutable_reconcile_request()->set_incarnation(incarnation_);
+    for (const NodeId& peer : get_members(config_.membership())) {
+      if (peer != context_.get_node_id()) context_.send(peer, message);
+    }
+  }
+  return false;
+}
+
+}  // namespace vmesh::log

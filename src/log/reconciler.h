@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "log/replica_log.h"
+
+namespace vmesh::log {
+
+using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.
+
+// Brings a replica that restarted, or joined the membership, to a state in which it may vote.
+//
+// A rolled-back disk looks healthy, and any one peer may have missed what this replica once
+// granted or acknowledged. So the replica has a new incarnation recorded by every other member of
+// each set that it belongs to, adopts their highest fences and copies their most recent tails.
+class Reconciler {
+ public:
+  // `intact`: this disk has held the channel since the replica was last active.
+  Reconciler(ReplicaEnvironment& environment, ReplicaLogs& logs, const pb::ChannelConfig& config,
+             bool intact);
+
+  void handle_reply(const NodeId& source, const pb::ReplicaStatus& status);
+  // Sends due requests. Returns true once the logs hold everything that the peers reported.
+  [[nodiscard]] bool advance();
+
+ private:
+  struct PeerReply {
+    bool active = false;
+    bool intact = false;
+    bool used = false;  // It has granted an epoch.
+    std::vector<Position> tails;
+  };
+
+  void choose_incarnation(std::uint64_t highest_known);
+  [[nodiscard]] bool has_sufficient_replies() const;
+  [[nodiscard]] bool copy_missing_records();
+
+  ReplicaEnvironment& environment_;
+  Context& context_;
+  ReplicaLogs& logs_;
+  const pb::ChannelConfig& config_;
+  bool intact_;
+  std::uint64_t incarnation_ = 0;
+  std::map<NodeId, PeerReply> replies_;
+  Throttle request_throttle_;
+};
+
+}  // namespace vmesh::log

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <deque>
+#include <optional>
+
+#include "core/ids.h"
+#include "proto/log.pb.h"
+
+namespace vmesh::log {
+
+// Identifies a record. Two logs that hold one position agree up to it, and the log with the greater
+// last position holds every committed record of the other.
+struct Position {
+  Epoch epoch = 0;
+  LogIndex index = 0;
+  auto operator<=>(const Position&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+template <typename RecordOrSummary>
+[[nodiscard]] Position get_position(const RecordOrSummary& value) {
+  return {value.epoch(), value.index()};
+}
+
+// Returns the memory that `record` is charged for in queue limits.
+[[nodiscard]] std::size_t get_record_size(const pb::Record& record);
+
+// The records that one replica holds in memory: everything after a committed base.
+class RecordLog {
+ public:
+  enum class AppendResult : std::uint8_t {
+    kAppended,
+    kDuplicate,
+    kMissingPredecessor,
+    kConflictsWithCommitted,  // Cannot happen while the protocol's invariants hold.
+  };
+
+  explicit RecordLog(pb::LogBase base) { reset(std::move(base)); }
+
+  // Discards all records, and continues after `base`.
+  void reset(pb::LogBase base);
+
+  // Appends `record` if its predecessor is held, after truncating a conflicting suffix.
+  AppendResult append(const pb::Record& record);
+
+  // Commits the records that this log shares with the log that ends at `committed`.
+  void advance_commit(Position committed);
+
+  // Makes `index` the base. Requires get_base_index() <= index <= get_commit_index().
+  void trim(LogIndex index, pb::LiveEdge live_edge);
+
+  [[nodiscard]] const pb::LogBase& get_base() const { return base_; }
+  [[nodiscard]] LogIndex get_base_index() const { return base_.summary().index(); }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] Position get_commit() const { return {get_epoch(commit_index_), commit_index_}; }
+  [[nodiscard]] Position get_tail() const;
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] const std::deque<pb::Record>& get_records() const { return records_; }
+
+  // Requires get_base_index() < index <= get_tail().index.
+  [[nodiscard]] const pb::Record& get_record(LogIndex index) const;
+  // Each requires get_base_index() <= index <= get_tail().index.
+  [[nodiscard]] Epoch get_epoch(LogIndex index) const;
+  [[nodiscard]] const pb::LogState& get_state(LogIndex index) const;
+  [[nodiscard]] pb::LogSummary summarize(LogIndex index) const;
+
+  // True if the log holds `position`, as a record or as its base.
+  [[nodiscard]] bool contains(Position position) const;
+  // Returns the last index of `epoch`, if the base or a record has that epoch.
+  [[nodiscard]] std::optional<LogIndex> find_epoch_end(Epoch epoch) const;
+
+  // The two halves of copying from a peer. A reply holds about `max_bytes` of records.
+  [[nodiscard]] pb::CopyRequest create_copy_request() const;
+  [[nodiscard]] pb::CopyReply create_copy_reply(const pb::CopyRequest& request,
+                                                std::size_t max_bytes) const;
+
+ private:
+  pb::LogBase base_;
+  std::deque<pb::Record> records_;  // Invariant: consecutive indexes, non-decreasing epochs.
+  LogIndex commit_index_ = 0;       // Invariant: between the base and the tail.
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace vmesh::log

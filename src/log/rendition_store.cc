@@ -1,0 +1,90 @@
+#include "log/rendition_store.h"
+
+#include <algorithm>
+
+#include "core/digest.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 2s;
+constexpr std::size_t kMaxConfirmations = 4096;
+
+}  // namespace
+
+RenditionStore::RenditionStore(Context& context, LogId log_id, RecordLog& records,
+                               const std::vector<Sequence>& stored_sequences,
+                               Sequence retention_floor)
+    : context_(context),
+      log_id_(log_id),
+      records_(records),
+      assembler_(records.get_base()),
+      archive_(context, log_id, stored_sequences, retention_floor) {
+  publish_live_edge(nullptr, nullptr);
+}
+
+void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
+  if (assembler_.get_applied_index() < records_.get_base_index()) {  // A peer's base was copied.
+    assembler_ = SegmentAssembler(records_.get_base());
+    boundaries_.clear();
+    publish_live_edge(listener, nullptr);
+  }
+  while (assembler_.get_applied_index() < records_.get_commit_index()) {
+    const SegmentAssembler::Step step = assembler_.apply_next(records_);
+    if (step.segment) {
+      archive_.add(step.segment);
+      context_.report({.severity = Severity::kDebug,
+                       .name = "segment_saved",
+                       .log_id = log_id_,
+                       .epoch = step.segment->info().epoch(),
+                       .sequence = step.segment->info().sequence(),
+                       .detail = encode_hex(step.segment->info().digest())});
+    }
+    if (assembler_.is_at_boundary()) {
+      boundaries_.push_back({assembler_.get_applied_index(), get_live_edge()});
+    }
+    if (step.live_edge_changed) publish_live_edge(listener, step.segment);
+  }
+  complete_confirmations();
+}
+
+void RenditionStore::publish_live_edge(const SavedSegments::Listener& listener,
+                                       const SegmentPointer& segment) {
+  const pb::LiveEdge& live_edge = get_live_edge();
+  archive_.handle_window_change(live_edge.window().empty() ? live_edge.next_sequence()
+                                                           : live_edge.window(0).sequence());
+  if (listener) listener(log_id_, live_edge, segment);
+}
+
+void RenditionStore::confirm_live_edge(ConfirmCallback callback) {
+  if (confirmations_.size() >= kMaxConfirmations) return;
+  confirmations_.push_back(
+      {records_.get_tail().index, context_.get_time() + kConfirmationTimeout, std::move(callback)});
+  complete_confirmations();
+}
+
+void RenditionStore::complete_confirmations() {
+  while (!confirmations_.empty()) {
+    const LogIndex last = std::min(confirmations_.front().tail_index, records_.get_tail().index);
+    for (LogIndex index = assembler_.get_applied_index() + 1; index <= last; ++index) {
+      if (assembler_.changes_playlist(records_.get_record(index))) return;
+    }
+    const ConfirmCallback callback = std::move(confirmations_.front().callback);
+    confirmations_.pop_front();
+    callback(get_live_edge());
+  }
+}
+
+void RenditionStore::handle_tick() {
+  archive_.handle_tick();
+  while (!boundaries_.empty() &&
+         archive_.is_synced_below(boundaries_.front().live_edge.next_sequence())) {
+    records_.trim(boundaries_.front().index, std::move(boundaries_.front().live_edge));
+    boundaries_.pop_front();
+  }
+  while (!confirmations_.empty() && context_.get_time() >= confirmations_.front().deadline) {
+    confirmations_.pop_front();
+  }
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,290 @@
+#include "log/replica_log.h"
+
+#include <fmt/core.h>
+
+#include "core/channel.h"
+#include "core/defects.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr std::size_t kCopyBatchBytes = 2 << 20;
+constexpr Duration kCopyTimeout = 300ms;
+constexpr std::size_t kMaxEarlyRecords = 32;
+constexpr std::size_t kMaxFrameLogBytes = 128 << 20;
+constexpr std::size_t kMaxRenditionLogBytes = 512 << 20;  // Two segments of the largest size.
+
+pb::LogHeader get_header(const pb::ChannelConfig& config, LogNumber number,
+                         const StoredLog& stored) {
+  if (stored.header) return *stored.header;
+  pb::LogHeader header;
+  const Sequence first_sequence = get_first_sequence(config);
+  header.mutable_fence()->set_promised_epoch(get_initial_epoch(config));
+  header.set_retention_floor(first_sequence);
+  pb::LogState& state = *header.mutable_base()->mutable_summary()->mutable_state();
+  if (number == kFrameLog) {
+    state.mutable_frames()->set_next_sequence(first_sequence);
+  } else {
+    state.mutable_checkpoint()->set_next_sequence(first_sequence);
+    header.mutable_base()->mutable_live_edge()->set_first_sequence(first_sequence);
+    header.mutable_base()->mutable_live_edge()->set_next_sequence(first_sequence);
+  }
+  return header;
+}
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig& config,
+                       LogNumber number, const StoredLog& stored)
+    : environment_(environment),
+      context_(environment.context),
+      log_id_{config.id(), number},
+      records_(get_header(config, number, stored).base()),
+      lease_(context_, get_header(config, number, stored).fence()),
+      append_time_(context_.get_time()),
+      persisted_retention_floor_(get_header(config, number, stored).retention_floor()) {
+  for (const auto& [index, record] : stored.records) records_.append(record);
+  if (number != kFrameLog) {
+    store_.emplace(context_, log_id_, records_, stored.segment_sequences,
+                   persisted_retention_floor_);
+  }
+  handle_wal_rotation();
+}
+
+void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseRequest& request) {
+  pb::Message message = context_.create_message(log_id_);
+  pb::LeaseReply& reply = *message.mutable_log()->mutable_lease_reply();
+  if (!environment_.wal.is_healthy()) {
+    reply.set_result(pb::LeaseReply::RESULT_DISK_UNAVAILABLE);
+    reply.set_token(request.token());
+    return context_.send(source, std::move(message));
+  }
+  reply = lease_.handle_request(source, request, records_);
+  if (reply.result() != pb::LeaseReply::RESULT_GRANTED) {
+    return context_.send(source, std::move(message));
+  }
+  persist_fence_change();
+  *reply.mutable_tail() = records_.summarize(records_.get_tail().index);
+  *reply.mutable_incarnations() = environment_.incarnations;
+  environment_.wal.send_after_sync(source, std::move(message));
+}
+
+void ReplicaLog::handle_append(const NodeId& source, const pb::AppendRequest& request) {
+  if (request.epoch() < lease_.get_promised_epoch() && !has_defect("no_fencing")) {
+    if (!request.records().empty() && rejection_throttle_.try_acquire(context_.get_time(), 100ms)) {
+      context_.report({.name = "stale_append_rejected",
+                       .log_id = log_id_,
+                       .epoch = request.epoch(),
+                       .detail = fmt::format("writer={}, expected at least promised_epoch={}",
+                                             source, lease_.get_promised_epoch())});
+    }
+    return send_append_reply(source, request.epoch(), pb::AppendReply::RESULT_STALE_EPOCH, 0);
+  }
+  lease_.observe_epoch(request.epoch(), source);
+  persist_fence_change();
+  if (!request.records().empty() || request.probe_index() != 0) {
+    const pb::AppendReply::Result result = accept_records(request);
+    if (result == pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
+      request_copy(request.catch_up_source());
+    }
+    send_append_reply(source, request.epoch(), result, request.round());
+  }
+  advance_commit({request.epoch(), request.commit_index()});
+}
+
+pb::AppendReply::Result ReplicaLog::accept_records(const pb::AppendRequest& request) {
+  bool complete = true;
+  for (const pb::Record& record : request.records()) {
+    if (!has_space_for(record)) return pb::AppendReply::RESULT_NO_SPACE;
+    if (append_record(record)) continue;
+    complete = false;
+    early_records_[record.index()] = record;
+    if (early_records_.size() > kMaxEarlyRecords) early_records_.erase(early_records_.begin());
+  }
+  append_early_records();
+  const Position tail = records_.get_tail();
+  return complete && tail.epoch == request.epoch() && tail.index >= request.probe_index()
+             ? pb::AppendReply::RESULT_ACCEPTED
+             : pb::AppendReply::RESULT_MISSING_PREDECESSOR;
+}
+
+bool ReplicaLog::has_space_for(const pb::Record& record) const {
+  if (!environment_.wal.accepts_records()) return false;
+  // The disk reserve is for the segments of frames that were already acknowledged.
+  if (record.has_frame()) {
+    return environment_.wal.has_spare_space() && records_.get_byte_count() < kMaxFrameLogBytes;
+  }
+  return records_.get_byte_count() < kMaxRenditionLogBytes;
+}
+
+bool ReplicaLog::append_record(const pb::Record& record) {
+  switch (records_.append(record)) {
+    case RecordLog::AppendResult::kAppended:
+      append_time_ = context_.get_time();
+      write_record(record);
+      return true;
+    case RecordLog::AppendResult::kDuplicate:
+      return true;
+    case RecordLog::AppendResult::kConflictsWithCommitted:
+      context_.report({.severity = Severity::kWarning,
+                       .name = "invariant_violated",
+                       .log_id = log_id_,
+                       .epoch = record.epoch(),
+                       .detail = fmt::format("record index={} conflicts with commit_index={}",
+                                             record.index(), records_.get_commit_index())});
+      return false;
+    case RecordLog::AppendResult::kMissingPredecessor:
+      return false;
+  }
+  return false;
+}
+
+void ReplicaLog::append_early_records() {
+  while (!early_records_.empty() && has_space_for(early_records_.begin()->second) &&
+         append_record(early_records_.begin()->second)) {
+    early_records_.erase(early_records_.begin());
+  }
+}
+
+void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
+                                   pb::AppendReply::Result result, std::uint64_t round) {
+  pb::Message message = context_.create_message(log_id_);
+  pb::AppendReply& reply = *message.mutable_log()->mutable_append_reply();
+  reply.set_result(result);
+  reply.set_epoch(epoch);
+  reply.set_promised_epoch(lease_.get_promised_epoch());
+  reply.set_round(round);
+  if (result != pb::AppendReply::RESULT_ACCEPTED) return context_.send(writer, std::move(message));
+  reply.set_synced_index(records_.get_tail().index);
+  *reply.mutable_incarnations() = environment_.incarnations;
+  environment_.wal.send_after_sync(writer, std::move(message));
+}
+
+void ReplicaLog::handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease) {
+  lease_.observe_epoch(lease.epoch(), source);
+  persist_fence_change();
+  lease.set_renewed(lease_.renew(lease.epoch()));
+  lease.set_promised_epoch(lease_.get_promised_epoch());
+  advance_commit({lease.epoch(), lease.commit_index()});
+}
+
+void ReplicaLog::advance_commit(Position committed) {
+  static const SavedSegments::Listener kNoListener;
+  records_.advance_commit(committed);
+  if (store_) store_->apply_committed(environment_.active ? environment_.listener : kNoListener);
+}
+
+void ReplicaLog::request_copy(const NodeId& peer) {
+  if (peer.empty() || peer == context_.get_node_id() || context_.get_time() < copy_deadline_ ||
+      !environment_.wal.accepts_records()) {
+    return;
+  }
+  copy_deadline_ = context_.get_time() + kCopyTimeout;
+  pb::Message message = context_.create_message(log_id_);
+  *message.mutable_log()->mutable_copy_request() = records_.create_copy_request();
+  context_.send(peer, std::move(message));
+}
+
+void ReplicaLog::handle_copy_request(const NodeId& source, const pb::CopyRequest& request) {
+  pb::Message message = context_.create_message(log_id_);
+  *message.mutable_log()->mutable_copy_reply() =
+      records_.create_copy_reply(request, kCopyBatchBytes);
+  context_.send(source, std::move(message));
+}
+
+void ReplicaLog::handle_copy_reply(const NodeId& source, const pb::CopyReply& reply) {
+  const Position peer_tail{reply.tail_epoch(), reply.tail_index()};
+  const Position old_tail = records_.get_tail();
+  // Only a more recent log is certain to hold every record that this one has helped to commit.
+  if (peer_tail <= old_tail || !environment_.wal.accepts_records()) return;
+  if (peer_tail.epoch > lease_.get_promised_epoch()) lease_.observe_epoch(peer_tail.epoch, {});
+  persist_fence_change();
+
+  if (reply.has_base()) {
+    const Position base = get_position(reply.base().summary());
+    advance_commit(base);
+    if (base.index > records_.get_commit_index()) {
+      records_.reset(reply.base());
+      append_time_ = context_.get_time();
+      write_header();
+    }
+  }
+  for (const pb::Record& record : reply.records()) {
+    if (!has_space_for(record) || !append_record(record)) break;
+  }
+  append_early_records();
+  advance_commit({reply.commit_epoch(), reply.commit_index()});
+
+  const Position tail = records_.get_tail();
+  if (tail == old_tail) return;
+  copy_deadline_ = kDistantPast;
+  if (tail < peer_tail || !early_records_.empty()) request_copy(source);
+  const pb::Fence& fence = lease_.get_fence();
+  if (environment_.active && tail.epoch == fence.promised_epoch() && !fence.holder().empty()) {
+    send_append_reply(fence.holder(), tail.epoch, pb::AppendReply::RESULT_ACCEPTED, 0);
+  }
+}
+
+void ReplicaLog::handle_peer_status(const pb::LogStatus& status) {
+  advance_commit({status.commit_epoch(), status.commit_index()});
+  if (store_) store_->get_archive().expire_below(status.retention_floor());
+}
+
+void ReplicaLog::merge_fence(const pb::Fence& fence) {
+  lease_.merge_fence(fence);
+  persist_fence_change();
+}
+
+void ReplicaLog::handle_tick() {
+  if (!store_) return;
+  store_->handle_tick();
+  if (store_->get_archive().get_retention_floor() != persisted_retention_floor_) write_header();
+}
+
+void ReplicaLog::persist_fence_change() {
+  if (!lease_.take_fence_change()) return;
+  std::erase_if(early_records_, [&](const auto& entry) {
+    return entry.second.epoch() != lease_.get_promised_epoch();
+  });
+  write_header();
+}
+
+void ReplicaLog::write_header() {
+  if (store_) persisted_retention_floor_ = store_->get_archive().get_retention_floor();
+  pb::WalEntry entry;
+  *entry.mutable_log_header()->mutable_fence() = lease_.get_fence();
+  *entry.mutable_log_header()->mutable_base() = records_.get_base();
+  entry.mutable_log_header()->set_retention_floor(persisted_retention_floor_);
+  environment_.wal.append(log_id_, std::move(entry));
+}
+
+void ReplicaLog::write_record(const pb::Record& record) {
+  pb::WalEntry entry;
+  *entry.mutable_record() = record;
+  environment_.wal.append(log_id_, std::move(entry));
+}
+
+void ReplicaLog::write_snapshot() {
+  write_header();
+  for (const pb::Record& record : records_.get_records()) {
+    if (record.index() > last_index_in_old_files_) break;
+    write_record(record);
+  }
+}
+
+pb::LogStatus ReplicaLog::create_status() const {
+  pb::LogStatus status;
+  *status.mutable_fence() = lease_.get_fence();
+  *status.mutable_tail() = records_.summarize(records_.get_tail().index);
+  status.set_commit_epoch(records_.get_commit().epoch);
+  status.set_commit_index(records_.get_commit_index());
+  status.set_lease_live(environment_.active && lease_.is_live());
+  if (store_) {
+    store_->get_archive().fill_status(status);
+    *status.mutable_live_edge() = store_->get_live_edge();
+    status.mutable_live_edge()->clear_window();
+  }
+  return status;
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "log/lease_grantor.h"
+#include "log/record_log.h"
+#include "log/rendition_store.h"
+#include "log/wal_queue.h"
+#include "log/wal_replay.h"
+
+namespace vmesh::log {
+
+// What the logs of one channel share on a replica. Owned by ChannelReplica.
+struct ReplicaEnvironment {
+  Context& context;
+  WalQueue& wal;
+  const SavedSegments::Listener& listener;
+  pb::Incarnations incarnations;
+  bool active = false;  // Reconciled: the logs vote, acknowledge and serve.
+};
+
+// One replica of one fenced log. The frame log and the rendition logs differ only in what consumes
+// their committed records.
+class ReplicaLog {
+ public:
+  ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig& config, LogNumber number,
+             const StoredLog& stored);
+  ReplicaLog(const ReplicaLog&) = delete;
+  ReplicaLog& operator=(const ReplicaLog&) = delete;
+
+  // Messages from writers. Require an active replica.
+  void handle_lease_request(const NodeId& source, const pb::LeaseRequest& request);
+  void handle_append(const NodeId& source, const pb::AppendRequest& request);
+  // Renews `lease`, and fills in its reply fields.
+  void handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease);
+
+  // Copying from a peer replica whose tail is more recent. Also runs while reconciling.
+  void request_copy(const NodeId& peer);
+  void handle_copy_request(const NodeId& source, const pb::CopyRequest& request);
+  void handle_copy_reply(const NodeId& source, const pb::CopyReply& reply);
+
+  // Adopts what a peer knows to be committed or expired.
+  void handle_peer_status(const pb::LogStatus& status);
+  void merge_fence(const pb::Fence& fence);
+  void handle_tick();
+
+  // A write-ahead log file can be deleted once write_snapshot has repeated its live content.
+  void handle_wal_rotation() { last_index_in_old_files_ = records_.get_tail().index; }
+  void write_snapshot();
+
+  [[nodiscard]] pb::LogStatus create_status() const;
+  [[nodiscard]] LogId get_id() const { return log_id_; }
+  [[nodiscard]] RecordLog& get_records() { return records_; }
+  [[nodiscard]] const RecordLog& get_records() const { return records_; }
+  [[nodiscard]] LeaseGrantor& get_lease() { return lease_; }
+  [[nodiscard]] const LeaseGrantor& get_lease() const { return lease_; }
+  // Requires a rendition log.
+  [[nodiscard]] RenditionStore& get_store() { return store_.value(); }
+  [[nodiscard]] const RenditionStore& get_store() const { return store_.value(); }
+  // When the tail last changed.
+  [[nodiscard]] MonotonicTime get_append_time() const { return append_time_; }
+
+ private:
+  [[nodiscard]] bool has_space_for(const pb::Record& record) const;
+  [[nodiscard]] pb::AppendReply::Result accept_records(const pb::AppendRequest& request);
+  [[nodiscard]] bool append_record(const pb::Record& record);
+  void append_early_records();
+  void advance_commit(Position committed);
+  void send_append_reply(const NodeId& writer, Epoch epoch, pb::AppendReply::Result result,
+                         std::uint64_t round);
+  void persist_fence_change();
+  void write_header();
+  void write_record(const pb::Record& record);
+
+  ReplicaEnvironment& environment_;
+  Context& context_;
+  LogId log_id_;
+  RecordLog records_;
+  LeaseGrantor lease_;
+  std::optional<RenditionStore> store_;
+  // Records of the promised epoch that arrived before their predecessor.
+  std::map<LogIndex, pb::Record> early_records_;
+  MonotonicTime append_time_;
+  MonotonicTime copy_deadline_ = kDistantPast;  // In the future while a copy request is pending.
+  LogIndex last_index_in_old_files_ = 0;
+  Sequence persisted_retention_floor_ = 0;
+  Throttle rejection_throttle_;
+};
+
+}  // namespace vmesh::log

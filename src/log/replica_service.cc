@@ -1,0 +1,189 @@
+#include "log/replica_service.h"
+
+#include "core/channel.h"
+
+namespace vmesh::log {
+namespace {
+
+// By this time after a rotation, live logs have trimmed the records of the older files, so the
+// snapshot repeats only headers.
+constexpr Duration kSnapshotDelay = 3s;
+constexpr Duration kRecoveryInterval = 1s;
+constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
+
+}  // namespace
+
+ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered)
+    : context_(context),
+      wal_(context),
+      repair_budget_(context),
+      unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_keys)),
+      start_time_(context.get_time()),
+      snapshot_time_(start_time_ + kSnapshotDelay) {
+  std::vector<ChannelId> deleted_channels;
+  for (const auto& [channel_id, stored] : unclaimed_) {
+    if (!stored.header) continue;
+    context_.get_directory().update_channel(stored.header->config());
+    if (context_.get_directory().find_channel(channel_id) == nullptr) {
+      deleted_channels.push_back(channel_id);
+    }
+  }
+  for (const ChannelId channel_id : deleted_channels) drop_unclaimed(channel_id);
+}
+
+void ReplicaService::handle_channel_change(ChannelId channel_id) {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  const NodeId& self = context_.get_node_id();
+  const bool assigned =
+      config != nullptr && (is_member(config->membership(), self) ||
+                            contains_node(config->membership().retiring_replicas(), self));
+  ChannelReplica* replica = find_replica(channel_id);
+  if (replica != nullptr && assigned) {
+    replica->handle_config(*config);
+  } else if (replica != nullptr) {
+    replica->drop();
+    replicas_.erase(channel_id);
+  } else if (assigned) {
+    auto stored = unclaimed_.extract(channel_id);
+    replicas_[channel_id] = std::make_unique<ChannelReplica>(
+        context_, wal_, repair_budget_, listener_, *config,
+        stored.empty() ? StoredChannel{} : std::move(stored.mapped()));
+  } else if (unclaimed_.contains(channel_id) && unclaimed_.at(channel_id).header) {
+    // Without a header, the directory may be older than the segments.
+    drop_unclaimed(channel_id);
+  }
+}
+
+void ReplicaService::drop_unclaimed(ChannelId channel_id) {
+  const auto stored = unclaimed_.extract(channel_id);
+  pb::WalEntry entry;
+  entry.set_channel_dropped(true);
+  wal_.append({channel_id, kFrameLog}, std::move(entry));
+  for (const auto& [number, log] : stored.mapped().logs) {
+    for (const Sequence sequence : log.segment_sequences) {
+      context_.emit(DeleteSegment{{{channel_id, number}, sequence}});
+    }
+  }
+}
+
+void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
+  if (ChannelReplica* replica = find_replica(message.channel_id())) {
+    replica->handle_message(source, std::move(message));
+  }
+}
+
+void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
+  for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
+    if (ChannelReplica* replica = find_replica(lease.channel_id())) {
+      replica->handle_heartbeat(source, lease);
+    }
+  }
+  pb::Message reply;
+  *reply.mutable_log()->mutable_heartbeat_reply() = std::move(heartbeat);
+  context_.send(source, std::move(reply), Lane::kDatagram);
+}
+
+void ReplicaService::handle_segment_stored(const SegmentStored& stored) {
+  if (RenditionStore* store = find_store(stored.key.log_id)) {
+    store->get_archive().handle_stored(stored);
+  }
+}
+
+void ReplicaService::handle_segment_loaded(const SegmentLoaded& loaded) {
+  if (RenditionStore* store = find_store(loaded.key.log_id)) {
+    store->get_archive().handle_loaded(loaded);
+  }
+}
+
+void ReplicaService::handle_tick() {
+  for (const auto& [channel_id, replica] : replicas_) replica->handle_tick();
+  maintain_wal();
+  while (!unclaimed_.empty() &&
+         context_.get_time() - start_time_ > context_.get_settings().retention) {
+    drop_unclaimed(unclaimed_.begin()->first);
+  }
+}
+
+void ReplicaService::maintain_wal() {
+  const MonotonicTime now = context_.get_time();
+  const auto mark_rotation = [&] {
+    for (const auto& [channel_id, replica] : replicas_) replica->handle_wal_rotation();
+  };
+  if (wal_.needs_recovery()) {
+    // After a failed write or sync the file cannot be trusted, but memory has the whole state.
+    std::uint64_t required_bytes = kRecoverySpareBytes;
+    for (const auto& [channel_id, replica] : replicas_) required_bytes += replica->get_byte_count();
+    if (wal_.get_disk_free_bytes() < required_bytes ||
+        !recovery_throttle_.try_acquire(now, kRecoveryInterval)) {
+      return;
+    }
+    wal_.begin_recovery();
+    mark_rotation();
+    write_snapshots();
+    wal_.end_recovery();
+  } else if (snapshot_time_) {
+    if (now >= *snapshot_time_) write_snapshots();
+  } else if (wal_.get_file_byte_count() >= context_.get_settings().wal_file_bytes) {
+    wal_.rotate();
+    mark_rotation();
+    snapshot_time_ = now + kSnapshotDelay;
+  }
+}
+
+void ReplicaService::write_snapshots() {
+  for (const auto& [channel_id, replica] : replicas_) replica->write_snapshot();
+  context_.emit(TrimWal{});
+  snapshot_time_.reset();
+}
+
+std::vector<OrphanedFrameLog> ReplicaService::find_orphaned_frame_logs() const {
+  std::vector<OrphanedFrameLog> logs;
+  for (const auto& [channel_id, replica] : replicas_) {
+    if (const auto log = replica->find_orphaned_frame_log()) logs.push_back(*log);
+  }
+  return logs;
+}
+
+void ReplicaService::fill_report(pb::NodeReport& report) const {
+  for (const auto& [channel_id, replica] : replicas_) {
+    *report.add_replicas() = replica->create_report();
+  }
+  report.set_disk_free_bytes(wal_.get_disk_free_bytes());
+  report.set_disk_unavailable(!wal_.describe_error().empty());
+}
+
+ChannelReplica* ReplicaService::find_replica(ChannelId channel_id) const {
+  const auto replica = replicas_.find(channel_id);
+  return replica == replicas_.end() ? nullptr : replica->second.get();
+}
+
+RenditionStore* ReplicaService::find_store(LogId log_id) const {
+  ChannelReplica* replica = find_replica(log_id.channel_id);
+  return replica == nullptr ? nullptr : replica->find_store(log_id.number);
+}
+
+RenditionStore* ReplicaService::find_active_store(LogId log_id) const {
+  ChannelReplica* replica = find_replica(log_id.channel_id);
+  return replica == nullptr || !replica->is_active() ? nullptr : replica->find_store(log_id.number);
+}
+
+const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
+  const RenditionStore* store = find_active_store(log_id);
+  return store == nullptr ? nullptr : &store->get_live_edge();
+}
+
+void ReplicaService::confirm_live_edge(LogId log_id,
+                                       std::function<void(const pb::LiveEdge&)> callback) {
+  if (RenditionStore* store = find_active_store(log_id)) {
+    store->confirm_live_edge(std::move(callback));
+  }
+}
+
+void ReplicaService::read_segment(SegmentKey key,
+                                  std::function<void(const SegmentRead&)> callback) {
+  RenditionStore* store = find_store(key.log_id);
+  if (store == nullptr) return callback({});
+  store->get_archive().read(key.sequence, std::move(callback));
+}
+
+}  // namespace vmesh::log

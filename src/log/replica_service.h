@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/channel_replica.h"
+
+namespace vmesh::log {
+
+// All replicas of one node, and the write-ahead log that they share. Performs no I/O.
+class ReplicaService : public SavedSegments {
+ public:
+  // Adds the stored channel configurations to the directory. A replica starts when
+  // handle_channel_change is called for its channel.
+  ReplicaService(Context& context, const RecoveredState& recovered);
+
+  void handle_channel_change(ChannelId channel_id);
+  // Requires a channel in the directory, and a valid message.log_number.
+  void handle_message(const NodeId& source, pb::Message message);
+  void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat);
+  void handle_segment_stored(const SegmentStored& stored);
+  void handle_segment_loaded(const SegmentLoaded& loaded);
+  void handle_tick();
+
+  [[nodiscard]] WalQueue& get_wal() { return wal_; }
+  [[nodiscard]] bool is_busy() const { return !replicas_.empty(); }
+  [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
+  // Sets replicas, disk_free_bytes and disk_unavailable.
+  void fill_report(pb::NodeReport& report) const;
+
+  void set_listener(Listener listener) override { listener_ = std::move(listener); }
+  [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
+  void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
+  void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) override;
+
+ private:
+  [[nodiscard]] ChannelReplica* find_replica(ChannelId channel_id) const;
+  [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
+  [[nodiscard]] RenditionStore* find_active_store(LogId log_id) const;
+  void drop_unclaimed(ChannelId channel_id);
+  void maintain_wal();
+  void write_snapshots();
+
+  Context& context_;
+  WalQueue wal_;
+  RepairBudget repair_budget_;
+  Listener listener_;
+  std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
+  // Found on disk, for channels that the directory does not list yet.
+  std::map<ChannelId, StoredChannel> unclaimed_;
+  MonotonicTime start_time_;
+  std::optional<MonotonicTime> snapshot_time_;  // Set while older write-ahead log files exist.
+  Throttle recovery_throttle_;
+};
+
+}  // namespace vmesh::log

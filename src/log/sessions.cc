@@ -1,0 +1,48 @@
+#include "log/sessions.h"
+
+namespace vmesh::log {
+
+std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
+                                              std::uint64_t session_id) {
+  const pb::FrameState& state = summary.state().frames();
+  if (state.fps() != 0 && state.session_id() == session_id) {
+    return state.open() ? std::nullopt : std::optional(state.next_frame_index());
+  }
+  for (const pb::ClosedSession& session : summary.epoch_start().closed_sessions()) {
+    if (session.session_id() == session_id) return session.next_frame_index();
+  }
+  return std::nullopt;
+}
+
+void end_segment(pb::FrameState& state) {
+  if (state.segment_frame_count() == 0) return;
+  state.set_next_sequence(state.next_sequence() + 1);
+  state.set_segment_frame_count(0);
+  state.set_segment_byte_count(0);
+}
+
+void end_session(pb::FrameState& state) {
+  end_segment(state);
+  state.set_open(false);
+}
+
+void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {
+  pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
+  end_session(state);
+  if (state.fps() != 0) {
+    auto& closed_sessions = *first_record.mutable_epoch_start()->mutable_closed_sessions();
+    if (closed_sessions.size() >= kRememberedSessionCount) closed_sessions.DeleteSubrange(0, 1);
+    pb::ClosedSession& closed = *closed_sessions.Add();
+    closed.set_session_id(state.session_id());
+    closed.set_next_frame_index(state.next_frame_index());
+  }
+  if (state.next_frame_index() > 0) {
+    state.set_discontinuity_sequence(state.discontinuity_sequence() + 1);
+  }
+  state.set_session_id(session_id);
+  state.set_fps(fps);
+  state.set_next_frame_index(0);
+  state.set_open(true);
+}
+
+}  // namespace vmesh::log

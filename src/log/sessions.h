@@ -1,0 +1,28 @@
+#pragma once
+
+// How the frame log's state describes publishing sessions.
+
+#include <cstdint>
+#include <optional>
+
+#include "proto/log.pb.h"
+
+namespace vmesh::log {
+
+// Replicas remember this many sessions of a channel. An older one counts as new.
+inline constexpr int kRememberedSessionCount = 64;
+
+// Returns the final next_frame_index of `session_id`, if that session has ended in `summary`.
+[[nodiscard]] std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
+                                                            std::uint64_t session_id);
+
+// Completes the segment in progress, if it has a frame.
+void end_segment(pb::FrameState& state);
+
+// Ends the open session, if any. Its partial GOP becomes a segment.
+void end_session(pb::FrameState& state);
+
+// Ends the session of `first_record`, an epoch-start record, and opens `session_id`.
+void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps);
+
+}  // namespace vmesh::log

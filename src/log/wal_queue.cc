@@ -1,0 +1,94 @@
+#include "log/wal_queue.h"
+
+#include <fmt/core.h>
+
+#include "core/defects.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
+constexpr std::size_t kMaxWaitingMessages = 16384;
+
+}  // namespace
+
+void WalQueue::append(LogId log_id, pb::WalEntry entry) {
+  if (state_ == State::kFailed) return;
+  entry.set_channel_id(log_id.channel_id);
+  entry.set_log_number(log_id.number);
+  std::string bytes = entry.SerializeAsString();
+  unsynced_sizes_.push_back(bytes.size());
+  unsynced_byte_count_ += bytes.size();
+  file_byte_count_ += bytes.size();
+  context_.emit(AppendWal{++last_entry_number_, std::move(bytes)});
+}
+
+void WalQueue::send_after_sync(const NodeId& destination, pb::Message message) {
+  if (is_synced(last_entry_number_) || has_defect("no_sync")) {
+    context_.send(destination, std::move(message));
+  } else if (state_ != State::kFailed && waiting_messages_.size() < kMaxWaitingMessages) {
+    waiting_messages_.emplace_back(last_entry_number_,
+                                   SendMessage{destination, Lane::kStream, std::move(message)});
+  }
+}
+
+void WalQueue::rotate() {
+  file_byte_count_ = 0;
+  context_.emit(RotateWal{});
+}
+
+void WalQueue::begin_recovery() {
+  state_ = State::kRecovering;
+  rotate();
+}
+
+void WalQueue::end_recovery() {
+  append({}, {});  // A node without replicas also needs a sync that proves the disk healthy.
+  recovery_entry_number_ = last_entry_number_;
+}
+
+void WalQueue::handle_synced(const WalSynced& synced) {
+  if (state_ == State::kFailed) return;
+  for (; synced_entry_number_ < synced.entry_number; ++synced_entry_number_) {
+    unsynced_byte_count_ -= unsynced_sizes_.front();
+    unsynced_sizes_.pop_front();
+  }
+  if (state_ == State::kRecovering && synced_entry_number_ >= recovery_entry_number_) {
+    state_ = State::kHealthy;
+    context_.report({.name = "disk_recovered"});
+  }
+  while (!waiting_messages_.empty() && is_synced(waiting_messages_.front().first)) {
+    context_.emit(std::move(waiting_messages_.front().second));
+    waiting_messages_.pop_front();
+  }
+}
+
+void WalQueue::handle_failed(const WalFailed& failed) {
+  if (state_ == State::kHealthy) {
+    context_.report(
+        {.severity = Severity::kWarning, .name = "disk_failed", .detail = failed.reason});
+  }
+  state_ = State::kFailed;
+  failure_reason_ = failed.reason;
+  synced_entry_number_ = last_entry_number_;
+  unsynced_sizes_.clear();
+  unsynced_byte_count_ = 0;
+  waiting_messages_.clear();
+}
+
+bool WalQueue::accepts_records() const {
+  return is_healthy() && unsynced_byte_count_ < kMaxUnsyncedBytes;
+}
+
+bool WalQueue::has_spare_space() const {
+  return disk_free_bytes_ >= context_.get_settings().disk_reserve_bytes;
+}
+
+std::string WalQueue::describe_error() const {
+  if (!is_healthy()) return failure_reason_;
+  if (has_spare_space()) return {};
+  return fmt::format("disk_free_bytes={}, expected at least {}", disk_free_bytes_,
+                     context_.get_settings().disk_reserve_bytes);
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,42 @@
+#include "node/config_exchange.h"
+
+#include "core/channel.h"
+
+namespace vmesh::node {
+namespace {
+
+constexpr Duration kResendInterval = 40ms;
+
+}  // namespace
+
+bool ConfigExchange::handle_message(const NodeId& source, const pb::Message& message) {
+  if (message.has_config()) {
+    context_.get_directory().update_channel(message.config());
+    return false;
+  }
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(message.channel_id());
+  if (config != nullptr && message.config_version() < config->version()) {
+    send_once(source, message.channel_id(), config);
+  } else if (!message.has_config_request() &&
+             (config == nullptr || message.config_version() > config->version())) {
+    send_once(source, message.channel_id(), nullptr);
+  }
+  return config != nullptr && !message.has_config_request() &&
+         message.log_number() < get_log_count(*config);
+}
+
+// Sends `config`, or a request for the configuration if it is null.
+void ConfigExchange::send_once(const NodeId& destination, ChannelId channel_id,
+                               const pb::ChannelConfig* config) {
+  if (clear_throttle_.try_acquire(context_.get_time(), kResendInterval)) recently_sent_.clear();
+  if (!recently_sent_.emplace(destination, channel_id, config != nullptr).second) return;
+  pb::Message message = context_.create_message({channel_id, kFrameLog});
+  if (config != nullptr) {
+    *message.mutable_config() = *config;
+  } else {
+    message.set_config_request(true);
+  }
+  context_.send(destination, std::move(message));
+}
+
+}  // namespace vmesh::node

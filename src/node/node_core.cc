@@ -1,0 +1,201 @@
+#include "node/node_core.h"
+
+#include <algorithm>
+
+#include "control/agent.h"
+#include "core/overloaded.h"
+#include "delivery/delivery_service.h"
+#include "ingest/ingest_service.h"
+#include "log/replica_service.h"
+#include "node/channel_status.h"
+#include "node/config_exchange.h"
+#include "transcode/transcode_service.h"
+
+namespace vmesh::node {
+namespace {
+
+constexpr Duration kBusyTickInterval = 10ms;
+constexpr Duration kIdleTickInterval = 250ms;
+
+}  // namespace
+
+// Owns the state machines, and routes each input to the one that it concerns.
+class NodeCore::Services {
+ public:
+  Services(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
+           MonotonicTime now)
+      : context_(std::move(settings), seed, now),
+        agent_(context_, recovered.directory, [this] { return create_report(); }),
+        replicas_(context_, recovered),
+        next_heartbeat_time_(now) {
+    for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
+      context_.emit(UpdatePeer{controller});
+    }
+  }
+
+  std::vector<Effect> handle(Input input, MonotonicTime now) {
+    context_.set_time(now);
+    apply_directory_changes();
+    dispatch(std::move(input));
+    std::vector<Effect> effects;
+    // Messages to this node are handled here, and may cause further effects.
+    while (true) {
+      apply_directory_changes();
+      std::vector<Effect> batch = context_.take_effects();
+      if (batch.empty()) return effects;
+      for (Effect& effect : batch) {
+        auto* send = std::get_if<SendMessage>(&effect);
+        if (send != nullptr && send->destination == context_.get_node_id()) {
+          handle_message(send->destination, std::move(send->message));
+          continue;
+        }
+        const auto* event = std::get_if<Event>(&effect);
+        if (event != nullptr && event->name == "replica_active") agent_.request_report();
+        effects.push_back(std::move(effect));
+      }
+    }
+  }
+
+  [[nodiscard]] MonotonicTime get_next_tick_time() const {
+    const bool busy = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy() ||
+                      delivery_.is_busy() || channel_status_.is_busy();
+    return std::max(context_.get_time(),
+                    tick_time_ + (busy ? kBusyTickInterval : kIdleTickInterval));
+  }
+
+  [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
+
+  [[nodiscard]] pb::NodeReport create_report() const {
+    pb::NodeReport report;
+    replicas_.fill_report(report);
+    transcoders_.fill_report(report);
+    delivery_.fill_report(report);
+    return report;
+  }
+
+ private:
+  void dispatch(Input input) {
+    std::visit(
+        Overloaded{
+            [&](Tick&) { handle_tick(); },
+            [&](PeerMessage& peer) { handle_message(peer.source, std::move(peer.message)); },
+            [&](WalSynced& synced) { replicas_.get_wal().handle_synced(synced); },
+            [&](WalFailed& failed) { replicas_.get_wal().handle_failed(failed); },
+            [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },
+            [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
+            [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
+            [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
+            [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
+            [&](ViewerRequest& request) { delivery_.handle_request(request); },
+            [&](ChannelStatusRequest& request) { channel_status_.handle_request(request); },
+            [&](ResourceSample& sample) {
+              replicas_.get_wal().set_disk_free_bytes(sample.disk_free_bytes);
+              delivery_.handle_resource_sample(sample);
+            }},
+        input);
+  }
+
+  // Runs after each update of the directory, so that no state machine outlives its channel.
+  void apply_directory_changes() {
+    Directory& directory = context_.get_directory();
+    for (const NodeId& node_id : directory.take_changed_nodes()) {
+      if (const pb::NodeInfo* node = directory.find_node(node_id)) context_.emit(UpdatePeer{*node});
+    }
+    for (const ChannelId channel_id : directory.take_changed_channels()) {
+      replicas_.handle_channel_change(channel_id);
+      transcoders_.handle_channel_change(channel_id);
+      ingest_.handle_channel_change(channel_id);
+      delivery_.handle_channel_change(channel_id);
+    }
+  }
+
+  void handle_message(const NodeId& source, pb::Message message) {
+    if (message.has_control()) {
+      agent_.handle_message(source, message);
+    } else if (message.log().has_heartbeat()) {
+      replicas_.handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
+    } else if (message.log().has_heartbeat_reply()) {
+      handle_heartbeat_reply(source, message.log().heartbeat_reply());
+    } else if (message.channel_id() == 0 && !message.has_config()) {
+      if (message.has_delivery()) delivery_.handle_message(source, std::move(message));
+    } else if (config_exchange_.handle_message(source, message)) {
+      handle_channel_message(source, std::move(message));
+    }
+    apply_directory_changes();
+  }
+
+  void handle_channel_message(const NodeId& source, pb::Message message) {
+    if (message.has_delivery()) return delivery_.handle_message(source, std::move(message));
+    switch (message.log().body_case()) {
+      case pb::LogMessage::kStatusReply:
+        return channel_status_.handle_reply(source, message.log().status_reply());
+      case pb::LogMessage::kLeaseReply:
+      case pb::LogMessage::kAppendReply:
+      case pb::LogMessage::kReadReply:
+      case pb::LogMessage::kStandbyCheckpoint:
+      case pb::LogMessage::kStandbyStatus:
+        if (message.log_number() == kFrameLog) return ingest_.handle_message(source, message);
+        return transcoders_.handle_message(source, std::move(message));
+      default:
+        return replicas_.handle_message(source, std::move(message));
+    }
+  }
+
+  void handle_heartbeat_reply(const NodeId& source, const pb::Heartbeat& reply) {
+    const MonotonicTime send_time{Duration(reply.send_time_ns())};
+    for (const pb::Heartbeat::Lease& lease : reply.leases()) {
+      if (lease.log_number() == kFrameLog) {
+        ingest_.handle_heartbeat_reply(source, send_time, lease);
+      } else {
+        transcoders_.handle_heartbeat_reply(source, send_time, lease);
+      }
+    }
+  }
+
+  void handle_tick() {
+    const MonotonicTime now = tick_time_ = context_.get_time();
+    agent_.handle_tick();
+    apply_directory_changes();
+    replicas_.handle_tick();
+    transcoders_.handle_tick();
+    ingest_.handle_tick(replicas_.find_orphaned_frame_logs());
+    delivery_.handle_tick();
+    channel_status_.handle_tick();
+    // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
+    if (now + kBusyTickInterval / 2 < next_heartbeat_time_) return;
+    next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
+    log::HeartbeatBatch batch(context_);
+    transcoders_.add_heartbeats(batch);
+    ingest_.add_heartbeats(batch);
+    batch.send_all();
+  }
+
+  Context context_;
+  control::Agent agent_;
+  log::ReplicaService replicas_;
+  transcode::TranscodeService transcoders_{context_};
+  ingest::IngestService ingest_{context_, agent_};
+  delivery::DeliveryService delivery_{context_, agent_, replicas_};
+  ChannelStatusService channel_status_{context_, agent_};
+  ConfigExchange config_exchange_{context_};
+  MonotonicTime tick_time_ = kDistantPast;
+  MonotonicTime next_heartbeat_time_;
+};
+
+NodeCore::NodeCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
+                   MonotonicTime now)
+    : services_(std::make_unique<Services>(std::move(settings), recovered, seed, now)) {}
+
+NodeCore::~NodeCore() = default;
+
+std::vector<Effect> NodeCore::handle(Input input, MonotonicTime now) {
+  return services_->handle(std::move(input), now);
+}
+
+MonotonicTime NodeCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
+
+bool NodeCore::is_ready() const { return services_->is_ready(); }
+
+pb::NodeReport NodeCore::create_report() const { return services_->create_report(); }
+
+}  // namespace vmesh::node

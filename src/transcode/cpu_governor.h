@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "transcode/transcoder.h"
+
+namespace vmesh::transcode {
+
+using Transcoders = std::map<LogId, Transcoder>;
+
+// Keeps a node's primaries within its CPU. The capacity is the configured core count, or what the
+// encoders were seen to achieve while their backlog grew. Under overload a rendition moves to a
+// standby that has spare cores, or else pauses, from the top of the ladder. The source and the
+// lowest rendition never pause.
+class CpuGovernor {
+ public:
+  CpuGovernor(Context& context, Transcoders& transcoders)
+      : context_(context), transcoders_(transcoders), sample_time_(context.get_time()) {}
+
+  void handle_tick();
+
+  [[nodiscard]] double get_spare_cores() const { return get_capacity() - get_load(); }
+  [[nodiscard]] bool is_starved() const;
+
+ private:
+  struct Sample {
+    Epoch epoch = 0;
+    Duration backlog{};
+    Duration encoded_cost{};
+    int growth_count = 0;  // Consecutive samples in which the backlog grew.
+  };
+
+  [[nodiscard]] double get_capacity() const;
+  [[nodiscard]] double get_load() const;
+  [[nodiscard]] bool is_pausable(LogId log_id) const;
+  [[nodiscard]] std::vector<LogId> rank_primaries() const;
+  void measure_capacity(Duration interval);
+  void shed_load();
+  void restore_load();
+  bool hand_over(Transcoder& transcoder);
+
+  Context& context_;
+  Transcoders& transcoders_;
+  std::map<LogId, Sample> samples_;
+  MonotonicTime sample_time_;
+  double measured_cores_ = 0;
+  MonotonicTime starvation_time_ = kDistantPast;
+};
+
+}  // namespace vmesh::transcode

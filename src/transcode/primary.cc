@@ -1,0 +1,311 @@
+#include "transcode/primary.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "core/channel.h"
+#include "core/defects.h"
+#include "core/digest.h"
+#include "delivery/push_message.h"
+
+namespace vmesh::transcode {
+namespace {
+
+constexpr std::size_t kMaxPendingJobs = 3;
+constexpr std::size_t kMaxChunkBytes = 2 << 20;
+constexpr std::uint32_t kAssumedFps = 30;
+constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
+// A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
+constexpr Duration kMaxResumeBacklog = 8s;
+constexpr Duration kCaughtUpBacklog = 300ms;
+constexpr Duration kOffAirTimeout = 2s;
+// Repeats the last checkpoint while no segment ends, which keeps the standbys' connections open.
+constexpr Duration kCheckpointInterval = 2500ms;
+
+pb::Record create_first_record(const log::Grant& grant) {
+  pb::Record record = log::create_first_record(grant);
+  if (has_defect("counter_reset")) {
+    record.mutable_state()->mutable_checkpoint()->set_next_sequence(0);
+  }
+  return record;
+}
+
+}  // namespace
+
+Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
+    : context_(context),
+      log_id_(log_id),
+      writer_(context, log_id, grant, transcode::create_first_record(grant)),
+      frame_source_(grant.tail_source),
+      submitted_(writer_.get_state().checkpoint()),
+      encoded_(submitted_),
+      fps_(kAssumedFps) {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  if (contains_node(config.membership().replicas(), context_.get_node_id())) {
+    frame_source_ = context_.get_node_id();
+  }
+  if (!encoded_.paused()) read_from(encoded_.input_index() + 1);
+}
+
+const pb::RenditionConfig& Primary::get_config() const {
+  return get_rendition(*context_.get_directory().find_channel(log_id_.channel_id), log_id_.number);
+}
+
+void Primary::read_from(LogIndex next_index) {
+  reader_.emplace(context_, log_id_, next_index, frame_source_);
+}
+
+void Primary::handle_message(const NodeId& source, pb::Message message) {
+  if (message.log().has_append_reply()) {
+    writer_.handle_append_reply(source, message);
+    send_checkpoint();
+  } else if (message.log().has_read_reply() && reader_) {
+    frame_source_ = source;
+    reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
+  }
+  submit_jobs();
+}
+
+void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                                     const pb::Heartbeat::Lease& lease) {
+  writer_.handle_heartbeat_reply(source, send_time, lease);
+  if (lease.frame_commit_index() > frame_commit_index_) {
+    frame_commit_index_ = lease.frame_commit_index();
+    frame_commit_time_ = context_.get_time();
+    if (!reader_) frame_source_ = source;
+  }
+  if (reader_) reader_->handle_commit_notice(source, lease.frame_commit_index());
+}
+
+void Primary::handle_tick() {
+  writer_.handle_tick();
+  if (reader_) reader_->handle_tick();
+  if (chunk_start_time_ &&
+      context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
+    append_chunk();
+  }
+  if (reader_ && !skipping_ && encoded_.paused() && get_backlog() <= kCaughtUpBacklog) {
+    encoded_.set_paused(false);
+    append_chunk();
+    context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
+  }
+  send_checkpoint();
+  submit_jobs();
+}
+
+void Primary::submit_jobs() {
+  while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
+         writer_.get_status() == log::Writer::Status::kLeading) {
+    std::optional<pb::Record> record = reader_->pop_record();
+    if (!record) {
+      // Replicas trim the source rendition's frames only after a successor has consumed them.
+      const std::optional<LogIndex> restart_index = reader_->get_restart_index();
+      if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
+      return;
+    }
+    if (record->has_frame()) fps_ = record->state().frames().fps();
+    if (!skipping_) {
+      submit_job(std::move(*record));
+    } else if (record->state().frames().segment_frame_count() == 0) {
+      begin_generation(*record);
+    }
+  }
+}
+
+void Primary::submit_job(pb::Record record) {
+  const pb::FrameState& input = record.state().frames();
+  codec::EncoderJob encoder_job;
+  submitted_.set_input_index(record.index());
+  if (record.has_frame()) {
+    encoder_job.frame = {input.session_id(), input.next_frame_index() - 1, input.fps(),
+                         submitted_.next_sequence(),
+                         std::move(*record.mutable_frame()->mutable_payload())};
+    submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
+    submitted_.set_segment_duration_us(submitted_.segment_frame_count() * kMicrosecondsPerSecond /
+                                       input.fps());
+    submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
+  }
+  Job job{.has_frame = record.has_frame()};
+  if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
+      (record.has_frame() || !has_defect("no_final_segment"))) {
+    encoder_job.ends_segment = true;
+    job.segment_duration_us = submitted_.segment_duration_us();
+    submitted_.set_next_sequence(submitted_.next_sequence() + 1);
+    submitted_.set_segment_frame_count(0);
+    submitted_.set_segment_duration_us(0);
+  }
+  job.checkpoint = submitted_;
+  job.runs_encoder = encoder_job.frame || encoder_job.ends_segment;
+  jobs_.push_back(std::move(job));
+  if (jobs_.back().runs_encoder) {
+    if (encoder_id_ == 0) start_encoder();
+    context_.emit(RunEncoder{encoder_id_, std::move(encoder_job)});
+  } else if (jobs_.size() == 1) {
+    complete_job({});
+  }
+}
+
+void Primary::start_encoder() {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  encoder_id_ = context_.generate_token();
+  context_.emit(
+      StartEncoder{encoder_id_,
+                   {.channel = config.name(),
+                    .rendition = format_rendition_name(get_config().name(), encoded_.generation()),
+                    .bitrate_bps = get_config().bitrate_bps(),
+                    .cpu_us_per_frame = get_config().cpu_us_per_frame(),
+                    .salt = config.divergent() ? context_.generate_token() : 0,
+                    .state = encoded_.encoder_state()}});
+}
+
+void Primary::handle_encoder_result(EncoderFinished result) {
+  if (!result.error.empty()) {
+    context_.report({.severity = Severity::kWarning,
+                     .name = "encoder_failed",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .detail = result.error});
+    failed_ = true;
+    return stop();
+  }
+  complete_job(std::move(result.output));
+  while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
+  submit_jobs();
+}
+
+void Primary::complete_job(codec::EncoderOutput output) {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  job.checkpoint.set_paused(encoded_.paused());
+  job.checkpoint.set_encoder_state(job.runs_encoder ? std::move(output.state)
+                                                    : encoded_.encoder_state());
+  encoded_ = std::move(job.checkpoint);
+  *chunk_.mutable_payload() += output.payload;
+  if (!chunk_start_time_) chunk_start_time_ = context_.get_time();
+  if (job.has_frame) {
+    ++chunk_frame_count_;
+    encoded_cost_ += std::chrono::microseconds(get_config().cpu_us_per_frame());
+  }
+  if (job.segment_duration_us) {
+    chunk_.set_ends_segment(true);
+    chunk_.set_segment_prefix(std::move(output.segment_prefix));
+    chunk_.set_segment_duration_us(*job.segment_duration_us);
+  }
+  if (chunk_.ends_segment() || chunk_.payload().size() >= kMaxChunkBytes ||
+      chunk_frame_count_ * Duration(1s) >= fps_ * context_.get_settings().chunk_duration) {
+    append_chunk();
+  }
+}
+
+void Primary::append_chunk() {
+  if (has_defect("zombie_primary")) offer_stale_segment(chunk_);
+  pb::Record record;
+  *record.mutable_state()->mutable_checkpoint() = encoded_;
+  *record.mutable_chunk() = std::exchange(chunk_, {});
+  chunk_start_time_.reset();
+  chunk_frame_count_ = 0;
+  writer_.append(std::move(record));
+}
+
+void Primary::send_checkpoint() {
+  const pb::LogState* state = writer_.find_committed_state();
+  if (state == nullptr) return;
+  if (std::exchange(announced_sequence_, state->checkpoint().next_sequence()) !=
+      state->checkpoint().next_sequence()) {
+    checkpoint_throttle_.reset();
+  }
+  if (!checkpoint_throttle_.try_acquire(context_.get_time(), kCheckpointInterval)) return;
+  pb::Message message = context_.create_message(log_id_);
+  *message.mutable_log()->mutable_standby_checkpoint() = state->checkpoint();
+  for (const NodeId& standby : get_config().candidates()) {
+    if (standby != context_.get_node_id()) context_.send(standby, message);
+  }
+}
+
+void Primary::pause() {
+  stop();
+  encoded_.set_paused(true);
+  append_chunk();
+}
+
+void Primary::resume() {
+  if (get_backlog() > kMaxResumeBacklog) {
+    skip_to_live_edge(frame_commit_index_ + 1);
+  } else {
+    read_from(encoded_.input_index() + 1);
+  }
+}
+
+void Primary::skip_to_live_edge(LogIndex next_index) {
+  pause();
+  skipping_ = true;
+  read_from(next_index);
+}
+
+void Primary::begin_generation(const pb::Record& boundary) {
+  skipping_ = false;
+  pb::Checkpoint checkpoint;
+  checkpoint.set_generation(encoded_.generation() + 1);
+  checkpoint.set_input_index(boundary.index());
+  checkpoint.set_next_sequence(boundary.state().frames().next_sequence());
+  submitted_ = encoded_ = checkpoint;
+  append_chunk();
+  context_.report({.name = "rendition_resumed",
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .sequence = checkpoint.next_sequence(),
+                   .detail = format_rendition_name(get_config().name(), checkpoint.generation())});
+}
+
+void Primary::stop() {
+  if (encoder_id_ != 0) context_.emit(StopEncoder{std::exchange(encoder_id_, 0)});
+  if (reader_) reader_->unsubscribe();
+  reader_.reset();
+  jobs_.clear();
+  submitted_ = encoded_;
+  skipping_ = false;
+}
+
+Duration Primary::get_backlog() const {
+  const LogIndex frame_count =
+      frame_commit_index_ - std::min(frame_commit_index_, encoded_.input_index());
+  return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
+}
+
+double Primary::get_required_cores() const {
+  if (context_.get_time() - frame_commit_time_ > kOffAirTimeout) return 0;
+  return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
+}
+
+// Test builds only: offers the version of a deposed primary to every delivery node.
+void Primary::offer_stale_segment(const pb::Chunk& chunk) {
+  test_segment_body_ += chunk.payload();
+  if (!chunk.ends_segment()) return;
+  pb::Segment segment;
+  segment.set_body(chunk.segment_prefix() + std::exchange(test_segment_body_, {}));
+  pb::SegmentInfo& info = *segment.mutable_info();
+  info.set_sequence(encoded_.next_sequence() - 1);
+  info.set_epoch(writer_.get_epoch());
+  info.set_duration_us(chunk.segment_duration_us());
+  info.set_size(segment.body().size());
+  info.set_digest(compute_digest(segment.body()));
+  context_.report({.name = "segment_encoded",
+                   .log_id = log_id_,
+                   .epoch = info.epoch(),
+                   .sequence = info.sequence(),
+                   .detail = encode_hex(info.digest())});
+  if (!writer_.has_seen_higher_epoch()) return;
+  pb::LiveEdge live_edge;
+  live_edge.set_log_index(std::numeric_limits<LogIndex>::max());
+  live_edge.set_epoch(info.epoch());
+  live_edge.set_next_sequence(encoded_.next_sequence());
+  *live_edge.add_window() = info;
+  pb::Message message = context_.create_message(log_id_);
+  *message.mutable_delivery() = delivery::create_push_message(live_edge, segment);
+  for (const auto& [node_id, node] : context_.get_directory().get_nodes()) {
+    context_.send(node_id, message, Lane::kBulk);
+  }
+}
+
+}  // namespace vmesh::transcode

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/inputs.h"
+#include "log/frame_reader.h"
+#include "log/writer.h"
+
+namespace vmesh::transcode {
+
+// The holder of one epoch of a rendition: it reads committed frames, runs the encoder, and appends
+// the output in chunks. Each chunk carries the checkpoint after it, so they commit atomically.
+class Primary {
+ public:
+  Primary(Context& context, LogId log_id, const log::Grant& grant);
+  Primary(const Primary&) = delete;
+  Primary& operator=(const Primary&) = delete;
+
+  void handle_message(const NodeId& source, pb::Message message);
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                              const pb::Heartbeat::Lease& lease);
+  void handle_encoder_result(EncoderFinished result);
+  void handle_tick();
+
+  // Commits a pause. The primary keeps its lease, and stops encoding.
+  void pause();
+  // Backfills after a short pause, and starts a new generation after a long one.
+  void resume();
+  // Stops the encoder and the reader. Call before destruction.
+  void stop();
+
+  [[nodiscard]] log::Writer& get_writer() { return writer_; }
+  [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
+  [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
+  [[nodiscard]] bool is_running() const { return reader_.has_value(); }
+  [[nodiscard]] bool is_encoding() const { return !jobs_.empty(); }
+  [[nodiscard]] bool has_failed() const { return failed_; }
+  // Media time of the committed frames that have not been encoded.
+  [[nodiscard]] Duration get_backlog() const;
+  // Cores that encoding in real time takes. 0 while no frames arrive.
+  [[nodiscard]] double get_required_cores() const;
+  // CPU time of all frames encoded so far, at the configured cost.
+  [[nodiscard]] Duration get_encoded_cost() const { return encoded_cost_; }
+
+ private:
+  // An input record that the encoder is working on.
+  struct Job {
+    pb::Checkpoint checkpoint;  // After the record, without encoder_state.
+    bool runs_encoder = false;
+    bool has_frame = false;
+    std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
+  };
+
+  [[nodiscard]] const pb::RenditionConfig& get_config() const;
+  void read_from(LogIndex next_index);
+  void skip_to_live_edge(LogIndex next_index);
+  void submit_jobs();
+  void submit_job(pb::Record record);
+  void begin_generation(const pb::Record& boundary);
+  void start_encoder();
+  void complete_job(codec::EncoderOutput output);
+  void append_chunk();
+  void send_checkpoint();
+  void offer_stale_segment(const pb::Chunk& chunk);
+
+  Context& context_;
+  LogId log_id_;
+  log::Writer writer_;
+  NodeId frame_source_;
+  std::optional<log::FrameReader> reader_;
+  EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
+  bool skipping_ = false;     // Discarding frames up to the next segment boundary.
+  bool failed_ = false;
+  pb::Checkpoint submitted_;  // After the last job.
+  pb::Checkpoint encoded_;    // After the last completed job.
+  std::deque<Job> jobs_;
+  pb::Chunk chunk_;  // Output that has not been appended.
+  std::optional<MonotonicTime> chunk_start_time_;
+  std::uint32_t chunk_frame_count_ = 0;
+  Sequence announced_sequence_ = 0;  // Of the last checkpoint sent to the standbys.
+  Throttle checkpoint_throttle_;
+  LogIndex frame_commit_index_ = 0;
+  MonotonicTime frame_commit_time_ = kDistantPast;
+  std::uint32_t fps_;
+  Duration encoded_cost_{};
+  std::string test_segment_body_;  // Only under the zombie_primary defect.
+};
+
+}  // namespace vmesh::transcode

@@ -1,0 +1,88 @@
+#include "transcode/transcode_service.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+
+namespace vmesh::transcode {
+
+void TranscodeService::handle_channel_change(ChannelId channel_id) {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  const auto is_candidate = [&](LogNumber number) {
+    return config != nullptr &&
+           contains_node(get_rendition(*config, number).candidates(), context_.get_node_id());
+  };
+  auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
+  while (entry != transcoders_.end() && entry->first.channel_id == channel_id) {
+    if (is_candidate(entry->first.number)) {
+      ++entry;
+    } else {
+      entry->second.release("reassigned");
+      entry = transcoders_.erase(entry);
+    }
+  }
+  for (LogNumber number = kSourceLog; config != nullptr && number < get_log_count(*config);
+       ++number) {
+    const LogId log_id{channel_id, number};
+    if (is_candidate(number)) transcoders_.try_emplace(log_id, context_, log_id);
+  }
+}
+
+void TranscodeService::handle_message(const NodeId& source, pb::Message message) {
+  const auto transcoder = transcoders_.find(get_log_id(message));
+  if (transcoder == transcoders_.end()) return;
+  const double spare_cores =
+      message.log().has_standby_checkpoint() ? governor_.get_spare_cores() : 0;
+  transcoder->second.handle_message(source, std::move(message), spare_cores);
+}
+
+void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                                              const pb::Heartbeat::Lease& lease) {
+  const auto transcoder = transcoders_.find({lease.channel_id(), lease.log_number()});
+  if (transcoder == transcoders_.end()) return;
+  if (Primary* primary = transcoder->second.find_primary()) {
+    primary->handle_heartbeat_reply(source, send_time, lease);
+  }
+}
+
+void TranscodeService::handle_encoder_result(EncoderFinished result) {
+  for (auto& [log_id, transcoder] : transcoders_) {
+    Primary* primary = transcoder.find_primary();
+    if (primary != nullptr && primary->get_encoder_id() == result.encoder_id) {
+      return primary->handle_encoder_result(std::move(result));
+    }
+  }
+}
+
+void TranscodeService::handle_tick() {
+  for (auto& [log_id, transcoder] : transcoders_) transcoder.handle_tick();
+  governor_.handle_tick();
+}
+
+void TranscodeService::add_heartbeats(log::HeartbeatBatch& batch) const {
+  for (const auto& [log_id, transcoder] : transcoders_) {
+    if (const Primary* primary = transcoder.find_primary())
+      primary->get_writer().add_heartbeats(batch);
+  }
+}
+
+bool TranscodeService::is_busy() const {
+  return std::ranges::any_of(transcoders_,
+                             [](const auto& entry) { return entry.second.is_busy(); });
+}
+
+void TranscodeService::fill_report(pb::NodeReport& report) const {
+  for (const auto& [log_id, transcoder] : transcoders_) {
+    const Primary* primary = transcoder.find_primary();
+    if (primary == nullptr) continue;
+    pb::PrimaryReport& entry = *report.add_primaries();
+    entry.set_channel_id(log_id.channel_id);
+    entry.set_log_number(log_id.number);
+    entry.set_epoch(primary->get_writer().get_epoch());
+    entry.set_paused(!primary->is_running());
+    entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
+  }
+  report.set_cpu_overloaded(governor_.is_starved() || governor_.get_spare_cores() < 0);
+}
+
+}  // namespace vmesh::transcode

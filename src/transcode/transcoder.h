@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "transcode/primary.h"
+
+namespace vmesh::transcode {
+
+// A node's role in one rendition: a warm standby, which becomes the primary when the replicas wake
+// it, and a standby again when it loses the lease. No controller takes part.
+class Transcoder {
+ public:
+  Transcoder(Context& context, LogId log_id);
+
+  // `spare_cores` is what this node offers to the primary as a standby.
+  void handle_message(const NodeId& source, pb::Message message, double spare_cores);
+  void handle_tick();
+
+  // Stops being the primary, if it is. `successor` is woken first.
+  void release(std::string_view cause, const NodeId& successor = {});
+
+  // Returns null on a standby.
+  [[nodiscard]] Primary* find_primary() const { return primary_.get(); }
+  [[nodiscard]] bool is_busy() const { return primary_ || candidate_->is_requesting(); }
+  // Returns the first standby that recently offered at least `cores`.
+  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
+  [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
+
+ private:
+  struct StandbyOffer {
+    double spare_cores = 0;
+    MonotonicTime time;
+  };
+
+  void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
+                         double spare_cores);
+  void become_standby();
+
+  Context& context_;
+  LogId log_id_;
+  std::optional<log::Candidate> candidate_;  // Invariant: set exactly while primary_ is null.
+  std::unique_ptr<Primary> primary_;
+  MonotonicTime acquisition_time_ = kDistantPast;
+  pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
+  std::map<NodeId, StandbyOffer> offers_;
+  Throttle connection_throttle_;
+};
+
+}  // namespace vmesh::transcode
