@@ -1,0 +1,199 @@
+"""Each kind of violation in a constructed history must fail the run."""
+
+import pytest
+from history_builder import HistoryBuilder
+
+from vmesh_bench.report import INFINITE
+from vmesh_bench.scenario import PASS_KEYS
+
+STREAM = {"channel": "a", "rendition": "720p", "host": "h7"}
+INGEST = {"channel": "a", "session_id": ord("a"), "host": "h1"}
+
+
+def update_record(record_type, **fields):
+    return lambda history: history.find_record(record_type).update(fields)
+
+
+def copy_record(record_type, **fields):
+    return lambda history: history.records.append(history.find_record(record_type) | fields)
+
+
+def add_record(record_type, **fields):
+    return lambda history: history.add_record(record_type, 20, **fields)
+
+
+def add_failure(request, status, **fields):
+    return lambda history: history.add_failure(request, status, **fields)
+
+
+def update_session(**fields):
+    return lambda history: history.find_records("session")[0].update(fields)
+
+
+def remove_segment(rendition, sequence):
+    def damage(history):
+        for record_type in ("entry", "arrival", "body", "segment"):
+            history.remove_records(record_type, channel="a", rendition=rendition, sequence=sequence)
+
+    return damage
+
+
+def add_moves(for_s, nodes, times=1, channel="a", renditions=("720p",)):
+    def damage(history):
+        history.add_fault(10, for_s, times=times)
+        for rendition in renditions:
+            for index, node in enumerate(nodes):
+                history.add_lease(11 + 5 * index, node, index + 2, channel, rendition)
+
+    return damage
+
+
+def delay_after_recovery(history):
+    history.add_fault(4, 1)
+    history.delay_arrivals(21, 23.5)
+
+
+def move_during_surge(history):
+    history.document["surges"] = [{"channel": "g/0", "viewer_group": "fan", "add": 1}]
+    history.add_lease(11, "n7", 2)
+
+
+DAMAGES = {
+    "P1 listed before the second copy": update_record("segment_saved", time_s=13),
+    "P1 two copies on one node": update_record("segment_saved", node="n3"),
+    "P2 served before saved": update_record("body", time_s=11),
+    "P2 future segment served": add_record(
+        "bad_input", mode="future_segment", node="n1", request="x", outcome="200", is_refused=False
+    ),
+    "P3 early expiry": add_failure("segment", 410),
+    "P3 unavailable for 4 s": add_record("unavailable", sequence=1, status=503, **STREAM),
+    "P4 missing number": remove_segment("720p", 5),
+    "P4 skipped frames": update_record("segment", first_frame_index=360),
+    "P4 wrong URI": update_record("entry", uri="6.seg"),
+    "P5 two versions": copy_record("body", hash=99),
+    "P6 wrong bytes": update_record("segment", verdict="wrong_bytes"),
+    "P6 forked state": update_record("segment", initial_state="other"),
+    "P6 unverified body": update_record("body", hash=99),
+    "P6 unframed body": add_failure("segment", -2),
+    "P7 repeated frames": update_record("segment", first_frame_index=0),
+    "P7 acknowledged frames missing": remove_segment("source", 19),
+    "P7 last GOP cut short": lambda h: h.find_record("segment", 19, "source").update(frame_count=9),
+    "P7 acknowledgement regresses": add_record(
+        "ingest", event="acknowledgement_out_of_range", minimum=9, maximum=9, **INGEST
+    ),
+    "P8 end falls": add_record("playlist_step", to=[0, 4], **{"from": [0, 5]}, **STREAM),
+    "P8 start falls": add_record("playlist_step", to=[0, 6], **{"from": [1, 5]}, **STREAM),
+    "P8 entries differ": copy_record("entry", duration_s=1),
+    "P8 playlist disappears": add_failure("playlist", 404),
+    "P9 stall": lambda history: history.delay_arrivals(11, 14.5),
+    "P9 last segment never arrives": remove_segment("720p", 19),
+    "P10 refusal without Retry-After": add_failure("join", 503),
+    "P10 reset": add_failure("join", 0),
+    "P10 hang": add_failure("join", -1, duration_s=2.1),
+    "P10 lowest withdrawn": add_record("offer", channel="a", renditions=["source", "720p"]),
+    "P11 two holders": lambda history: history.add_lease(9, "n2", 1),
+    "P11 epoch falls": lambda history: history.add_lease(9, "n1", 0),
+    "P12 standby beside the primary": update_record("checkpoint_received", node="n1"),
+    "P13 slow acknowledgement": update_session(acknowledgement_delays_ms=[1100] + [5] * 19),
+    "P13 no acknowledgement": update_session(outcome="unfinished", acknowledged_count=600),
+    "P14 no catch-up": delay_after_recovery,
+    "P15 refusal when idle": add_failure("join", 503, code="overloaded", has_retry_after=True),
+    "P15 withdrawal when idle": add_record("offer", channel="a", renditions=["source", "360p"]),
+    "P16 surge moves a lease": move_during_surge,
+    "P17 bystander moves": add_moves(2, ["n5"], channel="b"),
+    "P17 storm": add_moves(2, ["n2"], renditions=("source", "720p", "480p")),
+    "P18 short outage moves a lease": add_moves(0.5, ["n2"]),
+    "P18 churn": add_moves(2, ["n2", "n1", "n2"], times=3),
+    "P20 unaligned renditions": update_record("segment", frame_count=30),
+    "P20 discontinuity within a session": update_record("entry", discontinuity=1),
+    "P20 target duration changes": update_record("entry", target_duration_s=3),
+    "P21 resume point below served frames": add_record(
+        "ingest", event="ready", next_frame_index=60, **INGEST
+    ),
+    "P21 first publisher not fenced": update_session(ending="fenced", outcome="vanished"),
+    "crash of a node": add_record("unexpected_exit", process="n1"),
+}
+
+
+@pytest.fixture
+def history():
+    return HistoryBuilder()
+
+
+def test_faultless_history_passes_and_has_every_measure(history):
+    report = history.create_report()
+    assert report["violations"] == []
+    assert report["passed"]
+    assert tuple(report["measured"]) == PASS_KEYS
+    assert report["measured"]["steady_delay_p99_ms"] == pytest.approx(20)
+
+
+@pytest.mark.parametrize("name", DAMAGES)
+def test_damaged_history_violates_promise(history, name):
+    DAMAGES[name](history)
+    report = history.create_report()
+    assert name.split()[0] in report["violation_counts"]
+    assert report["valid"] and not report["passed"]
+
+
+def test_unrepaired_loss_violates_repair_promise():
+    history = HistoryBuilder(duration_s=130)
+    history.add_fault(5, None, kind="power_loss")
+    assert history.create_report()["violation_counts"] == {"P19": 1}
+
+
+def test_failover_is_measured_apart_from_steady_delay(history):
+    add_moves(2, ["n7"])(history)
+    history.delay_arrivals(10, 13.5)
+    report = history.create_report()
+    assert report["passed"]
+    assert report["measured"]["failover_delay_p99_ms"] == pytest.approx(1533.3, abs=0.1)
+    assert report["measured"]["max_recovery_s"] == pytest.approx(3.513, abs=0.001)
+    assert report["measured"]["steady_delay_p99_ms"] == pytest.approx(20)
+    assert report["measured"]["max_moves_per_rendition"] == 1
+    assert report["faults"][0]["takeovers"] == {"c7": 1}
+
+
+@pytest.mark.parametrize(
+    ("liveness", "arrival_s", "expected"),
+    [("after_heal", 23, True), ("after_heal", 24.5, False), ("bounded", 23, False)],
+)
+def test_recovery_is_timed_from_heal_only_when_requested(history, liveness, arrival_s, expected):
+    history.add_fault(10, 10, liveness=liveness)
+    history.delay_arrivals(10, arrival_s)
+    assert history.create_report()["passed"] == expected
+
+
+def test_missing_segments_have_infinite_delay(history):
+    remove_segment("720p", 18)(history)
+    remove_segment("720p", 19)(history)
+    assert history.create_report()["measured"]["steady_delay_p99_ms"] == INFINITE
+
+
+def test_experience_measures_exclude_startup_within_limit(history):
+    history.document["pass"] |= {"startup_p99_ms": 1000, "min_watch_pct": 95}
+    counts = {"session_count": 4, "refused_session_count": 1}
+    times = {"requested_s": 101, "played_s": 90, "stalled_s": 10}
+    experience = counts | times | {"played_bits": 3, "preferred_bits": 4}
+    totals = dict.fromkeys(("playlist_count", "segment_count", "segment_bytes"), 0)
+    history.add_record("interval", 1, groups={"fan": experience}, **totals)
+    history.add_record("startup", 1, group="fan", is_admitted=True, histogram_us=[[500_000, 2]])
+    report = history.create_report()
+    expected = {"startup_p99_ms": 500, "max_rebuffer_pct": 10, "min_watch_pct": 90}
+    expected |= {"min_bitrate_pct": 75, "max_refused_pct": 25}
+    assert expected.items() <= report["measured"].items()
+    assert report["failed_limits"] == ["min_watch_pct=90, expected at least 95"]
+
+
+@pytest.mark.parametrize("reason", ["late", "fired 0 of 1", "processes finished", "onsets.json"])
+def test_run_is_invalid_when_harness_fell_short(history, reason):
+    history.add_fault(10, 1)
+    if reason == "late":
+        history.document["pass"]["steady_delay_p99_ms"] = 9
+    elif reason == "onsets.json":
+        history.find_records("fault")[0]["is_external"] = True
+    else:
+        history.remove_records("summary" if "finished" in reason else "fault")
+    report = history.create_report()
+    assert not report["valid"] and not report["passed"]
+    assert reason in report["invalid_reasons"][0]

@@ -1,0 +1,48 @@
+"""Runs vmesh-bench against the real program."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from support.waiting import wait_until
+
+SMOKE_SCENARIO = Path(__file__).resolve().parents[2] / "scenarios" / "smoke.json"
+
+
+def start_bench(vmesh, tmp_path, *arguments):
+    (tmp_path / "temporary").mkdir(exist_ok=True)
+    environment = vmesh.environment | {"TMPDIR": str(tmp_path / "temporary")}
+    argv = [vmesh.path.parent / "vmesh-bench", *arguments]
+    pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    vmesh.children.append(subprocess.Popen(argv, env=environment, **pipes))
+    return vmesh.children[-1]
+
+
+def test_smoke_scenario_passes_and_is_checked_again_offline(vmesh, tmp_path):
+    output = tmp_path / "output"
+    vmesh.wait_for_command(start_bench(vmesh, tmp_path, "run", SMOKE_SCENARIO, "--out", output))
+    report = json.loads((output / "report.json").read_text())
+    assert report["valid"] and report["passed"]
+    assert report["faults"][0]["move_count"] > 0
+    assert report["load"]["segment_response_count"] > report["load"]["recomputed_segment_count"] > 0
+    assert (output / "timeline.png").exists()
+    assert list((tmp_path / "temporary").iterdir()) == []
+
+    vmesh.wait_for_command(start_bench(vmesh, tmp_path, "check", output))
+    assert json.loads((output / "report.json").read_text()) == report
+
+
+def test_sigterm_stops_cluster_and_marks_run_invalid(vmesh, tmp_path):
+    output = tmp_path / "output"
+    bench = start_bench(vmesh, tmp_path, "run", SMOKE_SCENARIO, "--out", output)
+    wait_until(lambda: list(output.glob("history/*-load-*")), "the load generator", timeout_s=120)
+    manifest = json.loads(next(tmp_path.glob("temporary/*/cluster/cluster.json")).read_text())
+    bench.send_signal(signal.SIGTERM)
+    vmesh.wait_for_command(bench, expected_status=1)
+
+    report = json.loads((output / "report.json").read_text())
+    assert "interrupted by SIGTERM" in report["invalid_reasons"]
+    assert list((tmp_path / "temporary").iterdir()) == []
+    assert not any(os.path.exists(f"/proc/{item['pid']}/exe") for item in manifest["processes"])

@@ -1,0 +1,26 @@
+# The load generator links nothing from src/: it checks the product from outside.
+file(GLOB load_sources CONFIGURE_DEPENDS load/*.cc)
+list(FILTER load_sources EXCLUDE REGEX "/main\\.cc$")
+add_library(vmesh_load_library STATIC ${load_sources})
+target_include_directories(vmesh_load_library PUBLIC load)
+target_link_libraries(vmesh_load_library PUBLIC
+  Boost::headers fmt::fmt http_parser nlohmann_json::nlohmann_json OpenSSL::Crypto
+  Threads::Threads xxhash)
+
+add_executable(vmesh-load load/main.cc)
+target_link_libraries(vmesh-load vmesh_load_library)
+
+# vmesh-bench is the Python package as one executable archive.
+file(GLOB python_sources CONFIGURE_DEPENDS vmesh_bench/*.py)
+set(archive ${CMAKE_BINARY_DIR}/vmesh-bench)
+set(staging_directory ${CMAKE_CURRENT_BINARY_DIR}/archive)
+add_custom_command(
+  OUTPUT ${archive}
+  COMMAND ${CMAKE_COMMAND} -E rm -rf ${staging_directory}
+  COMMAND ${CMAKE_COMMAND} -E make_directory ${staging_directory}/vmesh_bench
+  COMMAND ${CMAKE_COMMAND} -E copy ${python_sources} ${staging_directory}/vmesh_bench
+  COMMAND /usr/bin/python3 -m zipapp ${staging_directory} --main vmesh_bench.cli:main
+          --python /usr/bin/python3 --output ${archive}
+  DEPENDS ${python_sources} vmesh-load
+  COMMENT "Archiving vmesh-bench")
+add_custom_target(vmesh_bench ALL DEPENDS ${archive})

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "event_loop.h"
+#include "history.h"
+#include "plan.h"
+
+namespace vmesh::bench {
+
+// What every client of one process shares. All referents outlive the clients.
+struct Context {
+  const Plan& plan;
+  EventLoop& loop;
+  History& history;
+
+  // Returns a random node, outside the cabinet of the node at `avoided_host` if there is one.
+  [[nodiscard]] const NodePlan& draw_node(std::string_view avoided_host = {}) const {
+    const auto avoided = avoided_host.empty()
+                             ? plan.nodes.end()
+                             : std::ranges::find(plan.nodes, avoided_host, &NodePlan::host);
+    constexpr int kMaxDrawCount = 64;
+    for (int draw_count = 1;; ++draw_count) {
+      const NodePlan& node = plan.nodes[loop.draw_index(plan.nodes.size())];
+      if (avoided == plan.nodes.end() || node.cabinet != avoided->cabinet) return node;
+      if (draw_count == kMaxDrawCount) return node;
+    }
+  }
+};
+
+[[nodiscard]] inline Url create_channel_url(const NodePlan& node, const ChannelPlan& channel,
+                                            const std::string& path, const std::string& query) {
+  return {{node.host, node.http_port}, "/live/" + channel.name + "/" + path, query};
+}
+
+}  // namespace vmesh::bench

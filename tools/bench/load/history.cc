@@ -1,0 +1,167 @@
+#include "history.h"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <utility>
+
+namespace vmesh::bench {
+namespace {
+
+using nlohmann::json;
+
+std::string get_error_code(const HttpResponse& response) {
+  const json body = json::parse(response.body, nullptr, false);
+  return body.contains("code") && body["code"].is_string() ? body["code"].get<std::string>() : "";
+}
+
+}  // namespace
+
+History::History(EventLoop& loop, const Plan& plan)
+    : loop_(loop), plan_(plan), interval_timer_(loop, [this] { write_interval(); }) {
+  file_.exceptions(std::ios::failbit | std::ios::badbit);
+  file_.open(plan.history_path);
+  interval_timer_.schedule_at(1);
+}
+
+void History::write_record(std::string_view type, json fields) {
+  fields["type"] = type;
+  if (!fields.contains("time_s")) fields["time_s"] = loop_.get_time();
+  const std::string line = fields.dump(-1, ' ', false, json::error_handler_t::replace);
+  const std::lock_guard lock(file_mutex_);
+  file_ << line << '\n';
+}
+
+Stream& History::get_stream(const std::string& channel, std::string_view rendition) {
+  Stream& stream = streams_[{channel, std::string(rendition)}];
+  if (stream.channel.empty()) stream = {.channel = channel, .rendition = std::string(rendition)};
+  return stream;
+}
+
+std::shared_ptr<const MediaPlaylist> History::record_playlist(Stream& stream,
+                                                              const HttpResponse& response,
+                                                              const MediaPlaylist* previous) {
+  const std::string& host = response.url.endpoint.host;
+  ++playlist_count_;
+  if (!stream.playlist || stream.playlist_hash != response.body_hash) {
+    std::optional<MediaPlaylist> playlist = parse_media_playlist(response.body);
+    if (!playlist) {
+      record_failure("any", "playlist", stream, -1,
+                     {.status = kStatusMalformed, .url = response.url});
+      return nullptr;
+    }
+    record_entries(stream, *playlist, host);
+    stream.playlist = std::make_shared<const MediaPlaylist>(std::move(*playlist));
+    stream.playlist_hash = response.body_hash;
+  }
+  if (previous != nullptr) {
+    const MediaPlaylist& current = *stream.playlist;
+    json& example = playlist_steps_[{current.first_sequence - previous->first_sequence,
+                                     current.get_end_sequence() - previous->get_end_sequence()}];
+    if (example.is_null()) {
+      example = {{"channel", stream.channel},
+                 {"rendition", stream.rendition},
+                 {"host", host},
+                 {"from", {previous->first_sequence, previous->get_end_sequence()}},
+                 {"to", {current.first_sequence, current.get_end_sequence()}}};
+      write_record("playlist_step", example);
+    }
+  }
+  return stream.playlist;
+}
+
+void History::record_entries(Stream& stream, const MediaPlaylist& playlist,
+                             const std::string& host) {
+  std::int64_t sequence = playlist.first_sequence;
+  for (const PlaylistEntry& entry : playlist.entries) {
+    const std::string path = entry.uri.substr(0, entry.uri.find('?'));
+    const std::string text = fmt::format("{} {} {} {}", path, entry.duration,
+                                         entry.discontinuity_sequence, playlist.target_duration);
+    if (stream.entries.emplace(sequence, XXH3_64bits(text.data(), text.size())).second) {
+      write_record("entry", {{"channel", stream.channel},
+                             {"rendition", stream.rendition},
+                             {"sequence", sequence},
+                             {"uri", path},
+                             {"duration_s", entry.duration},
+                             {"discontinuity", entry.discontinuity_sequence},
+                             {"target_duration_s", playlist.target_duration},
+                             {"host", host}});
+    }
+    ++sequence;
+  }
+}
+
+bool History::record_segment(Stream& stream, std::int64_t sequence, const HttpResponse& response) {
+  ++segment_count_;
+  segment_bytes_ += response.body_size;
+  traffic_[stream.channel][response.url.endpoint.host] += response.body_size;
+  if (!stream.bodies.emplace(sequence, response.body_hash).second) return false;
+  write_record("body", {{"channel", stream.channel},
+                        {"rendition", stream.rendition},
+                        {"sequence", sequence},
+                        {"hash", response.body_hash},
+                        {"host", response.url.endpoint.host}});
+  return true;
+}
+
+void History::record_failure(const std::string& client, std::string_view request,
+                             const Stream& stream, std::int64_t sequence,
+                             const HttpResponse& response) {
+  FailureSummary& summary = failures_[{client, request, stream.channel, stream.rendition, sequence,
+                                       response.url.endpoint.host, response.status,
+                                       get_error_code(response), response.retry_after >= 0}];
+  ++summary.count;
+  summary.time = std::max(summary.time, response.start_time);
+  summary.max_duration = std::max(summary.max_duration, loop_.get_time() - response.start_time);
+}
+
+void History::record_startup(const std::string& group, bool is_admitted, Seconds duration) {
+  startups_[{group, is_admitted}].add_sample(duration);
+}
+
+void History::write_interval() {
+  for (const auto& [key, summary] : std::exchange(failures_, {})) {
+    const auto& [client, request, channel, rendition, sequence, host, status, code, retry] = key;
+    write_record("failure", {{"time_s", summary.time},
+                             {"client", client},
+                             {"request", request},
+                             {"channel", channel},
+                             {"rendition", rendition},
+                             {"sequence", sequence},
+                             {"host", host},
+                             {"status", status},
+                             {"code", code},
+                             {"has_retry_after", retry},
+                             {"count", summary.count},
+                             {"duration_s", summary.max_duration}});
+  }
+  write_record("interval", {{"groups", std::exchange(experiences_, {})},
+                            {"playlist_count", std::exchange(playlist_count_, 0)},
+                            {"segment_count", std::exchange(segment_count_, 0)},
+                            {"segment_bytes", std::exchange(segment_bytes_, 0)}});
+  const Seconds second = std::floor(loop_.get_time());
+  if (std::fmod(second, kSegmentDuration) == 0) write_traffic();
+  interval_timer_.schedule_at(second + 1);
+}
+
+// The runner reads this file to resolve the delivery role.
+void History::write_traffic() {
+  if (plan_.traffic_path.empty() || traffic_.empty()) return traffic_.clear();
+  const std::string temporary_path = plan_.traffic_path + ".new";
+  std::ofstream(temporary_path) << json(std::exchange(traffic_, {}));
+  std::filesystem::rename(temporary_path, plan_.traffic_path);
+}
+
+void History::finish() {
+  write_interval();
+  for (const auto& [key, histogram] : startups_) {
+    write_record("startup", {{"group", key.first},
+                             {"is_admitted", key.second},
+                             {"histogram_us", histogram.get_buckets()}});
+  }
+  write_record("summary", {{"lateness_us", loop_.get_lateness().get_buckets()},
+                           {"has_viewers", !plan_.audiences.empty()}});
+  file_.close();
+}
+
+}  // namespace vmesh::bench

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <fstream>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <tuple>
+#include <unordered_map>
+
+#include "http_client.h"
+#include "plan.h"
+#include "playlist.h"
+
+namespace vmesh::bench {
+
+// What one viewer group experienced in one second.
+struct Experience {
+  std::uint64_t session_count = 0;
+  std::uint64_t refused_session_count = 0;
+  Seconds requested_s = 0;
+  Seconds played_s = 0;
+  Seconds stalled_s = 0;
+  double played_bits = 0;
+  double preferred_bits = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Experience, session_count, refused_session_count, requested_s,
+                                   played_s, stalled_s, played_bits, preferred_bits)
+
+// A rendition under one of its names, and the distinct observations already written for it.
+struct Stream {
+  std::string channel;
+  std::string rendition;
+  std::set<std::pair<std::int64_t, std::uint64_t>> bodies;   // (sequence, hash)
+  std::set<std::pair<std::int64_t, std::uint64_t>> entries;  // (sequence, hash of the entry)
+  std::uint64_t playlist_hash = 0;
+  std::shared_ptr<const MediaPlaylist> playlist;  // The parsed form of playlist_hash.
+};
+
+// Writes the client history as JSON lines (docs/scenarios.md). Identical observations are written
+// once. Only write_record is thread-safe.
+class History {
+ public:
+  History(EventLoop& loop, const Plan& plan);
+
+  void write_record(std::string_view type, nlohmann::json fields);
+
+  // The reference stays valid for the life of the history.
+  Stream& get_stream(const std::string& channel, std::string_view rendition);
+  // Returns the playlist of a 200 response, or null after recording that it is malformed.
+  // `previous` is the last playlist that the same client received for `stream`, if any.
+  std::shared_ptr<const MediaPlaylist> record_playlist(Stream& stream, const HttpResponse& response,
+                                                       const MediaPlaylist* previous);
+  // Returns true if this process has not seen this body for `sequence` before.
+  bool record_segment(Stream& stream, std::int64_t sequence, const HttpResponse& response);
+  // `request` is "join", "playlist" or "segment". `client` is a viewer group or "probe".
+  void record_failure(const std::string& client, std::string_view request, const Stream& stream,
+                      std::int64_t sequence, const HttpResponse& response);
+  // `is_admitted` is false if the viewer left before its first segment.
+  void record_startup(const std::string& group, bool is_admitted, Seconds duration);
+  Experience& get_experience(const std::string& group) { return experiences_[group]; }
+
+  // Writes the summary record, whose presence marks the history as complete.
+  void finish();
+
+ private:
+  using FailureKey = std::tuple<std::string, std::string_view, std::string, std::string,
+                                std::int64_t, std::string, int, std::string, bool>;
+  struct FailureSummary {
+    std::uint64_t count = 0;
+    Seconds time = 0;
+    Seconds max_duration = 0;
+  };
+
+  void record_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
+  void write_interval();
+  void write_traffic();
+
+  EventLoop& loop_;
+  const Plan& plan_;
+  std::mutex file_mutex_;
+  std::ofstream file_;
+  Timer interval_timer_;
+  std::map<std::pair<std::string, std::string>, Stream> streams_;
+  std::map<FailureKey, FailureSummary> failures_;
+  std::map<std::string, Experience> experiences_;
+  std::map<std::string, std::map<std::string, std::uint64_t>> traffic_;  // Channel, host, bytes.
+  std::map<std::pair<std::int64_t, std::int64_t>, nlohmann::json> playlist_steps_;
+  std::map<std::pair<std::string, bool>, Histogram> startups_;
+  std::uint64_t playlist_count_ = 0;
+  std::uint64_t segment_count_ = 0;
+  std::uint64_t segment_bytes_ = 0;
+};
+
+}  // namespace vmesh::bench

@@ -1,0 +1,74 @@
+#include "playlist.h"
+
+#include <charconv>
+#include <cmath>
+
+namespace vmesh::bench {
+namespace {
+
+std::string_view consume_line(std::string_view& text) {
+  std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(text.size(), line.size() + 1));
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return line;
+}
+
+// Sets `value` if `line` is `tag` followed by a number.
+template <typename Number>
+void parse_tag(std::string_view line, std::string_view tag, Number& value) {
+  if (line.starts_with(tag)) std::from_chars(line.begin() + tag.size(), line.end(), value);
+}
+
+bool is_uri(std::string_view line) { return !line.empty() && !line.starts_with('#'); }
+
+}  // namespace
+
+Url MediaPlaylist::get_segment_url(const Url& playlist_url, std::int64_t sequence) const {
+  if (sequence >= first_sequence && sequence < get_end_sequence()) {
+    return playlist_url.resolve_reference(entries[sequence - first_sequence].uri);
+  }
+  Url url = playlist_url.resolve_reference(std::to_string(sequence) + ".seg");
+  url.query = playlist_url.query;
+  return url;
+}
+
+std::optional<MediaPlaylist> parse_media_playlist(std::string_view text) {
+  if (consume_line(text) != "#EXTM3U") return std::nullopt;
+  MediaPlaylist playlist;
+  PlaylistEntry entry;
+  while (!text.empty()) {
+    const std::string_view line = consume_line(text);
+    if (line == "#EXT-X-ENDLIST") return std::nullopt;
+    if (line == "#EXT-X-DISCONTINUITY") ++entry.discontinuity_sequence;
+    parse_tag(line, "#EXT-X-DISCONTINUITY-SEQUENCE:", entry.discontinuity_sequence);
+    parse_tag(line, "#EXT-X-MEDIA-SEQUENCE:", playlist.first_sequence);
+    parse_tag(line, "#EXT-X-TARGETDURATION:", playlist.target_duration);
+    parse_tag(line, "#EXTINF:", entry.duration);
+    if (!is_uri(line)) continue;
+    if (entry.duration <= 0 || std::llround(entry.duration) > playlist.target_duration) {
+      return std::nullopt;
+    }
+    entry.uri = line;
+    playlist.entries.push_back(entry);
+    entry.duration = 0;
+  }
+  if (playlist.target_duration <= 0) return std::nullopt;
+  return playlist;
+}
+
+std::vector<Url> parse_multivariant_playlist(std::string_view text, const Url& base) {
+  std::vector<Url> urls;
+  if (consume_line(text) != "#EXTM3U") return urls;
+  bool expects_uri = false;
+  while (!text.empty()) {
+    const std::string_view line = consume_line(text);
+    if (line.starts_with("#EXT-X-STREAM-INF:")) expects_uri = true;
+    if (!is_uri(line)) continue;
+    if (!expects_uri) return {};
+    urls.push_back(base.resolve_reference(line));
+    expects_uri = false;
+  }
+  return urls;
+}
+
+}  // namespace vmesh::bench

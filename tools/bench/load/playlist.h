@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "url.h"
+
+namespace vmesh::bench {
+
+struct PlaylistEntry {
+  std::string uri;
+  Seconds duration = 0;
+  // EXT-X-DISCONTINUITY-SEQUENCE plus the discontinuities up to this entry.
+  std::int64_t discontinuity_sequence = 0;
+};
+
+struct MediaPlaylist {
+  std::int64_t first_sequence = 0;
+  std::int64_t target_duration = 0;
+  std::vector<PlaylistEntry> entries;
+
+  // Returns one more than the last listed sequence.
+  [[nodiscard]] std::int64_t get_end_sequence() const {
+    return first_sequence + static_cast<std::int64_t>(entries.size());
+  }
+  // Returns the listed URL of segment `sequence`, or its conventional URL if it is not listed.
+  [[nodiscard]] Url get_segment_url(const Url& playlist_url, std::int64_t sequence) const;
+};
+
+// Returns nothing if `text` is not a valid, open live media playlist.
+[[nodiscard]] std::optional<MediaPlaylist> parse_media_playlist(std::string_view text);
+
+// Returns the variants' URLs in order; none if `text` is not a multivariant playlist.
+[[nodiscard]] std::vector<Url> parse_multivariant_playlist(std::string_view text, const Url& base);
+
+// Returns "720p" for "720p.2".
+[[nodiscard]] inline std::string_view get_base_name(std::string_view rendition_name) {
+  return rendition_name.substr(0, rendition_name.find('.'));
+}
+
+}  // namespace vmesh::bench

@@ -1,0 +1,178 @@
+#include "probe.h"
+
+namespace vmesh::bench {
+namespace {
+
+constexpr Seconds kHedgeDelay = 0.3;
+// While neither node delivers, the older one is replaced this often.
+constexpr Seconds kRotationInterval = 0.7;
+constexpr Seconds kRequestTimeout = 8;
+constexpr Seconds kRetention = 600;
+
+}  // namespace
+
+Probe::Requester::Requester(Probe& probe, const Context& context)
+    : client(context.loop, context.plan.source_address),
+      retry_timer(context.loop, [&probe, this] { probe.request_playlist(*this); }) {}
+
+Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& channel,
+             std::size_t rendition_index, const std::deque<Session>& sessions)
+    : context_(context),
+      verifier_(verifier),
+      channel_(channel),
+      sessions_(sessions),
+      config_{rendition_index == 0 ? 0 : channel.bitrates_bps[rendition_index], channel.fps},
+      stream_(&context.history.get_stream(channel.name, channel.rendition_names[rendition_index])),
+      requesters_{{{*this, context}, {*this, context}}},
+      newest_requester_(requesters_.data()),
+      hedge_timer_(context.loop, [this] { handle_hedge_timer(); }) {
+  start_requester(requesters_[0], {});
+  requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
+  hedge_timer_.schedule_at(get_due_time() + kHedgeDelay);
+}
+
+void Probe::handle_offer(std::string_view name, const std::string& query) {
+  query_ = query;
+  const std::string& current = stream_->rendition;
+  // A later generation has a longer or greater name. A lagging node may offer an earlier one.
+  if (std::pair(name.size(), name) <= std::pair(current.size(), std::string_view(current))) return;
+  stream_ = &context_.history.get_stream(channel_.name, name);
+  playlist_ = nullptr;
+  next_sequence_ = -1;
+  for (Requester& requester : requesters_) {
+    if (requester.is_active) request_playlist(requester);
+  }
+}
+
+const std::deque<Probe::FetchedSegment>& Probe::get_retained_segments() {
+  while (!fetched_segments_.empty() &&
+         fetched_segments_.front().time + kRetention < context_.loop.get_time()) {
+    fetched_segments_.pop_front();
+  }
+  return fetched_segments_;
+}
+
+std::optional<SegmentMetadata> Probe::verify_segment(Stream& stream, std::int64_t sequence,
+                                                     HttpResponse& response) {
+  if (!context_.history.record_segment(stream, sequence, response)) return std::nullopt;
+  return verifier_.submit_segment(stream, sequence, config_, sessions_, response);
+}
+
+void Probe::start_requester(Requester& requester, const std::string& avoided_host) {
+  const NodePlan& node = context_.draw_node(avoided_host);
+  requester.client.cancel();
+  requester.endpoint = {node.host, node.http_port};
+  requester.is_active = true;
+  requester.retry_timer.schedule_after(std::min(0.02 * requester.failure_count, 0.25));
+}
+
+Url Probe::get_playlist_url(const Requester& requester) const {
+  return {requester.endpoint,
+          "/live/" + channel_.name + "/" + stream_->rendition + "/playlist.m3u8", query_};
+}
+
+void Probe::request_playlist(Requester& requester) {
+  requester.retry_timer.cancel();
+  if (playlist_ && next_sequence_ < playlist_->get_end_sequence()) {
+    return request_segment(requester);
+  }
+  Url url = get_playlist_url(requester);
+  if (next_sequence_ >= 0) url = url.add_blocking_sequence(next_sequence_);
+  requester.client.fetch({.url = std::move(url), .timeout = kRequestTimeout},
+                         [this, &requester, previous = playlist_](HttpResponse& response) {
+                           handle_playlist(requester, response, previous == playlist_);
+                         });
+}
+
+// `is_successor` is false if the other requester received playlist_ during this request.
+void Probe::handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor) {
+  if (response.status != 200) return handle_failure(requester, "playlist", response);
+  const auto playlist = context_.history.record_playlist(*stream_, response,
+                                                         is_successor ? playlist_.get() : nullptr);
+  if (playlist && (!playlist_ || playlist->get_end_sequence() > playlist_->get_end_sequence())) {
+    playlist_ = playlist;
+  }
+  requester.endpoint = response.url.endpoint;
+  if (next_sequence_ < 0 && playlist_ && !playlist_->entries.empty()) {
+    next_sequence_ = playlist_->first_sequence;
+  }
+  if (next_sequence_ < 0 || !playlist_ || next_sequence_ >= playlist_->get_end_sequence()) {
+    return requester.retry_timer.schedule_after(0.02);
+  }
+  request_segment(requester);
+}
+
+void Probe::request_segment(Requester& requester) {
+  requester.client.fetch(
+      {.url = playlist_->get_segment_url(get_playlist_url(requester), next_sequence_),
+       .timeout = kRequestTimeout},
+      [this, &requester](HttpResponse& response) { handle_segment(requester, response); });
+}
+
+void Probe::handle_segment(Requester& requester, HttpResponse& response) {
+  if (response.status != 200) return handle_failure(requester, "segment", response);
+  const Seconds now = context_.loop.get_time();
+  context_.history.write_record("arrival", {{"time_s", now},
+                                            {"channel", channel_.name},
+                                            {"rendition", stream_->rendition},
+                                            {"sequence", next_sequence_},
+                                            {"host", response.url.endpoint.host}});
+  fetched_segments_.push_back({stream_, next_sequence_, now});
+  const auto metadata = verify_segment(*stream_, next_sequence_++, response);
+  for (const Session& session : sessions_) {
+    if (metadata && session.schedule.session_id == metadata->session_id) {
+      media_time_ = session.get_send_time(metadata->first_frame_index + metadata->salts.size() - 1);
+    }
+  }
+  Requester& other = get_other(requester);
+  other.client.cancel();
+  other.retry_timer.cancel();
+  other.is_active = false;
+  requester.failure_count = other.failure_count = 0;
+  newest_requester_ = &requester;
+  request_playlist(requester);
+  hedge_timer_.schedule_at(std::max(get_due_time(), now) + kHedgeDelay);
+}
+
+void Probe::handle_failure(Requester& requester, std::string_view request,
+                           const HttpResponse& response) {
+  context_.history.record_failure("probe", request, *stream_, next_sequence_, response);
+  start_requester(requester, response.url.endpoint.host);
+  ++requester.failure_count;
+}
+
+void Probe::handle_hedge_timer() {
+  const Seconds now = context_.loop.get_time();
+  Requester& other = get_other(*newest_requester_);
+  Seconds time = std::max(get_due_time(), newest_requester_->client.get_progress_time());
+  time += kHedgeDelay;
+  if (other.is_active) {
+    const Seconds progress_time = other.client.get_progress_time();
+    time = std::max({time, progress_time + kHedgeDelay, hedge_time_ + kRotationInterval});
+  }
+  // The due time changes when a broadcaster starts an unplanned session.
+  if (now < time) return hedge_timer_.schedule_at(std::min(time, now + kSegmentDuration));
+  start_requester(other, newest_requester_->endpoint.host);
+  newest_requester_ = &other;
+  hedge_time_ = now;
+  hedge_timer_.schedule_after(kRotationInterval);
+}
+
+Probe::Requester& Probe::get_other(const Requester& requester) {
+  return requesters_[&requester == requesters_.data() ? 1 : 0];
+}
+
+// Returns the earliest scheduled end of a segment that has not been fetched.
+Seconds Probe::get_due_time() const {
+  Seconds due_time = kNever;
+  for (const Session& session : sessions_) {
+    const std::uint64_t count = session.is_over ? session.sent_count : session.schedule.frame_count;
+    if (count == 0 || session.get_send_time(count - 1) <= media_time_) continue;
+    const Seconds gop_end = std::max(session.get_send_time(session.get_gop_frames() - 1),
+                                     media_time_ + kSegmentDuration);
+    due_time = std::min({due_time, gop_end, session.get_send_time(count - 1)});
+  }
+  return due_time;
+}
+
+}  // namespace vmesh::bench

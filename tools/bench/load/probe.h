@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "context.h"
+#include "verifier.h"
+
+namespace vmesh::bench {
+
+// Fetches every segment of one rendition in order, with blocking reloads. When a segment is
+// 300 ms overdue or a fetch stalls that long, also asks a node in another cabinet, and stays with
+// the node that delivers first.
+class Probe {
+ public:
+  Probe(const Context& context, Verifier& verifier, const ChannelPlan& channel,
+        std::size_t rendition_index, const std::deque<Session>& sessions);
+
+  // Follows `name` from now on if it is a new name of the rendition. `query` admits the probe.
+  void handle_offer(std::string_view name, const std::string& query);
+
+  // Records and verifies the 200 response for segment `sequence` of `stream`.
+  std::optional<SegmentMetadata> verify_segment(Stream& stream, std::int64_t sequence,
+                                                HttpResponse& response);
+
+  struct FetchedSegment {
+    Stream* stream;
+    std::int64_t sequence;
+    Seconds time;
+  };
+  // Returns the fetched segments that the cluster must still retain, oldest first.
+  [[nodiscard]] const std::deque<FetchedSegment>& get_retained_segments();
+  [[nodiscard]] const std::string& get_query() const { return query_; }
+
+ private:
+  // One of the two concurrent request sequences.
+  struct Requester {
+    Requester(Probe& probe, const Context& context);
+    HttpClient client;
+    Timer retry_timer;
+    Endpoint endpoint;
+    bool is_active = false;
+    int failure_count = 0;
+  };
+
+  void start_requester(Requester& requester, const std::string& avoided_host);
+  void request_playlist(Requester& requester);
+  void handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor);
+  void request_segment(Requester& requester);
+  void handle_segment(Requester& requester, HttpResponse& response);
+  void handle_failure(Requester& requester, std::string_view request, const HttpResponse& response);
+  void handle_hedge_timer();
+  [[nodiscard]] Url get_playlist_url(const Requester& requester) const;
+  [[nodiscard]] Requester& get_other(const Requester& requester);
+  [[nodiscard]] Seconds get_due_time() const;
+
+  const Context& context_;
+  Verifier& verifier_;
+  const ChannelPlan& channel_;
+  const std::deque<Session>& sessions_;
+  EncoderConfig config_;
+  Stream* stream_;
+  std::string query_;
+  std::array<Requester, 2> requesters_;
+  Requester* newest_requester_;
+  Timer hedge_timer_;
+  std::shared_ptr<const MediaPlaylist> playlist_;
+  std::int64_t next_sequence_ = 0;  // Negative until the first playlist of a new name.
+  Seconds media_time_ = -kNever;    // Scheduled send time of the last fetched frame.
+  Seconds hedge_time_ = -kNever;
+  std::deque<FetchedSegment> fetched_segments_;
+};
+
+}  // namespace vmesh::bench

@@ -1,0 +1,37 @@
+#include "url.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace vmesh::bench {
+
+Url Url::resolve_reference(std::string_view reference) const {
+  Url result{.endpoint = endpoint};
+  if (const std::size_t mark = reference.find('?'); mark != std::string_view::npos) {
+    result.query = reference.substr(mark + 1);
+    reference = reference.substr(0, mark);
+  }
+  if (const std::size_t scheme_end = reference.find("://"); scheme_end != std::string_view::npos) {
+    reference.remove_prefix(scheme_end + 3);
+    const std::string authority(reference.substr(0, reference.find('/')));
+    reference.remove_prefix(authority.size());
+    const std::size_t colon = authority.find(':');
+    result.endpoint = {authority.substr(0, colon),
+                       colon == std::string::npos ? 80 : std::atoi(&authority[colon + 1])};
+  }
+  if (!reference.starts_with('/')) result.path = path.substr(0, path.rfind('/') + 1);
+  result.path += reference;
+  return result;
+}
+
+Url Url::add_blocking_sequence(std::int64_t sequence) const {
+  return {endpoint, path,
+          query + (query.empty() ? "" : "&") + "_HLS_msn=" + std::to_string(sequence)};
+}
+
+std::string_view Url::get_directory_name() const {
+  const std::string_view directory = std::string_view(path).substr(0, path.rfind('/'));
+  return directory.substr(directory.rfind('/') + 1);
+}
+
+}  // namespace vmesh::bench

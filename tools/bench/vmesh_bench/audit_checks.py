@@ -1,0 +1,232 @@
+"""Checks of the cluster's own state, from its admin API and its logs."""
+
+import math
+from collections import Counter, defaultdict
+
+from .common import FAULT_WINDOW_S, SEGMENT_S, Json
+from .history import SegmentKey, get_base_name, get_segment_key
+from .timeline import Fault, IntervalSet, Move, Timeline
+from .violations import Violation, Violations, format_segment
+
+OUTAGE_KINDS = ("partition", "pause")
+TOLERATED_OUTAGE_S = 0.5
+MAX_MOVES_PER_FLAP = 2
+REPAIR_LIMIT_S = 120
+
+
+def index_events(timeline: Timeline, event: str) -> dict[SegmentKey, dict[str, float]]:
+    """Map each segment and node to the time of the node's first `event` for it."""
+    events: dict[SegmentKey, dict[str, float]] = defaultdict(dict)
+    for item in timeline.history[event]:
+        events[get_segment_key(item)].setdefault(item["node"], item["time_s"])
+    return events
+
+
+def find_log_gaps(timeline: Timeline) -> dict[str, IntervalSet]:
+    """Return when each node may have logged events that SIGKILL then discarded."""
+    history = timeline.history
+    gaps: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for kill in history["kill"]:
+        last_times = dict.fromkeys(kill["targets"], -math.inf)
+        for item in history["segment_saved"]:
+            if item["node"] in last_times and item["time_s"] <= kill["time_s"]:
+                last_times[item["node"]] = item["time_s"]
+        for node, time_s in last_times.items():
+            gaps[node].append((time_s, kill["time_s"] + FAULT_WINDOW_S))
+    return {node: IntervalSet(intervals) for node, intervals in gaps.items()}
+
+
+def check_saved_before_served(timeline: Timeline) -> Violations:
+    """P1 and P2: two cabinets have synced a segment before any client sees it."""
+    history = timeline.history
+    if not history["logs_collected"]:
+        return
+    saves, gaps = index_events(timeline, "segment_saved"), find_log_gaps(timeline)
+    for promise, record_type, verb in (("P1", "entry", "listed"), ("P2", "body", "served")):
+        for key, time_s in history.get_first_times(record_type).items():
+            times = saves.get((key[0], get_base_name(key[1]), key[2]), {})
+            nodes = {node for node, saved_s in times.items() if saved_s <= time_s}
+            if len(set(map(history.get_cabinet, nodes))) >= 2:
+                continue
+            replicas = {node for roles in timeline.roles[key[0]] for node in roles["replicas"]}
+            nodes |= {node for node in replicas & gaps.keys() if time_s in gaps[node]}
+            if len(set(map(history.get_cabinet, nodes))) < 2:
+                message = (
+                    f"{format_segment(key)} was {verb} when only {sorted(nodes)} had synced it"
+                )
+                yield Violation(promise, time_s, message)
+
+
+def check_epochs(timeline: Timeline) -> Violations:
+    """P11: an epoch has one holder, and no node acquires an epoch twice or out of order."""
+    for rendition, epochs in timeline.epoch_holders.items():
+        for epoch, holders in epochs.items():
+            if len(holders) > 1:
+                message = f"{'/'.join(rendition)}: epoch={epoch} has holders {sorted(holders)}"
+                yield Violation("P11", max(holders.values()), message)
+    last_epochs: dict[tuple[str, str, str], int] = {}
+    for item in timeline.history["lease_acquired"]:
+        key = item["channel"], item["rendition"], item["node"]
+        if item["epoch"] <= last_epochs.get(key, -1):
+            message = f"{'/'.join(key)}: epoch={item['epoch']} follows epoch={last_epochs[key]}"
+            yield Violation("P11", item["time_s"], message)
+        last_epochs[key] = item["epoch"]
+
+
+def check_standbys(timeline: Timeline) -> Violations:
+    """P12: without faults, each checkpoint reaches two cabinets other than the primary's."""
+    history = timeline.history
+    checkpoints = index_events(timeline, "checkpoint_received")
+    gaps = find_log_gaps(timeline)
+    for key, time_s in history.get_first_times("arrival").items():
+        rendition = key[0], get_base_name(key[1])
+        span = time_s - SEGMENT_S, time_s + SEGMENT_S
+        roles = timeline.get_roles(key[0], time_s)
+        if not roles or timeline.disturbances.overlaps(*span) or timeline.overload.overlaps(*span):
+            continue
+        standbys = set(roles["renditions"][rendition[1]]["standbys"])
+        if history["logs_collected"]:
+            unlogged = {node for node in standbys & gaps.keys() if time_s in gaps[node]}
+            standbys = checkpoints.get((*rendition, key[2]), {}).keys() | unlogged
+        # A planned move may fall between the checkpoint and the arrival.
+        primaries = {timeline.get_primary(rendition, item) or "" for item in (span[0], time_s)}
+        cabinets = set(map(history.get_cabinet, standbys))
+        if all(len(cabinets - {history.get_cabinet(item)}) < 2 for item in primaries):
+            message = f"the checkpoint after {format_segment(key)} reached only {sorted(standbys)}"
+            yield Violation("P12", time_s, message)
+
+
+def list_moves_during(timeline: Timeline, start_s: float, end_s: float) -> list[Move]:
+    return [move for move in timeline.moves if start_s <= move.time_s <= end_s]
+
+
+def list_attributable_moves(timeline: Timeline, fault: Fault) -> list[Move]:
+    """Return the moves in the window of `fault` that no other fault explains."""
+    others = [
+        item
+        for item in timeline.faults
+        if item.record["id"] != fault.record["id"] or item.targets != fault.targets
+    ]
+    return [
+        move
+        for move in list_moves_during(timeline, *fault.window)
+        if move.source in fault.targets
+        or not any(
+            item.window[0] <= move.time_s <= item.window[1]
+            and move.rendition[0] in item.affected_channels
+            for item in others
+        )
+    ]
+
+
+def list_bystander_moves(timeline: Timeline, fault: Fault) -> list[Move]:
+    moves = list_attributable_moves(timeline, fault)
+    return [
+        move
+        for move in moves
+        if move.rendition[0] not in fault.affected_channels and move.source not in fault.targets
+    ]
+
+
+def count_takeovers(timeline: Timeline, fault: Fault) -> Counter[str]:
+    """Count by cabinet the takeovers from the whole cabinets that `fault` hits."""
+    history = timeline.history
+    spared = {
+        item["cabinet"] for key, item in history.processes.items() if key not in fault.targets
+    }
+    destinations = {
+        move.rendition: history.get_cabinet(move.destination)
+        for move in list_moves_during(timeline, *fault.window)
+        if history.get_cabinet(move.source) not in spared
+    }
+    return Counter(destinations.values())
+
+
+def check_failover_spread(timeline: Timeline) -> Violations:
+    """P17: takeovers spread over the cabinets, and uninvolved channels stay in place."""
+    history = timeline.history
+    for fault in timeline.faults:
+        takeovers = count_takeovers(timeline, fault)
+        active = [item for item in timeline.faults if item.onset_s <= fault.onset_s <= item.end_s]
+        survivors = history.processes.keys() - {node for item in active for node in item.targets}
+        cabinet_count = max(1, len(set(map(history.get_cabinet, survivors))))
+        limit = math.ceil(1.5 * takeovers.total() / cabinet_count) + 1
+        for cabinet, count in takeovers.items():
+            if count > limit:
+                message = f"{fault.get_name()}: {cabinet} took {count} transcoders, limit {limit}"
+                yield Violation("P17", fault.onset_s, message)
+        for move in list_bystander_moves(timeline, fault):
+            if move.time_s not in timeline.overload:
+                message = f"{fault.get_name()} moved {'/'.join(move.rendition)}, which had no role"
+                yield Violation("P17", move.time_s, message)
+
+
+def check_lease_churn(timeline: Timeline) -> Violations:
+    """P18: a short outage moves nothing, and a flapping link moves a rendition at most twice."""
+    episodes: dict[str, list[Fault]] = defaultdict(list)
+    for fault in timeline.faults:
+        if fault.record["kind"] in OUTAGE_KINDS and fault.targets:
+            episodes[fault.record["id"]].append(fault)
+    for fault_id, faults in episodes.items():
+        others = IntervalSet([f.window for f in timeline.faults if f.record["id"] != fault_id])
+        moves = list_moves_during(timeline, faults[0].onset_s, faults[-1].window[1])
+        counts = Counter(move.rendition for move in moves if move.time_s not in others)
+        if (faults[0].record["for_s"] or math.inf) <= TOLERATED_OUTAGE_S:
+            limit = 0
+        elif all(fault.targets == faults[0].targets for fault in faults):
+            limit = MAX_MOVES_PER_FLAP
+        else:
+            continue
+        for rendition, count in counts.items():
+            if count > limit:
+                message = f"{fault_id} moved {'/'.join(rendition)} {count} times, limit {limit}"
+                yield Violation("P18", faults[0].onset_s, message)
+
+
+def check_surge_isolation(timeline: Timeline) -> Violations:
+    """P16: a surge within capacity moves no lease."""
+    scenario = timeline.history.scenario
+    for surge in scenario["surges"]:
+        hold_s = math.inf if surge["hold_s"] is None else surge["hold_s"]
+        end_s = surge["at_s"] + surge["ramp_s"] + hold_s
+        for move in list_moves_during(timeline, surge["at_s"], end_s):
+            if move.time_s not in timeline.disturbances and move.time_s not in timeline.overload:
+                message = f"{'/'.join(move.rendition)} moved from {move.source} during a surge"
+                yield Violation("P16", move.time_s, message)
+
+
+def list_role_holders(roles: Json) -> set[str]:
+    standbys = [node for item in roles["renditions"].values() for node in item["standbys"]]
+    return {*roles["replicas"], *standbys}
+
+
+def check_repair(timeline: Timeline) -> Violations:
+    """P19: 120 s after a loss, no replica, standby or etcd member is on a lost process."""
+    history = timeline.history
+    for fault in timeline.faults:
+        time_s = fault.onset_s + REPAIR_LIMIT_S
+        is_loss = fault.record["kind"] in ("crash", "power_loss", "pause")
+        if not is_loss or fault.record["liveness"] != "bounded":
+            continue
+        lost = {node for item in timeline.faults if item.end_s > time_s for node in item.targets}
+        cabinets = set(map(history.get_cabinet, history.processes.keys() - lost))
+        if time_s > min(fault.end_s, history.end_s) or len(cabinets) < 3:
+            continue
+        for channel in history.channels:
+            roles = timeline.get_roles(channel, time_s)
+            if roles and (stale := list_role_holders(roles) & fault.targets):
+                yield Violation("P19", time_s, f"{channel} still has roles on {sorted(stale)}")
+        members = [item["etcd"] for item in history["membership"] if item["time_s"] <= time_s]
+        if members and (stale := fault.targets.intersection(members[-1])):
+            yield Violation("P19", time_s, f"etcd still has the members {sorted(stale)}")
+
+
+CHECKS = (
+    check_saved_before_served,
+    check_epochs,
+    check_standbys,
+    check_failover_spread,
+    check_lease_churn,
+    check_surge_isolation,
+    check_repair,
+)

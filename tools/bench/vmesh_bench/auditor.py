@@ -1,0 +1,84 @@
+"""Records the cluster's own view: channel roles, membership, resources and log events."""
+
+import contextlib
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import Cluster
+from .common import BenchError, Json
+from .local_cluster import LocalCluster
+from .recorder import Recorder
+
+MIN_POLL_INTERVAL_S = 1.0
+MAX_CHANNEL_QUERIES_PER_S = 250
+AUDITED_EVENTS = ("lease_acquired", "segment_saved", "checkpoint_received")
+
+
+class Auditor:
+    """Polls on its own thread until the recorder stops, and records changes."""
+
+    def __init__(
+        self, cluster: Cluster, names: list[str], recorder: Recorder, local: LocalCluster | None
+    ) -> None:
+        self._cluster, self._names, self._recorder, self._local = cluster, names, recorder, local
+        self._states: dict[str, Json] = {}
+        self._membership: Json = {}
+        self.thread = threading.Thread(target=self._poll, daemon=True)
+
+    def get_states(self) -> list[Json]:
+        return list(self._states.values())
+
+    def _poll(self) -> None:
+        interval_s = max(MIN_POLL_INTERVAL_S, len(self._names) / MAX_CHANNEL_QUERIES_PER_S)
+        time_s = self._recorder.get_time()
+        with ThreadPoolExecutor(16) as executor:
+            while self._recorder.wait_until(time_s):
+                time_s = self._recorder.get_time() + interval_s
+                membership = executor.submit(self._poll_membership)
+                list(executor.map(self._poll_channel, self._names))
+                membership.result()
+                if self._local:
+                    self._recorder.write_record("resources", **self._local.measure_resources())
+
+    def _poll_channel(self, name: str) -> None:
+        if self._recorder.stop_event.is_set():
+            return
+        with contextlib.suppress(BenchError):
+            reply = self._cluster.get_channel_state(name)
+            renditions = {
+                key: {field: item[field] for field in ("primary", "standbys", "epoch")}
+                for key, item in reply["renditions"].items()
+            }
+            state = {key: reply[key] for key in ("ingest", "replicas")} | {"renditions": renditions}
+            if state != self._states.get(name):
+                self._states[name] = state
+                self._recorder.write_record("roles", channel=name, **state)
+
+    def _poll_membership(self) -> None:
+        with contextlib.suppress(BenchError):
+            reply = self._cluster.query_any("controller", "/v1/cluster", attempt_count=1)
+            membership = {"etcd": sorted(member["id"] for member in reply["etcd"])}
+            if membership != self._membership:
+                self._membership = membership
+                self._recorder.write_record("membership", **membership)
+
+
+def record_log_events(local: LocalCluster, recorder: Recorder) -> None:
+    """Copy the audited events from the nodes' logs into the history."""
+    for node in local.cluster.nodes:
+        for path in local.get_directory(node["id"]).glob("log*.jsonl"):
+            for line in path.read_text(errors="replace").splitlines():
+                if not any(name in line for name in AUDITED_EVENTS):
+                    continue
+                with contextlib.suppress(ValueError):  # SIGKILL can truncate a line.
+                    event = json.loads(line)
+                    if event["event"] in AUDITED_EVENTS and "rendition" in event:
+                        recorder.write_record(
+                            event["event"],
+                            time_s=event["monotonic_ns"] / 1e9 - recorder.start_monotonic_s,
+                            node=node["id"],
+                            **{key: event.get(key) for key in ("channel", "rendition")},
+                            **{key: event.get(key) for key in ("epoch", "sequence")},
+                        )
+    recorder.write_record("logs_collected")

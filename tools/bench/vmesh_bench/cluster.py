@@ -1,0 +1,119 @@
+"""A client of the admin API of the cluster that a cluster.json describes."""
+
+import contextlib
+import http.client
+import json
+import random
+import time
+from pathlib import Path
+from typing import Any
+
+from .common import BenchError, Json, read_json
+from .schedule import Channel
+
+DEFAULT_ADMIN_PORT = 9090
+CREATE_TIMEOUT_S = 60
+
+
+class Cluster:
+    """Thread-safe."""
+
+    def __init__(self, manifest_path: Path, source_address: str = "") -> None:
+        manifest = read_json(manifest_path)
+        try:
+            self.processes: dict[str, Json] = {item["id"]: item for item in manifest["processes"]}
+            keys = ("id", "cabinet", "host", "http_port", "ingest_port")
+            self.nodes = [{key: node[key] for key in keys} for node in self.list_processes("node")]
+        except (KeyError, TypeError) as error:
+            raise BenchError(f"{manifest_path}: expected a cluster.json with {error}") from error
+        if not self.nodes or not self.list_processes("controller"):
+            raise BenchError(f"{manifest_path}: processes lacks a node or a controller")
+        self.source_address = source_address
+        # The targets of each active fault, whose view of the cluster may be stale.
+        self.impaired: dict[str, list[str]] = {}
+
+    def list_processes(self, role: str) -> list[Json]:
+        return [process for process in self.processes.values() if process["role"] == role]
+
+    def list_healthy_ids(self, role: str) -> list[str]:
+        impaired = {item for targets in list(self.impaired.values()) for item in targets}
+        return [item["id"] for item in self.list_processes(role) if item["id"] not in impaired]
+
+    def send_request(
+        self,
+        process_id: str,
+        path: str,
+        body: Json | None = None,
+        timeout_s: float = 2,
+        method: str = "GET",
+    ) -> Any:
+        """A request with a `body` is a POST. Raises BenchError unless the status is 2xx."""
+        process = self.processes[process_id]
+        port = process.get("admin_port", DEFAULT_ADMIN_PORT)
+        connection = http.client.HTTPConnection(
+            process["host"], port, timeout_s, (self.source_address, 0)
+        )
+        try:
+            if body is None:
+                connection.request(method, path)
+            else:
+                connection.request("POST", path, json.dumps(body))
+            response = connection.getresponse()
+            text = response.read().decode(errors="replace")
+        except (OSError, http.client.HTTPException) as error:
+            raise BenchError(f"{path} at {process_id}: {error!r}") from error
+        finally:
+            connection.close()
+        if response.status // 100 != 2:
+            raise BenchError(f"{path} at {process_id}: status={response.status} {text[:300]}")
+        return json.loads(text) if text.startswith("{") else text
+
+    def query_any(self, role: str, path: str, attempt_count: int = 3) -> Any:
+        """GET `path` from a random process with `role` that no fault impairs."""
+        candidates = self.list_healthy_ids(role) or [
+            process["id"] for process in self.list_processes(role)
+        ]
+        for _ in range(attempt_count - 1):
+            try:
+                return self.send_request(random.choice(candidates), path, timeout_s=1)
+            except BenchError:
+                continue
+        return self.send_request(random.choice(candidates), path, timeout_s=1)
+
+    def get_channel_state(self, name: str) -> Json:
+        state: Json = self.query_any("node", f"/v1/channels/{name}")
+        return state
+
+    def create_channel(self, channel: Channel) -> str:
+        """Create a divergent channel, and return its stream key."""
+        group = channel.group
+        renditions = zip(
+            channel.get_rendition_names()[1:], group["ladder_kbps"][1:], group["encode_cores"]
+        )
+        ladder = [
+            {
+                "name": name,
+                "bitrate_bps": round(kbps * 1e3),
+                "cpu_us_per_frame": round(cores * 1e6 / group["fps"]),
+            }
+            for name, kbps, cores in renditions
+        ]
+        request = {"channel": channel.name, "ladder": ladder, "divergent": True}
+        deadline = time.monotonic() + CREATE_TIMEOUT_S
+        while True:
+            controller_id = random.choice(self.list_healthy_ids("controller"))
+            try:
+                reply = self.send_request(controller_id, "/v1/channels", request, CREATE_TIMEOUT_S)
+                return str(reply["stream_key"])
+            except BenchError as error:
+                if "status=503" not in str(error) or time.monotonic() > deadline:
+                    raise BenchError(f"cannot create channel={channel.name}: {error}") from error
+                time.sleep(0.2)
+
+    def delete_channels(self, names: list[str]) -> None:
+        """Leaves the channels in place if no controller answers."""
+        for controller_id in self.list_healthy_ids("controller"):
+            with contextlib.suppress(BenchError):
+                while names:
+                    self.send_request(controller_id, f"/v1/channels/{names[-1]}", method="DELETE")
+                    names.pop()

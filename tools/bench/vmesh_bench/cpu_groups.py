@@ -1,0 +1,44 @@
+"""CPU caps through the kernel's control groups, version 1 or 2."""
+
+import contextlib
+import os
+from pathlib import Path
+
+# The default of 100 ms would freeze a busy node for a seventh of its lease at a time.
+PERIOD_US = 20_000
+MIN_QUOTA_US = 1000
+
+
+class CpuGroups:
+    """One group per process id. Raises OSError where control groups are not writable."""
+
+    def __init__(self) -> None:
+        self._is_version_1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
+        mount = Path("/sys/fs/cgroup/cpu" if self._is_version_1 else "/sys/fs/cgroup")
+        self._root = mount / f"vmesh-bench-{os.getpid()}"
+
+    def set_limit(self, process_id: str, cores: float | None) -> None:
+        if not self._root.exists():
+            self._root.mkdir()
+            if not self._is_version_1:
+                (self._root / "cgroup.subtree_control").write_text("+cpu")
+        group = self._root / process_id
+        group.mkdir(exist_ok=True)
+        period_us = max(PERIOD_US, round(MIN_QUOTA_US / cores)) if cores else PERIOD_US
+        quota_us = max(MIN_QUOTA_US, round(cores * period_us)) if cores else None
+        if self._is_version_1:
+            (group / "cpu.cfs_period_us").write_text(str(period_us))
+            (group / "cpu.cfs_quota_us").write_text(str(quota_us or -1))
+        else:
+            (group / "cpu.max").write_text(f"{quota_us or 'max'} {period_us}")
+
+    def add_process(self, process_id: str, pid: int) -> None:
+        """Does nothing unless set_limit created the group."""
+        if (self._root / process_id / "cgroup.procs").exists():
+            (self._root / process_id / "cgroup.procs").write_text(str(pid))
+
+    def remove_all(self) -> None:
+        """Requires that the processes have exited."""
+        for group in [*self._root.glob("*/"), self._root]:
+            with contextlib.suppress(OSError):
+                group.rmdir()

@@ -1,0 +1,88 @@
+"""Loads and merges the recorded histories of a run."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from operator import itemgetter
+from pathlib import Path
+
+from .common import BenchError, Json, read_json
+from .scenario import load_scenario
+
+# (channel, rendition name as in URLs, sequence)
+SegmentKey = tuple[str, str, int]
+
+
+def get_segment_key(record: Json) -> SegmentKey:
+    return record["channel"], record["rendition"], record["sequence"]
+
+
+def get_base_name(rendition: str) -> str:
+    """Return "720p" for "720p.2"."""
+    return rendition.partition(".")[0]
+
+
+class History:
+    """The records of each type, in time order."""
+
+    def __init__(self, scenario: Json, records: Iterable[Json]) -> None:
+        self.scenario = scenario
+        self.end_s: float = scenario["duration_s"] + scenario["drain_s"]
+        self._records: dict[str, list[Json]] = defaultdict(list)
+        for record in records:
+            self._records[record["type"]].append(record)
+        for items in self._records.values():
+            items.sort(key=itemgetter("time_s"))
+        runs = self["run"]
+        self.run: Json = runs[0] if runs else {"processes": [], "channels": []}
+        self.processes: dict[str, Json] = {item["id"]: item for item in self.run["processes"]}
+        self.channels: dict[str, Json] = {item["name"]: item for item in self.run["channels"]}
+
+    def __getitem__(self, record_type: str) -> list[Json]:
+        return self._records[record_type]
+
+    def get_cabinet(self, process_id: str) -> str:
+        return str(self.processes.get(process_id, {}).get("cabinet"))
+
+    def get_first_times(self, record_type: str) -> dict[SegmentKey, float]:
+        return {get_segment_key(item): item["time_s"] for item in reversed(self[record_type])}
+
+
+def read_records(path: Path) -> Iterable[Json]:
+    with path.open(errors="replace") as file:
+        for line_number, line in enumerate(file, 1):
+            try:
+                record = json.loads(line)
+                if not isinstance(record, dict) or not {"type", "time_s"} <= record.keys():
+                    raise ValueError("no type or time_s")
+                yield record
+            except ValueError as error:
+                reason = f"{path}:{line_number}: malformed record: {error}"
+                yield {"type": "invalid", "time_s": 0, "reason": reason}
+
+
+def apply_onsets(history: History, path: Path) -> None:
+    """Replace the planned times of faults that were injected from outside with the real ones."""
+    start_unix_s = history.run.get("start_unix_s", 0)
+    try:
+        onsets = {(item["id"], item.get("repeat_index", 0)): item for item in read_json(path)}
+        for record in history["fault"]:
+            if onset := onsets.get((record["id"], record["repeat_index"])):
+                end_unix_s = onset.get("end_unix_s")
+                record["onset_s"] = onset["onset_unix_s"] - start_unix_s
+                record["end_s"] = None if end_unix_s is None else end_unix_s - start_unix_s
+                record["targets"] = onset.get("targets", record["targets"])
+                record["is_confirmed"] = True
+    except (KeyError, TypeError) as error:
+        raise BenchError(f"{path}: expected a list of {{id, onset_unix_s}}: {error!r}") from error
+
+
+def load_history(directories: list[Path]) -> History:
+    scenario = load_scenario(directories[0] / "scenario.json")
+    # File names are unique per shard, so a copy in a second directory counts once.
+    paths = {path.name: path for item in directories for path in item.glob("history/*.jsonl")}
+    records = (record for name in sorted(paths) for record in read_records(paths[name]))
+    history = History(scenario, records)
+    for path in filter(Path.exists, [directory / "onsets.json" for directory in directories]):
+        apply_onsets(history, path)
+    return history

@@ -1,0 +1,228 @@
+"""Checks of when clients were served."""
+
+import math
+from collections import defaultdict
+
+from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
+from .history import get_base_name, get_segment_key
+from .plan import get_mean_bitrate_bps
+from .timeline import OVERLOAD_CODES, IntervalSet, Timeline
+from .violations import Violation, Violations, format_segment
+
+LISTING_LIMIT_S, ENDED_LISTING_LIMIT_S, ABANDONED_LISTING_LIMIT_S = 6, 4, 15
+STEADY_ACKNOWLEDGEMENT_LIMIT_S = 1
+JOIN_LIMIT_S = 2
+CATCH_UP_S = 10
+# After catch-up, a delay is normal up to this, or up to the scenario's steady limit.
+NORMAL_DELAY_S = 1
+SHEDDING_THRESHOLD = 0.7
+OVERLOAD_RETURN_S = 15
+STATUS_TIMEOUT, STATUS_CLOSED = -1, 0
+
+
+def check_live_edge(timeline: Timeline) -> Violations:
+    """P9: no probe waits over 4 s for the live edge to advance."""
+    for rendition in timeline.renditions:
+        for item in timeline.list_timed_segments(rendition):
+            wait_s = timeline.measure_wait(rendition[0], item.wait_start_s, item.arrival_s)
+            if wait_s > MAX_RECOVERY_S:
+                message = f"{'/'.join(rendition)} did not advance for {wait_s:.2f} s"
+                yield Violation("P9", item.wait_start_s, message)
+            if wait_s == math.inf:
+                break
+
+
+def check_source_frames(timeline: Timeline) -> Violations:
+    """P7: every acknowledged frame is in a source segment in time."""
+    history = timeline.history
+    list_times = history.get_first_times("entry")
+    sources = {
+        (item["session_id"], item["first_frame_index"]): item
+        for item in history["segment"]
+        if item["rendition"] == "source" and item["verdict"] == "correct"
+    }
+    for name, channel in history.channels.items():
+        gop_frames = round(channel["fps"] * SEGMENT_S)
+        for item in timeline.segments[name, "source"]:
+            session, first = item.session, item.first_frame_index
+            count = min(gop_frames, session["acknowledged_count"] - first)
+            if count <= 0:
+                continue
+            segment = sources.get((session["session_id"], first))
+            listed_s = (
+                list_times.get(get_segment_key(segment), item.arrival_s) if segment else math.inf
+            )
+            limit_s = LISTING_LIMIT_S
+            start_s = item.due_s + session["acknowledgement_delays_ms"][first // gop_frames] / 1e3
+            if count < gop_frames:
+                is_ended = session["outcome"] == "ended"
+                limit_s = ENDED_LISTING_LIMIT_S if is_ended else ABANDONED_LISTING_LIMIT_S
+                start_s = max(start_s, session["time_s"])
+            frames = f"{name} session {session['session_id']} frames {first} to {first + count - 1}"
+            if segment and segment["frame_count"] < count:
+                yield Violation(
+                    "P7", listed_s, f"{frames}: only {segment['frame_count']} are saved"
+                )
+            elif timeline.measure_wait(name, start_s, min(listed_s, history.end_s)) > limit_s:
+                yield Violation("P7", start_s, f"{frames}: not listed within {limit_s} s")
+
+
+def check_acknowledgements(timeline: Timeline) -> Violations:
+    """P13: acknowledgements take at most 1 s, or 4 s in a fault."""
+    for session in timeline.history["session"]:
+        channel = session["channel"]
+        for index, delay_ms in enumerate(session["acknowledgement_delays_ms"]):
+            # The slowest frame of the GOP was sent between these two times.
+            first_s = session["start_s"] + index * SEGMENT_S
+            last_s, delay_s = first_s + SEGMENT_S, delay_ms / 1e3
+            is_disturbed = timeline.fault_windows.overlaps(first_s, last_s + delay_s)
+            limit_s = MAX_RECOVERY_S if is_disturbed else STEADY_ACKNOWLEDGEMENT_LIMIT_S
+            waits_s = [timeline.measure_wait(channel, t, t + delay_s) for t in (first_s, last_s)]
+            if min(waits_s) > limit_s:
+                message = f"{channel}: an acknowledgement took {delay_s} s, limit {limit_s} s"
+                yield Violation("P13", first_s, message)
+
+
+def check_sessions(timeline: Timeline) -> Violations:
+    """P13 and P21: a session ends only as its broadcaster or a second publisher ends it."""
+    sessions = timeline.history["session"]
+    for session in sessions:
+        channel, outcome, time_s = session["channel"], session["outcome"], session["time_s"]
+        name = f"{channel} session {session['session_id']}"
+        fps = timeline.history.channels[channel]["fps"]
+        acknowledged_s = session["start_s"] + session["acknowledged_count"] / fps
+        wait_s = timeline.measure_wait(channel, acknowledged_s, time_s)
+        starts_s = [item["start_s"] for item in sessions if item["channel"] == channel]
+        is_replaced = any(session["start_s"] < start_s <= time_s + 0.1 for start_s in starts_s)
+        if outcome == "vanished" and session["ending"] == "fenced":
+            if timeline.get_liveness_start(channel, time_s - MAX_RECOVERY_S, time_s) < time_s - 1:
+                yield Violation("P21", time_s, f"{name} was not fenced by the second publisher")
+        elif outcome in ("unfinished", "vanished") and wait_s > MAX_RECOVERY_S:
+            yield Violation("P13", acknowledged_s, f"{name}: no acknowledgement for {wait_s:.1f} s")
+        elif outcome == "rejected" and not is_replaced:
+            yield Violation("P21", time_s, f"{name} got a final error")
+        elif outcome == "closed" and not is_replaced:
+            if timeline.get_liveness_start(channel, acknowledged_s, time_s) == acknowledged_s:
+                yield Violation("P13", time_s, f"{name} was closed while its broadcaster ran")
+
+
+def check_retention(timeline: Timeline) -> Violations:
+    """P3: retries for a retained segment succeed within 4 s."""
+    for item in timeline.history["unavailable"]:
+        start_s, end_s = item["time_s"], item["time_s"] + MAX_RECOVERY_S
+        if item["status"] == 503 and timeline.overload.overlaps(start_s, end_s):
+            continue
+        if timeline.get_liveness_start(item["channel"], start_s, end_s) == start_s:
+            name = format_segment(get_segment_key(item))
+            yield Violation("P3", start_s, f"{name}: 4 s of retries ended with {item['status']}")
+
+
+def check_joins(timeline: Timeline) -> Violations:
+    """P10: a join gets service, or 503 with Retry-After, within 2 s."""
+    history = timeline.history
+    impaired: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for fault in timeline.faults:
+        for target in fault.targets:
+            impaired[history.processes[target]["host"]].append((fault.onset_s, fault.end_s + 10))
+    for item in history["failure"]:
+        status, start_s = item["status"], item["time_s"]
+        if item["request"] not in ("join", "rejoin"):
+            continue
+        if IntervalSet(impaired[item["host"]]).overlaps(start_s, start_s + item["duration_s"]):
+            continue
+        name = f"{item['count']} joins of {item['channel']} at host {item['host']}"
+        if item["duration_s"] > JOIN_LIMIT_S:
+            yield Violation("P10", start_s, f"{name} took {item['duration_s']:.1f} s")
+        elif status != STATUS_TIMEOUT and not (status == 503 and item["has_retry_after"]):
+            outcome = "a closed connection" if status == STATUS_CLOSED else f"status={status}"
+            yield Violation("P10", start_s, f"{name} got {outcome} and no Retry-After")
+    for offer in history["offer"]:
+        names = history.channels[offer["channel"]]["renditions"]
+        offered = set(map(get_base_name, offer["renditions"]))
+        # CPU overload leaves the source, which is not encoded, so order is checked below it.
+        presence = [name in offered for name in names[1:]]
+        if offered and (names[-1] not in offered or presence != sorted(presence)):
+            message = f"{offer['channel']} offers {sorted(offered)}: not withdrawn from the top"
+            yield Violation("P10", offer["time_s"], message)
+
+
+def check_catch_up(timeline: Timeline) -> Violations:
+    """P14: 10 s after recovery, the delay is normal again."""
+    steady_limit_ms = timeline.history.scenario["pass"]["steady_delay_p99_ms"] or 0
+    limit_s = max(NORMAL_DELAY_S, steady_limit_ms / 1e3)
+    slack_s = MAX_RECOVERY_S + CATCH_UP_S - FAULT_WINDOW_S
+    recovering = IntervalSet([(a, b + slack_s) for a, b in timeline.fault_windows.intervals])
+    settled = IntervalSet([(b, b + FAULT_WINDOW_S) for _, b in recovering.intervals])
+    for rendition in timeline.renditions:
+        for item in timeline.list_timed_segments(rendition):
+            if item.due_s not in settled or item.get_delay() <= limit_s:
+                continue
+            span = item.due_s, item.due_s + limit_s
+            if not recovering.overlaps(*span) and not timeline.overload.overlaps(*span):
+                message = f"{'/'.join(rendition)} still has a delay of {item.get_delay():.2f} s"
+                yield Violation("P14", item.due_s, message)
+                break
+
+
+def estimate_utilization(timeline: Timeline, second: int, viewer_bps: float) -> float:
+    """Return demand over surviving capacity, for the scarcer of encoder CPU and uplink."""
+    history, topology = timeline.history, timeline.history.scenario["topology"]
+    lost = {item for f in timeline.faults if f.onset_s <= second <= f.end_s for item in f.targets}
+    nodes = [key for key, item in history.processes.items() if item["role"] == "node"]
+    node_count = len(set(nodes) - lost)
+    if node_count == 0:
+        return math.inf
+    channels = history.channels.values()
+    cores = sum(sum(channel["encode_cores"]) for channel in channels)
+    # Each rendition leaves its producer for three replicas, and then reaches each cabinet.
+    copy_count = 3 + len(topology["cabinets"])
+    media_bps = copy_count * 1e3 * sum(sum(channel["ladder_kbps"]) for channel in channels)
+    capacity_bps = (topology["node_uplink_mbps"] or math.inf) * 1e6
+    cpu_demand: float = cores / (topology["node_cores"] or math.inf)
+    return max(cpu_demand, (viewer_bps + media_bps) / capacity_bps) / node_count
+
+
+def check_shedding(timeline: Timeline) -> Violations:
+    """P15: nothing is refused or withdrawn below 70% of capacity, or 15 s after overload."""
+    history, scenario = timeline.history, timeline.history.scenario
+    bitrates = {item["group"]: get_mean_bitrate_bps(scenario, item) for item in scenario["viewers"]}
+    demand_bps: dict[int, float] = defaultdict(float)
+    for record in history["interval"]:
+        for group, experience in record["groups"].items():
+            demand_bps[round(record["time_s"])] += experience["requested_s"] * bitrates[group]
+    # These faults reduce capacity by an amount that the estimate does not model.
+    kinds = ("cpu_limit", "degrade_link", "disk")
+    busy = [(item.onset_s, item.end_s) for item in timeline.faults if item.record["kind"] in kinds]
+    busy += [
+        (second - 1, second + 1)
+        for second in range(math.ceil(history.end_s) + 1)
+        if estimate_utilization(timeline, second, demand_bps[second]) >= SHEDDING_THRESHOLD
+    ]
+    excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
+    refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
+    reported = set()
+    for item in refusals:
+        if item["time_s"] not in excused and item["channel"] not in reported:
+            reported.add(item["channel"])
+            message = f"{item['channel']}: {item['request']} got {item['code']} without overload"
+            yield Violation("P15", item["time_s"], message)
+    for rendition, withdrawals in timeline.withdrawals.items():
+        for start_s, end_s in withdrawals.intervals:
+            # The ends of a withdrawal include a margin for sampling.
+            times_s = start_s + 3, min(end_s, history.end_s) - 3
+            if rendition[0] not in reported and any(time_s not in excused for time_s in times_s):
+                reported.add(rendition[0])
+                message = f"{'/'.join(rendition)} is withdrawn without overload"
+                yield Violation("P15", times_s[0], message)
+
+
+CHECKS = (
+    check_live_edge,
+    check_source_frames,
+    check_acknowledgements,
+    check_sessions,
+    check_retention,
+    check_joins,
+    check_catch_up,
+    check_shedding,
+)

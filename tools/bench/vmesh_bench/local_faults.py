@@ -1,0 +1,250 @@
+"""Applies the topology's caps and the faults to a cluster on this machine."""
+
+import contextlib
+import random
+import shutil
+import signal
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from .common import BenchError, Json
+from .local_cluster import LocalCluster
+from .network import Network
+from .recorder import Recorder
+
+RESTART_TIMEOUT_S = 30
+DELAY_EMULATION = (
+    "delay and jitter: in each node's peer transport (POST /v1/faults), so they apply to traffic "
+    "between vmesh processes, and not to clients or etcd"
+)
+
+
+def flip_bits(data_directory: Path, bit_count: int, generator: random.Random) -> None:
+    """Flip bits in stored media, which is the only incompressible data on a node's disk."""
+    sample_size, min_distinct_bytes = 32, 26
+    paths = sorted(path for path in data_directory.rglob("*") if path.is_file())
+    sizes = [path.stat().st_size for path in paths]
+    for _ in range(1000 * bit_count if any(sizes) else 0):
+        path, size = generator.choices(list(zip(paths, sizes)), sizes)[0]
+        offset = generator.randrange(size)
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            file.seek(offset)
+            sample = file.read(sample_size)
+            if len(set(sample)) >= min_distinct_bytes:
+                file.seek(offset)
+                file.write(bytes([sample[0] ^ 1 << generator.randrange(8)]))
+                bit_count -= 1
+        if bit_count == 0:
+            return
+    raise BenchError(f"no stored media to corrupt in {data_directory}")
+
+
+class LocalFaults:
+    """Each inject_KIND method is a generator: it applies the fault, yields, and undoes it."""
+
+    def __init__(self, local: LocalCluster, scenario: Json, recorder: Recorder) -> None:
+        self.network = Network(local.cluster.processes.values(), recorder)
+        self._local, self._cluster = local, local.cluster
+        self._scenario, self._recorder = scenario, recorder
+        self._lock = threading.Lock()
+        # For each process, the settings of each active fault.
+        self._settings: dict[str, dict[str, Json]] = {item: {} for item in self._cluster.processes}
+
+    def apply_topology(self) -> None:
+        topology = self._scenario["topology"]
+        node_ids = [node["id"] for node in self._cluster.nodes]
+        if any(fault["kind"] == "clock_step" for fault in self._scenario["faults"]):
+            self._preload_libfaketime()
+        if topology["node_cores"]:
+            try:
+                self._update_cpu_limits(node_ids)
+            except OSError as error:
+                self._recorder.record_invalid(f"cannot cap node_cores with cgroups: {error}")
+        if mbps := topology["node_uplink_mbps"]:
+            self.network.impair_uplinks("uplinks", self._get_hosts(node_ids), 0, mbps)
+        if topology["loss_pct"]:
+            self.network.set_cabinet_loss(topology["loss_pct"])
+        if topology["rtt_ms"] or topology["jitter_ms"]:
+            self._recorder.record_emulation(DELAY_EMULATION)
+            self._update_emulated_faults(list(self._cluster.processes))
+
+    def inject(self, fault: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        """`owner` names this occurrence of `fault`."""
+        steps: Iterator[None] = getattr(self, f"_inject_{fault['kind']}")(
+            fault["args"], owner, targets
+        )
+        return steps
+
+    def _inject_crash(self, _: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        self._kill(targets)
+        yield
+        self._restart(targets)
+
+    def _inject_power_loss(self, _: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        self._recorder.record_emulation(
+            "power_loss: dropped packets, then SIGKILL; unsynced writes survive in the page cache"
+        )
+        self._local.send_signal(targets, signal.SIGSTOP)
+        self.network.partition(owner, self._get_hosts(targets), "both", "all")
+        self._kill(targets)
+        yield
+        self.network.remove(owner)
+        self._restart(targets)
+
+    def _inject_restart(self, _: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        self._local.stop_processes(targets, signal.SIGTERM)
+        yield
+        self._restart(targets)
+
+    def _inject_pause(self, _: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        self._local.send_signal(targets, signal.SIGSTOP)
+        yield
+        self._local.send_signal(targets, signal.SIGCONT)
+
+    def _inject_partition(self, arguments: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        frozen = []
+        if arguments["peers"] in ("all", "coordinator"):
+            frozen = [item for item in targets if self._cluster.processes[item]["role"] == "etcd"]
+        if frozen:
+            self._recorder.record_emulation(
+                "partition of an etcd member: also SIGSTOP, since etcd cannot bind a source address"
+            )
+        self._local.send_signal(frozen, signal.SIGSTOP)
+        self.network.partition(owner, self._get_hosts(targets), **arguments)
+        yield
+        self.network.remove(owner)
+        self._local.send_signal(frozen, signal.SIGCONT)
+
+    def _inject_degrade_link(
+        self, arguments: Json, owner: str, targets: list[str]
+    ) -> Iterator[None]:
+        hosts = self._get_hosts(targets)
+        self.network.impair_uplinks(owner, hosts, arguments["loss_pct"], arguments["mbps"])
+        if arguments["delay_ms"]:
+            self._recorder.record_emulation(DELAY_EMULATION)
+        with self._hold_setting(owner, targets, {"delay_ms": arguments["delay_ms"]}):
+            self._update_emulated_faults(targets)
+            yield
+        self.network.remove(owner)
+        self._update_emulated_faults(targets)
+
+    def _inject_cpu_limit(self, arguments: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        with self._hold_setting(owner, targets, arguments):
+            self._update_cpu_limits(targets)
+            yield
+        self._update_cpu_limits(targets)
+
+    def _inject_clock_step(self, arguments: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        with self._hold_setting(owner, targets, arguments):
+            self._update_clock_offsets(targets)
+            yield
+        self._update_clock_offsets(targets)
+
+    def _inject_disk(self, arguments: Json, owner: str, targets: list[str]) -> Iterator[None]:
+        mode, amount = arguments["mode"], arguments["amount"]
+        nodes = [item for item in targets if self._cluster.processes[item]["role"] == "node"]
+        if mode == "wipe":
+            self._kill(targets)
+            for target in nodes or targets:
+                shutil.rmtree(self._cluster.processes[target]["data_directory"])
+            yield
+            self._restart(targets)
+        elif not nodes:
+            raise BenchError(f"disk mode={mode} needs a node, and the targets are {targets}")
+        elif mode == "corrupt":
+            generator = random.Random(f"{self._scenario['seed']}/{owner}")
+            for node in nodes:
+                flip_bits(Path(self._cluster.processes[node]["data_directory"]), amount, generator)
+            yield
+        else:
+            self._recorder.record_emulation(f"disk {mode}: in the node's storage (POST /v1/faults)")
+            disk = {"full": True} if mode == "full" else {"iops": amount}
+            with self._hold_setting(owner, nodes, {"disk": disk}):
+                self._update_emulated_faults(nodes)
+                yield
+            self._update_emulated_faults(nodes)
+
+    def _get_hosts(self, process_ids: list[str]) -> list[str]:
+        return [self._cluster.processes[item]["host"] for item in process_ids]
+
+    def _kill(self, targets: list[str]) -> None:
+        self._local.stop_processes(targets, signal.SIGKILL)
+        self._recorder.write_record("kill", targets=targets)
+
+    def _restart(self, targets: list[str]) -> None:
+        self._local.start_processes(targets)
+        self._local.wait_for_processes(targets, "/healthz", RESTART_TIMEOUT_S)
+        self._update_emulated_faults(targets)
+
+    @contextlib.contextmanager
+    def _hold_setting(self, owner: str, targets: list[str], setting: Json) -> Iterator[None]:
+        with self._lock:
+            for target in targets:
+                self._settings[target][owner] = setting
+        yield
+        with self._lock:
+            for target in targets:
+                del self._settings[target][owner]
+
+    def _list_values(self, process_id: str, key: str) -> list[Json]:
+        with self._lock:
+            return [item for item in self._settings[process_id].values() if key in item]
+
+    def _update_cpu_limits(self, targets: list[str]) -> None:
+        for target in targets:
+            limits = [item["cores"] for item in self._list_values(target, "cores")]
+            if self._cluster.processes[target]["role"] == "node":
+                limits.append(self._scenario["topology"]["node_cores"])
+            self._local.cpu_groups.set_limit(target, min(filter(None, limits), default=None))
+            if target not in self._local.stopped_ids:
+                self._local.cpu_groups.add_process(target, self._local.get_pid(target))
+
+    def _update_emulated_faults(self, targets: list[str]) -> None:
+        topology = self._scenario["topology"]
+        for target in set(targets) - self._local.stopped_ids:
+            if self._cluster.processes[target]["role"] == "etcd":
+                continue
+            extra_ms = sum(item["delay_ms"] for item in self._list_values(target, "delay_ms"))
+            body = {
+                "delay_ms": topology["rtt_ms"] / 2 + extra_ms,
+                "jitter_ms": topology["jitter_ms"] / 2,
+                "delay_scope": "all" if extra_ms else "other_cabinets",
+            }
+            for item in self._list_values(target, "disk"):
+                body["disk"] = body.get("disk", {}) | item["disk"]
+            self._cluster.send_request(target, "/v1/faults", body, timeout_s=10)
+
+    def _get_clock_path(self, process_id: str) -> Path:
+        return self._local.get_directory(process_id) / "clock_offset"
+
+    def _update_clock_offsets(self, targets: list[str]) -> None:
+        for target in targets:
+            offset_s = sum(item["offset_s"] for item in self._list_values(target, "offset_s"))
+            path = self._get_clock_path(target)
+            path.with_suffix(".new").write_text(f"{offset_s:+f}\n")
+            path.with_suffix(".new").replace(path)
+
+    def _preload_libfaketime(self) -> None:
+        """Restart the nodes and controllers, each with its own wall clock offset."""
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+        if library is None:
+            raise BenchError("clock_step needs libfaketime: install the package libfaketime")
+        self._recorder.record_emulation(
+            "clock_step: libfaketime in nodes and controllers, within 1 s; not in etcd"
+        )
+        targets = [key for key, item in self._cluster.processes.items() if item["role"] != "etcd"]
+        self._update_clock_offsets(targets)
+        for target in targets:
+            self._local.environments[target] = {
+                "LD_PRELOAD": str(library),
+                "FAKETIME_TIMESTAMP_FILE": str(self._get_clock_path(target)),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "FAKETIME_DISABLE_SHM": "1",
+                "NO_FAKE_STAT": "1",
+            }
+        self._local.stop_processes(targets, signal.SIGTERM)
+        self._local.start_processes(targets)
+        self._local.wait_for_processes(targets, "/readyz", 2 * RESTART_TIMEOUT_S)

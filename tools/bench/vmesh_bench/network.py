@@ -1,0 +1,125 @@
+"""Drops and rate limits on the loopback interface of the run's own network namespace."""
+
+import threading
+from collections.abc import Iterable
+
+from .commands import run_command
+from .common import BenchError, Json
+from .plan import CLIENT_ADDRESSES
+from .recorder import Recorder
+
+# No fault applies to the runner's admin requests.
+RUNNER_ADDRESS = "127.250.0.1"
+UNLIMITED_MBPS = 400_000
+
+
+def format_set(hosts: Iterable[str]) -> str:
+    return "{" + ",".join(sorted(set(hosts))) + "}"
+
+
+def format_loss(loss_pct: float) -> str:
+    return f"numgen random mod 1000001 < {round(loss_pct * 1e4)} drop"
+
+
+class Network:
+    """Thread-safe. Each change replaces the whole rule set atomically."""
+
+    def __init__(self, processes: Iterable[Json], recorder: Recorder) -> None:
+        self._processes = list(processes)
+        self._recorder = recorder
+        self._lock = threading.Lock()
+        self._rules: dict[str, list[str]] = {}
+        self._rates_mbps: dict[str, dict[str, float]] = {}  # Owner, host, rate.
+        self._class_numbers: dict[str, int] = {}
+        self._has_htb: bool | None = None
+
+    def set_cabinet_loss(self, loss_pct: float) -> None:
+        cabinets: dict[str, list[str]] = {}
+        for process in self._processes:
+            cabinets.setdefault(process["cabinet"], []).append(process["host"])
+        cluster = format_set(process["host"] for process in self._processes)
+        drop = format_loss(loss_pct)
+        rules = [
+            f"ip saddr {hosts} ip daddr != {hosts} ip daddr {cluster} {drop}"
+            for hosts in map(format_set, cabinets.values())
+        ]
+        self._update("topology", rules, {})
+
+    def partition(self, owner: str, hosts: list[str], direction: str, peers: str) -> None:
+        roles = {"nodes": ["node"], "coordinator": ["controller", "etcd"]}.get(peers, [])
+        others = [process["host"] for process in self._processes if process["role"] in roles]
+        outside = {"all": "0.0.0.0/0", "clients": CLIENT_ADDRESSES}.get(peers) or format_set(others)
+        inside = format_set(hosts)
+        rules = []
+        if direction != "in":
+            rules.append(f"ip saddr {inside} ip daddr != {inside} ip daddr {outside} drop")
+        if direction != "out":
+            rules.append(f"ip daddr {inside} ip saddr != {inside} ip saddr {outside} drop")
+        self._update(owner, rules, {})
+
+    def impair_uplinks(
+        self, owner: str, hosts: list[str], loss_pct: float, mbps: float | None
+    ) -> None:
+        rules = [f"ip saddr {format_set(hosts)} {format_loss(loss_pct)}"] if loss_pct else []
+        self._update(owner, rules, dict.fromkeys(hosts, mbps) if mbps else {})
+
+    def remove(self, owner: str) -> None:
+        if owner in self._rules:
+            self._update(owner, [], {})
+
+    def _update(self, owner: str, rules: list[str], rates_mbps: dict[str, float]) -> None:
+        with self._lock:
+            changed_hosts = {*self._rates_mbps.get(owner, {}), *rates_mbps}
+            self._rules[owner], self._rates_mbps[owner] = rules, rates_mbps
+            if changed_hosts:
+                self._update_classes(changed_hosts)
+            run_command(["nft", "-f", "-"], self._format_ruleset())
+
+    def _get_rates(self) -> dict[str, float]:
+        lowest: dict[str, float] = {}
+        for rates in self._rates_mbps.values():
+            for host, rate in rates.items():
+                lowest[host] = min(rate, lowest.get(host, rate))
+        return lowest
+
+    def _update_classes(self, hosts: set[str]) -> None:
+        """Give each of `hosts` an HTB class, which is a token bucket with its own queue."""
+        if self._has_htb is None:
+            try:
+                run_command("tc qdisc add dev lo root handle 1: htb direct_qlen 100000".split())
+                self._has_htb = True
+            except BenchError:
+                self._has_htb = False
+                self._recorder.record_emulation("uplink rate: an nftables policer, with no queue")
+        if not self._has_htb:
+            return
+        rates, lines = self._get_rates(), []
+        for host in sorted(hosts):
+            number = self._class_numbers.setdefault(host, len(self._class_numbers) + 1)
+            kbps = max(8, round(rates.get(host, UNLIMITED_MBPS) * 1e3))
+            burst = min(max(kbps * 125 // 200, 70_000), 1 << 24)  # 5 ms, and one whole packet.
+            lines.append(
+                f"class replace dev lo parent 1: classid 1:{number:x} htb rate {kbps}kbit "
+                f"burst {burst} cburst {burst} quantum 65536\n"
+            )
+        run_command(["tc", "-batch", "-"], "".join(lines))
+
+    def _format_ruleset(self) -> str:
+        # Dropping on input hides the drop from the sender; on output, send() would fail.
+        input_rules = [f"ip {field} {RUNNER_ADDRESS} accept" for field in ("saddr", "daddr")]
+        input_rules += [rule for rules in self._rules.values() for rule in rules]
+        output_rules = [f"ip daddr {RUNNER_ADDRESS} accept"]
+        rates = self._get_rates()
+        if rates and self._has_htb:
+            classes = format_set(f"{host} : 1:{self._class_numbers[host]:x}" for host in rates)
+            output_rules.append(f"meta priority set ip saddr map {classes}")
+        else:
+            input_rules += [
+                f"ip saddr {host} limit rate over {round(mbps * 125_000)} bytes/second drop"
+                for host, mbps in rates.items()
+            ]
+        chains = [
+            f"chain {hook} {{\ntype filter hook {hook} priority 0\n" + "\n".join(rules) + "\n}\n"
+            for hook, rules in (("input", input_rules), ("output", output_rules))
+        ]
+        return "table ip bench\nflush table ip bench\ntable ip bench {\n" + "".join(chains) + "}\n"

@@ -1,0 +1,189 @@
+"""Checks a history, and writes report.json and the timeline plot."""
+
+import math
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from . import audit_checks, liveness_checks, safety_checks
+from .common import RETENTION_S, Json, write_json
+from .history import History, load_history
+from .measures import (
+    Measures,
+    compute_percentile,
+    describe_fault,
+    measure_run,
+    merge_histograms_ms,
+)
+from .timeline import Timeline
+from .violations import Violation
+
+# JSON has no infinity, and a number keeps comparisons against limits working.
+INFINITE = 1e9
+MAX_EXAMPLES_PER_PROMISE = 50
+
+
+def find_violations(timeline: Timeline) -> list[Violation]:
+    violations = [item for check in safety_checks.CHECKS for item in check(timeline.history)]
+    for check in (*liveness_checks.CHECKS, *audit_checks.CHECKS):
+        violations += check(timeline)
+    return sorted(violations, key=lambda violation: violation.time_s)
+
+
+def measure_lateness_ms(history: History) -> float:
+    """Return the p99 lateness of viewers or of broadcasters and probes, whichever is worse."""
+    histograms = [
+        [item["lateness_us"] for item in history["summary"] if item["has_viewers"] == has_viewers]
+        for has_viewers in (False, True)
+    ]
+    return max(compute_percentile(merge_histograms_ms(item), 0.99) or 0 for item in histograms)
+
+
+def list_invalid_reasons(history: History) -> list[str]:
+    reasons = [item["reason"] for item in history["invalid"]]
+    runs, shard_count = history["run"], history.run.get("shard_count", 1)
+    if len(runs) != shard_count or len({item["start_unix_s"] for item in runs}) != 1:
+        reasons.append(f"found {len(runs)} histories, expected {shard_count} with one start time")
+    process_count = sum(item["process_count"] for item in runs)
+    if len(history["summary"]) != process_count:
+        reasons.append(f"{len(history['summary'])} of {process_count} generator processes finished")
+    occurrences = {(item["id"], item["repeat_index"]): item for item in history["fault"]}
+    counts = Counter(fault_id for fault_id, _ in occurrences)
+    for fault in history.scenario["faults"]:
+        if (count := counts[fault["id"]]) != fault["repeat"]["times"]:
+            reasons.append(
+                f"fault id={fault['id']} fired {count} of {fault['repeat']['times']} times"
+            )
+    for (fault_id, index), item in occurrences.items():
+        if item["is_external"] and not item.get("is_confirmed"):
+            reasons.append(
+                f"onsets.json lacks the real onset of id={fault_id} repeat_index={index}"
+            )
+    limit_ms = history.scenario["pass"]["steady_delay_p99_ms"]
+    if limit_ms is not None and (lateness_ms := measure_lateness_ms(history)) > limit_ms / 10:
+        reasons.append(f"the generator ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
+    return reasons
+
+
+def list_failed_limits(limits: Json, measures: Measures) -> list[str]:
+    """A measure without a sample fails no limit; the report lists it as unmeasured."""
+    failures = []
+    for key, limit in limits.items():
+        value = measures[key]
+        if limit is not None and value is not None:
+            is_minimum = key.startswith("min_")
+            if value < limit - 1e-6 if is_minimum else value > limit + 1e-6:
+                bound = "at least" if is_minimum else "at most"
+                failures.append(f"{key}={value:.6g}, expected {bound} {limit}")
+    return failures
+
+
+def list_notes(history: History) -> list[str]:
+    notes = [item["description"] for item in history["emulation"]]
+    if not history["logs_collected"]:
+        notes.append("no node logs: P1 is not checked, and P11 and P12 use polled roles")
+    if history.scenario["duration_s"] <= RETENTION_S:
+        notes.append("max_rss_growth_pct: from half of duration_s, which is under one retention")
+    return list(dict.fromkeys(notes))
+
+
+def summarize_load(history: History) -> Json:
+    seconds: dict[int, Counter[str]] = {}
+    for item in history["interval"]:
+        totals = seconds.setdefault(math.floor(item["time_s"] + 0.01), Counter())
+        totals.update(request_count=item["playlist_count"] + item["segment_count"])
+        totals.update(segment_count=item["segment_count"], segment_bytes=item["segment_bytes"])
+        for experience in item["groups"].values():
+            totals.update(experience)
+    failures: Counter[str] = Counter()
+    for item in history["failure"]:
+        failures[f"{item['request']} {item['status']} {item['code']}".strip()] += item["count"]
+    return {
+        "generator_lateness_p99_ms": measure_lateness_ms(history),
+        "peak_viewers": round(max((item["requested_s"] for item in seconds.values()), default=0)),
+        "peak_requests_per_s": max((item["request_count"] for item in seconds.values()), default=0),
+        "segment_response_count": sum(item["segment_count"] for item in seconds.values()),
+        "segment_bytes": sum(item["segment_bytes"] for item in seconds.values()),
+        "recomputed_segment_count": len(history["segment"]),
+        "failed_requests": dict(failures.most_common()),
+        "seconds": dict(sorted(seconds.items())),
+    }
+
+
+def round_numbers(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: round_numbers(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return [round_numbers(item) for item in value]
+    return round(min(value, INFINITE), 4) if isinstance(value, float) else value
+
+
+def create_report(timeline: Timeline) -> Json:
+    history, limits = timeline.history, timeline.history.scenario["pass"]
+    violations = find_violations(timeline)
+    counts: Counter[str] = Counter()
+    examples = []
+    for violation in violations:
+        counts[violation.promise] += 1
+        if counts[violation.promise] <= MAX_EXAMPLES_PER_PROMISE:
+            examples.append(violation._asdict())
+    faults = [describe_fault(timeline, fault) for fault in timeline.faults]
+    measures, details = measure_run(timeline, faults)
+    measures = {"max_violations": len(violations), **measures}
+    invalid_reasons, failed_limits = list_invalid_reasons(history), list_failed_limits(
+        limits, measures
+    )
+    report: Json = round_numbers(
+        {
+            "name": history.scenario["name"],
+            "valid": not invalid_reasons,
+            "passed": not invalid_reasons and not failed_limits,
+            "invalid_reasons": invalid_reasons,
+            "failed_limits": failed_limits,
+            "unmeasured_limits": [
+                key for key, limit in limits.items() if limit is not None and measures[key] is None
+            ],
+            "measured": measures,
+            "limits": limits,
+            "violation_counts": dict(counts),
+            "violations": examples,
+            "faults": faults,
+            **details,
+            "load": summarize_load(history),
+            "emulations": list_notes(history),
+            "hardware": [
+                {key: value for key, value in item.items() if key not in ("type", "time_s")}
+                for item in history["hardware"]
+            ],
+        }
+    )
+    return report
+
+
+def write_report(directories: list[Path]) -> Json:
+    timeline = Timeline(load_history(directories))
+    report = create_report(timeline)
+    seconds = report["load"].pop("seconds")
+    write_json(directories[0] / "report.json", report)
+    try:
+        # A generator host needs no matplotlib.
+        from .plot import draw_timeline
+    except ImportError as error:
+        print(f"no timeline.png: {error}; install python3-matplotlib")
+    else:
+        draw_timeline(timeline, seconds, directories[0] / "timeline.png")
+    return report
+
+
+def format_summary(report: Json) -> str:
+    lines = []
+    for key, value in report["measured"].items():
+        limit = report["limits"][key]
+        text = "-" if value is None else f"{value:g}"
+        lines.append(f"{key:26}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
+    for item in report["violations"][:10]:
+        lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
+    lines += [f"invalid: {reason}" for reason in report["invalid_reasons"]]
+    lines += [f"failed: {failure}" for failure in report["failed_limits"]]
+    lines.append("PASSED" if report["passed"] else "FAILED" if report["valid"] else "INVALID")
+    return "\n".join(lines)

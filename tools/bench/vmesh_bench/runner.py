@@ -1,0 +1,233 @@
+"""Runs one scenario and writes its history. Cleans up after any outcome."""
+
+import contextlib
+import json
+import os
+import platform
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from .auditor import Auditor, record_log_events
+from .cluster import Cluster
+from .common import BenchError, Json, write_json
+from .fault_runner import FaultRunner
+from .local_cluster import LocalCluster
+from .local_faults import LocalFaults
+from .plan import Shard, create_plans
+from .recorder import Recorder
+from .schedule import Schedule, create_schedule
+from .targets import TargetResolver
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+GENERATOR_EXIT_TIMEOUT_S = 120
+MAX_KEPT_LOG_BYTES = 256 << 20
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    output_directory: Path
+    program_directory: Path  # Holds vmesh and vmesh-load.
+    manifest_path: Path | None = None  # multi_host only, as are the rest.
+    shard: Shard = Shard()
+    start_unix_s: float | None = None
+
+
+def describe_hardware() -> Json:
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    models = [line.partition(":")[2].strip() for line in lines if line.startswith("model name")]
+    return {
+        "cpu": models[0] if models else platform.machine(),
+        "cores": len(os.sched_getaffinity(0)),
+        "memory_gib": round(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30),
+        "kernel": platform.release(),
+        "load_average_before": round(os.getloadavg()[0], 1),
+    }
+
+
+def print_progress(message: str) -> None:
+    print(f"vmesh-bench: {message}", file=sys.stderr, flush=True)
+
+
+def raise_interrupt(signal_number: int, _: object) -> None:
+    ignore_stop_signals()
+    raise BenchError(f"interrupted by {signal.Signals(signal_number).name}")
+
+
+def ignore_stop_signals() -> None:
+    """Keeps a signal from interrupting the cleanup."""
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+
+
+class Runner:
+    def __init__(self, scenario: Json, options: RunOptions) -> None:
+        self._scenario, self._options = scenario, options
+        self._history_directory = options.output_directory / "history"
+        for name in ("history", "logs"):
+            shutil.rmtree(options.output_directory / name, ignore_errors=True)
+        self._history_directory.mkdir(parents=True)
+        self._recorder = Recorder(self._history_directory / f"{options.shard.index}-runner.jsonl")
+        self._local: LocalCluster | None = None
+        self._local_faults: LocalFaults | None = None
+
+    def run(self) -> None:
+        """A failure of the harness is recorded in the history, and makes the run invalid."""
+        write_json(self._options.output_directory / "scenario.json", self._scenario)
+        self._recorder.write_record("hardware", **describe_hardware())
+        try:
+            for signal_number in STOP_SIGNALS:
+                signal.signal(signal_number, raise_interrupt)
+            with contextlib.ExitStack() as stack:
+                try:
+                    directory = stack.enter_context(tempfile.TemporaryDirectory("-vmesh-bench"))
+                    cluster = stack.enter_context(self._open_cluster(Path(directory)))
+                    self._run_load(cluster, Path(directory), stack)
+                finally:
+                    ignore_stop_signals()
+        except (BenchError, OSError) as error:
+            self._recorder.record_invalid(str(error))
+        finally:
+            for signal_number in STOP_SIGNALS:
+                signal.signal(signal_number, signal.SIG_DFL)
+
+    @contextlib.contextmanager
+    def _open_cluster(self, directory: Path) -> Iterator[Cluster]:
+        if self._options.manifest_path:
+            self._recorder.record_emulation("topology: not applied; the cluster is used as it is")
+            yield Cluster(self._options.manifest_path)
+            return
+        print_progress(f"starting {sum(self._scenario['topology']['cabinets'])} nodes")
+        vmesh = self._options.program_directory / "vmesh"
+        local = self._local = LocalCluster(vmesh, directory / "cluster", self._recorder)
+        try:
+            local.start(self._scenario)
+            self._local_faults = LocalFaults(local, self._scenario, self._recorder)
+            self._local_faults.apply_topology()
+            yield local.cluster
+        finally:
+            ignore_stop_signals()
+            local.stop()
+            self._keep_logs(local)
+        record_log_events(local, self._recorder)
+
+    def _keep_logs(self, local: LocalCluster) -> None:
+        paths = [*local.directory.glob("*/output.log"), *local.directory.glob("*/log*.jsonl")]
+        remaining_bytes = MAX_KEPT_LOG_BYTES
+        for path in paths:
+            if 0 < (size := path.stat().st_size) <= remaining_bytes:
+                remaining_bytes -= size
+                destination = self._options.output_directory / "logs" / path.parent.name
+                destination.mkdir(parents=True, exist_ok=True)
+                shutil.copy(path, destination)
+
+    def _create_channels(self, cluster: Cluster, schedule: Schedule) -> dict[str, str]:
+        shard = self._options.shard
+        channels = schedule.channels[shard.index :: shard.count]
+        print_progress(f"creating {len(channels)} channels")
+        executor = ThreadPoolExecutor(16)
+        try:
+            keys = executor.map(cluster.create_channel, channels)
+            return {channel.name: key for channel, key in zip(channels, keys)}
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def _run_load(self, cluster: Cluster, directory: Path, stack: contextlib.ExitStack) -> None:
+        scenario, options, recorder = self._scenario, self._options, self._recorder
+        # An existing cluster may still have the channels of an earlier run.
+        suffix = "" if self._local else f"-{int(options.start_unix_s or time.time())}"
+        schedule = create_schedule(scenario, suffix)
+        keys = self._create_channels(cluster, schedule)
+        if not self._local:
+            stack.callback(cluster.delete_channels, list(keys))
+        plans = create_plans(scenario, schedule, keys, options.shard)
+        setup_s = 1.5 + len(plans) * (0.05 + len(schedule.channels) * 5e-5)
+        start_unix_s = options.start_unix_s or time.time() + setup_s
+        if start_unix_s < time.time() + 1:
+            raise BenchError(f"--start-time={start_unix_s} passed before the channels were created")
+        recorder.set_start_time(start_unix_s)
+        recorder.write_record(
+            "run",
+            start_unix_s=start_unix_s,
+            shard_index=options.shard.index,
+            shard_count=options.shard.count,
+            process_count=len(plans),
+            processes=[
+                {key: process[key] for key in ("id", "role", "cabinet", "host")}
+                for process in cluster.processes.values()
+            ],
+            channels=[
+                {"name": item.name, "renditions": item.get_rendition_names()}
+                | {key: item.group[key] for key in ("fps", "ladder_kbps", "encode_cores")}
+                for item in schedule.channels
+            ],
+        )
+        common = {"start_unix_s": start_unix_s, "nodes": cluster.nodes}
+        generators = [
+            self._start_generator(plan | common, directory, index, stack)
+            for index, plan in enumerate(plans)
+        ]
+        if options.shard.index == 0:
+            traffic_paths = [directory / f"traffic-{index}.json" for index in range(len(plans))]
+            self._start_threads(cluster, schedule, traffic_paths, stack)
+        print_progress(f"running {scenario['duration_s']} s of load in {len(plans)} processes")
+        self._wait_for_generators(generators)
+        for process_id in self._local.list_unexpected_exits() if self._local else []:
+            recorder.write_record("unexpected_exit", process=process_id)
+
+    def _start_generator(
+        self, plan: Json, directory: Path, index: int, stack: contextlib.ExitStack
+    ) -> subprocess.Popen[bytes]:
+        history_name = f"{self._options.shard.index}-load-{index}.jsonl"
+        paths = {
+            "history_path": str(self._history_directory / history_name),
+            "traffic_path": str(directory / f"traffic-{index}.json"),
+        }
+        plan_path = directory / f"plan-{index}.json"
+        plan_path.write_text(json.dumps(plan | paths))
+        argv = [self._options.program_directory / "vmesh-load", plan_path]
+        generator = stack.enter_context(subprocess.Popen(argv, start_new_session=True))
+        stack.callback(generator.kill)
+        # The generator must not run late when the nodes use every core. This needs privileges.
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, generator.pid, -10)
+        return generator
+
+    def _start_threads(
+        self,
+        cluster: Cluster,
+        schedule: Schedule,
+        traffic_paths: list[Path],
+        stack: contextlib.ExitStack,
+    ) -> None:
+        names = [channel.name for channel in schedule.channels]
+        auditor = Auditor(cluster, names, self._recorder, self._local)
+        resolver = TargetResolver(cluster, auditor.get_states, traffic_paths)
+        faults = FaultRunner(
+            self._scenario, schedule, cluster, resolver, self._recorder, self._local_faults
+        )
+        for thread in [auditor.thread, *faults.threads]:
+            thread.start()
+            stack.callback(thread.join)
+            stack.callback(self._recorder.stop_event.set)
+
+    def _wait_for_generators(self, generators: list[subprocess.Popen[bytes]]) -> None:
+        end_s = self._scenario["duration_s"] + self._scenario["drain_s"]
+        while True:
+            statuses = [generator.poll() for generator in generators]
+            if any(statuses):
+                raise BenchError(f"vmesh-load exited with {next(filter(None, statuses))}")
+            if None not in statuses and self._recorder.get_time() >= end_s:
+                return
+            if self._recorder.get_time() > end_s + GENERATOR_EXIT_TIMEOUT_S:
+                raise BenchError(
+                    f"vmesh-load still runs {GENERATOR_EXIT_TIMEOUT_S} s after the end"
+                )
+            time.sleep(0.1)

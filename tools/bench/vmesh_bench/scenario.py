@@ -1,0 +1,282 @@
+"""Reads and validates a scenario file. docs/scenarios.md describes the format."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+from .common import BenchError, Json, read_json
+from .schema import (
+    allow_missing,
+    create_error,
+    expect_boolean,
+    expect_choice,
+    expect_integer,
+    expect_list,
+    expect_number,
+    expect_object,
+    expect_text,
+    expect_value,
+)
+
+PASS_KEYS = (
+    "max_violations",
+    "max_recovery_s",
+    "steady_delay_p99_ms",
+    "failover_delay_p99_ms",
+    "startup_p99_ms",
+    "max_rebuffer_pct",
+    "min_watch_pct",
+    "min_bitrate_pct",
+    "max_refused_pct",
+    "max_moves_per_rendition",
+    "max_bystander_moved_pct",
+    "max_failover_cabinet_pct",
+    "max_rss_growth_pct",
+)
+CHANNEL_ROLES = ("ingest", "transcoder", "standby", "replica", "delivery")
+CLIENT_ROLES = ("broadcaster", "viewers")
+FLEET_ROLES = ("coordinator", "most_transcoders", "each", "same_as")
+RENDITION_NAMES = ("source", "720p", "480p", "360p", "240p", "180p", "144p", "90p")
+
+NAME = expect_text("(?s).+", "a non-empty string")
+NUMBER = expect_number()
+POSITIVE = expect_number(0.001)
+PERCENT = expect_number(0, 100)
+FLAG = allow_missing(expect_boolean(), False)
+CHANNEL_REFERENCE = expect_text(r"(?s).+/\d{1,9}", "group/index")
+
+
+def validate_encode_cores(value: Any, key: str) -> Any:
+    cores = expect_number(0, 64)
+    return (expect_list(cores) if isinstance(value, list) else cores)(value, key)
+
+
+TOPOLOGY = {
+    "cabinets": expect_list(expect_integer(1, 250), 3, 254),
+    "node_cores": allow_missing(expect_number(0.01, 1024)),
+    "node_uplink_mbps": allow_missing(POSITIVE),
+    "node_storage_mib": allow_missing(expect_integer(1)),
+    "rtt_ms": allow_missing(NUMBER, 0),
+    "jitter_ms": allow_missing(NUMBER, 0),
+    "loss_pct": allow_missing(PERCENT, 0),
+    "load_generator_vms": allow_missing(expect_integer(), 0),
+}
+CHURN = {
+    "mean_live_s": allow_missing(POSITIVE),
+    "mean_off_s": allow_missing(NUMBER, 0),
+    "abrupt_pct": allow_missing(PERCENT, 0),
+}
+CHANNEL = {
+    "group": NAME,
+    "count": expect_integer(0, 50_000),
+    "ladder_kbps": expect_list(expect_number(0.1, 1e6), 1, len(RENDITION_NAMES)),
+    "fps": allow_missing(expect_integer(1, 240), 30),
+    "keyframe_ratio": allow_missing(POSITIVE, 1),
+    "encode_cores": allow_missing(validate_encode_cores, 0),
+    "aligned": FLAG,
+    "start_s": allow_missing(NUMBER, 0),
+    "churn": allow_missing(expect_object(CHURN), {}),
+    "on_reconnect": allow_missing(expect_choice("resend", "replace"), "resend"),
+}
+POPULARITY = {
+    "zipf_exponent": allow_missing(expect_number(0, 50), 0),
+    "unwatched_pct": allow_missing(PERCENT, 0),
+}
+VIEWER = {
+    "group": NAME,
+    "count": allow_missing(expect_integer(), 0),
+    "reload": allow_missing(expect_choice("poll", "blocking"), "poll"),
+    "rendition_weights": allow_missing(expect_list(NUMBER, 1), [1, 1, 1, 1]),
+    "abr": FLAG,
+    "mean_session_s": allow_missing(POSITIVE),
+    "behind_live_s": allow_missing(expect_list(NUMBER, 2, 2), [0, 0]),
+    "downlink_kbps": allow_missing(POSITIVE),
+    "routing": allow_missing(expect_choice("sticky", "per_request"), "sticky"),
+    "timeout_ms": allow_missing(POSITIVE),
+    "retry_ms": allow_missing(NUMBER, 0),
+    "obeys_retry_after": FLAG,
+    "scored": allow_missing(expect_boolean(), True),
+}
+SURGE = {
+    "at_s": allow_missing(NUMBER, 0),
+    "channel": CHANNEL_REFERENCE,
+    "viewer_group": NAME,
+    "add": expect_integer(),
+    "ramp_s": allow_missing(NUMBER, 0),
+    "hold_s": allow_missing(NUMBER),
+    "fall_s": allow_missing(NUMBER, 0),
+}
+FAULT_ARGUMENTS: dict[str, Json] = {
+    "crash": {},
+    "power_loss": {},
+    "restart": {},
+    "pause": {},
+    "partition": {
+        "direction": allow_missing(expect_choice("in", "out", "both"), "both"),
+        "peers": allow_missing(expect_choice("nodes", "clients", "coordinator", "all"), "all"),
+    },
+    "degrade_link": {
+        "delay_ms": allow_missing(NUMBER, 0),
+        "loss_pct": allow_missing(PERCENT, 0),
+        "mbps": allow_missing(POSITIVE),
+    },
+    "cpu_limit": {"cores": expect_number(0.001, 1024)},
+    "clock_step": {"offset_s": expect_number(-1e9)},
+    "disk": {
+        "mode": expect_choice("corrupt", "full", "slow", "wipe"),
+        "amount": allow_missing(expect_integer()),
+    },
+    "disconnect": {"mode": allow_missing(expect_choice("reset", "silent"), "reset")},
+    "bad_input": {
+        "mode": expect_choice(
+            "second_publisher", "truncated_frame", "malformed_request", "future_segment"
+        )
+    },
+}
+TARGET = {
+    "role": expect_choice(*CHANNEL_ROLES, *FLEET_ROLES, *CLIENT_ROLES),
+    "scope": allow_missing(expect_choice("node", "cabinet"), "node"),
+    "channel": allow_missing(CHANNEL_REFERENCE),
+    "rendition": allow_missing(expect_integer()),
+    "count": allow_missing(expect_integer(1)),
+    "ref": allow_missing(NAME),
+}
+REPEAT = {"times": expect_integer(1, 100_000), "every_s": allow_missing(NUMBER, 0)}
+FAULT = {
+    "id": allow_missing(NAME),
+    "at_s": NUMBER,
+    "phase": allow_missing(expect_number(0, 1)),
+    "kind": expect_choice(*FAULT_ARGUMENTS),
+    "args": allow_missing(expect_value(lambda value: isinstance(value, dict), "an object"), {}),
+    "target": expect_object(TARGET),
+    "for_s": allow_missing(NUMBER),
+    "repeat": allow_missing(expect_object(REPEAT), {"times": 1}),
+    "liveness": allow_missing(expect_choice("bounded", "after_heal")),
+}
+SCENARIO = {
+    "name": allow_missing(expect_text(), ""),
+    "purpose": allow_missing(expect_text(), ""),
+    "seed": allow_missing(expect_integer(-(2**63), 2**64), 0),
+    "platform": allow_missing(expect_choice("single_machine", "multi_host"), "single_machine"),
+    "duration_s": expect_number(1, 1e6),
+    "drain_s": allow_missing(expect_number(0, 1e6), 0),
+    "topology": expect_object(TOPOLOGY),
+    "channels": expect_list(expect_object(CHANNEL), 1),
+    "popularity": allow_missing(expect_object(POPULARITY), {}),
+    "viewers": allow_missing(expect_list(expect_object(VIEWER)), []),
+    "surges": allow_missing(expect_list(expect_object(SURGE)), []),
+    "faults": allow_missing(expect_list(expect_object(FAULT)), []),
+    "pass": allow_missing(expect_object({key: allow_missing(NUMBER) for key in PASS_KEYS}), {}),
+}
+
+
+def load_scenario(path: Path) -> Json:
+    """Return the scenario with every key present. Errors name the file and the key."""
+    document = read_json(path)
+    try:
+        return validate_scenario(document)
+    except BenchError as error:
+        raise BenchError(f"{path}: {error}") from None
+
+
+def validate_scenario(document: Any) -> Json:
+    scenario: Json = expect_object(SCENARIO)(document, "")
+    for index, fault in enumerate(scenario["faults"]):
+        fault["id"] = fault["id"] or f"fault{index}"
+    for section, key in (("channels", "group"), ("viewers", "group"), ("faults", "id")):
+        names = [item[key] for item in scenario[section]]
+        for index, name in enumerate(names):
+            if name in names[:index]:
+                raise create_error(f"{section}[{index}].{key}", name, "a unique name")
+    if not any(group["count"] for group in scenario["channels"]):
+        raise create_error("channels[0].count", 0, "at least one channel")
+    for section, validate in (
+        ("channels", validate_channel_group),
+        ("viewers", validate_viewer_group),
+        ("surges", validate_surge),
+        ("faults", validate_fault),
+    ):
+        for index, item in enumerate(scenario[section]):
+            validate(scenario, item, f"{section}[{index}]")
+    return scenario
+
+
+def validate_time(scenario: Json, value: float, key: str, limit: float) -> None:
+    if value >= limit:
+        raise create_error(key, value, f"less than {limit:g} (duration_s={scenario['duration_s']})")
+
+
+def validate_channel_group(scenario: Json, group: Json, key: str) -> None:
+    """Also expands encode_cores to one value per transcoded rendition."""
+    validate_time(scenario, group["start_s"], f"{key}.start_s", scenario["duration_s"])
+    cores, count = group["encode_cores"], len(group["ladder_kbps"]) - 1
+    if not isinstance(cores, list):
+        cores = [cores] * count
+    if len(cores) not in (count, count + 1):
+        raise create_error(f"{key}.encode_cores", cores, "a number, or one for each rendition")
+    group["encode_cores"] = cores[len(cores) - count :]
+
+
+def validate_viewer_group(_: Json, group: Json, key: str) -> None:
+    if not any(group["rendition_weights"]):
+        weights = group["rendition_weights"]
+        raise create_error(f"{key}.rendition_weights", weights, "a positive weight")
+    if group["behind_live_s"] != sorted(group["behind_live_s"]):
+        raise create_error(f"{key}.behind_live_s", group["behind_live_s"], "[minimum, maximum]")
+
+
+def find_channel_group(scenario: Json, reference: str, key: str) -> Json:
+    name, _, index = reference.rpartition("/")
+    groups: list[Json] = [group for group in scenario["channels"] if group["count"]]
+    for group in groups:
+        if group["group"] == name and index == str(int(index)) and int(index) < group["count"]:
+            return group
+    ranges = ", ".join(f"{item['group']}/0..{item['count'] - 1}" for item in groups)
+    raise create_error(key, reference, f"one of {ranges}")
+
+
+def validate_surge(scenario: Json, surge: Json, key: str) -> None:
+    validate_time(scenario, surge["at_s"], f"{key}.at_s", scenario["duration_s"])
+    find_channel_group(scenario, surge["channel"], f"{key}.channel")
+    names = [group["group"] for group in scenario["viewers"]]
+    expect_choice(*names)(surge["viewer_group"], f"{key}.viewer_group")
+
+
+def validate_fault(scenario: Json, fault: Json, key: str) -> None:
+    arguments = expect_object(FAULT_ARGUMENTS[fault["kind"]])(fault["args"], f"{key}.args")
+    fault["args"] = arguments
+    if fault["kind"] == "disk" and arguments["mode"] in ("corrupt", "slow"):
+        expect_integer(1)(arguments["amount"], f"{key}.args.amount")
+    end_s = scenario["duration_s"] + scenario["drain_s"]
+    validate_time(scenario, fault["at_s"], f"{key}.at_s", end_s)
+    times, every_s = fault["repeat"]["times"], fault["repeat"]["every_s"]
+    if times > 1 and every_s < (fault["for_s"] or 0):
+        raise create_error(f"{key}.repeat.every_s", every_s, f"at least for_s={fault['for_s']}")
+    if fault["at_s"] + (times - 1) * every_s >= end_s:
+        raise create_error(f"{key}.repeat.times", times, f"a last onset before {end_s:g} s")
+    validate_target(scenario, fault, f"{key}.target")
+
+
+def validate_target(scenario: Json, fault: Json, key: str) -> None:
+    target = fault["target"]
+    if target["role"] == "same_as":
+        earlier = [item for item in scenario["faults"] if item["at_s"] <= fault["at_s"]]
+        matches = [item for item in earlier if item["id"] == target["ref"] and item is not fault]
+        if not matches:
+            raise create_error(f"{key}.ref", target["ref"], "the id of an earlier fault")
+        if matches[0]["target"]["role"] in CLIENT_ROLES:
+            target = fault["target"] = matches[0]["target"]
+        target["channel"] = target["channel"] or matches[0]["target"]["channel"]
+    if target["role"] in CLIENT_ROLES and fault["kind"] in ("cpu_limit", "clock_step", "disk"):
+        raise create_error(f"{key}.role", target["role"], f"a node's role for {fault['kind']}")
+    if target["role"] in CHANNEL_ROLES:
+        CHANNEL_REFERENCE(target["channel"], f"{key}.channel")
+    if target["channel"] is not None:
+        group = find_channel_group(scenario, target["channel"], f"{key}.channel")
+        last_index = len(group["ladder_kbps"]) - 1
+        allow_missing(expect_integer(0, last_index))(target["rendition"], f"{key}.rendition")
+
+
+def format_channel_name(group: str, index: int, suffix: str) -> str:
+    """Return a valid channel name. `index` counts over all groups, which makes it unique."""
+    return f"{re.sub('[^a-z0-9]', '', group.lower())[:30] or 'channel'}-{index}{suffix}"

@@ -1,0 +1,303 @@
+"""What the history implies: fault windows, roles over time, and when each segment was due."""
+
+import bisect
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from operator import itemgetter
+
+from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
+from .history import History, get_base_name, get_segment_key
+
+Interval = tuple[float, float]
+RenditionKey = tuple[str, str]  # (channel, rendition name without its generation)
+
+OVERLOAD_CODES = ("overloaded", "rendition_shed")
+STOPPING_KINDS = ("crash", "power_loss")
+# Offers are sampled once a second, and the segment in progress is withdrawn too.
+WITHDRAWAL_MARGIN_S = 1 + SEGMENT_S
+
+
+class IntervalSet:
+    def __init__(self, intervals: list[Interval]) -> None:
+        self.intervals: list[Interval] = []
+        for start_s, end_s in sorted(intervals):
+            if self.intervals and start_s <= self.intervals[-1][1]:
+                previous = self.intervals.pop()
+                start_s, end_s = previous[0], max(end_s, previous[1])
+            self.intervals.append((start_s, end_s))
+
+    def overlaps(self, start_s: float, end_s: float) -> bool:
+        index = bisect.bisect_right(self.intervals, (end_s, math.inf))
+        return index > 0 and self.intervals[index - 1][1] >= start_s
+
+    def __contains__(self, time_s: float) -> bool:
+        return self.overlaps(time_s, time_s)
+
+
+@dataclass
+class ExpectedSegment:
+    """A GOP that a broadcaster scheduled, in one rendition."""
+
+    session: Json
+    first_frame_index: int
+    due_s: float  # Scheduled send time of its last frame.
+    is_abandoned: bool  # The partial last GOP of a session that ended without END.
+    arrival_s: float = math.inf
+    host: str = ""
+    # The wait for it began at the previous arrival, or one segment before it was due.
+    wait_start_s: float = 0
+
+    def get_delay(self) -> float:
+        return self.arrival_s - self.due_s
+
+
+@dataclass
+class Move:
+    """A lease that went to another node."""
+
+    rendition: RenditionKey
+    time_s: float
+    source: str
+    destination: str
+
+
+@dataclass
+class Fault:
+    """One occurrence of a fault."""
+
+    record: Json
+    onset_s: float
+    end_s: float  # Infinite if permanent.
+    window: Interval
+    targets: set[str]
+    affected_channels: set[str] = field(default_factory=set)
+    affected_renditions: set[RenditionKey] = field(default_factory=set)
+
+    def get_name(self) -> str:
+        return f"{self.record['id']}#{self.record['repeat_index']}"
+
+
+class Timeline:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.renditions: list[RenditionKey] = [
+            (name, item) for name, info in history.channels.items() for item in info["renditions"]
+        ]
+        self.roles: dict[str, list[Json]] = defaultdict(list)
+        for record in history["roles"]:
+            self.roles[record["channel"]].append(record)
+        self.withdrawals = self._find_withdrawals()
+        self.overload = self._find_overload()
+        self.segments = self._list_expected_segments()
+        self.epoch_holders = self._find_epoch_holders()
+        self.moves = self._list_moves()
+        latest = {(item["id"], item["repeat_index"]): item for item in history["fault"]}
+        self.faults = [self._create_fault(record) for record in latest.values()]
+        self.fault_windows = IntervalSet([fault.window for fault in self.faults])
+        # From each onset until the cluster has had time to absorb the end of the fault.
+        self.disturbances = IntervalSet(
+            [(fault.onset_s, fault.end_s + FAULT_WINDOW_S) for fault in self.faults]
+        )
+        self._exemptions = self._find_exemptions()
+
+    def get_roles(self, channel: str, time_s: float) -> Json | None:
+        """Return the last state of `channel` that was recorded by `time_s`."""
+        records = self.roles[channel]
+        index = bisect.bisect_right(records, time_s, key=itemgetter("time_s"))
+        return records[index - 1] if index else None
+
+    def get_primary(self, rendition: RenditionKey, time_s: float) -> str | None:
+        epochs = self.epoch_holders[rendition]
+        started = [epoch for epoch in epochs if min(epochs[epoch].values()) <= time_s]
+        return next(iter(epochs[max(started)])) if started else None
+
+    def get_liveness_start(self, channel: str, start_s: float, end_s: float) -> float:
+        """Return when a wait from `start_s` to `end_s` starts to count.
+
+        Faults that are not bounded suspend liveness for the channels that they affect.
+        """
+        for onset_s, heal_s in self._exemptions[channel].intervals:
+            if onset_s <= min(end_s, start_s + MAX_RECOVERY_S) and heal_s > start_s:
+                start_s = heal_s
+        return start_s
+
+    def measure_wait(self, channel: str, start_s: float, end_s: float) -> float:
+        """Return the part of the wait that counts. An infinite wait needs time to be evident."""
+        start_s = self.get_liveness_start(channel, start_s, end_s)
+        if end_s == math.inf and start_s + MAX_RECOVERY_S > self.history.end_s:
+            return 0
+        return max(0.0, end_s - start_s)
+
+    def list_timed_segments(self, rendition: RenditionKey) -> list[ExpectedSegment]:
+        """Return the segments whose delay is meaningful."""
+        last_due_s = self.history.end_s - SEGMENT_S
+        return [
+            item
+            for item in self.segments[rendition]
+            if not item.is_abandoned
+            and (item.arrival_s < math.inf or item.due_s < last_due_s)
+            and not self.is_withdrawn(rendition, item)
+        ]
+
+    def is_withdrawn(self, rendition: RenditionKey, segment: ExpectedSegment) -> bool:
+        # A rendition that returns under a new name never gets the segments of its pause.
+        end_s = min(segment.arrival_s, segment.due_s + MAX_RECOVERY_S)
+        return self.withdrawals[rendition].overlaps(segment.due_s, end_s)
+
+    def list_steady_delays(self) -> list[float]:
+        return [
+            item.get_delay()
+            for rendition in self.renditions
+            for item in self.list_timed_segments(rendition)
+            if not self._is_disturbed(item)
+        ]
+
+    def _is_disturbed(self, segment: ExpectedSegment) -> bool:
+        # A segment that was already this late when a fault began is not excused by it.
+        end_s = min(segment.arrival_s, segment.due_s + MAX_RECOVERY_S)
+        return any(
+            item.overlaps(segment.due_s, end_s) for item in (self.fault_windows, self.overload)
+        )
+
+    def _find_withdrawals(self) -> dict[RenditionKey, IntervalSet]:
+        intervals: dict[RenditionKey, list[Interval]] = {item: [] for item in self.renditions}
+        for offer in self.history["offer"]:
+            offered = set(map(get_base_name, offer["renditions"]))
+            for name in self.history.channels[offer["channel"]]["renditions"]:
+                items = intervals[offer["channel"], name]
+                is_open = bool(items) and items[-1][1] == math.inf
+                if name not in offered and not is_open:
+                    items.append((offer["time_s"] - WITHDRAWAL_MARGIN_S, math.inf))
+                elif name in offered and is_open:
+                    items[-1] = (items[-1][0], offer["time_s"] + WITHDRAWAL_MARGIN_S)
+        for item in self.history["failure"]:
+            if item["request"] == "playlist" and item["code"] == "rendition_shed":
+                margins = item["time_s"] - WITHDRAWAL_MARGIN_S, item["time_s"] + WITHDRAWAL_MARGIN_S
+                intervals[item["channel"], get_base_name(item["rendition"])].append(margins)
+        return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
+
+    def _find_overload(self) -> IntervalSet:
+        """Overload is declared by a refusal with an overload code, or a withdrawal."""
+        intervals = [
+            (item["time_s"] - 1, item["time_s"] + SEGMENT_S)
+            for item in self.history["failure"]
+            if item["status"] == 503 and item["code"] in OVERLOAD_CODES
+        ]
+        withdrawn = [item for items in self.withdrawals.values() for item in items.intervals]
+        return IntervalSet(intervals + withdrawn)
+
+    def _list_expected_segments(self) -> dict[RenditionKey, list[ExpectedSegment]]:
+        metadata = {get_segment_key(item): item for item in self.history["segment"]}
+        arrivals = {}
+        for arrival in reversed(self.history["arrival"]):
+            segment = metadata.get(get_segment_key(arrival))
+            if segment and segment["verdict"] == "correct":
+                name = get_base_name(arrival["rendition"])
+                arrivals[name, segment["session_id"], segment["first_frame_index"]] = arrival
+        segments: dict[RenditionKey, list[ExpectedSegment]] = {key: [] for key in self.renditions}
+        for session in sorted(self.history["session"], key=itemgetter("start_s")):
+            channel = self.history.channels[session["channel"]]
+            for name in channel["renditions"]:
+                items = segments[channel["name"], name]
+                for item in split_session(session, channel["fps"]):
+                    key = name, session["session_id"], item.first_frame_index
+                    if key in arrivals:
+                        item.arrival_s, item.host = arrivals[key]["time_s"], arrivals[key]["host"]
+                    item.wait_start_s = item.due_s - SEGMENT_S
+                    if items and items[-1].arrival_s < math.inf:
+                        item.wait_start_s = max(item.wait_start_s, items[-1].arrival_s)
+                    items.append(item)
+        return segments
+
+    def _find_epoch_holders(self) -> dict[RenditionKey, dict[int, dict[str, float]]]:
+        """Map each rendition, epoch and holder to the first time that it was observed."""
+        observations = [
+            (item["time_s"], (item["channel"], item["rendition"]), item["epoch"], item["node"])
+            for item in self.history["lease_acquired"]
+        ]
+        # Logs are exact. Polled roles are the only source for a cluster on other hosts.
+        for record in [] if self.history["logs_collected"] else self.history["roles"]:
+            for name, item in record["renditions"].items():
+                if item["primary"]:
+                    rendition = record["channel"], name
+                    observations.append(
+                        (record["time_s"], rendition, item["epoch"], item["primary"])
+                    )
+        holders: dict[RenditionKey, dict[int, dict[str, float]]] = defaultdict(dict)
+        for time_s, rendition, epoch, node in sorted(observations):
+            holders[rendition].setdefault(epoch, {}).setdefault(node, time_s)
+        return holders
+
+    def _list_moves(self) -> list[Move]:
+        """Return the moves within broadcasts."""
+        on_air: dict[str, list[Interval]] = defaultdict(list)
+        for item in self.history["session"]:
+            duration_s = item["sent_count"] / self.history.channels[item["channel"]]["fps"]
+            on_air[item["channel"]].append((item["start_s"], item["start_s"] + duration_s))
+        moves = []
+        for rendition, epochs in self.epoch_holders.items():
+            holders = [next(iter(epochs[epoch].items())) for epoch in sorted(epochs)]
+            for (source, _), (destination, time_s) in zip(holders, holders[1:]):
+                if source != destination and time_s in IntervalSet(on_air[rendition[0]]):
+                    moves.append(Move(rendition, time_s, source, destination))
+        return moves
+
+    def _create_fault(self, record: Json) -> Fault:
+        onset_s = record["onset_s"]
+        end_s = math.inf if record["end_s"] is None else record["end_s"]
+        if record["kind"] == "clock_step" and end_s == math.inf:
+            end_s = onset_s
+        is_stopped = record["kind"] in STOPPING_KINDS and record["liveness"] == "bounded"
+        window = onset_s, (onset_s if is_stopped else end_s) + FAULT_WINDOW_S
+        fault = Fault(record, onset_s, end_s, window, set(record["targets"]))
+        hosts = {self.history.processes[item]["host"] for item in fault.targets}
+        for rendition in self.renditions:
+            channel, name = rendition
+            is_client = record["client_role"] == "broadcaster"
+            if is_client and record["channel"] in (None, channel):
+                has_role = True
+            elif roles := self.get_roles(channel, onset_s):
+                holders = [
+                    roles["ingest"],
+                    *roles["replicas"],
+                    self.get_primary(rendition, onset_s),
+                ]
+                holders += roles["renditions"][name]["standbys"]
+                has_role = not fault.targets.isdisjoint(holders)
+            else:
+                has_role = False
+            if has_role:
+                fault.affected_channels.add(channel)
+            fetched = [item for item in self.segments[rendition] if item.arrival_s <= onset_s]
+            if has_role or (fetched and fetched[-1].host in hosts):
+                fault.affected_renditions.add(rendition)
+        return fault
+
+    def _find_exemptions(self) -> dict[str, IntervalSet]:
+        intervals: dict[str, list[Interval]] = {name: [] for name in self.history.channels}
+        for fault in self.faults:
+            liveness = fault.record["liveness"]
+            if liveness == "bounded":
+                continue
+            episode = [item for item in self.faults if item.record["id"] == fault.record["id"]]
+            end_s = max(item.end_s for item in episode if item.targets == fault.targets)
+            for channel in fault.affected_channels:
+                intervals[channel].append((fault.onset_s, end_s if liveness else fault.window[1]))
+        return {channel: IntervalSet(items) for channel, items in intervals.items()}
+
+
+def split_session(session: Json, fps: int) -> list[ExpectedSegment]:
+    """Return the GOPs that the cluster owes for `session`."""
+    is_whole = session["outcome"] in ("ended", "unfinished")
+    count = session["frame_count"] if is_whole else session["acknowledged_count"]
+    gop_frames = round(fps * SEGMENT_S)
+    return [
+        ExpectedSegment(
+            session,
+            first,
+            due_s=session["start_s"] + (min(first + gop_frames, count) - 1) / fps,
+            is_abandoned=first + gop_frames > count and not is_whole,
+        )
+        for first in range(0, count, gop_frames)
+    ]
