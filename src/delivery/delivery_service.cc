@@ -9,6 +9,17 @@ namespace {
 
 constexpr Duration kSweepInterval = 200ms;
 
+// Returns the negative reply to a Subscribe or a FetchRequest.
+pb::DeliveryMessage create_refusal(const pb::DeliveryMessage& request) {
+  if (request.has_fetch_request()) {
+    return create_fetch_reply(request.fetch_request(), nullptr, false);
+  }
+  pb::DeliveryMessage reply;
+  reply.mutable_notice()->set_token(request.subscribe().token());
+  reply.mutable_notice()->set_is_reply(true);
+  return reply;
+}
+
 }  // namespace
 
 DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
@@ -118,6 +129,13 @@ void DeliveryService::handle_stream_message(const NodeId& source, const pb::Chan
   const pb::DeliveryMessage& body = message.delivery();
   const bool is_demand = (body.has_subscribe() && !body.subscribe().cancel()) ||
                          body.has_barrier_request() || body.has_fetch_request();
+  if (is_demand && body.sender_tier() != pb::DeliveryMessage::TIER_OTHER_CABINET &&
+      body.sender_tier() <= streams_.get_route(config).tier) {
+    // The sender's directory differs from this node's, and forwarding could form a cycle. Even
+    // creating a stream could: a new stream subscribes to the sender.
+    if (!body.has_barrier_request()) send_message(context_, source, log_id, create_refusal(body));
+    return;
+  }
   Stream* stream =
       is_demand ? &streams_.get_stream(config, log_id.number) : streams_.find_stream(log_id);
   if (stream == nullptr) return;

@@ -17,6 +17,8 @@ constexpr Duration kMinProbeInterval = 8s;
 constexpr Duration kMaxProbeInterval = 128s;
 // A withdrawal this soon after a restoration shows that the restoration was premature.
 constexpr Duration kRelapseInterval = 15s;
+// Backoff ends when the load falls to this fraction of the load at the premature restoration.
+constexpr double kFallenLoadRatio = 0.8;
 
 }  // namespace
 
@@ -45,8 +47,10 @@ void LoadShedder::update(MonotonicTime now, double utilization, std::size_t max_
 void LoadShedder::withdraw_rendition(MonotonicTime now, double utilization) {
   if (now - restore_time_ < kRelapseInterval) {
     probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+    relapse_utilization_ = restore_utilization_;
   } else if (withdrawals_.empty()) {
     probe_interval_ = kMinProbeInterval;
+    relapse_utilization_ = 0;
   }
   withdrawals_.push_back({.previous_utilization = utilization});
   settle_time_ = now + kSettleDuration;
@@ -61,10 +65,12 @@ void LoadShedder::restore_renditions(MonotonicTime now, double utilization) {
     withdrawals_.pop_back();
   }
   if (withdrawals_.size() == previous_count) {
-    if (now - high_time_ < probe_interval_) return;
+    const bool has_load_fallen = utilization < kFallenLoadRatio * relapse_utilization_;
+    if (now - high_time_ < (has_load_fallen ? kSettleDuration : probe_interval_)) return;
     withdrawals_.pop_back();
   }
   restore_time_ = high_time_ = now;
+  restore_utilization_ = utilization;
   settle_time_ = now + kSettleDuration;
 }
 

@@ -162,6 +162,10 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
+    // A pause can end, and stock players give up on the first 503.
+    if (held.generation == live_edge->generation() && !confirm_live_edge(held, stream)) {
+      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    }
     return create_unavailable(request, "rendition_shed",
                               "the rendition is shed; reload the multivariant playlist");
   }

@@ -40,7 +40,6 @@ Stream::Stream(Context& context, SegmentCache& cache, LogId log_id, const Route&
 }
 
 void Stream::set_route(const Route& route) {
-  tier_ = route.tier;
   membership_ = route.membership;
   upstream_.set_route(route);
 }
@@ -97,20 +96,12 @@ bool Stream::has_demand() const {
 }
 
 void Stream::handle_request(const NodeId& source, const pb::DeliveryMessage& request) {
-  // The sender's directory differs from this node's, and forwarding its request could form a cycle.
-  const bool refused = request.sender_tier() != pb::DeliveryMessage::TIER_OTHER_CABINET &&
-                       request.sender_tier() <= tier_;
   if (request.has_subscribe()) {
-    pb::Subscribe subscribe = request.subscribe();
-    subscribe.set_cancel(subscribe.cancel() || refused);
-    subscribers_.handle_subscribe(source, subscribe, find_live_edge(), upstream_.is_connected());
-  } else if (request.has_fetch_request() && refused) {
-    send_message(context_, source, log_id_,
-                 create_fetch_reply(request.fetch_request(), nullptr, false));
+    subscribers_.handle_subscribe(source, request.subscribe(), find_live_edge(),
+                                  upstream_.is_connected());
   } else if (request.has_fetch_request()) {
     handle_fetch_request(source, request.fetch_request());
-  } else if (request.has_barrier_request() && !refused &&
-             barrier_waiters_.size() < kMaxBarrierWaiterCount) {
+  } else if (request.has_barrier_request() && barrier_waiters_.size() < kMaxBarrierWaiterCount) {
     barrier_waiters_.push_back(
         {source, request.barrier_request(), barrier_.issue_ticket(), context_.get_time()});
   }

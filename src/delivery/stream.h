@@ -80,7 +80,6 @@ class Stream {
   Context& context_;
   SegmentCache& cache_;
   LogId log_id_;
-  Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
   pb::Membership membership_;
   Upstream upstream_;
   ReadBarrier barrier_;

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "delivery/test_network.h"
+
+namespace vmesh::delivery {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kEdge = "c3-n2";
+
+// Returns the host at `position`, which is the start of "http://" in the body.
+NodeId get_host(const TimedResponse& response, std::size_t position) {
+  const std::string rest = response.body->substr(position + std::string_view("http://").size());
+  return rest.substr(0, rest.find(':'));
+}
+
+NodeId get_target(const TimedResponse& response) {
+  return get_host(response, response.body->find("http://"));
+}
+
+NodeId get_backup(const TimedResponse& response) {
+  return get_host(response, response.body->rfind("http://"));
+}
+
+class JoinRouterTest : public testing::Test {
+ protected:
+  void set_utilization(double utilization, const std::string& prefix = "") {
+    for (const NodeId& node_id : network.get_node_ids()) {
+      if (!node_id.starts_with(prefix)) continue;
+      network.egress_bps[node_id] = utilization * TestNetwork::kUplinkBps;
+    }
+  }
+
+  TestNetwork network{4, 3};
+};
+
+TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_THAT(*response.body,
+              HasSubstr("BANDWIDTH=3000000\nhttp://c3-n0:8080/live/final/720p/playlist.m3u8\n"));
+  EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
+}
+
+TEST_F(JoinRouterTest, ServesHotChannelAtEntryNode) {
+  for (int index = 0; index < 4; ++index) network.join_channel(kEdge);
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_EQ(get_target(response), kEdge);
+  EXPECT_EQ(response.latency, 0ms);
+}
+
+TEST_F(JoinRouterTest, SkipsDeadRelay) {
+  network.dead_nodes = {"c3-n0"};
+  EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");
+}
+
+TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
+  for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_EQ(get_target(response), kEdge);
+  EXPECT_LT(response.latency, 1s);
+}
+
+TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
+  set_utilization(0.8, "c3");
+  network.run_for(4s);
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_NE(TestNetwork::get_cabinet(get_target(response)), "c3");
+  EXPECT_EQ(get_backup(response), kEdge);
+}
+
+TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
+  std::vector<RequestId> requests(3000);
+  for (RequestId& request_id : requests) {
+    request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+  }
+  std::map<NodeId, int> viewer_counts;
+  for (const RequestId request_id : requests) {
+    const TimedResponse response = network.wait_for_response(request_id);
+    if (response.status == 200) ++viewer_counts[get_target(response)];
+  }
+  EXPECT_EQ(viewer_counts.size(), 12U);
+  for (const auto& [node_id, count] : viewer_counts) {
+    EXPECT_LE(count * 750'000ULL, TestNetwork::kUplinkBps) << node_id;
+  }
+}
+
+TEST_F(JoinRouterTest, RefusesNothingBelowSeventyPercent) {
+  network.save_segments(20);
+  set_utilization(0.69);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/source/"));
+    EXPECT_EQ(network.get_segment(kEdge, 0).status, 200);
+    network.run_for(500ms);
+  }
+}
+
+TEST_F(JoinRouterTest, ShedsRewindThenTopRenditionsThenJoinsAndRecovers) {
+  network.save_segments(20);
+  for (const NodeId& node_id : network.get_node_ids()) network.join_channel(node_id);
+  set_utilization(0.88);
+  network.run_for(5s);
+  EXPECT_EQ(network.get_segment(kEdge, 0).status, 503);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+
+  set_utilization(0.95);
+  network.run_for(3s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+  EXPECT_THAT(*network.join_channel(kEdge).body,
+              testing::AllOf(Not(HasSubstr("/source/")), HasSubstr("/720p/")));
+
+  network.run_for(20s);
+  const TimedResponse refusal = network.join_channel(kEdge);
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_GT(refusal.retry_after_s, 0);
+  EXPECT_THAT(*refusal.body, HasSubstr(R"("code":"overloaded")"));
+  EXPECT_EQ(network.get_playlist(kEdge).status, 503);
+  EXPECT_EQ(network.get_segment(kEdge, 19).status, 200);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "360p").status, 200);
+
+  set_utilization(0.5);
+  network.run_for(15s);
+  EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/source/"));
+  EXPECT_EQ(network.get_segment(kEdge, 0).status, 200);
+}
+
+}  // namespace
+}  // namespace vmesh::delivery

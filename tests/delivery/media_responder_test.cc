@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+
+#include "core/channel.h"
+#include "core/digest.h"
+#include "delivery/push_message.h"
+#include "delivery/test_network.h"
+
+namespace vmesh::delivery {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kEdge = "c3-n2";
+
+class MediaResponderTest : public testing::Test {
+ protected:
+  // Returns a push of another version of the next segment, under epoch 1.
+  [[nodiscard]] pb::DeliveryMessage create_forked_push() const {
+    pb::Segment segment;
+    segment.set_body("forked");
+    segment.mutable_info()->set_sequence(network.live_edge.next_sequence());
+    segment.mutable_info()->set_digest(compute_digest(segment.body()));
+    pb::LiveEdge forked = network.live_edge;
+    forked.set_epoch(1);
+    forked.set_log_index(forked.log_index() + 100);
+    forked.set_next_sequence(forked.next_sequence() + 1);
+    *forked.add_window() = segment.info();
+    return create_push_message(forked, segment);
+  }
+
+  TestNetwork network{4, 3};
+};
+
+TEST_F(MediaResponderTest, Answers404ForSegmentThatIsNotSaved) {
+  network.save_segments(2);
+  EXPECT_EQ(network.get_segment(kEdge, 2).status, 404);
+  network.save_segments();
+  const TimedResponse response = network.get_segment(kEdge, 2);
+  EXPECT_EQ(*response.body, "body 2");
+  EXPECT_EQ(response.etag, encode_hex(compute_digest("body 2")));
+}
+
+TEST_F(MediaResponderTest, Answers404ForUnknownNames) {
+  network.save_segments();
+  for (const char* name : {"1080p", "720p.2", "720p.1", "720p.0", "720p.", "720p.02", "\xff\""}) {
+    EXPECT_EQ(network.get_playlist(kEdge, {}, name).status, 404) << name;
+    EXPECT_EQ(network.get_segment(kEdge, 0, name).status, 404) << name;
+  }
+  EXPECT_EQ(network.join_channel(kEdge, "other").status, 404);
+  network.get_node(kEdge).resolver.resolution = Resolution::kUnavailable;
+  EXPECT_EQ(network.join_channel(kEdge, "other").status, 503);
+}
+
+TEST_F(MediaResponderTest, LimitsBlockingReloadInTimeAndDistance) {
+  network.save_segments(5);
+  EXPECT_EQ(network.get_playlist(kEdge, 4).next_sequence, 5U);
+  EXPECT_EQ(network.get_playlist(kEdge, 7).status, 400);
+  const TimedResponse response = network.get_playlist(kEdge, 6);
+  EXPECT_EQ(response.status, 503);
+  EXPECT_GE(response.latency, 6s);
+}
+
+TEST_F(MediaResponderTest, Answers410ForExpiredSegment) {
+  network.save_segments(20);
+  for (const NodeId& node_id : network.config.membership().replicas()) {
+    network.get_node(node_id).replica.retention_floor = 3;
+  }
+  EXPECT_EQ(network.get_segment(kEdge, 2).status, 410);
+  EXPECT_EQ(network.get_segment(kEdge, 3).status, 200);
+}
+
+TEST_F(MediaResponderTest, AsksRetiringReplicaThenAnswers503WhenNoReplicaHasSegment) {
+  network.save_segments(20);
+  network.get_node("c0-n2").replica.segments[1] = network.get_node("c0-n0").replica.segments[1];
+  for (const NodeId& node_id : network.config.membership().replicas()) {
+    network.get_node(node_id).replica.segments.clear();
+  }
+  network.config.mutable_membership()->add_retiring_replicas("c0-n2");
+  network.update_config();
+  EXPECT_EQ(*network.get_segment(kEdge, 1).body, "body 1");
+  EXPECT_EQ(network.get_segment(kEdge, 2).status, 503);
+}
+
+TEST_F(MediaResponderTest, ServesSavedSegmentsWithTwoReplicasGone) {
+  network.save_segments(20);
+  network.dead_nodes = {"c0-n0", "c1-n0"};
+  EXPECT_EQ(*network.get_segment(kEdge, 1).body, "body 1");
+  EXPECT_EQ(network.get_segment(kEdge, 20).status, 503);
+}
+
+TEST_F(MediaResponderTest, ServesOtherCopyWhenRelayCorruptsSegment) {
+  network.filter = [](const NodeId& source, SendMessage& send) {
+    if (source != "c3-n0" || send.lane != Lane::kBulk) return true;
+    pb::DeliveryMessage& body = *send.message.mutable_delivery();
+    (body.has_push() ? body.mutable_push()->mutable_segment()
+                     : body.mutable_fetch_reply()->mutable_segment())
+        ->set_body("corrupt");
+    return true;
+  };
+  EXPECT_LT(network.measure_delivery({kEdge}), 100ms);
+  EXPECT_GT(network.event_counts["digest_mismatch"], 0);
+}
+
+TEST_F(MediaResponderTest, RejectsPushFromDeposedPrimary) {
+  network.live_edge.set_epoch(2);
+  network.measure_delivery({kEdge});
+  network.inject_message("c1-n1", kEdge, create_forked_push());
+  EXPECT_LT(network.measure_delivery({kEdge}), 20ms);
+  EXPECT_EQ(network.event_counts["stale_output_rejected"], 1);
+}
+
+TEST_F(MediaResponderTest, RejectsPushFromDeposedPrimaryBeforeLearningHigherEpoch) {
+  network.measure_delivery({kEdge});
+  network.inject_message("c3-n0", kEdge, create_forked_push());
+  EXPECT_LT(network.measure_delivery({kEdge}), 20ms);
+  EXPECT_EQ(network.event_counts["unsolicited_output_rejected"], 1);
+}
+
+TEST_F(MediaResponderTest, RejectsLowerEpochFromSubscribedSource) {
+  network.live_edge.set_epoch(2);
+  std::uint64_t token = 0;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == kEdge && send.message.delivery().subscribe().push()) {
+      token = send.message.delivery().subscribe().token();
+    }
+    return true;
+  };
+  network.measure_delivery({kEdge});
+  pb::DeliveryMessage push = create_forked_push();
+  push.mutable_push()->set_token(token);
+  network.inject_message("c3-n0", kEdge, push);
+  EXPECT_LT(network.measure_delivery({kEdge}), 20ms);
+  EXPECT_EQ(network.event_counts["stale_output_rejected"], 1);
+}
+
+TEST_F(MediaResponderTest, ReportsNothingForLateNoticesOfOlderEpoch) {
+  network.max_jitter = 100ms;
+  network.measure_delivery({kEdge});
+  for (Epoch epoch = 2; epoch < 30; ++epoch) {
+    network.live_edge.set_epoch(epoch);
+    network.save_segments();
+    network.run_for(20ms);
+  }
+  network.run_for(1s);
+  EXPECT_THAT(network.event_counts, testing::IsEmpty());
+}
+
+TEST_F(MediaResponderTest, KeepsSegmentsOfShedRenditionUnderTheirOwnName) {
+  network.save_segments(2);
+  network.live_edge.set_paused(true);
+  network.commit_live_edge();
+  EXPECT_EQ(network.get_playlist(kEdge).status, 503);
+  EXPECT_THAT(*network.join_channel(kEdge).body, Not(HasSubstr("720p")));
+
+  network.live_edge.set_paused(false);
+  network.live_edge.set_generation(1);
+  network.live_edge.set_first_sequence(50);
+  network.live_edge.set_next_sequence(50);
+  network.live_edge.clear_window();
+  network.save_segments();
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "720p.2").next_sequence, 51U);
+  EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/720p.2/"));
+  EXPECT_EQ(network.get_playlist(kEdge).status, 503);
+  EXPECT_EQ(*network.get_segment(kEdge, 1).body, "body 1");
+  EXPECT_EQ(*network.get_segment(kEdge, 50, "720p.2").body, "body 50");
+  EXPECT_EQ(network.get_segment(kEdge, 1, "720p.2").status, 404);
+  EXPECT_EQ(network.get_segment(kEdge, 50).status, 404);
+}
+
+TEST_F(MediaResponderTest, ListsResumedRenditionWhenResumeNoticeIsLost) {
+  network.live_edge.set_paused(true);
+  network.save_segments();
+  ASSERT_EQ(network.get_playlist(kEdge).status, 503);
+  network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
+    return !send.message.delivery().has_notice();
+  };
+  network.live_edge.set_paused(false);
+  network.commit_live_edge();
+  EXPECT_EQ(network.get_playlist(kEdge).status, 200);
+}
+
+TEST_F(MediaResponderTest, StartsAgainWhenChannelHasNewGeneration) {
+  network.measure_delivery({kEdge});
+  network.config.set_generation(1);
+  network.live_edge.Clear();
+  network.live_edge.set_next_sequence(get_first_sequence(network.config));
+  network.update_config();
+  network.save_segments();
+  EXPECT_EQ(network.get_segment(kEdge, 0).status, 410);
+  EXPECT_EQ(network.get_playlist(kEdge).next_sequence, get_first_sequence(network.config) + 1);
+}
+
+TEST_F(MediaResponderTest, AnswersHeldRequestWhenChannelIsDeleted) {
+  const RequestId request_id = network.start_request(kEdge, ViewerRequest::Kind::kPlaylist, 0);
+  network.run_for(100ms);
+  network.config.set_deleted(true);
+  network.update_config();
+  EXPECT_EQ(network.wait_for_response(request_id).latency, 100ms);
+  EXPECT_EQ(network.get_playlist(kEdge).status, 404);
+}
+
+}  // namespace
+}  // namespace vmesh::delivery

@@ -1,0 +1,110 @@
+#include <gtest/gtest.h>
+
+#include "delivery/test_network.h"
+
+namespace vmesh::delivery {
+namespace {
+
+bool drop_publications(const NodeId& /*source*/, const SendMessage& send) {
+  return !send.message.delivery().has_notice() && !send.message.delivery().has_push();
+}
+
+TEST(ReadBarrierTest, ListsNewestSegmentWhenNoticesAreLost) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  network.filter = drop_publications;
+  network.lagging_replicas = {"c0-n0"};
+  network.save_segments();
+  EXPECT_EQ(network.get_playlist("c3-n2").next_sequence, 2U);
+}
+
+TEST(ReadBarrierTest, Answers503WhenStaleNodeCannotReachQuorum) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c0-n2"});
+  network.isolated_cabinets = {"c0"};
+  network.lagging_replicas = {"c0-n0"};
+  network.save_segments();
+  const TimedResponse response = network.get_playlist("c0-n2");
+  EXPECT_EQ(response.status, 503);
+  EXPECT_EQ(response.retry_after_s, 1);
+  EXPECT_LT(response.latency, 2500ms);
+  EXPECT_EQ(network.get_segment("c0-n2", 1).status, 503);
+}
+
+TEST(ReadBarrierTest, IgnoresBarrierThatStartedBeforeRequest) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  network.filter = drop_publications;
+  const RequestId first = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+  network.run_for(8ms);  // The replicas' replies are in flight.
+  network.save_segments();
+  EXPECT_EQ(network.get_playlist("c3-n2").next_sequence, 2U);
+  EXPECT_EQ(network.wait_for_response(first).next_sequence, 1U);
+}
+
+TEST(ReadBarrierTest, CountsNoReplyUnderOtherMembershipNumber) {
+  TestNetwork network(4, 3);
+  network.filter = [](const NodeId& source, SendMessage& send) {
+    if (source != "c0-n0") send.message.set_membership_number(2);
+    return true;
+  };
+  EXPECT_EQ(network.get_playlist("c3-n2").status, 503);
+}
+
+TEST(ReadBarrierTest, RequiresBothMajoritiesInJointPhase) {
+  TestNetwork network(5, 1);
+  for (const char* node_id : {"c0-n0", "c1-n0", "c3-n0"}) {
+    network.config.mutable_membership()->add_next_replicas(node_id);
+  }
+  network.update_config();
+  network.dead_nodes = {"c1-n0"};
+  EXPECT_EQ(network.get_playlist("c4-n0").status, 503);
+  network.get_node("c3-n0").replica.active = true;
+  EXPECT_EQ(network.get_playlist("c4-n0").status, 200);
+}
+
+TEST(ReadBarrierTest, SharesBarriersAmongConcurrentRequests) {
+  TestNetwork network(4, 3);
+  int barrier_count = 0;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "c3-n2" && send.destination == "c3-n0") {
+      barrier_count += static_cast<int>(send.message.delivery().has_barrier_request());
+    }
+    return true;
+  };
+  RequestId request_id = 0;
+  for (int index = 0; index < 1000; ++index) {
+    request_id = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+    network.run_for(1ms);
+  }
+  EXPECT_LT(network.wait_for_response(request_id).latency, 80ms);
+  EXPECT_LE(barrier_count, 52);
+}
+
+TEST(ReadBarrierTest, NeverListsLessThanWasSavedUnderLossAndReordering) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    TestNetwork network(10, 3, seed);
+    network.loss_probability = 0.1;
+    network.max_jitter = 60ms;
+    const std::vector<NodeId> node_ids = network.get_node_ids();
+    std::mt19937_64 random(seed);
+    int served_count = 0;
+    for (int index = 0; index < 40; ++index) {
+      network.lagging_replicas = {network.config.membership().replicas(random() % 3)};
+      network.save_segments();
+      const NodeId& node_id = node_ids[random() % node_ids.size()];
+      const TimedResponse playlist = network.get_playlist(node_id);
+      if (playlist.status == 503) continue;
+      ASSERT_EQ(playlist.next_sequence, network.live_edge.next_sequence());
+      const TimedResponse segment = network.get_segment(node_id, playlist.next_sequence - 1);
+      if (segment.status == 503) continue;
+      ASSERT_EQ(*segment.body, TestNetwork::create_body(playlist.next_sequence - 1));
+      ++served_count;
+    }
+    EXPECT_GE(served_count, 38);
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::delivery

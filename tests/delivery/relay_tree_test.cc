@@ -1,0 +1,172 @@
+#include "delivery/relay_tree.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "delivery/test_network.h"
+
+namespace vmesh::delivery {
+namespace {
+
+void suppress_node(TestNetwork& network, const NodeId& observer_id, const NodeId& node_id) {
+  Directory& directory = network.get_node(observer_id).context.get_directory();
+  pb::NodeInfo node = *directory.find_node(node_id);
+  node.set_suppressed(true);
+  node.set_version(node.version() + 1);
+  directory.update_node(node);
+}
+
+Route get_route(TestNetwork& network, const NodeId& node_id) {
+  const Context& context = network.get_node(node_id).context;
+  return compute_route(context.get_directory(), network.config, context.get_settings().self);
+}
+
+TEST(RelayTreeTest, SkipsSuppressedRelayUnlessItIsTheLastCandidate) {
+  TestNetwork network(3, 3);
+  EXPECT_THAT(get_route(network, "c0-n2").relays, testing::ElementsAre("c0-n0", "c0-n1"));
+  suppress_node(network, "c0-n2", "c0-n0");
+  EXPECT_THAT(get_route(network, "c0-n2").relays, testing::ElementsAre("c0-n1", "c0-n2"));
+  suppress_node(network, "c0-n2", "c0-n1");
+  EXPECT_THAT(get_route(network, "c0-n2").relays, testing::ElementsAre("c0-n2", "c0-n0"));
+}
+
+TEST(RelayTreeTest, BoundsFanOutWithSixtyCabinets) {
+  TestNetwork network(60, 1);
+  std::map<NodeId, int> child_counts;
+  for (const NodeId& node_id : network.get_node_ids()) {
+    ++child_counts[get_route(network, node_id).sources.front().node_id];
+  }
+  for (const auto& [node_id, child_count] : child_counts) {
+    const bool is_replica = network.get_node(node_id).replica.active;
+    EXPECT_LE(child_count, is_replica ? 16 : 8) << node_id;
+  }
+}
+
+TEST(RelayTreeTest, SendsSegmentAcrossEachUplinkOnce) {
+  TestNetwork network(20, 4);
+  network.save_segments();
+  ASSERT_LT(network.measure_delivery(network.get_node_ids()), 50ms);
+  network.inbound_segment_counts.clear();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_LT(network.measure_delivery(network.get_node_ids()), 20ms);
+  }
+  EXPECT_GE(network.inbound_segment_counts.size(), 17U);
+  for (const auto& [cabinet, count] : network.inbound_segment_counts)
+    EXPECT_EQ(count, 3) << cabinet;
+}
+
+TEST(RelayTreeTest, SendsNoSegmentToRelayWithOnlyNoticeSubscribers) {
+  TestNetwork network(4, 3);
+  ASSERT_LT(network.measure_delivery({"c3-n2"}), 20ms);
+  EXPECT_THAT(network.received_segment_counts,
+              testing::ElementsAre(testing::Pair("c3-n0", 1), testing::Pair("c3-n2", 1)));
+}
+
+TEST(RelayTreeTest, CoalescesConcurrentMissesOfOneCabinet) {
+  TestNetwork network(4, 6);
+  network.save_segments(20);
+  std::vector<RequestId> requests;
+  for (const char* node_id : {"c3-n2", "c3-n2", "c3-n3", "c3-n4", "c3-n5"}) {
+    requests.push_back(network.start_request(node_id, ViewerRequest::Kind::kSegment, 3));
+  }
+  for (const RequestId request_id : requests) {
+    EXPECT_EQ(*network.wait_for_response(request_id).body, "body 3");
+  }
+  EXPECT_EQ(network.inbound_segment_counts["c3"], 1);
+  EXPECT_EQ(network.received_segment_counts["c3-n2"], 1);
+}
+
+TEST(RelayTreeTest, DeliversWithoutTimeoutWhenAnyNodeDiesJustBeforeSegment) {
+  Duration worst_delay{};
+  for (const NodeId& victim_id : TestNetwork(11, 3).get_node_ids()) {
+    if (victim_id.ends_with("n2")) continue;
+    TestNetwork network(11, 3);
+    std::vector<NodeId> viewer_nodes = network.get_node_ids();
+    std::erase(viewer_nodes, victim_id);
+    network.measure_delivery(viewer_nodes);
+    const Sequence sequence = network.live_edge.next_sequence();
+    network.filter = [&](const NodeId& source, const SendMessage& /*send*/) {
+      return source != victim_id || network.live_edge.next_sequence() == sequence;
+    };
+    worst_delay = std::max(worst_delay, network.measure_delivery(viewer_nodes));
+  }
+  RecordProperty("worst_delay_ms", static_cast<int>(worst_delay / 1ms));
+  EXPECT_LT(worst_delay, 150ms);
+}
+
+TEST(RelayTreeTest, PullsSegmentWhenRelayDiesBetweenNoticeAndPush) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "c3-n0" && send.message.delivery().has_push()) network.dead_nodes.insert(source);
+    return !network.dead_nodes.contains(source);
+  };
+  const Duration delay = network.measure_delivery({"c3-n2"});
+  RecordProperty("delay_ms", static_cast<int>(delay / 1ms));
+  EXPECT_LT(delay, 500ms);
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
+}
+
+TEST(RelayTreeTest, ServesColdRequestsWhileAnyCabinetIsIsolated) {
+  Duration worst_latency{};
+  for (int index = 0; index < 12; ++index) {
+    TestNetwork network(12, 3);
+    network.save_segments(3);
+    const std::string cabinet = "c" + std::to_string(index);
+    network.isolated_cabinets.insert(cabinet);
+    std::vector<RequestId> requests;
+    for (const NodeId& node_id : network.get_node_ids()) {
+      if (TestNetwork::get_cabinet(node_id) == cabinet) continue;
+      requests.push_back(network.start_request(node_id, ViewerRequest::Kind::kPlaylist));
+      requests.push_back(network.start_request(node_id, ViewerRequest::Kind::kSegment, 2));
+    }
+    for (const RequestId request_id : requests) {
+      const TimedResponse response = network.wait_for_response(request_id);
+      EXPECT_EQ(response.status, 200);
+      worst_latency = std::max(worst_latency, response.latency);
+    }
+  }
+  RecordProperty("worst_latency_ms", static_cast<int>(worst_latency / 1ms));
+  EXPECT_LT(worst_latency, 300ms);
+}
+
+TEST(RelayTreeTest, FallsBackToReplicasWhenBothRelaysAreDead) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  network.dead_nodes = {"c3-n0", "c3-n1"};
+  const TimedResponse response = network.get_playlist("c3-n2");
+  EXPECT_EQ(response.next_sequence, 1U);
+  EXPECT_LT(response.latency, 300ms);
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
+}
+
+TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  for (const char* node_id : {"c3-n0", "c3-n1", "c3-n2"}) suppress_node(network, node_id, node_id);
+  EXPECT_EQ(network.get_playlist("c3-n0").next_sequence, 1U);
+  EXPECT_EQ(*network.get_segment("c3-n1", 0).body, "body 0");
+  network.run_for(20s);
+  network.message_count = 0;
+  network.run_for(2s);
+  EXPECT_EQ(network.message_count, 0);
+}
+
+TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
+  TestNetwork network(12, 3);
+  network.measure_delivery(network.get_node_ids());
+  EXPECT_GT(network.get_node("c5-n2").service.get_cache_size_bytes(), 0U);
+  network.run_for(12s);
+  network.message_count = 0;
+  network.save_segments();
+  network.run_for(2s);
+  EXPECT_EQ(network.message_count, 0);
+  for (const NodeId& node_id : network.get_node_ids()) {
+    EXPECT_EQ(network.get_node(node_id).service.get_cache_size_bytes(), 0U);
+    EXPECT_FALSE(network.get_node(node_id).service.is_busy());
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::delivery

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "delivery/delivery_service.h"
+
+namespace vmesh::delivery {
+
+inline constexpr ChannelId kChannelId = 77;
+inline constexpr LogId kLogId{kChannelId, 2};  // "720p".
+
+// A replica whose contents the test sets. It holds one rendition; the others are empty.
+class FakeReplica : public log::SavedSegments {
+ public:
+  void set_listener(Listener listener) override { listener_ = std::move(listener); }
+  [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
+  void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
+  void read_segment(SegmentKey key, std::function<void(const log::SegmentRead&)> callback) override;
+
+  // `segment` may be null.
+  void commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+
+  bool active = false;
+  Sequence retention_floor = 0;
+  std::map<Sequence, SegmentPointer> segments;
+
+ private:
+  Listener listener_;
+  pb::LiveEdge live_edge_;
+};
+
+class FakeResolver : public ChannelResolver {
+ public:
+  void resolve_channel(const std::string& /*name*/,
+                       std::function<void(Resolution)> callback) override {
+    callback(resolution);
+  }
+  Resolution resolution = Resolution::kUnknown;
+};
+
+struct TestNode {
+  TestNode(const Settings& settings, std::uint64_t seed) : context(settings, seed, {}) {}
+
+  Context context;
+  FakeReplica replica;
+  FakeResolver resolver;
+  DeliveryService service{context, resolver, replica};
+  MonotonicTime tick_time;
+};
+
+struct TimedResponse : ViewerResponse {
+  Duration latency{};
+};
+
+// DeliveryServices on a simulated network, with the channel "final". Node n of cabinet c is
+// "c{c}-n{n}", counted from 0. The replicas are node 0 of cabinets 0 to 2, and the relays are nodes
+// 0 and 1. One-way delay is 1 ms inside a cabinet and 5 ms between cabinets.
+class TestNetwork {
+ public:
+  static constexpr std::uint64_t kUplinkBps = 100'000'000;
+  // May change the message. Returns false to drop it.
+  using Filter = std::function<bool(const NodeId& source, SendMessage& send)>;
+
+  TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1);
+
+  [[nodiscard]] static std::string get_cabinet(const NodeId& node_id);
+  [[nodiscard]] static std::string create_body(Sequence sequence);
+  [[nodiscard]] TestNode& get_node(const NodeId& node_id) { return *nodes_.at(node_id); }
+  [[nodiscard]] std::vector<NodeId> get_node_ids() const;
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+
+  // Publishes `config` to every node.
+  void update_config();
+  // Each commits at the replicas that are not in `lagging_replicas`.
+  void save_segments(int count = 1);
+  void commit_live_edge(const SegmentPointer& segment = nullptr);
+
+  void run_for(Duration duration);
+  RequestId start_request(const NodeId& node_id, ViewerRequest::Kind kind,
+                          std::optional<Sequence> sequence = {},
+                          const std::string& rendition = "720p",
+                          const std::string& channel = "final");
+  // Throws after 7 s without a response.
+  TimedResponse wait_for_response(RequestId request_id);
+  TimedResponse get_playlist(const NodeId& node_id, std::optional<Sequence> sequence = {},
+                             const std::string& rendition = "720p");
+  TimedResponse get_segment(const NodeId& node_id, Sequence sequence,
+                            const std::string& rendition = "720p");
+  TimedResponse join_channel(const NodeId& node_id, const std::string& channel = "final");
+  // Saves a segment. Returns the time until the last of `node_ids` has listed and served it.
+  Duration measure_delivery(const std::vector<NodeId>& node_ids);
+
+  void inject_message(const NodeId& source, const NodeId& destination, pb::DeliveryMessage body);
+
+  pb::ChannelConfig config;
+  pb::LiveEdge live_edge;
+  std::set<NodeId> lagging_replicas;
+  std::set<NodeId> dead_nodes;
+  std::set<std::string> isolated_cabinets;
+  std::map<NodeId, double> egress_bps;
+  Filter filter;
+  double loss_probability = 0;
+  Duration max_jitter{};
+
+  std::map<std::string, int> event_counts;
+  std::map<std::string, int> inbound_segment_counts;  // Across each cabinet's uplink.
+  std::map<NodeId, int> received_segment_counts;
+  int message_count = 0;
+
+ private:
+  struct Packet {
+    NodeId source;
+    SendMessage send;
+  };
+
+  void execute_effects(const NodeId& node_id);
+  void transmit_message(const NodeId& source, SendMessage send);
+  void run_step();
+
+  std::map<NodeId, std::unique_ptr<TestNode>> nodes_;
+  std::multimap<MonotonicTime, Packet> packets_;
+  std::map<NodeId, double> sent_bytes_;
+  std::map<RequestId, MonotonicTime> request_times_;
+  std::map<RequestId, TimedResponse> responses_;
+  std::mt19937_64 random_;
+  MonotonicTime now_;
+};
+
+}  // namespace vmesh::delivery
