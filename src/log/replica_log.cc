@@ -262,6 +262,12 @@ void ReplicaLog::write_record(const pb::Record& record) {
   pb::WalEntry entry;
   *entry.mutable_record() = record;
   environment_.wal.append(log_id_, std::move(entry));
+  if (!record.chunk().ends_segment()) return;
+  environment_.wal.report_after_sync({.severity = Severity::kDebug,
+                                      .name = "segment_synced",
+                                      .log_id = log_id_,
+                                      .epoch = record.epoch(),
+                                      .sequence = record.state().checkpoint().next_sequence() - 1});
 }
 
 void ReplicaLog::write_snapshot() {

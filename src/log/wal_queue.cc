@@ -32,6 +32,12 @@ void WalQueue::send_after_sync(const NodeId& destination, pb::Message message) {
   }
 }
 
+void WalQueue::report_after_sync(Event event) {
+  if (state_ != State::kFailed && waiting_events_.size() < kMaxWaitingMessages) {
+    waiting_events_.emplace_back(last_entry_number_, std::move(event));
+  }
+}
+
 void WalQueue::rotate() {
   file_byte_count_ = 0;
   context_.emit(RotateWal{});
@@ -57,6 +63,10 @@ void WalQueue::handle_synced(const WalSynced& synced) {
     state_ = State::kHealthy;
     context_.report({.name = "disk_recovered"});
   }
+  while (!waiting_events_.empty() && is_synced(waiting_events_.front().first)) {
+    context_.report(std::move(waiting_events_.front().second));
+    waiting_events_.pop_front();
+  }
   while (!waiting_messages_.empty() && is_synced(waiting_messages_.front().first)) {
     context_.emit(std::move(waiting_messages_.front().second));
     waiting_messages_.pop_front();
@@ -74,6 +84,7 @@ void WalQueue::handle_failed(const WalFailed& failed) {
   unsynced_sizes_.clear();
   unsynced_byte_count_ = 0;
   waiting_messages_.clear();
+  waiting_events_.clear();
 }
 
 bool WalQueue::accepts_records() const {

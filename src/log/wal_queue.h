@@ -23,6 +23,9 @@ class WalQueue {
   // Sends `message` once every entry appended so far is durable, or drops it if the disk fails.
   void send_after_sync(const NodeId& destination, pb::Message message);
 
+  // Reports `event` once the entry appended last is durable, or drops it if the disk fails.
+  void report_after_sync(Event event);
+
   void rotate();
 
   // After a failure, the caller appends its whole state between these two calls. The failure ends
@@ -63,6 +66,7 @@ class WalQueue {
   std::uint64_t file_byte_count_ = 0;
   std::uint64_t disk_free_bytes_ = ResourceSample{}.disk_free_bytes;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
+  std::deque<std::pair<std::uint64_t, Event>> waiting_events_;
 };
 
 }  // namespace vmesh::log
