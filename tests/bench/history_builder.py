@@ -109,8 +109,10 @@ class HistoryBuilder:
         key = {"channel": channel, "rendition": rendition, "sequence": sequence}
         time_s = ((sequence + 1) * GOP_FRAMES - 1) / FPS + DELAY_S
         for node in nodes[1:]:
-            self.add_record("segment_saved", time_s - 0.01, node=node, **key)
-            self.add_record("checkpoint_received", time_s, node=node, **key)
+            self.add_record("segment_synced", time_s - 0.01, node=node, **key)
+            self.add_record(
+                "checkpoint_received", time_s, node=node, **key | {"sequence": sequence + 1}
+            )
         entry = {"uri": f"{sequence}.seg", "duration_s": 2, "discontinuity": 0}
         self.add_record("entry", time_s, target_duration_s=2, **entry, **key)
         self.add_record("arrival", time_s, host="h7", **key)

@@ -59,8 +59,8 @@ def move_during_surge(history):
 
 
 DAMAGES = {
-    "P1 listed before the second copy": update_record("segment_saved", time_s=13),
-    "P1 two copies on one node": update_record("segment_saved", node="n3"),
+    "P1 listed before the second copy": update_record("segment_synced", time_s=13),
+    "P1 two copies on one node": update_record("segment_synced", node="n3"),
     "P2 served before saved": update_record("body", time_s=11),
     "P2 future segment served": add_record(
         "bad_input", mode="future_segment", node="n1", request="x", outcome="200", is_refused=False
@@ -140,6 +140,13 @@ def test_unrepaired_loss_violates_repair_promise():
     history = HistoryBuilder(duration_s=130)
     history.add_fault(5, None, kind="power_loss")
     assert history.create_report()["violation_counts"] == {"P19": 1}
+
+    roles = history.find_records("roles", channel="a")[0]
+    repaired = roles | {"time_s": 60, "replicas": ["n7", "n2", "n3"], "incomplete_replicas": ["n7"]}
+    history.records.append(repaired)
+    assert history.create_report()["violation_counts"] == {"P19": 1}
+    repaired["incomplete_replicas"] = []
+    assert history.create_report()["passed"]
 
 
 def test_failover_is_measured_apart_from_steady_delay(history):

@@ -28,7 +28,7 @@ def find_log_gaps(timeline: Timeline) -> dict[str, IntervalSet]:
     gaps: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for kill in history["kill"]:
         last_times = dict.fromkeys(kill["targets"], -math.inf)
-        for item in history["segment_saved"]:
+        for item in history["segment_synced"]:
             if item["node"] in last_times and item["time_s"] <= kill["time_s"]:
                 last_times[item["node"]] = item["time_s"]
         for node, time_s in last_times.items():
@@ -41,7 +41,7 @@ def check_saved_before_served(timeline: Timeline) -> Violations:
     history = timeline.history
     if not history["logs_collected"]:
         return
-    saves, gaps = index_events(timeline, "segment_saved"), find_log_gaps(timeline)
+    saves, gaps = index_events(timeline, "segment_synced"), find_log_gaps(timeline)
     for promise, record_type, verb in (("P1", "entry", "listed"), ("P2", "body", "served")):
         for key, time_s in history.get_first_times(record_type).items():
             times = saves.get((key[0], get_base_name(key[1]), key[2]), {})
@@ -76,6 +76,7 @@ def check_epochs(timeline: Timeline) -> Violations:
 def check_standbys(timeline: Timeline) -> Violations:
     """P12: without faults, each checkpoint reaches two cabinets other than the primary's."""
     history = timeline.history
+    # The sequence of a checkpoint is that of the segment that follows it.
     checkpoints = index_events(timeline, "checkpoint_received")
     gaps = find_log_gaps(timeline)
     for key, time_s in history.get_first_times("arrival").items():
@@ -87,7 +88,7 @@ def check_standbys(timeline: Timeline) -> Violations:
         standbys = set(roles["renditions"][rendition[1]]["standbys"])
         if history["logs_collected"]:
             unlogged = {node for node in standbys & gaps.keys() if time_s in gaps[node]}
-            standbys = checkpoints.get((*rendition, key[2]), {}).keys() | unlogged
+            standbys = checkpoints.get((*rendition, key[2] + 1), {}).keys() | unlogged
         # A planned move may fall between the checkpoint and the arrival.
         primaries = {timeline.get_primary(rendition, item) or "" for item in (span[0], time_s)}
         cabinets = set(map(history.get_cabinet, standbys))
@@ -216,6 +217,9 @@ def check_repair(timeline: Timeline) -> Violations:
             roles = timeline.get_roles(channel, time_s)
             if roles and (stale := list_role_holders(roles) & fault.targets):
                 yield Violation("P19", time_s, f"{channel} still has roles on {sorted(stale)}")
+            elif roles and channel in fault.affected_channels and roles["incomplete_replicas"]:
+                message = f"{channel}: {roles['incomplete_replicas']} lack retained segments"
+                yield Violation("P19", time_s, message)
         members = [item["etcd"] for item in history["membership"] if item["time_s"] <= time_s]
         if members and (stale := fault.targets.intersection(members[-1])):
             yield Violation("P19", time_s, f"etcd still has the members {sorted(stale)}")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import statistics
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +13,15 @@ from .recorder import Recorder
 
 MIN_POLL_INTERVAL_S = 1.0
 MAX_CHANNEL_QUERIES_PER_S = 250
-AUDITED_EVENTS = ("lease_acquired", "segment_saved", "checkpoint_received")
+AUDITED_EVENTS = ("lease_acquired", "segment_synced", "checkpoint_received")
+
+
+def list_incomplete_replicas(channel: Json) -> list[str]:
+    """Return the replicas that store fewer segments than the others, beyond those in transit."""
+    states = channel["replica_states"]
+    counts = {key: item["segment_count"] for key, item in states.items() if "segment_count" in item}
+    expected_count = statistics.median_high(counts.values() or [0]) - 2 * len(channel["renditions"])
+    return sorted(node_id for node_id, count in counts.items() if count < expected_count)
 
 
 class Auditor:
@@ -51,6 +60,7 @@ class Auditor:
                 for key, item in reply["renditions"].items()
             }
             state = {key: reply[key] for key in ("ingest", "replicas")} | {"renditions": renditions}
+            state["incomplete_replicas"] = list_incomplete_replicas(reply)
             if state != self._states.get(name):
                 self._states[name] = state
                 self._recorder.write_record("roles", channel=name, **state)

@@ -96,11 +96,13 @@ class TargetResolver:
         index = target["rendition"]
         name = generator.choice(names[1:] or names) if index is None else names[index]
         rendition = state["renditions"][name]
+        replicas = [item for item in live_ids if item in state["replicas"]]
+        states = state["replica_states"]
+        replicas.sort(key=lambda node_id: -states[node_id].get("segment_count", 0))
         holders = {
             "ingest": [state["ingest"]],
             "transcoder": [rendition["primary"]],
             "standby": rendition["standbys"],
-            # Every replica stores every segment, so the shuffled order breaks the tie.
-            "replica": [item for item in live_ids if item in state["replicas"]],
+            "replica": replicas,
         }[target["role"]]
         return [item for item in holders if item in self._cluster.processes]
