@@ -34,7 +34,12 @@ Json find_role_holder(const FaultOptions& options, const client::AdminClient& ad
   if (options.role == "etcd-leader") {
     const Json overview = admin.get_overview();
     for (const Json& member : overview.at("etcd")) {
-      if (member.value("leader", false)) return member.at("id");
+      if (!member.value("leader", false)) continue;
+      // A replacement member is the child of the controller at its address.
+      for (const Json& controller : overview.at("controllers")) {
+        if (controller.at("host") == member.at("host")) return controller.at("id");
+      }
+      return member.at("id");
     }
     return nullptr;
   }

@@ -130,15 +130,19 @@ void spawn_missing(const fs::path& directory, Manifest& manifest,
   write_manifest(directory, manifest);
 }
 
-// Nodes start after etcd has a leader, so that their first registration succeeds.
-void start_processes(const fs::path& directory, Manifest& manifest, MonotonicTime deadline,
-                     std::vector<Process>& started) {
+// In a new cluster, nodes start after etcd has a leader, so that their first registration succeeds.
+// In an existing one, an etcd member that controllers have replaced exits, and only the
+// controllers' readiness shows that etcd has a quorum.
+void start_processes(const fs::path& directory, Manifest& manifest, bool is_new,
+                     MonotonicTime deadline, std::vector<Process>& started) {
   const auto is_node = [](const Process& process) { return process.role == kNodeRole; };
   send_signal(manifest.processes, SIGCONT);
   spawn_missing(directory, manifest, std::not_fn(is_node), started);
-  wait_for_etcd(manifest.processes, started, deadline);
+  if (is_new) wait_for_etcd(manifest.processes, started, deadline);
   spawn_missing(directory, manifest, is_node, started);
-  wait_for_cluster(manifest.processes, started, deadline);
+  std::vector<Process> required = started;
+  std::erase_if(required, [](const Process& process) { return process.role == kEtcdRole; });
+  wait_for_cluster(manifest.processes, required, deadline);
 }
 
 }  // namespace
@@ -158,7 +162,7 @@ Manifest start_cluster(const fs::path& directory,
       write_configuration(manifest);
       write_manifest(directory, manifest);  // Lets `cluster down` follow a crash of this command.
     }
-    start_processes(directory, manifest, deadline, started);
+    start_processes(directory, manifest, is_new, deadline, started);
     return manifest;
   } catch (...) {
     stop_processes(started, 0s);

@@ -167,18 +167,23 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
 
 void write_configuration(const Manifest& manifest) {
   toml::array etcd_endpoints;
+  // A controller that replaces a lost member runs it at its own address.
+  for (const std::string_view role : {kEtcdRole, kControllerRole}) {
+    for (const Process& process : filter_by_role(manifest.processes, role)) {
+      etcd_endpoints.push_back(format_url(process, kEtcdClientPort));
+    }
+  }
   toml::array controllers;
   std::map<std::string, int> next_slots;
   for (const Process& process : manifest.processes) {
     fs::create_directories(process.get_directory());
-    if (process.role == kEtcdRole) {
-      etcd_endpoints.push_back(format_url(process, kEtcdClientPort));
-    } else if (process.role == kControllerRole) {
+    if (process.role == kControllerRole) {
       controllers.push_back(
           toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
-      write_process_config(process, toml::table{{"etcd_endpoints", etcd_endpoints}},
-                           manifest.spec.controller_options);
-    } else {
+      write_process_config(
+          process, toml::table{{"etcd_endpoints", etcd_endpoints}, {"etcd_command", find_etcd()}},
+          manifest.spec.controller_options);
+    } else if (process.role == kNodeRole) {
       write_process_config(process,
                            toml::table{{"slot", next_slots[process.cabinet]++},
                                        {"http_threads", kHttpThreadCount},

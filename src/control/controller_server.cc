@@ -54,7 +54,6 @@ ControllerServer::ControllerServer(ControllerConfig config)
 }
 
 void ControllerServer::run() {
-  process_.report_event({.name = "controller_started"});
   process_.schedule_tick(MonotonicClock::now());
   process_.run([this] {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
@@ -65,7 +64,8 @@ void ControllerServer::run() {
 
 void ControllerServer::add_routes() {
   node::add_process_routes(
-      admin_server_, process_, config_.process, [this] { return core_.is_ready(); },
+      admin_server_, process_, config_.process,
+      [this] { return core_.is_ready() && etcd_members_.has_members(); },
       [this](const net::EmulatedFaults& faults) {
         transport_.set_faults(faults);
         etcd_.set_faults(faults);

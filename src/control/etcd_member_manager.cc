@@ -17,6 +17,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kFirstPollInterval = 100ms;
+constexpr Duration kRestartInterval = 2s;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kReconfigurationTimeout = 5s;
 constexpr std::string_view kEndpointsFileName = "etcd-endpoints";
@@ -69,10 +71,16 @@ EtcdMemberManager::EtcdMemberManager(const ControllerConfig& config, EtcdClient&
 
 void EtcdMemberManager::handle_tick(bool can_declare_failures) {
   can_declare_failures_ = can_declare_failures;
-  if (is_polling_ || !poll_throttle_.try_acquire(MonotonicClock::now(), kPollInterval)) return;
+  const MonotonicTime now = MonotonicClock::now();
   run_guarded([&] {
-    if (local_member_) local_member_->restart_if_exited();
+    if (local_member_ && restart_throttle_.try_acquire(now, kRestartInterval)) {
+      local_member_->restart_if_exited();
+    }
   });
+  if (is_polling_ ||
+      !poll_throttle_.try_acquire(now, has_members() ? kPollInterval : kFirstPollInterval)) {
+    return;
+  }
   is_polling_ = true;
   // In etcd 3.4 the member list is a local read, so a linearizable read must precede it.
   client_.read_revision([this](const EtcdClient::Response& response) {

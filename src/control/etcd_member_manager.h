@@ -22,9 +22,10 @@ class EtcdMemberManager {
   EtcdMemberManager(const ControllerConfig& config, EtcdClient& client, std::uint64_t seed,
                     std::function<void(const Event&)> report_event);
 
-  // Does nothing more than once a second.
   void handle_tick(bool can_declare_failures);
 
+  // True once a poll has succeeded.
+  [[nodiscard]] bool has_members() const { return !members_.empty(); }
   // Returns the "etcd" array of GET /v1/cluster, as of the last poll.
   [[nodiscard]] nlohmann::json format_members() const;
 
@@ -49,6 +50,7 @@ class EtcdMemberManager {
   bool is_polling_ = false;
   bool can_declare_failures_ = false;
   Throttle poll_throttle_;
+  Throttle restart_throttle_;
 };
 
 }  // namespace vmesh::control

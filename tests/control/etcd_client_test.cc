@@ -8,7 +8,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <filesystem>
-#include <optional>
 #include <random>
 
 #include "control/child_process.h"
@@ -62,15 +61,11 @@ class EtcdClientTest : public testing::Test {
 
   template <typename Result, typename Start>
   Result wait_for_result(const Start& start) {
-    Result result;
-    bool is_done = false;
-    start([&](Result value) {
-      result = std::move(value);
-      is_done = true;
-    });
+    std::vector<Result> results;
+    start([&](Result result) { results.push_back(std::move(result)); });
     io_context.restart();
-    while (!is_done) io_context.run_one();
-    return result;
+    while (results.empty()) io_context.run_one();
+    return results.front();
   }
   StoreReadResult execute(const StoreRead& read) {
     return wait_for_result<StoreReadResult>(
