@@ -1,0 +1,176 @@
+#include "sim/broadcaster.h"
+
+#include <nlohmann/json.hpp>
+
+#include "ingest/protocol.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kSilenceTimeout = 600ms;
+constexpr Duration kReadyTimeout = 2s;
+constexpr Duration kRetryDelay = 40ms;
+constexpr int kSessionIdBitCount = 53;
+
+}  // namespace
+
+Broadcaster::Broadcaster(Cluster& cluster, History& history, std::string channel,
+                         std::string stream_key)
+    : cluster_(cluster),
+      environment_(cluster.get_environment()),
+      history_(history),
+      channel_(std::move(channel)),
+      stream_key_(std::move(stream_key)),
+      node_(&cluster.draw_node()) {
+  environment_.schedule_periodically(kPollInterval, [this] {
+    check_timeouts();
+    send_due_frames();
+  });
+}
+
+void Broadcaster::start_session() {
+  session_id_ = environment_.get_random().draw_bits() >> (64 - kSessionIdBitCount);
+  progress_time_ = environment_.get_time();
+  history_.get_session(session_id_) = {.channel = channel_, .start_time = progress_time_};
+  attempt_ = 0;
+  ready_attempt_ = 0;
+  end_time_ = MonotonicTime::max();
+  connect({});
+}
+
+void Broadcaster::end_session() { end_time_ = std::min(end_time_, environment_.get_time()); }
+
+void Broadcaster::vanish() {
+  environment_.trace(TraceLevel::kEvents, channel_, "session_id={} vanishes", session_id_);
+  connection_.reset();
+  state_ = State::kIdle;
+}
+
+void Broadcaster::reconnect(Duration hello_delay) {
+  if (is_active()) connect(hello_delay);
+}
+
+Duration Broadcaster::compute_acknowledgement_delay() const {
+  return environment_.get_time() -
+         get_send_time(history_.get_session(session_id_).acknowledged_count);
+}
+
+Duration Broadcaster::compute_stall_duration() const {
+  return environment_.get_time() - progress_time_;
+}
+
+void Broadcaster::connect(Duration hello_delay) {
+  if (connection_) node_->close_ingest(connection_);
+  node_ = &cluster_.draw_fallback_node(*node_);
+  connection_ = node_->open_ingest();
+  connection_->to_node->initial_delay = hello_delay;
+  connect_time_ = receive_time_ = environment_.get_time();
+  state_ = State::kConnecting;
+  ++attempt_;
+  environment_.trace(TraceLevel::kEvents, channel_, "session_id={}, attempt={} connects to {}",
+                     session_id_, attempt_, node_->get_id());
+
+  const auto is_current = [this, session_id = session_id_, attempt = attempt_] {
+    return connection_ && session_id == session_id_ && attempt == attempt_;
+  };
+  connection_->handle_close = [this, is_current] {
+    if (is_current()) back_off();
+  };
+  connection_->handle_message = [this, is_current, session_id = session_id_, attempt = attempt_,
+                                 hello_time = connect_time_ + hello_delay](
+                                    std::uint8_t type, const std::string& body) {
+    if (is_current()) return handle_message(type, body);
+    require(type != ingest::kReady || session_id != session_id_ || attempt >= ready_attempt_ ||
+                hello_time <= ready_time_,
+            "P21", "session_id={}: the delayed attempt={} displaced attempt={}", session_id,
+            attempt, ready_attempt_);
+  };
+  const std::uint32_t fps = cluster_.get_scenario().fps;
+  const nlohmann::json hello = {{"version", ingest::kProtocolVersion},
+                                {"channel", channel_},
+                                {"stream_key", stream_key_},
+                                {"session_id", session_id_},
+                                {"attempt", attempt_},
+                                {"fps", fps},
+                                {"gop_frames", 2 * fps}};
+  node_->send_ingest(connection_, ingest::kHello, hello.dump());
+}
+
+void Broadcaster::handle_message(std::uint8_t type, const std::string& body) {
+  receive_time_ = environment_.get_time();
+  const SessionHistory& session = history_.get_session(session_id_);
+  const std::uint64_t acknowledged_count = session.acknowledged_count;
+  if (type == ingest::kReady) {
+    environment_.trace(TraceLevel::kEvents, channel_, "READY {}", ingest::decode_frame_index(body));
+    require(state_ == State::kConnecting, "P21", "session_id={} got a second READY", session_id_);
+    history_.record_ready(session_id_, ingest::decode_frame_index(body));
+    state_ = State::kStreaming;
+    ready_attempt_ = attempt_;
+    ready_time_ = receive_time_;
+    send_due_frames();
+  } else if (type == ingest::kAck) {
+    environment_.trace(TraceLevel::kClients, channel_, "ACK {}", ingest::decode_frame_index(body));
+    require(state_ != State::kConnecting, "P21", "session_id={} got ACK before READY", session_id_);
+    history_.record_acknowledgement(session_id_, ingest::decode_frame_index(body));
+  } else if (type == ingest::kEnd) {
+    environment_.trace(TraceLevel::kEvents, channel_, "END {}", session.payloads.size());
+    require(state_ == State::kEnding, "P21", "session_id={} got an unrequested END", session_id_);
+    history_.record_session_end(session_id_, session.payloads.size());
+    node_->close_ingest(std::exchange(connection_, {}));
+    state_ = State::kIdle;
+  } else if (type == ingest::kError) {
+    handle_error(body);
+  }
+  if (session.acknowledged_count > acknowledged_count) progress_time_ = receive_time_;
+}
+
+void Broadcaster::handle_error(const std::string& body) {
+  environment_.trace(TraceLevel::kEvents, channel_, "ERROR {}", body);
+  const nlohmann::json error = nlohmann::json::parse(body);
+  if (error.at("code") != "session_closed") {
+    require(error.at("retryable").get<bool>(), "P21", "a valid session got the error {}", body);
+    return back_off();
+  }
+  history_.record_session_end(session_id_, error.at("next_frame_index").get<std::uint64_t>());
+  connection_.reset();
+  state_ = State::kIdle;
+  if (end_time_ == MonotonicTime::max()) start_session();
+}
+
+void Broadcaster::back_off() {
+  connection_.reset();
+  state_ = State::kBackingOff;
+}
+
+void Broadcaster::check_timeouts() {
+  if (!is_active()) return;
+  const MonotonicTime now = environment_.get_time();
+  if (now - receive_time_ >= (state_ == State::kBackingOff ? kRetryDelay : kSilenceTimeout) ||
+      (state_ == State::kConnecting && now - connect_time_ >= kReadyTimeout)) {
+    connect({});
+  }
+}
+
+void Broadcaster::send_due_frames() {
+  if (state_ != State::kStreaming) return;
+  std::vector<std::string>& payloads = history_.get_session(session_id_).payloads;
+  const MonotonicTime now = environment_.get_time();
+  while (get_send_time(payloads.size()) <= std::min(now, end_time_)) {
+    const std::uint64_t index = payloads.size();
+    payloads.push_back(fmt::format("frame {} of attempt {}", index, attempt_));
+    node_->send_ingest(connection_, ingest::kFrame,
+                       ingest::encode_frame_index(index) + payloads.back());
+  }
+  if (now >= end_time_) {
+    node_->send_ingest(connection_, ingest::kEnd, "");
+    state_ = State::kEnding;
+  }
+}
+
+MonotonicTime Broadcaster::get_send_time(std::uint64_t frame_index) const {
+  return history_.get_session(session_id_).start_time +
+         from_seconds(static_cast<double>(frame_index) / cluster_.get_scenario().fps);
+}
+
+}  // namespace vmesh::sim

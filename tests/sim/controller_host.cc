@@ -1,0 +1,86 @@
+#include "sim/controller_host.h"
+
+#include <memory>
+
+#include "core/overloaded.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr Duration kStoreTimeout = 1s;
+
+}  // namespace
+
+control::StoreWriteResult ConfigurationStore::execute(const control::StoreWrite& write) {
+  const control::StoreWriteResult result = store_.execute(write);
+  pb::ChannelRecord record;
+  if (result.revision != 0 && write.key.starts_with("channels/") &&
+      record.ParseFromString(write.value)) {
+    channels_[record.config().name()] = record.config();
+  }
+  return result;
+}
+
+void ControllerHost::send_request(control::ControlRequest request, ResponseCallback callback) {
+  request.request_id = ++last_request_id_;
+  deliver([this, request = std::move(request), callback = std::move(callback)] {
+    requests_[request.request_id] = callback;
+    handle_input(request);
+  });
+}
+
+void ControllerHost::handle_start() {
+  core_.emplace(settings_, get_environment().get_random().draw_bits(), get_local_time());
+  schedule_tick();
+}
+
+void ControllerHost::handle_stop() {
+  core_.reset();
+  requests_.clear();
+}
+
+void ControllerHost::schedule_tick() {
+  get_environment().schedule(to_real_duration(control::kControllerTickInterval),
+                             bind_to_run([this] {
+                               handle_input(Tick{});
+                               schedule_tick();
+                             }));
+}
+
+template <typename Request, typename Result>
+void ControllerHost::call_store(Request request, Result timeout_result) {
+  const auto bind_answer = [this, is_answered =
+                                      std::make_shared<bool>()](std::shared_ptr<Result> result) {
+    return bind_to_run([this, is_answered, result = std::move(result)] {
+      if (!std::exchange(*is_answered, true)) handle_input(*result);
+    });
+  };
+  get_environment().schedule(kStoreTimeout,
+                             bind_answer(std::make_shared<Result>(std::move(timeout_result))));
+  const auto result = std::make_shared<Result>();
+  Network& network = get_context().network;
+  network.send_packet(
+      get_address(), kStoreAddress,
+      [this, &network, request = std::move(request), result, answer = bind_answer(result)] {
+        *result = store_.execute(request);
+        network.send_packet(kStoreAddress, get_address(), answer);
+      });
+}
+
+void ControllerHost::handle_input(control::ControllerInput input) {
+  const auto execute_effect = Overloaded{
+      [](UpdatePeer&) {},
+      [&](control::StoreRead& read) {
+        call_store(read, control::StoreReadResult{read.request_id, "timeout"});
+      },
+      [&](control::StoreWrite& write) {
+        call_store(write, control::StoreWriteResult{write.request_id});
+      },
+      [&](AdminResponse& response) { requests_.extract(response.request_id).mapped()(response); },
+      [&](auto& effect) { this->execute(effect); }};
+  for (control::ControllerEffect& effect : core_->handle(std::move(input), get_local_time())) {
+    std::visit(execute_effect, effect);
+  }
+}
+
+}  // namespace vmesh::sim

@@ -1,0 +1,231 @@
+#include "sim/history.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/channel.h"
+#include "sim/playlist_parser.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr double kDurationToleranceSeconds = 0.002;
+
+std::string format_segment(const RenditionKey& key, Sequence sequence) {
+  return fmt::format("channel={}, rendition={}, sequence={}", key.channel, key.rendition, sequence);
+}
+
+// Throws Error(promise) if `check` throws Error.
+template <typename Check>
+void run_codec_check(const char* promise, const RenditionKey& key, const Check& check) {
+  try {
+    check();
+  } catch (const Error& error) {
+    throw Error(promise, "channel={}, rendition={}: {}", key.channel, key.rendition, error.what());
+  }
+}
+
+}  // namespace
+
+std::string strip_generation(const std::string& rendition) {
+  return rendition.substr(0, rendition.find('.'));
+}
+
+const SegmentHistory* History::find_segment(const RenditionKey& key, Sequence sequence) const {
+  const auto rendition = renditions_.find(key);
+  if (rendition == renditions_.end()) return nullptr;
+  const auto segment = rendition->second.segments.find(sequence);
+  return segment == rendition->second.segments.end() ? nullptr : &segment->second;
+}
+
+Duration History::compute_delay(const codec::SyntheticSegment& segment) const {
+  const std::uint64_t last_index = segment.first_frame_index + segment.frames.size() - 1;
+  return environment_.get_time() - sessions_.at(segment.session_id).start_time -
+         from_seconds(static_cast<double>(last_index) / scenario_.fps);
+}
+
+void History::record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count) {
+  SessionHistory& session = sessions_.at(session_id);
+  require(frame_count <= session.payloads.size(), "P21",
+          "session_id={}: next_frame_index={}, expected at most the {} frames sent", session_id,
+          frame_count, session.payloads.size());
+  require(frame_count >= session.acknowledged_count, "P7",
+          "session_id={}: next_frame_index={}, expected at least the {} frames acknowledged",
+          session_id, frame_count, session.acknowledged_count);
+  for (std::uint64_t& index = session.acknowledged_count; index < frame_count; ++index) {
+    require(oracle_.is_frame_saved(session_id, index, session.payloads[index]), "P7",
+            "session_id={}, frame_index={} was acknowledged before two cabinets synced it",
+            session_id, index);
+  }
+}
+
+void History::record_ready(std::uint64_t session_id, std::uint64_t frame_count) {
+  record_acknowledgement(session_id, frame_count);
+  SessionHistory& session = sessions_.at(session_id);
+  require(frame_count >= session.saved_count, "P21",
+          "session_id={}: READY has next_frame_index={}, but segments hold {} frames", session_id,
+          frame_count, session.saved_count);
+  session.payloads.resize(frame_count);
+}
+
+void History::record_session_end(std::uint64_t session_id, std::uint64_t frame_count) {
+  record_ready(session_id, frame_count);
+  sessions_.at(session_id).final_count = frame_count;
+}
+
+Sequence History::get_next_listed_sequence(const RenditionKey& key) const {
+  const auto rendition = renditions_.find(key);
+  return rendition == renditions_.end() ? 0 : rendition->second.next_listed_sequence;
+}
+
+void History::record_response(const ViewerRequest& request, MonotonicTime request_time,
+                              Sequence listed_sequence, const ViewerResponse& response) {
+  require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
+  if (request.kind == ViewerRequest::Kind::kSegment) {
+    const Sequence sequence = request.sequence.value_or(0);
+    if (response.status != 200) return check_segment_error(request, request_time, response.status);
+    record_segment({request.channel, request.rendition}, sequence, *response.body);
+  } else if (request.kind == ViewerRequest::Kind::kPlaylist && response.status == 200) {
+    record_playlist(request, request_time, listed_sequence, *response.body);
+  } else if (request.kind == ViewerRequest::Kind::kJoin || listed_sequence > 0) {
+    const bool is_valid_reload = request.sequence.value_or(0) <= listed_sequence;
+    require(response.status != 404 && (response.status != 400 || !is_valid_reload), "P8",
+            "channel={}, rendition={} exists, but the response is {}", request.channel,
+            request.rendition, *response.body);
+  }
+}
+
+void History::check_segment_error(const ViewerRequest& request, MonotonicTime request_time,
+                                  int status) const {
+  const RenditionKey key{request.channel, request.rendition};
+  const Sequence sequence = request.sequence.value_or(0);
+  const SegmentHistory* segment = find_segment(key, sequence);
+  if (segment == nullptr || !segment->listing_time) return;
+  require(status != 404 || request_time < *segment->listing_time, "P3",
+          "{} was listed, but status=404", format_segment(key, sequence));
+  require(status != 410 || environment_.get_time() >= segment->retention_deadline, "P3",
+          "{} has status=410 {:.3f} s before its retention ends", format_segment(key, sequence),
+          to_seconds(segment->retention_deadline - environment_.get_time()));
+}
+
+void History::record_playlist(const ViewerRequest& request, MonotonicTime request_time,
+                              Sequence listed_sequence, const std::string& text) {
+  const RenditionKey key{request.channel, request.rendition};
+  RenditionHistory& rendition = renditions_[key];
+  const MediaPlaylist playlist = parse_media_playlist(text);
+  const Sequence next_sequence = playlist.first_sequence + playlist.entries.size();
+  // Any client's earlier playlist could have been this viewer's.
+  const Sequence minimum = request.sequence ? *request.sequence + 1 : listed_sequence;
+  require(next_sequence >= minimum, "P8", "playlist ends before {}",
+          format_segment(key, minimum - 1));
+  if (playlist.entries.empty()) return;
+
+  auto& first_sequences = rendition.first_sequences;
+  const auto entry = first_sequences.try_emplace(next_sequence, playlist.first_sequence).first;
+  require(
+      entry->second == playlist.first_sequence &&
+          (entry == first_sequences.begin() || std::prev(entry)->second <= entry->second) &&
+          (std::next(entry) == first_sequences.end() || std::next(entry)->second >= entry->second),
+      "P8", "first_sequence={} is out of order in the playlist that ends at {}",
+      playlist.first_sequence, format_segment(key, next_sequence - 1));
+  rendition.next_listed_sequence = std::max(rendition.next_listed_sequence, next_sequence);
+
+  const Duration retention =
+      from_seconds(to_seconds(scenario_.node_settings.retention) / scenario_.max_clock_rate);
+  for (const PlaylistEntry& listed : playlist.entries) {
+    SegmentHistory& segment = rendition.segments[listed.sequence];
+    // A blocking reload may return a stale window, so only a plain one proves a time.
+    if (!request.sequence) {
+      segment.retention_deadline = std::max(segment.retention_deadline, request_time + retention);
+    }
+    if (segment.listing_time) {
+      require(segment.duration == listed.duration &&
+                  segment.discontinuity_sequence == listed.discontinuity_sequence,
+              "P8", "{} has two different playlist entries", format_segment(key, listed.sequence));
+      continue;
+    }
+    require(oracle_.is_segment_saved(key, listed.sequence, segment.body), "P1",
+            "{} was listed before two cabinets synced it", format_segment(key, listed.sequence));
+    segment.listing_time = environment_.get_time();
+    segment.duration = listed.duration;
+    segment.discontinuity_sequence = listed.discontinuity_sequence;
+    check_neighbors(key, listed.sequence);
+  }
+}
+
+void History::record_segment(const RenditionKey& key, Sequence sequence, const std::string& body) {
+  SegmentHistory& segment = renditions_[key].segments[sequence];
+  if (!segment.body.empty()) {
+    require(segment.body == body, "P5", "{} has two versions", format_segment(key, sequence));
+    return;
+  }
+  segment.body = body;
+  run_codec_check("P6", key, [&] { segment.parsed = codec::parse_segment(segment.body); });
+  require(segment.parsed.sequence == sequence, "P6", "{} has the body of sequence={}",
+          format_segment(key, sequence), segment.parsed.sequence);
+  require(oracle_.is_segment_saved(key, sequence, body), "P2",
+          "{} was served or archived before two cabinets synced it", format_segment(key, sequence));
+  require(sequence > 0 || segment.parsed.initial_state ==
+                              codec::create_initial_state(key.channel, key.rendition),
+          "P6", "{} does not start from the initial state", format_segment(key, sequence));
+  check_frames(key, segment.parsed);
+  check_neighbors(key, sequence);
+}
+
+void History::check_frames(const RenditionKey& key, const codec::SyntheticSegment& segment) {
+  const std::string name = format_segment(key, segment.sequence);
+  const std::uint64_t end_index = segment.first_frame_index + segment.frames.size();
+  SessionHistory& session = sessions_[segment.session_id];
+  require(session.channel == key.channel && end_index <= session.payloads.size(), "P21",
+          "{} has frames up to {} of session_id={}, expected at most {}", name, end_index,
+          segment.session_id, session.payloads.size());
+  const auto rendition =
+      std::ranges::find(scenario_.renditions, strip_generation(key.rendition), &Rendition::name);
+  run_codec_check("P6", key, [&] {
+    codec::verify_segment(segment, rendition->bitrate_bps, scenario_.fps,
+                          [&](std::uint64_t index) { return session.payloads.at(index); });
+  });
+  session.saved_count = std::max(session.saved_count, end_index);
+
+  const std::uint64_t gop_frames = 2 * scenario_.fps;
+  require(segment.first_frame_index % gop_frames == 0 && segment.frames.size() <= gop_frames, "P20",
+          "{} has first_frame_index={}, frame_count={}, expected one GOP", name,
+          segment.first_frame_index, segment.frames.size());
+  const std::pair gop_key(segment.session_id, segment.first_frame_index);
+  const std::pair gop(segment.sequence, segment.frames.size());
+  require(gops_.try_emplace(gop_key, gop).first->second == gop, "P7",
+          "{}: its frames are also in a segment with another sequence or frame count", name);
+  require(gop_keys_.try_emplace({key.channel, segment.sequence}, gop_key).first->second == gop_key,
+          "P20", "{} is not aligned with the other renditions", name);
+}
+
+void History::check_neighbors(const RenditionKey& key, Sequence sequence) {
+  const SegmentHistory& segment = *find_segment(key, sequence);
+  if (segment.body.empty()) return;
+  const auto check_link = [&](const SegmentHistory* previous, const SegmentHistory* next) {
+    if (previous == nullptr || next == nullptr || previous->body.empty() || next->body.empty()) {
+      return;
+    }
+    run_codec_check("P4", key, [&] { codec::verify_link(previous->parsed, next->parsed); });
+    const bool is_new_session = previous->parsed.session_id != next->parsed.session_id;
+    require(!previous->listing_time || !next->listing_time ||
+                (next->discontinuity_sequence > previous->discontinuity_sequence) == is_new_session,
+            "P20", "{}: expected a discontinuity if and only if a session starts",
+            format_segment(key, next->parsed.sequence));
+  };
+  check_link(find_segment(key, sequence - 1), &segment);
+  check_link(&segment, find_segment(key, sequence + 1));
+  if (!segment.listing_time) return;
+
+  const codec::SyntheticSegment& parsed = segment.parsed;
+  const double seconds = static_cast<double>(parsed.frames.size()) / scenario_.fps;
+  require(std::abs(std::stod(segment.duration) - seconds) < kDurationToleranceSeconds, "P20",
+          "{} has duration={}, expected {}", format_segment(key, sequence), segment.duration,
+          seconds);
+  if (key.rendition == kSourceRenditionName) {
+    std::uint64_t& listed_count = sessions_.at(parsed.session_id).listed_count;
+    listed_count = std::max(listed_count, parsed.first_frame_index + parsed.frames.size());
+  }
+}
+
+}  // namespace vmesh::sim

@@ -1,0 +1,193 @@
+#include "sim/node_host.h"
+
+#include "core/overloaded.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr Duration kResourceSampleInterval = 1s;
+constexpr Duration kIngestRetransmissionTimeout = 5s;
+constexpr Duration kHungEncoderPollInterval = 100ms;
+constexpr Duration kMaxSlowFrameCost = 1200ms;
+constexpr std::uint64_t kDiskFreeBytes = std::uint64_t{100} << 30;
+
+}  // namespace
+
+NodeHost::NodeHost(ProcessContext& context, const Settings& settings, NodeObserver& observer)
+    : Process(context, settings.self),
+      settings_(settings),
+      observer_(observer),
+      disk_(context.environment, context.scenario.disk_latency,
+            {[this](Input input) {
+               deliver([this, input = std::move(input)] { handle_input(input); });
+             },
+             [this](const std::string& entry) { observer_.observe_durable_entry(*this, entry); }}) {
+}
+
+void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callback) {
+  request.request_id = ++last_id_;
+  Task receive = [this, request = std::move(request), callback = std::move(callback)] {
+    viewer_requests_[request.request_id] = callback;
+    handle_input(request);
+  };
+  get_context().network.send_packet(kClientAddress, get_address(), bind_to_run(std::move(receive)));
+}
+
+std::shared_ptr<IngestConnection> NodeHost::open_ingest() {
+  const auto create_stream = [](Address source, Address destination) {
+    return std::make_shared<Stream>(Stream{source, destination, kIngestRetransmissionTimeout});
+  };
+  return std::make_shared<IngestConnection>(
+      IngestConnection{.id = ++last_id_,
+                       .to_node = create_stream(kClientAddress, get_address()),
+                       .to_client = create_stream(get_address(), kClientAddress)});
+}
+
+void NodeHost::send_ingest(const std::shared_ptr<IngestConnection>& connection, std::uint8_t type,
+                           std::string body) {
+  Task receive = [this, connection,
+                  message = IngestMessage{connection->id, type, std::move(body)}] {
+    const bool is_first = !std::exchange(connection->was_accepted, true);
+    if (is_first) connections_[connection->id] = connection;
+    if (connections_.contains(connection->id)) handle_input(message);
+  };
+  get_context().network.send_on_stream(connection->to_node, bind_to_run(std::move(receive)));
+}
+
+void NodeHost::close_ingest(const std::shared_ptr<IngestConnection>& connection) {
+  get_context().network.send_on_stream(connection->to_node,
+                                       bind_to_run([this, id = connection->id] {
+                                         if (connections_.erase(id) > 0)
+                                           handle_input(IngestClosed{id});
+                                       }));
+}
+
+pb::NodeReport NodeHost::create_report() const {
+  return core_ ? core_->create_report() : pb::NodeReport();
+}
+
+void NodeHost::handle_start() {
+  core_.emplace(settings_, disk_.recover_state(), get_environment().get_random().draw_bits(),
+                get_local_time());
+  schedule_tick();
+  get_environment().schedule(0s, bind_to_run([this] { sample_resources(); }));
+}
+
+void NodeHost::handle_stop() {
+  disk_.cut_power();
+  core_.reset();
+  tick_time_.reset();
+  encoders_.clear();
+  for (const auto& [id, connection] : connections_) connection->to_node->is_paused = false;
+  connections_.clear();
+  viewer_requests_.clear();
+}
+
+void NodeHost::handle_input(Input input) {
+  const auto execute_effect =
+      Overloaded{[](UpdatePeer&) {},
+                 [](AdminResponse&) {},
+                 [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
+                 [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
+                 [&](TrimWal& effect) { disk_.submit_wal_operation(effect); },
+                 [&](StoreSegment& effect) { disk_.submit_file_operation(std::move(effect)); },
+                 [&](LoadSegment& effect) { disk_.submit_file_operation(effect); },
+                 [&](DeleteSegment& effect) { disk_.submit_file_operation(effect); },
+                 [&](SaveDirectory& effect) { disk_.submit_file_operation(std::move(effect)); },
+                 [&](StopEncoder& effect) { encoders_.erase(effect.encoder_id); },
+                 [&](auto& effect) { this->execute(effect); }};
+  for (Effect& effect : core_->handle(std::move(input), get_local_time())) {
+    get_environment().add_to_fingerprint(effect.index());
+    observer_.observe_effect(*this, effect);
+    std::visit(execute_effect, effect);
+  }
+  schedule_tick();
+}
+
+void NodeHost::schedule_tick() {
+  const MonotonicTime now = get_local_time();
+  const MonotonicTime tick_time = std::max(core_->get_next_tick_time(), now);
+  if (tick_time_ && *tick_time_ <= tick_time) return;
+  tick_time_ = tick_time;
+  get_environment().schedule(to_real_duration(tick_time - now), bind_to_run([this, tick_time] {
+                               if (tick_time_ != tick_time) return;
+                               tick_time_.reset();
+                               handle_input(Tick{});
+                             }));
+}
+
+void NodeHost::sample_resources() {
+  handle_input(
+      ResourceSample{.disk_free_bytes = disk_.get_faults().full_count > 0 ? 0 : kDiskFreeBytes});
+  get_environment().schedule(kResourceSampleInterval, bind_to_run([this] { sample_resources(); }));
+}
+
+void NodeHost::execute(const StartEncoder& effect) {
+  encoders_[effect.encoder_id] = {codec::create_encoder(effect.parameters),
+                                  std::chrono::microseconds(effect.parameters.cpu_us_per_frame)};
+}
+
+void NodeHost::execute(RunEncoder& effect) {
+  const auto entry = encoders_.find(effect.encoder_id);
+  if (entry == encoders_.end()) return;  // An earlier job failed.
+  entry->second.jobs.push_back(std::move(effect.job));
+  if (entry->second.jobs.size() == 1) schedule_encoder_job(effect.encoder_id);
+}
+
+void NodeHost::schedule_encoder_job(EncoderId encoder_id) {
+  Duration cost = encoders_.at(encoder_id).frame_cost;
+  if (encoder_faults_.hung_count > 0) {
+    cost = kHungEncoderPollInterval;
+  } else if (encoder_faults_.slow_count > 0 && cost > 0s) {
+    cost = get_environment().get_random().draw_duration(cost, kMaxSlowFrameCost);
+  }
+  get_environment().schedule(cost,
+                             bind_to_run([this, encoder_id] { finish_encoder_job(encoder_id); }));
+}
+
+void NodeHost::finish_encoder_job(EncoderId encoder_id) {
+  const auto entry = encoders_.find(encoder_id);
+  if (entry == encoders_.end()) return;
+  if (encoder_faults_.hung_count > 0) return schedule_encoder_job(encoder_id);
+  if (encoder_faults_.failing_count > 0) {
+    encoders_.erase(entry);
+    return handle_input(EncoderFinished{.encoder_id = encoder_id, .error = "injected failure"});
+  }
+  RunningEncoder& running = entry->second;
+  EncoderFinished result{encoder_id, running.encoder->encode(running.jobs.front())};
+  running.jobs.pop_front();
+  if (!running.jobs.empty()) schedule_encoder_job(encoder_id);
+  handle_input(std::move(result));
+}
+
+void NodeHost::execute(SendIngest& effect) {
+  const auto entry = connections_.find(effect.connection_id);
+  if (entry == connections_.end()) return;
+  get_context().network.send_on_stream(
+      entry->second->to_client, [handle_message = entry->second->handle_message, type = effect.type,
+                                 body = std::move(effect.body)] { handle_message(type, body); });
+}
+
+void NodeHost::execute(const CloseIngest& effect) {
+  const auto entry = connections_.find(effect.connection_id);
+  if (entry == connections_.end()) return;
+  entry->second->to_node->is_paused = false;
+  get_context().network.send_on_stream(entry->second->to_client, entry->second->handle_close);
+  connections_.erase(entry);
+}
+
+void NodeHost::execute(const PauseIngest& effect) {
+  const auto entry = connections_.find(effect.connection_id);
+  if (entry != connections_.end()) entry->second->to_node->is_paused = effect.paused;
+}
+
+void NodeHost::execute(ViewerResponse& response) {
+  auto request = viewer_requests_.extract(response.request_id);
+  require(!request.empty(), "interface", "node={} answered request_id={} twice", get_id(),
+          response.request_id);
+  get_context().network.send_packet(get_address(), kClientAddress,
+                                    [callback = std::move(request.mapped()),
+                                     response = std::move(response)] { callback(response); });
+}
+
+}  // namespace vmesh::sim

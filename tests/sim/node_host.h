@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/node_core.h"
+#include "sim/disk.h"
+#include "sim/process.h"
+
+namespace vmesh::sim {
+
+class NodeHost;
+
+// Sees what happens inside the nodes.
+class NodeObserver {
+ public:
+  virtual ~NodeObserver() = default;
+  // Called before the host executes `effect`.
+  virtual void observe_effect(NodeHost& node, const Effect& effect) = 0;
+  virtual void observe_durable_entry(NodeHost& node, const std::string& entry) = 0;
+};
+
+// Each field counts the overlapping faults of one kind.
+struct EncoderFaults {
+  int hung_count = 0;
+  int slow_count = 0;
+  int failing_count = 0;
+};
+
+// One native ingest connection.
+struct IngestConnection {
+  ConnectionId id = 0;
+  std::shared_ptr<Stream> to_node;
+  std::shared_ptr<Stream> to_client;
+  std::function<void(std::uint8_t type, const std::string& body)> handle_message;
+  Task handle_close;
+  bool was_accepted = false;
+};
+
+// Runs the production NodeCore, and executes its effects in simulation.
+class NodeHost : public Process {
+ public:
+  using ResponseCallback = std::function<void(const ViewerResponse&)>;
+
+  NodeHost(ProcessContext& context, const Settings& settings, NodeObserver& observer);
+
+  // The client's side of the network. `callback` never runs if the request or response is lost.
+  void send_viewer_request(ViewerRequest request, ResponseCallback callback);
+  [[nodiscard]] std::shared_ptr<IngestConnection> open_ingest();
+  void send_ingest(const std::shared_ptr<IngestConnection>& connection, std::uint8_t type,
+                   std::string body);
+  void close_ingest(const std::shared_ptr<IngestConnection>& connection);
+
+  // Returns the report of a stopped node as an empty one.
+  [[nodiscard]] pb::NodeReport create_report() const;
+  [[nodiscard]] bool is_ready() const { return core_ && core_->is_ready(); }
+  [[nodiscard]] Disk& get_disk() { return disk_; }
+  [[nodiscard]] EncoderFaults& get_encoder_faults() { return encoder_faults_; }
+
+ private:
+  struct RunningEncoder {
+    std::unique_ptr<codec::Encoder> encoder;
+    Duration frame_cost{};
+    std::deque<codec::EncoderJob> jobs;
+  };
+
+  void handle_start() override;
+  void handle_stop() override;
+  void handle_peer_message(PeerMessage message) override { handle_input(std::move(message)); }
+  void handle_input(Input input);
+  void schedule_tick();
+  void sample_resources();
+  void schedule_encoder_job(EncoderId encoder_id);
+  void finish_encoder_job(EncoderId encoder_id);
+
+  using Process::execute;
+  void execute(const StartEncoder& effect);
+  void execute(RunEncoder& effect);
+  void execute(SendIngest& effect);
+  void execute(const CloseIngest& effect);
+  void execute(const PauseIngest& effect);
+  void execute(ViewerResponse& response);
+
+  Settings settings_;
+  NodeObserver& observer_;
+  Disk disk_;
+  EncoderFaults encoder_faults_;
+  std::optional<node::NodeCore> core_;
+  std::optional<MonotonicTime> tick_time_;  // Local time of the scheduled tick.
+  std::map<EncoderId, RunningEncoder> encoders_;
+  std::map<ConnectionId, std::shared_ptr<IngestConnection>> connections_;
+  std::map<RequestId, ResponseCallback> viewer_requests_;
+  std::uint64_t last_id_ = 0;
+};
+
+}  // namespace vmesh::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/ids.h"
+
+namespace vmesh::sim {
+
+struct PlaylistEntry {
+  Sequence sequence = 0;
+  std::string duration;  // The text of EXTINF.
+  std::uint64_t discontinuity_sequence = 0;
+};
+
+struct MediaPlaylist {
+  Sequence first_sequence = 0;
+  std::vector<PlaylistEntry> entries;
+};
+
+// Throws Error("P20") for invalid HLS, and Error("P4") if a URI does not match its position.
+[[nodiscard]] MediaPlaylist parse_media_playlist(const std::string& text);
+
+// Returns the rendition name of each variant of a multivariant playlist.
+[[nodiscard]] std::vector<std::string> parse_variant_names(const std::string& text);
+
+}  // namespace vmesh::sim

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "core/inputs.h"
+#include "sim/environment.h"
+#include "sim/network.h"
+
+namespace vmesh::sim {
+
+class Process;
+
+// What the processes of one cluster share.
+struct ProcessContext {
+  Environment& environment;
+  const Scenario& scenario;
+  Network& network;
+  std::map<NodeId, Process*> processes;
+  std::map<std::string_view, std::uint64_t> event_counts;
+};
+
+// A node or a controller: its lifecycle, its clock and its peer messages.
+class Process {
+ public:
+  Process(ProcessContext& context, pb::NodeInfo info);
+  virtual ~Process() = default;
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  [[nodiscard]] const pb::NodeInfo& get_info() const { return info_; }
+  [[nodiscard]] const NodeId& get_id() const { return info_.id(); }
+  [[nodiscard]] Address get_address() const { return address_; }
+  [[nodiscard]] bool is_running() const { return stop_count_ == 0; }
+
+  // A new process is stopped. Calls nest: it runs again after as many start calls as stop calls.
+  void start();
+  void stop();
+  // Calls nest. Inputs wait while the process is paused, and its clock continues.
+  void pause() { ++pause_count_; }
+  void resume();
+  void set_clock_rate(double clock_rate);
+
+ protected:
+  [[nodiscard]] ProcessContext& get_context() const { return context_; }
+  [[nodiscard]] Environment& get_environment() const { return context_.environment; }
+  [[nodiscard]] MonotonicTime get_local_time() const;
+  [[nodiscard]] Duration to_real_duration(Duration local_duration) const;
+
+  // Returns a task that runs `task` once the process is not paused, unless it has stopped since.
+  [[nodiscard]] Task bind_to_run(Task task);
+  // Runs `task` once the process is not paused. Drops it if the process is stopped.
+  void deliver(Task task);
+
+  void execute(SendMessage& effect);
+  void execute(const Event& event);
+
+ private:
+  virtual void handle_start() = 0;
+  virtual void handle_stop() = 0;
+  virtual void handle_peer_message(PeerMessage message) = 0;
+
+  ProcessContext& context_;
+  pb::NodeInfo info_;
+  Address address_;
+  int stop_count_ = 1;
+  int pause_count_ = 0;
+  std::uint64_t run_number_ = 0;
+  std::vector<Task> deferred_tasks_;
+  double clock_rate_ = 1;
+  MonotonicTime real_origin_;
+  MonotonicTime local_origin_;  // The local time at real_origin_.
+};
+
+}  // namespace vmesh::sim

@@ -1,0 +1,88 @@
+#include "sim/scenario.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+namespace vmesh::sim {
+namespace {
+
+constexpr double kNormalMaxClockRate = 1.0002;
+
+Profile draw_profile(Random& random) {
+  const std::size_t percentile = random.draw_index(100);
+  if (percentile < 5) return Profile::kShortOutages;
+  if (percentile < 35) return Profile::kSingleFault;
+  if (percentile < 40) return Profile::kFlappingLink;
+  if (percentile < 47) return Profile::kPermanentLoss;
+  if (percentile < 50) return Profile::kDoubleDiskLoss;
+  return Profile::kChaos;
+}
+
+Topology draw_topology(Random& random, Profile profile, Topology topology) {
+  if (topology.cabinet_count == 0) {
+    // Two successive losses must leave three cabinets.
+    topology.cabinet_count = profile == Profile::kPermanentLoss ? 5 + random.draw_index(2)
+                                                                : random.draw_element({3, 4, 4, 5});
+  }
+  if (topology.nodes_per_cabinet == 0) topology.nodes_per_cabinet = random.draw_element({1, 1, 2});
+  if (topology.channel_count == 0) topology.channel_count = random.draw_element({1, 1, 1, 1, 2});
+  return topology;
+}
+
+}  // namespace
+
+std::string_view get_profile_name(Profile profile) {
+  constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
+                                 "permanent_loss", "double_disk_loss", "chaos"};
+  return kNames.at(static_cast<std::size_t>(profile));
+}
+
+Scenario draw_scenario(Random& random, Topology topology) {
+  Scenario scenario;
+  scenario.profile = draw_profile(random);
+  const bool is_chaos = scenario.profile == Profile::kChaos;
+  scenario.topology = draw_topology(random, scenario.profile, topology);
+  scenario.renditions = {{"source"}, {"low", 1000, 5000}};
+  if (random.draw_bool(0.25)) {
+    scenario.renditions.insert(scenario.renditions.begin() + 1, {"high", 3000, 16000});
+  }
+  scenario.fps = random.draw_element({2, 3, 3, 5, 10});
+
+  Settings& settings = scenario.node_settings;
+  settings.retention = random.draw_element({8s, 15s, 30s, 600s});
+  settings.wal_file_bytes = random.draw_element({4 << 10, 16 << 10, 64 << 10, 32 << 20});
+  settings.cache_bytes = random.draw_element({1 << 10, 8 << 10, 256 << 20});
+  if (is_chaos) {
+    settings.chunk_duration = random.draw_element({200ms, 700ms, 2000ms});
+    settings.max_backfill_lag = random.draw_element({4s, 20s});
+    settings.repair_bytes_per_second = random.draw_element({4 << 10, 16 << 20});
+  }
+  scenario.controller_settings.node_timeout = is_chaos ? random.draw_element({3s, 4s}) : 4s;
+  scenario.controller_settings.replica_timeout =
+      is_chaos ? random.draw_element({0s, 0s, 2s, 20s}) : random.draw_element({1s, 4s, 20s});
+
+  scenario.network_delay = random.draw_element({50us, 500us, 2000us, 5000us});
+  scenario.disk_latency = random.draw_element({200us, 2000us, 10000us});
+  scenario.streams_retransmit = random.draw_bool(0.5);
+  scenario.max_clock_rate =
+      is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
+  return scenario;
+}
+
+std::string format_scenario(const Scenario& scenario) {
+  const Settings& settings = scenario.node_settings;
+  return fmt::format(
+      "profile={}, cabinet_count={}, nodes_per_cabinet={}, channel_count={}, rendition_count={}, "
+      "fps={}, retention={}s, wal_file_bytes={}, cache_bytes={}, max_backfill_lag={}s, "
+      "replica_timeout={}s, network_delay={}s, disk_latency={}s, streams_retransmit={}, "
+      "max_clock_rate={}",
+      get_profile_name(scenario.profile), scenario.topology.cabinet_count,
+      scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
+      scenario.renditions.size(), scenario.fps, to_seconds(settings.retention),
+      settings.wal_file_bytes, settings.cache_bytes, to_seconds(settings.max_backfill_lag),
+      to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
+      to_seconds(scenario.disk_latency), scenario.streams_retransmit, scenario.max_clock_rate);
+}
+
+}  // namespace vmesh::sim

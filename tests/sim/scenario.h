@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "control/controller_core.h"
+#include "core/settings.h"
+#include "sim/environment.h"
+
+namespace vmesh::sim {
+
+// docs/verification.md lists the faults and the checks of each profile.
+enum class Profile : std::uint8_t {
+  kShortOutages,
+  kSingleFault,
+  kFlappingLink,
+  kPermanentLoss,
+  kDoubleDiskLoss,
+  kChaos,
+};
+
+[[nodiscard]] std::string_view get_profile_name(Profile profile);
+
+struct Rendition {
+  std::string name;
+  std::uint64_t bitrate_bps = 0;  // 0 for the source rendition.
+  std::uint32_t cpu_us_per_frame = 0;
+};
+
+struct Topology {
+  std::size_t cabinet_count = 0;
+  std::size_t nodes_per_cabinet = 0;
+  std::size_t channel_count = 0;
+};
+
+// The constant parameters of one run.
+struct Scenario {
+  Profile profile = Profile::kChaos;
+  Topology topology;
+  std::vector<Rendition> renditions;  // The source rendition, then the ladder.
+  std::uint32_t fps = 0;
+  Settings node_settings;  // Without `self` and `controllers`.
+  control::ControllerSettings controller_settings;
+  Duration network_delay{};  // One way. Jitter adds up to half as much.
+  Duration disk_latency{};
+  // A peer stream delivers its queue after an outage, instead of dropping it.
+  bool streams_retransmit = false;
+  double max_clock_rate = 1;  // Clocks run at between its inverse and this multiple of real time.
+};
+
+// Draws each field that is 0 in `topology`.
+[[nodiscard]] Scenario draw_scenario(Random& random, Topology topology);
+[[nodiscard]] std::string format_scenario(const Scenario& scenario);
+
+}  // namespace vmesh::sim

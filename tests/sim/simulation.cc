@@ -1,0 +1,310 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "sim/fault_injector.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr Duration kStartupTimeout = 10s;
+constexpr Duration kCatchUpTimeout = 10s;  // P14.
+constexpr Duration kRecoveryTimeout = 4s;  // P9.
+constexpr Duration kHealTimeout = 60s;
+constexpr Duration kRepairTimeout = 120s;  // P19.
+constexpr Duration kMaxHarmlessOutage = 500ms;
+constexpr std::size_t kMaxMovesPerFlapEpisode = 2;
+constexpr std::size_t kStandbyCount = 2;
+
+class Simulation {
+ public:
+  Simulation(Environment& environment, const Scenario& scenario)
+      : environment_(environment),
+        random_(environment.get_random()),
+        scenario_(scenario),
+        history_(environment, scenario, auditor_),
+        cluster_(environment, scenario, auditor_),
+        workload_(cluster_, history_),
+        faults_(cluster_, auditor_, workload_) {
+    auditor_.attach(cluster_, history_);
+  }
+
+  void run() {
+    start_cluster();
+    switch (scenario_.profile) {
+      case Profile::kShortOutages:
+        run_short_outages();
+        break;
+      case Profile::kSingleFault:
+        run_single_fault();
+        break;
+      case Profile::kFlappingLink:
+        run_flapping_link();
+        break;
+      case Profile::kPermanentLoss:
+        run_permanent_loss();
+        break;
+      case Profile::kDoubleDiskLoss:
+        return run_double_disk_loss();
+      case Profile::kChaos:
+        run_chaos();
+        break;
+    }
+    workload_.finish_sessions();
+    workload_.fetch_retained_segments();
+  }
+
+  [[nodiscard]] const Cluster& get_cluster() const { return cluster_; }
+
+ private:
+  // Runs until `find_problem` returns an empty string.
+  void wait_for_promise(const char* promise, Duration timeout,
+                        const std::function<std::string()>& find_problem) {
+    const bool holds = environment_.run_until([&] { return find_problem().empty(); }, timeout);
+    require(holds, promise, "after {} s: {}", to_seconds(timeout), find_problem());
+  }
+
+  void wait_for_live_edge(const char* promise, Duration timeout) {
+    wait_for_promise(promise, timeout, [&] { return workload_.find_lagging_client(); });
+  }
+
+  void start_cluster() {
+    const auto& processes = cluster_.get_context().processes;
+    for (const auto& [id, process] : processes) {
+      process->set_clock_rate(random_.draw_real(0.9999, 1.0001));
+      environment_.schedule(random_.draw_duration(0s, 200ms), [&host = *process] { host.start(); });
+    }
+    wait_for_promise("startup", kStartupTimeout, [&]() -> std::string {
+      const bool is_ready =
+          std::ranges::all_of(cluster_.get_nodes(), &NodeHost::is_ready) &&
+          std::ranges::all_of(cluster_.get_cabinets(), [](const Cabinet& cabinet) {
+            return cabinet.controller->is_ready();
+          });
+      return is_ready ? "" : "a process is not ready";
+    });
+    workload_.create_channels();
+    if (scenario_.profile == Profile::kChaos) return;  // Its faults also hit the first acquisition.
+    wait_for_live_edge("startup", kStartupTimeout);
+    workload_.set_limits(LivenessLimits{.acknowledgement_stall = 1s, .live_edge_stall = 2500ms});
+    environment_.run_for(random_.draw_duration(0s, 4s));
+    check_standbys();
+    workload_.set_limits(LivenessLimits());
+  }
+
+  void run_short_outages() {
+    const auto initial_move_counts = count_moves();
+    faults_.flap_link(faults_.draw_target(), 10s, kMaxHarmlessOutage);
+    environment_.run_for(12s);
+    check_move_counts(initial_move_counts, 0);
+    wait_for_live_edge("P14", kCatchUpTimeout);
+  }
+
+  void run_flapping_link() {
+    const auto initial_move_counts = count_moves();
+    const Duration duration = random_.draw_duration(10s, 30s);
+    faults_.flap_link(faults_.draw_target(), duration, random_.draw_element({1s, 3s}));
+    environment_.run_for(duration + kRecoveryTimeout);
+    check_move_counts(initial_move_counts, kMaxMovesPerFlapEpisode);
+    wait_for_live_edge("P14", kCatchUpTimeout);
+  }
+
+  void run_single_fault() {
+    const Duration duration = random_.draw_duration(0s, random_.draw_element({2s, 6s, 16s}));
+    faults_.inject_local_fault(faults_.draw_target(), duration);
+    environment_.run_for(kRecoveryTimeout);
+    wait_for_live_edge("P14", kCatchUpTimeout);
+    environment_.run_for(std::max<Duration>(duration - 2s, 0s));
+    faults_.heal_all();
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    wait_for_live_edge("P14", kCatchUpTimeout);
+    check_no_shedding();
+  }
+
+  void run_permanent_loss() {
+    for (std::size_t count = 1 + random_.draw_index(2); count > 0; --count) {
+      const auto& replicas = faults_.draw_channel().membership().replicas();
+      NodeHost& node = cluster_.get_node(random_.draw_element(replicas));
+      faults_.cut_power(random_.draw_bool(0.5) ? faults_.create_cabinet_target(node)
+                                               : faults_.create_node_target(node),
+                        FaultInjector::kPermanent);
+      const Duration replacement_delay = scenario_.controller_settings.node_timeout +
+                                         scenario_.controller_settings.replica_timeout;
+      environment_.schedule(replacement_delay + random_.draw_duration(-1s, 2s),
+                            [this] { faults_.stop_controller(random_.draw_duration(0s, 5s)); });
+      environment_.run_for(kRecoveryTimeout);
+      wait_for_live_edge("P14", kCatchUpTimeout);
+      wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    }
+    wait_for_live_edge("P14", kCatchUpTimeout);
+    check_no_shedding();
+  }
+
+  // The history and the auditor detect a fork. This checks that the channel stalls.
+  void run_double_disk_loss() {
+    workload_.set_limits({});
+    const pb::ChannelConfig config = faults_.draw_channel();
+    const std::size_t survivor_index = random_.draw_index(3);
+    for (const std::size_t offset : {1, 2}) {
+      const NodeId& node_id = config.membership().replicas((survivor_index + offset) % 3);
+      faults_.erase_disk(cluster_.get_node(node_id), random_.draw_duration(0s, 2s));
+    }
+    const auto count_acknowledged_frames = [&] {
+      std::uint64_t count = 0;
+      for (const auto& [session_id, session] : history_.get_sessions()) {
+        if (session.channel == config.name()) count += session.acknowledged_count;
+      }
+      return count;
+    };
+    environment_.run_for(1s);
+    const std::uint64_t frame_count = count_acknowledged_frames();
+    environment_.run_for(12s);
+    require(count_acknowledged_frames() == frame_count, "P7",
+            "channel={} acknowledged frames after two replicas lost their disks", config.name());
+  }
+
+  void run_chaos() {
+    const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
+    const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
+    while (environment_.get_time() < end_time) {
+      environment_.run_for(random_.draw_duration(0s, max_gap));
+      faults_.inject_any_fault();
+    }
+    environment_.run_for(random_.draw_duration(0s, max_gap));
+    faults_.heal_all();
+    // Delayed messages and HELLOs are faults until they arrive.
+    environment_.run_for(8s);
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    wait_for_live_edge("recovery", kHealTimeout);
+    workload_.set_limits(LivenessLimits());
+    environment_.run_for(random_.draw_duration(0s, 4s));
+  }
+
+  [[nodiscard]] std::map<LogId, std::size_t> count_moves() const {
+    std::map<LogId, std::size_t> move_counts;
+    for (const auto& [name, config] : cluster_.get_channels()) {
+      for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+        move_counts[{config.id(), number}] = auditor_.get_move_count({config.id(), number});
+      }
+    }
+    return move_counts;
+  }
+
+  void check_move_counts(const std::map<LogId, std::size_t>& initial, std::size_t limit) const {
+    for (const auto& [log_id, count] : count_moves()) {
+      require(count - initial.at(log_id) <= limit, "P18",
+              "log_number={} moved {} times, expected at most {}", log_id.number,
+              count - initial.at(log_id), limit);
+    }
+  }
+
+  void check_standbys() {
+    for (const ChannelClients& channel : workload_.get_channels()) {
+      for (const Probe& probe : channel.probes) {
+        // The checkpoint after the newest segment may still be on its way.
+        for (Sequence sequence = 1; sequence < probe.get_next_sequence(); ++sequence) {
+          const std::size_t count =
+              auditor_.get_standby_count({auditor_.get_log_id(probe.get_key()), sequence});
+          require(count >= kStandbyCount, "P12",
+                  "rendition={}: the checkpoint before sequence={} went to {} other cabinets",
+                  probe.get_key().rendition, sequence, count);
+        }
+      }
+    }
+  }
+
+  void check_no_shedding() {
+    for (const ChannelClients& channel : workload_.get_channels()) {
+      for (const Probe& probe : channel.probes) {
+        require(probe.get_shed_count() == 0, "P15", "rendition={} was shed without overload",
+                probe.get_key().rendition);
+      }
+    }
+  }
+
+  // Returns what keeps a channel from having three replicas and three candidates per rendition.
+  [[nodiscard]] std::string find_missing_copy() const {
+    for (const auto& [name, config] : cluster_.get_channels()) {
+      const pb::Membership& membership = config.membership();
+      if (!membership.next_replicas().empty() || !membership.retiring_replicas().empty()) {
+        return fmt::format("channel={}: {}", name, membership.ShortDebugString());
+      }
+      for (const NodeId& node_id : membership.replicas()) {
+        if (!Cluster::is_complete_replica(cluster_.get_node(node_id), config)) {
+          return fmt::format("channel={}: replica={} is incomplete", name, node_id);
+        }
+        if (std::string problem = find_missing_segment(cluster_.get_node(node_id), name);
+            !problem.empty()) {
+          return problem;
+        }
+      }
+      for (const pb::RenditionConfig& rendition : config.renditions()) {
+        std::set<std::string> cabinets;
+        for (const NodeId& node_id : rendition.candidates()) {
+          const NodeHost& node = cluster_.get_node(node_id);
+          if (node.is_running()) cabinets.insert(node.get_info().cabinet());
+        }
+        if (cabinets.size() <= kStandbyCount) {
+          return fmt::format("channel={}: {}", name, rendition.ShortDebugString());
+        }
+      }
+    }
+    return "";
+  }
+
+  [[nodiscard]] std::string find_missing_segment(NodeHost& node, const std::string& channel) const {
+    for (const auto& [key, rendition] : history_.get_renditions()) {
+      if (key.channel != channel) continue;
+      const LogId log_id = auditor_.get_log_id(key);
+      for (const auto& [sequence, segment] : rendition.segments) {
+        // A corrupt file counts: a node finds it only when it reads the segment.
+        if (segment.retention_deadline > environment_.get_time() &&
+            !node.get_disk().get_image().segments.contains({log_id, sequence})) {
+          return fmt::format("replica={} lacks channel={}, rendition={}, sequence={}",
+                             node.get_id(), channel, key.rendition, sequence);
+        }
+      }
+    }
+    return "";
+  }
+
+  Environment& environment_;
+  Random& random_;
+  const Scenario& scenario_;
+  Auditor auditor_;
+  History history_;
+  Cluster cluster_;
+  Workload workload_;
+  FaultInjector faults_;
+};
+
+}  // namespace
+
+RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
+  Environment environment(seed, options.trace_level);
+  const Scenario scenario = draw_scenario(environment.get_random(), options.topology);
+  environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
+  Simulation simulation(environment, scenario);
+  RunResult result{.profile = scenario.profile};
+  try {
+    simulation.run();
+  } catch (const Error& error) {
+    result.violated_promise = error.get_code();
+    result.message = error.get_message();
+  } catch (const std::exception& error) {
+    result.violated_promise = "exception";
+    result.message = error.what();
+  }
+  result.simulated_time = environment.get_time().time_since_epoch();
+  result.fingerprint = environment.get_fingerprint();
+  result.event_counts = simulation.get_cluster().get_context().event_counts;
+  return result;
+}
+
+std::string format_failure(std::uint64_t seed, const RunResult& result) {
+  return fmt::format("seed={} profile={} time={:.3f} {}: {}", seed,
+                     get_profile_name(result.profile), to_seconds(result.simulated_time),
+                     result.violated_promise, result.message);
+}
+
+}  // namespace vmesh::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "sim/environment.h"
+#include "sim/scenario.h"
+
+namespace vmesh::sim {
+
+struct RunOptions {
+  Topology topology;  // The seed selects each field that is 0.
+  TraceLevel trace_level = TraceLevel::kOff;
+};
+
+struct RunResult {
+  Profile profile = Profile::kChaos;
+  std::string violated_promise;  // Such as "P5". Empty if the run passed.
+  std::string message;
+  Duration simulated_time{};
+  std::uint64_t fingerprint = 0;  // Equal for equal seeds and topologies.
+  std::map<std::string_view, std::uint64_t> event_counts;
+};
+
+// Runs one cluster through the faults that `seed` selects, up to the first violation. Thread-safe.
+[[nodiscard]] RunResult run_simulation(std::uint64_t seed, const RunOptions& options = {});
+
+[[nodiscard]] std::string format_failure(std::uint64_t seed, const RunResult& result);
+
+}  // namespace vmesh::sim

@@ -1,0 +1,104 @@
+#include "sim/simulation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+#include <string>
+
+#include "core/defects.h"
+#include "sim/regression_seeds.h"
+
+namespace vmesh::sim {
+namespace {
+
+constexpr std::uint64_t kSeedsPerTest = 10;
+constexpr std::uint64_t kFixedSeedCount = 160;
+
+void expect_no_violation(std::uint64_t seed) {
+  const RunResult result = run_simulation(seed);
+  EXPECT_EQ(result.violated_promise, "")
+      << format_failure(seed, result) << "\nreplay: vmesh-sim --seeds " << seed << " --trace 1";
+}
+
+TEST(SimulationTest, EqualSeedsGiveEqualRunsAndOtherSeedsDiffer) {
+  std::set<std::uint64_t> fingerprints;
+  for (std::uint64_t seed = 1; seed <= kSeedsPerTest; ++seed) {
+    const std::uint64_t fingerprint = run_simulation(seed).fingerprint;
+    EXPECT_EQ(run_simulation(seed).fingerprint, fingerprint) << "seed=" << seed;
+    fingerprints.insert(fingerprint);
+  }
+  EXPECT_EQ(fingerprints.size(), kSeedsPerTest);
+}
+
+class FixedSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FixedSeedTest, KeepsEveryPromiseUnderFaults) {
+  for (std::uint64_t offset = 0; offset < kSeedsPerTest; ++offset) {
+    expect_no_violation(GetParam() + offset);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, FixedSeedTest,
+                         testing::Range<std::uint64_t>(1, kFixedSeedCount, kSeedsPerTest));
+
+class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RegressionSeedTest, KeepsEveryPromiseUnderFaults) { expect_no_violation(GetParam()); }
+
+INSTANTIATE_TEST_SUITE_P(Seed, RegressionSeedTest, testing::ValuesIn(kRegressionSeeds));
+
+#ifdef VMESH_TEST_HOOKS
+
+constexpr std::uint64_t kMaxDetectionSeed = 1000;
+constexpr std::uint64_t kZombieSeedCount = 60;
+
+struct Defect {
+  std::string name;
+  std::set<std::string> promises;  // A violation of one of these counts as detection.
+};
+
+void PrintTo(const Defect& defect, std::ostream* stream) { *stream << defect.name; }
+
+class DefectTest : public testing::TestWithParam<Defect> {
+ protected:
+  void TearDown() override { set_defect(""); }
+};
+
+TEST_P(DefectTest, ViolatesTheExpectedPromise) {
+  set_defect(GetParam().name);
+  for (std::uint64_t seed = 1; seed <= kMaxDetectionSeed; ++seed) {
+    const RunResult result = run_simulation(seed);
+    if (!GetParam().promises.contains(result.violated_promise)) continue;
+    fmt::print("{}\n", format_failure(seed, result));
+    return;
+  }
+  FAIL() << "no seed up to " << kMaxDetectionSeed << " detects the defect";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Defect, DefectTest,
+    testing::Values(Defect{"no_fencing", {"P5", "P11"}}, Defect{"early_acknowledgement", {"P7"}},
+                    Defect{"single_copy_commit", {"P1", "P2"}}, Defect{"no_sync", {"P1", "P2"}},
+                    Defect{"counter_reset", {"P4", "P5"}}, Defect{"stale_playlist", {"P8"}},
+                    Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
+                    Defect{"early_expiry", {"P3"}}, Defect{"no_final_segment", {"P7 delay"}}));
+
+TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {
+  set_defect("zombie_primary");
+  std::uint64_t rejection_count = 0;
+  for (std::uint64_t seed = 1; seed <= kZombieSeedCount; ++seed) {
+    RunResult result = run_simulation(seed);
+    // A zombie never acquires a lease again, so liveness may fail.
+    EXPECT_THAT(result.violated_promise,
+                testing::AnyOf("", "P9", "P13", "P14", "P7 delay", "recovery"))
+        << format_failure(seed, result);
+    rejection_count += result.event_counts["stale_append_rejected"];
+  }
+  EXPECT_GT(rejection_count, 0);
+}
+
+#endif
+
+}  // namespace
+}  // namespace vmesh::sim

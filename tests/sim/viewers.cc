@@ -1,0 +1,146 @@
+#include "sim/viewers.h"
+
+#include <algorithm>
+
+#include "sim/playlist_parser.h"
+
+namespace vmesh::sim {
+namespace {
+
+using Kind = ViewerRequest::Kind;
+
+constexpr Duration kHedgeInterval = 300ms;
+constexpr Duration kSegmentDuration = 2s;
+
+ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<Sequence> sequence) {
+  return {.kind = kind,
+          .channel = key.channel,
+          .rendition = kind == Kind::kJoin ? "" : key.rendition,
+          .sequence = sequence};
+}
+
+}  // namespace
+
+void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
+                                const NodeHost::ResponseCallback& callback) {
+  Environment& environment = cluster_.get_environment();
+  const MonotonicTime request_time = environment.get_time();
+  const Sequence listed_sequence =
+      history_.get_next_listed_sequence({request.channel, request.rendition});
+  node.send_viewer_request(request, [=, this, &node, &environment](const ViewerResponse& response) {
+    if (environment.is_tracing(TraceLevel::kClients)) {
+      environment.trace(TraceLevel::kClients, "viewer",
+                        "{} at {:.3f}: kind={} {}/{} sequence={}: status={}, next_sequence={} {}",
+                        node.get_id(), to_seconds(request_time.time_since_epoch()),
+                        static_cast<int>(request.kind), request.channel, request.rendition,
+                        request.sequence ? std::to_string(*request.sequence) : "none",
+                        response.status, response.next_sequence,
+                        response.status >= 400 ? *response.body : "");
+    }
+    history_.record_response(request, request_time, listed_sequence, response);
+    if (callback) callback(response);
+  });
+}
+
+void ViewerClient::send_hedged_request(NodeHost& node, const ViewerRequest& request,
+                                       Duration first_timeout, Acceptor accept) {
+  send_attempt(node, request, first_timeout, std::make_shared<Acceptor>(std::move(accept)));
+}
+
+void ViewerClient::send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
+                                const std::shared_ptr<Acceptor>& accept) {
+  send_request(node, request, [&node, accept](const ViewerResponse& response) {
+    if (*accept && (*accept)(node, response)) *accept = nullptr;
+  });
+  cluster_.get_environment().schedule(timeout, [this, &node, request, accept] {
+    if (*accept) send_attempt(cluster_.draw_fallback_node(node), request, kHedgeInterval, accept);
+  });
+}
+
+Probe::Probe(ViewerClient& client, RenditionKey key)
+    : client_(client),
+      environment_(client.get_cluster().get_environment()),
+      key_(std::move(key)),
+      node_(&client.get_cluster().draw_node()),
+      advance_time_(environment_.get_time()) {
+  reload_playlist(0);
+}
+
+void Probe::reload_playlist(std::optional<Sequence> sequence) {
+  const Duration timeout =
+      std::max(advance_time_ + kSegmentDuration - segment_delay_ - environment_.get_time(),
+               Duration::zero()) +
+      kHedgeInterval;
+  client_.send_hedged_request(
+      *node_, create_request(Kind::kPlaylist, key_, sequence), timeout,
+      [this, sequence](NodeHost& node, const ViewerResponse& response) {
+        if (response.status == 503 && response.body->find("rendition_shed") != std::string::npos) {
+          ++shed_count_;
+          environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
+          return true;
+        }
+        if (response.status != 200) return false;
+        node_ = &node;
+        const MediaPlaylist playlist = parse_media_playlist(*response.body);
+        if (playlist.entries.empty()) {
+          reload_playlist(playlist.first_sequence);
+        } else {
+          fetch_segment(std::max(sequence.value_or(playlist.entries.back().sequence),
+                                 playlist.first_sequence));
+        }
+        return true;
+      });
+}
+
+void Probe::fetch_segment(Sequence sequence) {
+  client_.send_hedged_request(
+      *node_, create_request(Kind::kSegment, key_, sequence), kHedgeInterval,
+      [this, sequence](NodeHost& node, const ViewerResponse& response) {
+        if (response.status != 200 && response.status != 410) return false;
+        if (response.status == 200) {
+          const History& history = client_.get_history();
+          segment_delay_ = history.compute_delay(history.find_segment(key_, sequence)->parsed);
+          advance_time_ = environment_.get_time();
+        }
+        node_ = &node;
+        next_sequence_ = sequence + 1;
+        reload_playlist(next_sequence_);
+        return true;
+      });
+}
+
+void Probe::rejoin_channel() {
+  client_.send_hedged_request(
+      *node_, create_request(Kind::kJoin, key_, {}), kHedgeInterval,
+      [this](NodeHost& node, const ViewerResponse& response) {
+        if (response.status != 200) return false;
+        for (const std::string& name : parse_variant_names(*response.body)) {
+          if (strip_generation(name) != strip_generation(key_.rendition)) continue;
+          key_.rendition = name;
+          node_ = &node;
+          reload_playlist({});
+          return true;
+        }
+        return false;
+      });
+}
+
+void send_random_request(ViewerClient& client, const Probe& probe) {
+  Random& random = client.get_cluster().get_environment().get_random();
+  const RenditionKey& key = probe.get_key();
+  const Sequence next_sequence = client.get_history().get_next_listed_sequence(key);
+  const std::size_t percentile = random.draw_index(100);
+  ViewerRequest request = create_request(Kind::kPlaylist, key, {});
+  if (percentile < 5) {
+    request = create_request(Kind::kJoin, key, {});
+  } else if (percentile < 15) {
+    request.sequence = next_sequence - random.draw_index(std::min<Sequence>(next_sequence, 2) + 1);
+  } else if (percentile < 35) {
+    request = create_request(Kind::kSegment, key, next_sequence + random.draw_index(2));
+  } else if (percentile < 55) {
+    request = create_request(Kind::kSegment, key, random.draw_index(next_sequence + 1));
+  }
+  client.send_request(client.get_cluster().draw_node(), request, {});
+}
+
+}  // namespace vmesh::sim

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "sim/cluster.h"
+#include "sim/history.h"
+
+namespace vmesh::sim {
+
+// Sends viewers' requests, and records every response in the history.
+class ViewerClient {
+ public:
+  // Returns true if the response ends the retries.
+  using Acceptor = std::function<bool(NodeHost&, const ViewerResponse&)>;
+
+  ViewerClient(Cluster& cluster, History& history) : cluster_(cluster), history_(history) {}
+
+  void send_request(NodeHost& node, const ViewerRequest& request,
+                    const NodeHost::ResponseCallback& callback);
+  // Asks `node` now, a node of the next cabinet after `first_timeout`, and another every 300 ms.
+  void send_hedged_request(NodeHost& node, const ViewerRequest& request, Duration first_timeout,
+                           Acceptor accept);
+
+  [[nodiscard]] Cluster& get_cluster() const { return cluster_; }
+  [[nodiscard]] History& get_history() const { return history_; }
+
+ private:
+  void send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
+                    const std::shared_ptr<Acceptor>& accept);
+
+  Cluster& cluster_;
+  History& history_;
+};
+
+// Follows the live edge of one rendition with blocking reloads, and fetches each new segment.
+class Probe {
+ public:
+  Probe(ViewerClient& client, RenditionKey key);
+  Probe(const Probe&) = delete;
+  Probe& operator=(const Probe&) = delete;
+
+  [[nodiscard]] const RenditionKey& get_key() const { return key_; }
+  [[nodiscard]] NodeHost& get_node() const { return *node_; }
+  [[nodiscard]] Sequence get_next_sequence() const { return next_sequence_; }
+  // Each describes the last segment fetched.
+  [[nodiscard]] MonotonicTime get_advance_time() const { return advance_time_; }
+  [[nodiscard]] Duration get_segment_delay() const { return segment_delay_; }
+  [[nodiscard]] std::size_t get_shed_count() const { return shed_count_; }
+
+ private:
+  void reload_playlist(std::optional<Sequence> sequence);
+  void fetch_segment(Sequence sequence);
+  void rejoin_channel();
+
+  ViewerClient& client_;
+  Environment& environment_;
+  RenditionKey key_;
+  NodeHost* node_;
+  Sequence next_sequence_ = 0;
+  MonotonicTime advance_time_;
+  Duration segment_delay_{};
+  std::size_t shed_count_ = 0;
+};
+
+// Sends one request at a random node: a join, a playlist, a guessed segment URL or a rewind.
+void send_random_request(ViewerClient& client, const Probe& probe);
+
+}  // namespace vmesh::sim

@@ -1,0 +1,191 @@
+#include "sim/workload.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace vmesh::sim {
+namespace {
+
+constexpr Duration kCreationTimeout = 20s;
+constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kRandomRequestInterval = 150ms;
+constexpr double kRewindProbability = 0.1;
+constexpr Duration kNormalDelay = 1s;
+constexpr Duration kNormalAdvanceInterval = 2500ms;
+constexpr Duration kEndTimeout = 4s;
+constexpr Duration kVanishTimeout = 15s;
+constexpr double kVanishProbability = 0.15;
+
+std::string format_channel_request(const std::string& name, const Scenario& scenario) {
+  nlohmann::json ladder = nlohmann::json::array();
+  for (const Rendition& rendition : scenario.renditions) {
+    if (rendition.bitrate_bps == 0) continue;
+    ladder.push_back({{"name", rendition.name},
+                      {"bitrate_bps", rendition.bitrate_bps},
+                      {"cpu_us_per_frame", rendition.cpu_us_per_frame}});
+  }
+  return nlohmann::json{{"channel", name}, {"ladder", ladder}, {"divergent", true}}.dump();
+}
+
+}  // namespace
+
+ChannelClients::ChannelClients(ViewerClient& client, const std::string& channel,
+                               const std::string& stream_key)
+    : name(channel),
+      broadcaster(client.get_cluster(), client.get_history(), channel, stream_key),
+      competitor(client.get_cluster(), client.get_history(), channel, stream_key) {
+  for (const Rendition& rendition : client.get_cluster().get_scenario().renditions) {
+    probes.emplace_back(client, RenditionKey{channel, rendition.name});
+  }
+  broadcaster.start_session();
+}
+
+void Workload::create_channels() {
+  const Scenario& scenario = cluster_.get_scenario();
+  for (std::size_t index = 0; index < scenario.topology.channel_count; ++index) {
+    const std::string name = fmt::format("channel{}", index + 1);
+    const std::string stream_key = "key-of-" + name;
+    environment_.get_random()
+        .draw_element(cluster_.get_cabinets())
+        .controller->send_request({.kind = control::ControlRequest::Kind::kCreateChannel,
+                                   .body = format_channel_request(name, scenario),
+                                   .stream_key = stream_key},
+                                  [=, this](const AdminResponse& response) {
+                                    require(response.status == 200, "startup", "{}", response.json);
+                                    channels_.emplace_back(client_, name, stream_key);
+                                  });
+  }
+  require(
+      environment_.run_until([&] { return channels_.size() == scenario.topology.channel_count; },
+                             kCreationTimeout),
+      "startup", "only {} channels were created", channels_.size());
+  environment_.schedule_periodically(kCheckInterval, [this] { check_liveness(); });
+  environment_.schedule_periodically(kRandomRequestInterval, [this] { start_random_requests(); });
+}
+
+void Workload::set_limits(std::optional<LivenessLimits> limits) {
+  limits_ = limits;
+  ++limits_version_;
+}
+
+std::string Workload::find_lagging_client() const {
+  for (const ChannelClients& channel : channels_) {
+    const Duration delay = channel.broadcaster.compute_acknowledgement_delay();
+    if (delay > kNormalDelay || channel.competitor.is_active()) {
+      return fmt::format("channel={}: acknowledgement_delay={:.3f} s", channel.name,
+                         to_seconds(delay));
+    }
+    const SessionHistory& session = history_.get_session(channel.broadcaster.get_session_id());
+    for (const Probe& probe : channel.probes) {
+      const Duration age = environment_.get_time() - probe.get_advance_time();
+      if (session.listed_count == 0 || probe.get_next_sequence() == 0 ||
+          age > kNormalAdvanceInterval || probe.get_segment_delay() > kNormalDelay) {
+        return fmt::format(
+            "channel={}, rendition={}: next_sequence={}, age={:.3f} s, delay={:.3f} s",
+            channel.name, probe.get_key().rendition, probe.get_next_sequence(), to_seconds(age),
+            to_seconds(probe.get_segment_delay()));
+      }
+    }
+  }
+  return "";
+}
+
+void Workload::check_liveness() {
+  if (!limits_ || !is_on_air_) return;
+  const LivenessLimits limits = *limits_;
+  for (const ChannelClients& channel : channels_) {
+    require(channel.broadcaster.compute_stall_duration() <= limits.acknowledgement_stall, "P13",
+            "channel={}: no acknowledgement for {} s", channel.name,
+            to_seconds(limits.acknowledgement_stall));
+    for (const Probe& probe : channel.probes) {
+      require(environment_.get_time() - probe.get_advance_time() <= limits.live_edge_stall, "P9",
+              "channel={}, rendition={}: sequence={} is missing {} s after its predecessor",
+              channel.name, probe.get_key().rendition, probe.get_next_sequence(),
+              to_seconds(limits.live_edge_stall));
+    }
+    // A frame is acknowledged after its send time, so this bound is stricter than the promise.
+    const SessionHistory& session = history_.get_session(channel.broadcaster.get_session_id());
+    const MonotonicTime send_time =
+        session.start_time +
+        from_seconds(static_cast<double>(session.listed_count) / cluster_.get_scenario().fps);
+    require(environment_.get_time() - send_time <= limits.listing_delay, "P7 delay",
+            "channel={}: frame_index={} is not listed after {} s", channel.name,
+            session.listed_count, to_seconds(limits.listing_delay));
+  }
+}
+
+void Workload::start_random_requests() {
+  Random& random = environment_.get_random();
+  for (const ChannelClients& channel : channels_) {
+    const Probe& probe = channel.probes[random.draw_index(channel.probes.size())];
+    send_random_request(client_, probe);
+    if (limits_ && random.draw_bool(kRewindProbability)) {
+      start_rewind(probe.get_key(), random.draw_index(probe.get_next_sequence() + 1));
+    }
+  }
+}
+
+void Workload::start_rewind(const RenditionKey& key, Sequence sequence) {
+  const Duration timeout = LivenessLimits().rewind_delay;
+  const SegmentHistory* segment = history_.find_segment(key, sequence);
+  if (segment == nullptr || segment->retention_deadline < environment_.get_time() + timeout) return;
+  const auto is_pending = std::make_shared<bool>(true);
+  ++pending_rewind_count_;
+  client_.send_hedged_request(cluster_.draw_node(),
+                              {.kind = ViewerRequest::Kind::kSegment,
+                               .channel = key.channel,
+                               .rendition = key.rendition,
+                               .sequence = sequence},
+                              300ms, [this, is_pending](NodeHost&, const ViewerResponse& response) {
+                                if (response.status != 200 && response.status != 410) return false;
+                                *is_pending = false;
+                                --pending_rewind_count_;
+                                return true;
+                              });
+  environment_.schedule(timeout, [=, this, version = limits_version_] {
+    require(!*is_pending || !limits_ || version != limits_version_, "P3 delay",
+            "channel={}, rendition={}, sequence={} was not fetched within {} s", key.channel,
+            key.rendition, sequence, to_seconds(timeout));
+  });
+}
+
+void Workload::finish_sessions() {
+  is_on_air_ = false;
+  const bool vanishes = environment_.get_random().draw_bool(kVanishProbability);
+  for (ChannelClients& channel : channels_) {
+    vanishes ? channel.broadcaster.vanish() : channel.broadcaster.end_session();
+  }
+  std::string problem;
+  const auto is_listed = [&] {
+    problem.clear();
+    for (const auto& [session_id, session] : history_.get_sessions()) {
+      if (session.listed_count >= session.acknowledged_count) continue;
+      problem = fmt::format("session_id={}: listed_count={}, expected acknowledged_count={}",
+                            session_id, session.listed_count, session.acknowledged_count);
+    }
+    for (const ChannelClients& channel : channels_) {
+      if (channel.broadcaster.is_active()) problem = "END was not echoed";
+    }
+    return problem.empty();
+  };
+  const bool is_complete =
+      environment_.run_until(is_listed, vanishes ? kVanishTimeout : kEndTimeout);
+  require(is_complete, "P7 delay", "{}", problem);
+}
+
+void Workload::fetch_retained_segments() {
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    const std::size_t expected_count =
+        rendition.segments.empty()
+            ? 0
+            : rendition.segments.rbegin()->first - rendition.segments.begin()->first + 1;
+    require(rendition.segments.size() == expected_count, "P4", "channel={}, rendition={} has a gap",
+            key.channel, key.rendition);
+    for (const auto& [sequence, segment] : rendition.segments) start_rewind(key, sequence);
+  }
+  // Each rewind checks its own deadline.
+  std::ignore = environment_.run_until([&] { return pending_rewind_count_ == 0; },
+                                       LivenessLimits().rewind_delay);
+}
+
+}  // namespace vmesh::sim

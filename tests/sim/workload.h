@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "sim/broadcaster.h"
+#include "sim/viewers.h"
+
+namespace vmesh::sim {
+
+// The bounds that hold while at most one node or cabinet has failed.
+struct LivenessLimits {
+  Duration acknowledgement_stall = 4s;  // P13.
+  Duration live_edge_stall = 4s;        // P9.
+  Duration listing_delay = 6s;          // P7.
+  Duration rewind_delay = 4s;           // P3.
+};
+
+struct ChannelClients {
+  ChannelClients(ViewerClient& client, const std::string& channel, const std::string& stream_key);
+
+  std::string name;
+  Broadcaster broadcaster;
+  Broadcaster competitor;    // Idle unless a fault starts it.
+  std::deque<Probe> probes;  // One per rendition, the source first.
+};
+
+// The channels and their clients. Checks liveness while it has limits.
+class Workload {
+ public:
+  Workload(Cluster& cluster, History& history)
+      : cluster_(cluster),
+        environment_(cluster.get_environment()),
+        history_(history),
+        client_(cluster, history) {}
+
+  // Returns once every channel exists and its clients have started.
+  void create_channels();
+  [[nodiscard]] std::deque<ChannelClients>& get_channels() { return channels_; }
+
+  // Empty `limits` stop the liveness checks.
+  void set_limits(std::optional<LivenessLimits> limits);
+  // Returns a client that is not at the live edge with normal delay, or an empty string.
+  [[nodiscard]] std::string find_lagging_client() const;
+
+  // Ends or abandons each session, and checks that every acknowledged frame is listed in time.
+  void finish_sessions();
+  // Checks that every segment within its retention can be fetched.
+  void fetch_retained_segments();
+
+ private:
+  void check_liveness();
+  void start_rewind(const RenditionKey& key, Sequence sequence);
+  void start_random_requests();
+
+  Cluster& cluster_;
+  Environment& environment_;
+  History& history_;
+  ViewerClient client_;
+  std::deque<ChannelClients> channels_;
+  std::optional<LivenessLimits> limits_;
+  std::uint64_t limits_version_ = 0;
+  bool is_on_air_ = true;
+  std::size_t pending_rewind_count_ = 0;
+};
+
+}  // namespace vmesh::sim
