@@ -20,7 +20,12 @@ class CpuGroups:
     def set_limit(self, process_id: str, cores: float | None) -> None:
         if not self._root.exists():
             self._root.mkdir()
-            if not self._is_version_1:
+            # By default, the whole cluster would have the scheduling weight of a single thread.
+            core_count = len(os.sched_getaffinity(0))
+            if self._is_version_1:
+                (self._root / "cpu.shares").write_text(str(4 * 1024 * core_count))
+            else:
+                (self._root / "cpu.weight").write_text(str(min(4 * 100 * core_count, 10_000)))
                 (self._root / "cgroup.subtree_control").write_text("+cpu")
         group = self._root / process_id
         group.mkdir(exist_ok=True)
