@@ -82,7 +82,9 @@ void CpuGovernor::measure_capacity(Duration interval) {
         sample.backlog >= previous->second.backlog) {
       sample.growth_count = previous->second.growth_count + 1;
     }
-    starved |= sample.backlog >= kStarvedBacklog && sample.growth_count >= kStarvedSampleCount;
+    // A hung encoder says nothing about the CPU. Pausing it would exempt it from progress_timeout.
+    starved |= sample.encoded_cost > previous->second.encoded_cost &&
+               sample.backlog >= kStarvedBacklog && sample.growth_count >= kStarvedSampleCount;
   }
   samples_ = std::move(samples);
   const double cores = kMeasuredUtilization * to_seconds(encoded_cost) / to_seconds(interval);
