@@ -10,8 +10,3 @@ target_link_libraries(vmesh_library PUBLIC
 add_executable(vmesh cli/main.cc)
 target_compile_definitions(vmesh PRIVATE VMESH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(vmesh PRIVATE vmesh_library)
-foreach(command demo cluster channel publish watch fault node controller)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/cli/${command}_command.cc)
-    target_compile_definitions(vmesh PRIVATE VMESH_HAS_${command})
-  endif()
-endforeach()

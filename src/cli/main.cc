@@ -15,30 +15,14 @@ int main(int argc, char** argv) {
   CLI::App app("A live transcoding and delivery mesh with epoch-fenced failover", "vmesh");
   app.set_version_flag("--version", "vmesh " VMESH_VERSION);
   app.require_subcommand(1);
-#ifdef VMESH_HAS_demo
   vmesh::cli::add_demo_command(app);
-#endif
-#ifdef VMESH_HAS_cluster
   vmesh::cli::add_cluster_command(app);
-#endif
-#ifdef VMESH_HAS_channel
   vmesh::cli::add_channel_command(app);
-#endif
-#ifdef VMESH_HAS_publish
   vmesh::cli::add_publish_command(app);
-#endif
-#ifdef VMESH_HAS_watch
   vmesh::cli::add_watch_command(app);
-#endif
-#ifdef VMESH_HAS_fault
   vmesh::cli::add_fault_command(app);
-#endif
-#ifdef VMESH_HAS_node
   vmesh::cli::add_node_command(app);
-#endif
-#ifdef VMESH_HAS_controller
   vmesh::cli::add_controller_command(app);
-#endif
 
   try {
     app.parse(argc, argv);
