@@ -63,10 +63,9 @@ std::string format_event(const Event& event, const NodeId& process_id,
 EventLog::EventLog(NodeId process_id, const std::filesystem::path& path, Severity minimum_severity)
     : process_id_(std::move(process_id)),
       minimum_severity_(minimum_severity),
-      thread_pool_(std::make_shared<spdlog::details::thread_pool>(kQueueLineCount, 1)),
-      logger_(
-          std::make_shared<spdlog::async_logger>("events", create_sink(path), thread_pool_,
-                                                 spdlog::async_overflow_policy::overrun_oldest)) {
+      thread_pool_(std::make_shared<spdlog::details::thread_pool>(kQueueLineCount, 1)) {
+  logger_ = std::make_shared<spdlog::async_logger>("events", create_sink(path), thread_pool_,
+                                                   spdlog::async_overflow_policy::overrun_oldest);
   logger_->set_pattern("%v");
   logger_->flush_on(spdlog::level::info);
 }

@@ -36,8 +36,9 @@ class EventLog {
  private:
   NodeId process_id_;
   Severity minimum_severity_;
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  // Declared last, so that its thread has ended before the logger is destroyed.
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
 };
 
 }  // namespace vmesh::node
