@@ -88,9 +88,17 @@ def test_recreated_channel_reuses_no_url_and_no_key(cluster, stream, create_stre
     recreated = create_stream("final", first_sequence=SEQUENCES_PER_GENERATION)
     recreated.start_broadcaster(frame_count=5).finish()
     recreated.verify()
+
+    def is_old_url_gone(node):
+        """The response is immutable, so a cache may still return it, but only unchanged."""
+        response = fetch_definitive(node, "final/720p/0.seg")
+        if response.status != 410:
+            stream.records["720p"].record_segment(node, 0, response)
+        return response.status == 410
+
     for node in stream.nodes:
         assert 0 not in get_listed_range(fetch_definitive(node, "final/720p/playlist.m3u8").body)
-        assert fetch_definitive(node, "final/720p/0.seg").status in (404, 410)
+        wait_until(lambda: is_old_url_gone(node), f"status 410 at {node['id']}")
     with IngestConnection(stream.nodes[0]) as connection:
         connection.send_bytes(create_hello(stream.channel, 1))
         assert connection.receive_error()["code"] == "unauthorized"

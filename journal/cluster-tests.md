@@ -1,0 +1,20 @@
+# Cluster tests
+
+## Design
+
+- Each test enters its own network namespace with unshare(2), so every cluster uses the same addresses, tests run in parallel, and
+  nftables rules cannot leak.
+- Tests assert what clients received, never how fast: they also run under ThreadSanitizer on two cores. A fault lasts until two new
+  segments have arrived, not for a fixed time, so a takeover must have happened inside it. Delay is the load generator's job.
+- The broadcaster sends new random bytes each time it transmits a frame. With identical resends, a node that used a frame from
+  before `READY` would go unnoticed.
+- Sanitizer reports are collected from `log_path` and from each process's stderr, and a process that is not running at the end
+  fails the test. Otherwise the system's own fault tolerance would hide a crash.
+
+## A wrong assertion
+
+The first run failed `test_recreated_channel_reuses_no_url_and_no_key`: `0.seg` of the deleted channel returned 200. The HTTP
+workers cache immutable responses for 1 s, and deletion, creation and a five-frame session fit into that second. The test demanded
+404 or 410 at once, which nothing promises, since the same response tells every cache to keep it for a year. The promise is that the
+URL never gets other bytes. The test now checks that each 200 has the old bytes and ETag, and that every node then answers 410;
+it no longer accepts 404.
