@@ -5,7 +5,8 @@
 namespace vmesh {
 
 // Deliberate defects, which prove that the tests detect a broken guarantee. They exist only in
-// builds with VMESH_TEST_HOOKS, where the environment variable VMESH_DEFECT or set_defect names one:
+// builds with VMESH_TEST_HOOKS, where the environment variable VMESH_DEFECT or set_defect names
+// one:
 //
 //   no_fencing              replicas accept appends from any epoch, and holders ignore deposition
 //   early_acknowledgement   ingest acknowledges a frame before it is replicated

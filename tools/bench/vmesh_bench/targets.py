@@ -98,7 +98,7 @@ class TargetResolver:
         rendition = state["renditions"][name]
         replicas = [item for item in live_ids if item in state["replicas"]]
         states = state["replica_states"]
-        replicas.sort(key=lambda node_id: -states[node_id].get("segment_count", 0))
+        replicas.sort(key=lambda node_id: -int(states[node_id].get("segment_count", 0)))
         holders = {
             "ingest": [state["ingest"]],
             "transcoder": [rendition["primary"]],
