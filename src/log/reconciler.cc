@@ -48,8 +48,18 @@ void Reconciler::handle_reply(const NodeId& source, const pb::ReplicaStatus& sta
   const std::uint64_t known = get_incarnation(status.incarnations(), context_.get_node_id());
   if (known != incarnation_) return choose_incarnation(known);
   merge_incarnations(environment_.incarnations, status.incarnations());
+  // A peer that has restarted since its reply may have forgotten this membership and incarnation.
+  const auto is_current = [&](const NodeId& peer, std::uint64_t peer_incarnation) {
+    return peer_incarnation == get_incarnation(environment_.incarnations, peer);
+  };
+  std::erase_if(replies_, [&](const auto& entry) {
+    return !is_current(entry.first, entry.second.incarnation);
+  });
+  const std::uint64_t source_incarnation = get_incarnation(status.incarnations(), source);
+  if (!is_current(source, source_incarnation)) return;
 
   PeerReply& reply = replies_[source];
+  reply.incarnation = source_incarnation;
   // The first tails suffice, and later ones would move with the writer. They are replaced only by
   // lower ones of an active peer, which has truncated records that can no longer be copied.
   const bool replaces_tails = reply.tails.empty() || (status.active() && !reply.active);

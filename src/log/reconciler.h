@@ -27,6 +27,7 @@ class Reconciler {
 
  private:
   struct PeerReply {
+    std::uint64_t incarnation = 0;  // The peer's own, when it replied.
     bool active = false;
     bool intact = false;
     bool used = false;  // It has granted an epoch.
