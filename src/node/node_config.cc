@@ -63,6 +63,11 @@ void read_durations(TomlTable& table, Settings& settings) {
     table.reject_value("lease_duration", fmt::format("at least 3 times heartbeat_interval ({}ms)",
                                                      settings.heartbeat_interval / 1ms));
   }
+  // A primary shows progress only by appending a chunk.
+  if (settings.progress_timeout < 2 * settings.chunk_duration) {
+    table.reject_value("progress_timeout", fmt::format("at least 2 times chunk_duration ({}ms)",
+                                                       settings.chunk_duration / 1ms));
+  }
 }
 
 }  // namespace

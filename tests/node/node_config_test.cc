@@ -47,6 +47,7 @@ TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
        {std::pair{"http_port = 70000", ": http_port is 70000, expected an integer from 1 to 65535"},
         {"lease_duration = 700", ": lease_duration is 700, expected a positive duration"},
         {"lease_duration = '100ms'", ": lease_duration is '100ms', expected at least 3 times"},
+        {"chunk_duration = '2s'", ": progress_timeout is"},
         {"cores = nan", ": cores is nan, expected a number from"},
         {"host = '0.0.0.0'", ": advertise_host is missing, expected the address"},
         {"host = 'edge-7'", ": host is 'edge-7', expected an IP address"},
