@@ -158,7 +158,8 @@ void Broadcaster::send_due_frames() {
   const MonotonicTime now = environment_.get_time();
   while (get_send_time(payloads.size()) <= std::min(now, end_time_)) {
     const std::uint64_t index = payloads.size();
-    payloads.push_back(fmt::format("frame {} of attempt {}", index, attempt_));
+    payloads.push_back(fmt::format("frame {} of attempt {}", index, attempt_) +
+                       std::string(cluster_.get_scenario().frame_padding_bytes, '.'));
     node_->send_ingest(connection_, ingest::kFrame,
                        ingest::encode_frame_index(index) + payloads.back());
   }

@@ -59,8 +59,8 @@ void ControllerHost::call_store(Request request, Result timeout_result) {
                              bind_answer(std::make_shared<Result>(std::move(timeout_result))));
   const auto result = std::make_shared<Result>();
   Network& network = get_context().network;
-  network.send_packet(
-      get_address(), kStoreAddress,
+  network.send_to_peer(
+      get_address(), kStoreAddress, Lane::kDatagram,
       [this, &network, request = std::move(request), result, answer = bind_answer(result)] {
         *result = store_.execute(request);
         network.send_packet(kStoreAddress, get_address(), answer);

@@ -59,10 +59,13 @@ enum class TraceLevel : std::uint8_t { kOff, kEvents, kClients, kMessages };
 class Environment {
  public:
   Environment(std::uint64_t seed, TraceLevel trace_level)
-      : random_(seed), trace_level_(trace_level) {}
+      : plan_random_(seed), random_(plan_random_.draw_bits()), trace_level_(trace_level) {}
 
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   [[nodiscard]] Random& get_random() { return random_; }
+  // Draws the scenario and the faults. It is separate so that a seed keeps its faults when a change
+  // of the product sends one more message.
+  [[nodiscard]] Random& get_plan_random() { return plan_random_; }
 
   // Tasks with equal due times run in the order of these calls.
   void schedule(Duration delay, Task task);
@@ -93,6 +96,7 @@ class Environment {
     Task task;
   };
 
+  Random plan_random_;
   Random random_;
   TraceLevel trace_level_;
   MonotonicTime now_;

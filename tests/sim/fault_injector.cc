@@ -20,7 +20,7 @@ std::set<Address> get_addresses(const Target& target) {
 FaultInjector::FaultInjector(Cluster& cluster, Auditor& auditor, Workload& workload)
     : cluster_(cluster),
       environment_(cluster.get_environment()),
-      random_(environment_.get_random()),
+      random_(environment_.get_plan_random()),
       auditor_(auditor),
       workload_(workload) {}
 
@@ -39,7 +39,7 @@ Target FaultInjector::draw_target() {
   } else if (percentile < 85) {
     node = &cluster_.get_node(random_.draw_element(get_members(config.membership())));
   }
-  if (node == nullptr) node = &cluster_.draw_node();
+  if (node == nullptr) node = random_.draw_element(cluster_.get_nodes());
   return random_.draw_bool(0.4) ? create_cabinet_target(*node) : create_node_target(*node);
 }
 
@@ -70,7 +70,14 @@ void FaultInjector::end_fault(std::uint64_t fault_id) {
 
 void FaultInjector::heal_all() {
   ++heal_count_;
+  cluster_.get_context().observe_event = nullptr;
   while (!active_faults_.empty()) end_fault(active_faults_.begin()->first);
+}
+
+void FaultInjector::schedule_fault(Duration delay, Task inject) {
+  environment_.schedule(delay, [this, heal_count = heal_count_, inject = std::move(inject)] {
+    if (heal_count == heal_count_) inject();
+  });
 }
 
 void FaultInjector::add_partition(const std::string& description, Partition partition,
@@ -107,9 +114,7 @@ void FaultInjector::isolate(const Target& target, Duration duration) {
 void FaultInjector::flap_link(const Target& target, Duration duration, Duration max_outage) {
   for (Duration offset{}; offset < duration;) {
     const Duration outage = random_.draw_duration(max_outage / 5, max_outage);
-    environment_.schedule(offset, [=, this, heal_count = heal_count_] {
-      if (heal_count == heal_count_) isolate(target, outage);
-    });
+    schedule_fault(offset, [=, this] { isolate(target, outage); });
     offset += outage + random_.draw_duration(500ms, 3s);
   }
 }
@@ -176,6 +181,55 @@ void FaultInjector::inject_network_fault(const Target& target, Duration duration
             duration, [this] { cluster_.get_network().set_noise({}); });
 }
 
+void FaultInjector::drop_message_kind(Duration duration) {
+  const google::protobuf::Descriptor& log_message = *pb::LogMessage::descriptor();
+  const int kind = random_.draw_bool(0.25)
+                       ? -random_.draw_element<int>(
+                             {pb::Message::kConfig, pb::Message::kDelivery, pb::Message::kControl})
+                       : log_message.field(random_.draw_index(log_message.field_count()))->number();
+  std::multiset<int>& kinds = cluster_.get_context().dropped_message_kinds;
+  add_fault(fmt::format("loss of each message of kind={}", kind), duration,
+            [&kinds, entry = kinds.insert(kind)] { kinds.erase(entry); });
+}
+
+// Commits on two replicas, then leaves one of them as the only link to the next quorum, and
+// restarts it. Independent faults rarely line up like this.
+void FaultInjector::shift_quorum(Duration duration) {
+  const std::vector<NodeId> members = get_members(draw_channel().membership());
+  const std::size_t offset = random_.draw_index(members.size());
+  const std::size_t step = random_.draw_bool(0.5) ? 1 : members.size() - 1;
+  const auto get_member = [&](std::size_t index) {
+    return create_node_target(cluster_.get_node(members[(offset + index * step) % members.size()]));
+  };
+  isolate(get_member(0), duration);
+  schedule_fault(duration, [this, leaving = get_member(1), shared = get_member(2)] {
+    isolate(leaving, draw_fault_duration());
+    const Duration downtime = random_.draw_duration(0s, 200ms);
+    const std::size_t percentile = random_.draw_index(100);
+    if (percentile < 60) lose_synced_data(*shared.nodes.front(), downtime);
+    if (percentile >= 80) cut_power(shared, downtime);
+  });
+}
+
+void FaultInjector::react_to_events(double probability) {
+  static const std::set<std::string_view> kTransitions = {
+      "lease_acquired",   "replica_active",     "replica_replacement_started",
+      "replica_replaced", "replica_backfilled", "disk_recovered",
+      "rendition_paused", "rendition_resumed"};
+  cluster_.get_context().observe_event = [=, this](Process& process, const Event& event) {
+    if (!kTransitions.contains(event.name) || !random_.draw_bool(probability)) return;
+    const Scenario& scenario = cluster_.get_scenario();
+    const Duration round_trip = 3 * scenario.network_delay + scenario.disk_latency;
+    auto* node = dynamic_cast<NodeHost*>(&process);
+    schedule_fault(random_.draw_duration(0s, 2 * round_trip), [this, node] {
+      if (random_.draw_bool(0.2)) return inject_any_fault();
+      inject_local_fault(
+          node != nullptr && random_.draw_bool(0.5) ? create_node_target(*node) : draw_target(),
+          draw_fault_duration());
+    });
+  };
+}
+
 void FaultInjector::inject_publisher_fault(Duration duration) {
   auto& channels = workload_.get_channels();
   ChannelClients& channel = channels[random_.draw_index(channels.size())];
@@ -197,7 +251,9 @@ void FaultInjector::inject_any_fault() {
   const Target target = draw_target();
   const Duration duration = draw_fault_duration();
   const std::size_t percentile = random_.draw_index(100);
-  if (percentile < 50) return inject_local_fault(target, duration);
+  if (percentile < 38) return inject_local_fault(target, duration);
+  if (percentile < 48) return shift_quorum(duration);
+  if (percentile < 54) return drop_message_kind(duration);
   if (percentile < 72) return inject_network_fault(target, duration);
   if (percentile < 84) return inject_publisher_fault(duration);
   if (percentile < 88) return stop_controller(duration);
@@ -248,8 +304,8 @@ void FaultInjector::lose_synced_data(NodeHost& node, Duration downtime) {
     return replace_image(node, std::move(image), downtime);
   }
   const Duration age = draw_fault_duration();
-  environment_.schedule(age, [=, this, &node, heal_count = heal_count_] {
-    if (heal_count != heal_count_ || !is_data_loss_repaired()) return;
+  schedule_fault(age, [=, this, &node] {
+    if (!is_data_loss_repaired()) return;
     environment_.trace(TraceLevel::kEvents, "FAULT", "disk of {} rolled back by {:.3f} s",
                        node.get_id(), to_seconds(age));
     replace_image(node, image, downtime);

@@ -40,6 +40,8 @@ class FaultInjector {
   // Starts a random fault of any kind. Synced data is lost on one node at a time at most.
   void inject_any_fault();
   void stop_controller(Duration duration);
+  // Until heal_all, follows each protocol transition with a fault, with the given probability.
+  void react_to_events(double probability);
 
   // Ends every fault, also the permanent ones.
   void heal_all();
@@ -52,6 +54,9 @@ class FaultInjector {
   void pause(const Target& target, Duration duration);
   void inject_node_fault(NodeHost& node, Duration duration);
   void inject_network_fault(const Target& target, Duration duration);
+  void drop_message_kind(Duration duration);
+  void shift_quorum(Duration duration);
+  void schedule_fault(Duration delay, Task inject);
   void inject_publisher_fault(Duration duration);
   void lose_synced_data(NodeHost& node, Duration downtime);
   void replace_image(NodeHost& node, DiskImage image, Duration downtime);

@@ -128,7 +128,10 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
           (std::next(entry) == first_sequences.end() || std::next(entry)->second >= entry->second),
       "P8", "first_sequence={} is out of order in the playlist that ends at {}",
       playlist.first_sequence, format_segment(key, next_sequence - 1));
-  rendition.next_listed_sequence = std::max(rendition.next_listed_sequence, next_sequence);
+  // A burst of segments can pass through the window between two reloads.
+  for (Sequence& sequence = rendition.next_listed_sequence; sequence < next_sequence; ++sequence) {
+    count_listed_frames(key, sequence);
+  }
 
   const Duration retention =
       from_seconds(to_seconds(scenario_.node_settings.retention) / scenario_.max_clock_rate);
@@ -170,6 +173,7 @@ void History::record_segment(const RenditionKey& key, Sequence sequence, const s
           "P6", "{} does not start from the initial state", format_segment(key, sequence));
   check_frames(key, segment.parsed);
   check_neighbors(key, sequence);
+  if (sequence < get_next_listed_sequence(key)) count_listed_frames(key, sequence);
 }
 
 void History::check_frames(const RenditionKey& key, const codec::SyntheticSegment& segment) {
@@ -222,10 +226,14 @@ void History::check_neighbors(const RenditionKey& key, Sequence sequence) {
   require(std::abs(std::stod(segment.duration) - seconds) < kDurationToleranceSeconds, "P20",
           "{} has duration={}, expected {}", format_segment(key, sequence), segment.duration,
           seconds);
-  if (key.rendition == kSourceRenditionName) {
-    std::uint64_t& listed_count = sessions_.at(parsed.session_id).listed_count;
-    listed_count = std::max(listed_count, parsed.first_frame_index + parsed.frames.size());
-  }
+}
+
+void History::count_listed_frames(const RenditionKey& key, Sequence sequence) {
+  const SegmentHistory* segment = find_segment(key, sequence);
+  if (key.rendition != kSourceRenditionName || segment == nullptr || segment->body.empty()) return;
+  const codec::SyntheticSegment& parsed = segment->parsed;
+  std::uint64_t& listed_count = sessions_.at(parsed.session_id).listed_count;
+  listed_count = std::max(listed_count, parsed.first_frame_index + parsed.frames.size());
 }
 
 }  // namespace vmesh::sim

@@ -100,6 +100,7 @@ class History {
                            int status) const;
   void check_frames(const RenditionKey& key, const codec::SyntheticSegment& segment);
   void check_neighbors(const RenditionKey& key, Sequence sequence);
+  void count_listed_frames(const RenditionKey& key, Sequence sequence);
 
   Environment& environment_;
   const Scenario& scenario_;

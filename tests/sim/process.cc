@@ -73,6 +73,7 @@ void Process::execute(SendMessage& effect) {
     environment.trace(TraceLevel::kMessages, get_id(), "-> {} {}", effect.destination,
                       effect.message.ShortDebugString());
   }
+  if (context_.dropped_message_kinds.contains(get_message_kind(effect.message))) return;
   Process* peer = destination->second;
   Task receive = [this, peer, message = std::move(effect.message)]() mutable {
     peer->handle_peer_message({get_id(), std::move(message)});
@@ -84,6 +85,7 @@ void Process::execute(SendMessage& effect) {
 
 void Process::execute(const Event& event) {
   ++context_.event_counts[event.name];
+  if (context_.observe_event) context_.observe_event(*this, event);
   get_environment().trace(TraceLevel::kEvents, get_id(), "{} {}/{} epoch={} {}{}", event.name,
                           event.channel, event.rendition, event.epoch,
                           event.sequence ? fmt::format("sequence={} ", *event.sequence) : "",

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "core/inputs.h"
@@ -19,7 +21,15 @@ struct ProcessContext {
   Network& network;
   std::map<NodeId, Process*> processes;
   std::map<std::string_view, std::uint64_t> event_counts;
+  std::function<void(Process&, const Event&)> observe_event;  // May be empty.
+  // Messages of these kinds (see get_message_kind) are lost. Each entry is one fault.
+  std::multiset<int> dropped_message_kinds;
 };
+
+// Returns the field number of a pb::LogMessage's body, or the negated one of any other message.
+[[nodiscard]] inline int get_message_kind(const pb::Message& message) {
+  return message.has_log() ? static_cast<int>(message.log().body_case()) : -message.body_case();
+}
 
 // A node or a controller: its lifecycle, its clock and its peer messages.
 class Process {

@@ -54,9 +54,16 @@ Scenario draw_scenario(Random& random, Topology topology) {
   settings.wal_file_bytes = random.draw_element({4 << 10, 16 << 10, 64 << 10, 32 << 20});
   settings.cache_bytes = random.draw_element({1 << 10, 8 << 10, 256 << 20});
   if (is_chaos) {
-    settings.chunk_duration = random.draw_element({200ms, 700ms, 2000ms});
+    settings.chunk_duration = random.draw_element({200ms, 500ms, 700ms});
     settings.max_backfill_lag = random.draw_element({4s, 20s});
     settings.repair_bytes_per_second = random.draw_element({4 << 10, 16 << 20});
+  }
+  // Large frames split a copy into several replies, and fill the writers' windows.
+  if (is_chaos && random.draw_bool(0.02)) {
+    scenario.fps = 2;
+    scenario.frame_padding_bytes = 512 << 10;
+    settings.repair_bytes_per_second = Settings().repair_bytes_per_second;
+    settings.wal_file_bytes = 4 << 20;
   }
   scenario.controller_settings.node_timeout = is_chaos ? random.draw_element({3s, 4s}) : 4s;
   scenario.controller_settings.replica_timeout =
@@ -74,13 +81,15 @@ std::string format_scenario(const Scenario& scenario) {
   const Settings& settings = scenario.node_settings;
   return fmt::format(
       "profile={}, cabinet_count={}, nodes_per_cabinet={}, channel_count={}, rendition_count={}, "
-      "fps={}, retention={}s, wal_file_bytes={}, cache_bytes={}, max_backfill_lag={}s, "
+      "fps={}, frame_padding_bytes={}, retention={}s, wal_file_bytes={}, cache_bytes={}, "
+      "max_backfill_lag={}s, "
       "replica_timeout={}s, network_delay={}s, disk_latency={}s, streams_retransmit={}, "
       "max_clock_rate={}",
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
-      scenario.renditions.size(), scenario.fps, to_seconds(settings.retention),
-      settings.wal_file_bytes, settings.cache_bytes, to_seconds(settings.max_backfill_lag),
+      scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
+      to_seconds(settings.retention), settings.wal_file_bytes, settings.cache_bytes,
+      to_seconds(settings.max_backfill_lag),
       to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
       to_seconds(scenario.disk_latency), scenario.streams_retransmit, scenario.max_clock_rate);
 }

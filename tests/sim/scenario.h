@@ -41,6 +41,7 @@ struct Scenario {
   Topology topology;
   std::vector<Rendition> renditions;  // The source rendition, then the ladder.
   std::uint32_t fps = 0;
+  std::size_t frame_padding_bytes = 0;
   Settings node_settings;  // Without `self` and `controllers`.
   control::ControllerSettings controller_settings;
   Duration network_delay{};  // One way. Jitter adds up to half as much.

@@ -21,7 +21,7 @@ class Simulation {
  public:
   Simulation(Environment& environment, const Scenario& scenario)
       : environment_(environment),
-        random_(environment.get_random()),
+        random_(environment.get_plan_random()),
         scenario_(scenario),
         history_(environment, scenario, auditor_),
         cluster_(environment, scenario, auditor_),
@@ -166,6 +166,7 @@ class Simulation {
   void run_chaos() {
     const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
     const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
+    faults_.react_to_events(random_.draw_element({0.0, 0.1, 0.3}));
     while (environment_.get_time() < end_time) {
       environment_.run_for(random_.draw_duration(0s, max_gap));
       faults_.inject_any_fault();
@@ -177,7 +178,9 @@ class Simulation {
     wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
     wait_for_live_edge("recovery", kHealTimeout);
     workload_.set_limits(LivenessLimits());
-    environment_.run_for(random_.draw_duration(0s, 4s));
+    const auto initial_move_counts = count_moves();
+    environment_.run_for(random_.draw_duration(0s, 6s));
+    check_move_counts(initial_move_counts, 0);
   }
 
   [[nodiscard]] std::map<LogId, std::size_t> count_moves() const {
@@ -282,7 +285,7 @@ class Simulation {
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const Scenario scenario = draw_scenario(environment.get_random(), options.topology);
+  const Scenario scenario = draw_scenario(environment.get_plan_random(), options.topology);
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);
   RunResult result{.profile = scenario.profile};

@@ -151,7 +151,7 @@ void Workload::start_rewind(const RenditionKey& key, Sequence sequence) {
 
 void Workload::finish_sessions() {
   is_on_air_ = false;
-  const bool vanishes = environment_.get_random().draw_bool(kVanishProbability);
+  const bool vanishes = environment_.get_plan_random().draw_bool(kVanishProbability);
   for (ChannelClients& channel : channels_) {
     vanishes ? channel.broadcaster.vanish() : channel.broadcaster.end_session();
   }
