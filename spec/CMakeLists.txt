@@ -1,0 +1,38 @@
+# Model checking does not depend on the C++ build, so sanitizer builds leave it out.
+if(VMESH_SANITIZE)
+  return()
+endif()
+
+# `result` is safe or unsafe. The other arguments are macros of fenced_log.pml.
+function(add_model_test name result)
+  list(TRANSFORM ARGN PREPEND -D)
+  add_test(NAME model.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${result} ${ARGN})
+endfunction()
+
+# Removing a safeguard must produce a counterexample.
+function(add_safeguard_tests bounds)
+  foreach(safeguard ${ARGN})
+    string(TOLOWER ${safeguard} name)
+    add_model_test(fails_without_${name} unsafe ${bounds} WITHOUT_${safeguard})
+  endforeach()
+endfunction()
+
+set(replacement REPLACEMENT=1 INITIAL_HOLDER=1)
+set(replacement_with_restart ${replacement} WRITERS=1 RESTARTS=1)
+
+add_model_test(three_writers safe WRITERS=3)
+add_model_test(two_records safe RECORDS=2)
+add_model_test(one_restart safe RESTARTS=1)
+add_model_test(two_restarts safe RESTARTS=2 INITIAL_HOLDER=1 RESTARTING_SET=3)
+add_model_test(replacement_with_takeover safe ${replacement})
+add_model_test(replacement_with_restart safe ${replacement_with_restart})
+
+add_safeguard_tests(WRITERS=3 STRICT_GRANT FENCING PREDECESSOR_CHECK EPOCH_START)
+add_safeguard_tests("WRITERS=3;RECORDS=2;INITIAL_HOLDER=1" EPOCH_ORDER RECENT_SOURCE)
+add_safeguard_tests(RESTARTS=1
+  RECONCILIATION SECOND_PEER RECONCILED_PROMISE RECONCILED_TAIL INCARNATION_CHECK)
+add_safeguard_tests(RESTARTS=2 SINGLE_LOSS)
+add_safeguard_tests("${replacement};WRITERS=1;CAN_ABORT=0" JOINT_QUORUM MEMBERSHIP_CHECK)
+add_safeguard_tests("${replacement_with_restart};CAN_ABORT=0;RESTARTING_SET=1"
+  NEW_MEMBER_REPORT ACTIVE_SOURCES RECONCILIATION_INCARNATION_CHECK)

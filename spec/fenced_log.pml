@@ -1,0 +1,458 @@
+/*
+ * The fenced log: acquire, append, recovery, peer copy, restart reconciliation and replica
+ * replacement. docs/verification.md lists the abstractions and the bounds.
+ *
+ * A request and its reply are one step. A step may happen at any time, repeatedly or never, and its
+ * reply may be lost, which covers delay, duplication and reordering. Leases are absent: any writer
+ * may try to acquire at any time. Each WITHOUT_* macro removes one safeguard.
+ */
+
+#ifndef WRITERS
+#define WRITERS 2 /* Each acquires at most once. At most 7. */
+#endif
+#ifndef RECORDS
+#define RECORDS 1 /* Per writer, including its epoch-start record. WRITERS * RECORDS <= 10. */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+#ifndef REPLACEMENT
+#define REPLACEMENT 0 /* 1 replaces replica 2 with replica 3. */
+#endif
+#ifndef CAN_ABORT
+#define CAN_ABORT 1 /* 0 never returns from the joint phase to the old set. */
+#endif
+#ifndef RESTARTING_SET
+#define RESTARTING_SET 15 /* Bit mask of the replicas that may restart. */
+#endif
+#ifndef INITIAL_HOLDER
+#define INITIAL_HOLDER 0 /* 1 starts with writer 0 as the holder of epoch 1. */
+#endif
+#define REPLICAS (3 + REPLACEMENT)
+
+/* A log is an integer with one octal digit per record: its epoch. Record 1 is the lowest digit. */
+#define PREFIX(log, length) ((log) & ((1 << (3 * (length))) - 1))
+#define EPOCH_AT(log, index) ((index) == 0 -> 0 : ((log) >> (3 * ((index) - 1))) & 7)
+#define TAIL(log, length) (16 * EPOCH_AT(log, length) + (length)) /* Orders by (epoch, index). */
+#define REPLICA_TAIL(r) TAIL(replica[r].log, replica[r].length)
+#define RAISE(variable, value) variable = ((value) > variable -> (value) : variable)
+
+/* Sets of replicas are bit masks. */
+#define BIT(r) (1 << (r))
+#define OLD_SET 7
+#define NEW_SET 11
+#define INITIAL 1
+#define JOINT 2
+#define FINAL 3
+#define CURRENT_SET(number) ((number) == FINAL -> final_set : OLD_SET)
+#define NEXT_SET(number) ((number) == JOINT -> NEW_SET : CURRENT_SET(number))
+#define MEMBERS(number) (CURRENT_SET(number) | NEXT_SET(number))
+#define HAS_TWO(mask) (((mask) & ((mask) - 1)) != 0)
+#ifdef WITHOUT_JOINT_QUORUM
+#define IS_QUORUM(mask, number) HAS_TWO((mask) & CURRENT_SET(number))
+#else
+#define IS_QUORUM(mask, number) \
+  (HAS_TWO((mask) & CURRENT_SET(number)) && HAS_TWO((mask) & NEXT_SET(number)))
+#endif
+#define SET_IF_MEMBER(set, r) (((set) & BIT(r)) -> (set) : 0)
+#define RECONCILIATION_PEERS(r) \
+  ((SET_IF_MEMBER(CURRENT_SET(replica[r].membership), r) | \
+    SET_IF_MEMBER(NEXT_SET(replica[r].membership), r)) & ~BIT(r))
+
+typedef Replica {
+  int log;
+  byte length;
+  byte promised_epoch;
+  byte membership;
+  byte incarnation[REPLICAS]; /* Highest known, including its own. */
+  bool is_active;
+  byte reconciled_peers; /* Peers that accepted its incarnation. */
+  byte required_tail     /* The most recent tail that those peers reported. */
+}
+
+typedef Writer {
+  byte epoch;
+  byte membership; /* Under which `voters` answered. */
+  bool is_holder;
+  int log; /* The adopted log, then its own records. The protocol reads only the last epoch. */
+  byte adopted_length;
+  byte commit_count;
+  byte voters;
+  int voter_log[REPLICAS];
+  byte voter_length[REPLICAS]; /* A candidate: the voter's tail. A holder: its synced index. */
+  byte incarnation[REPLICAS]
+}
+
+Replica replica[REPLICAS];
+Writer writer[WRITERS];
+byte controller_membership = INITIAL;
+byte final_set;
+bool was_new_member_active; /* The controller may act on an old report. */
+byte restart_count;
+byte damaged_replicas; /* Those that lost synced data and have not reconciled since. */
+
+/* History, which only the assertions read. */
+int committed_log;
+byte committed_length;
+byte held_epochs;
+
+hidden byte i;
+hidden byte synced_replicas;
+hidden byte best_voter;
+hidden byte stored_index;
+hidden byte copied_epoch;
+
+inline record_commit(new_log, new_length) {
+  if
+  :: new_length > committed_length ->
+     assert(PREFIX(new_log, committed_length) == committed_log);
+     committed_log = PREFIX(new_log, new_length);
+     committed_length = new_length
+  :: else -> assert(PREFIX(new_log, new_length) == PREFIX(committed_log, new_length))
+  fi
+}
+
+inline discard_vote(w, r) {
+  writer[w].voters = writer[w].voters & ~BIT(r);
+  writer[w].voter_log[r] = 0;
+  writer[w].voter_length[r] = 0
+}
+
+/* Forgetting the incarnations too only adds behaviors, and saves states. */
+inline discard_votes(w) {
+  for (i : 0 .. REPLICAS - 1) {
+    discard_vote(w, i);
+    writer[w].incarnation[i] = 0
+  }
+  skip
+}
+
+/* Counts a vote or an acknowledgement of replica r, and discards those of older incarnations. */
+inline receive_reply(w, r, reply_log, reply_length) {
+  /* A replica answers only requests with its membership number, so the writer used that one. */
+  if
+  :: writer[w].membership != replica[r].membership ->
+#ifdef WITHOUT_MEMBERSHIP_CHECK
+     writer[w].membership = (writer[w].voters == 0 -> replica[r].membership : writer[w].membership)
+#else
+     writer[w].membership = replica[r].membership;
+     discard_votes(w)
+#endif
+  :: else
+  fi
+#ifndef WITHOUT_INCARNATION_CHECK
+  for (i : 0 .. REPLICAS - 1) {
+    if
+    :: replica[r].incarnation[i] > writer[w].incarnation[i] ->
+       writer[w].incarnation[i] = replica[r].incarnation[i];
+       discard_vote(w, i)
+    :: else
+    fi
+  }
+#endif
+  if
+  :: replica[r].incarnation[r] >= writer[w].incarnation[r] ->
+     writer[w].voters = writer[w].voters | BIT(r);
+     writer[w].voter_log[r] = reply_log;
+     RAISE(writer[w].voter_length[r], reply_length)
+  :: else
+  fi
+}
+
+/* Stores a record, after truncating a conflicting suffix. */
+inline store_record(r, index, record_epoch) {
+  if
+  :: replica[r].length < index || EPOCH_AT(replica[r].log, index) != record_epoch ->
+     replica[r].log = PREFIX(replica[r].log, index - 1) | (record_epoch << (3 * (index - 1)));
+     replica[r].length = index
+  :: else
+  fi
+}
+
+inline restart_reconciliation(r) {
+  replica[r].reconciled_peers = 0;
+  replica[r].required_tail = 0
+}
+
+#define IS_VOTER(r) (replica[r].is_active && (MEMBERS(replica[r].membership) & BIT(r)))
+
+#ifdef WITHOUT_STRICT_GRANT
+#define CAN_GRANT(w, r) (writer[w].epoch >= replica[r].promised_epoch)
+#else
+#define CAN_GRANT(w, r) (writer[w].epoch > replica[r].promised_epoch)
+#endif
+
+#ifdef WITHOUT_FENCING
+#define IS_UNFENCED(w, r) true
+#else
+#define IS_UNFENCED(w, r) (writer[w].epoch >= replica[r].promised_epoch)
+#endif
+
+#ifdef WITHOUT_PREDECESSOR_CHECK
+#define HAS_PREDECESSOR(w, r, index) (replica[r].length >= (index) - 1)
+#else
+#define HAS_PREDECESSOR(w, r, index) \
+  (replica[r].length >= (index) - 1 && \
+   EPOCH_AT(replica[r].log, (index) - 1) == EPOCH_AT(writer[w].log, (index) - 1))
+#endif
+
+#define RECORD_INDEX (writer[w].adopted_length + offset)
+#define CAN_REQUEST (offset == 1 && !writer[w].is_holder && IS_VOTER(r) && CAN_GRANT(w, r))
+#define CAN_APPEND \
+  (writer[w].is_holder && IS_VOTER(r) && IS_UNFENCED(w, r) && \
+   HAS_PREDECESSOR(w, r, RECORD_INDEX))
+
+inline append_record() {
+  RAISE(replica[r].promised_epoch, writer[w].epoch);
+  stored_index = RECORD_INDEX;
+  store_record(r, stored_index, writer[w].epoch)
+}
+
+/* The requests of writer w to replica r, for the writer's record number `offset`. */
+proctype Requests(byte w; byte r; byte offset) {
+end:
+  do
+  :: d_step { CAN_REQUEST -> replica[r].promised_epoch = writer[w].epoch }
+  :: d_step {
+       CAN_REQUEST ->
+       replica[r].promised_epoch = writer[w].epoch;
+       receive_reply(w, r, replica[r].log, replica[r].length);
+       skip
+     }
+  /* Without restarts, a reply can only add commits, so its loss adds no violation. */
+  :: d_step { CAN_APPEND && (RESTARTS > 0 || offset <= writer[w].commit_count) -> append_record() }
+  :: d_step {
+       CAN_APPEND && offset > writer[w].commit_count ->
+       append_record();
+       receive_reply(w, r, 0, RECORD_INDEX);
+       assert(PREFIX(replica[r].log, RECORD_INDEX) == PREFIX(writer[w].log, RECORD_INDEX));
+       synced_replicas = 0;
+       for (i : 0 .. REPLICAS - 1) {
+         synced_replicas =
+             synced_replicas | (writer[w].voter_length[i] >= RECORD_INDEX -> BIT(i) : 0)
+       }
+       if
+       :: IS_QUORUM(synced_replicas, writer[w].membership) ->
+          record_commit(writer[w].log, RECORD_INDEX);
+          writer[w].commit_count = offset;
+          discard_votes(w);
+          writer[w].membership = INITIAL
+       :: else
+       fi
+     }
+  od
+}
+
+#ifdef WITHOUT_EPOCH_ORDER
+#define VOTER_TAIL(r) writer[w].voter_length[r]
+#else
+#define VOTER_TAIL(r) TAIL(writer[w].voter_log[r], writer[w].voter_length[r])
+#endif
+
+proctype Recovery(byte w) {
+end:
+  do
+  :: d_step {
+       !writer[w].is_holder && IS_QUORUM(writer[w].voters, writer[w].membership) ->
+       assert(!(held_epochs & BIT(writer[w].epoch)));
+       held_epochs = held_epochs | BIT(writer[w].epoch);
+       best_voter = 0;
+       for (i : 1 .. REPLICAS - 1) {
+         best_voter = (VOTER_TAIL(i) > VOTER_TAIL(best_voter) -> i : best_voter)
+       }
+       writer[w].is_holder = true;
+       writer[w].log = writer[w].voter_log[best_voter];
+       writer[w].adopted_length = writer[w].voter_length[best_voter];
+#ifdef WITHOUT_EPOCH_START
+       record_commit(writer[w].log, writer[w].adopted_length);
+#endif
+       for (i : 0 .. RECORDS - 1) {
+         writer[w].log = writer[w].log | (writer[w].epoch << (3 * (writer[w].adopted_length + i)))
+       }
+       discard_votes(w);
+       writer[w].membership = INITIAL
+     }
+  od
+}
+
+#ifdef WITHOUT_RECENT_SOURCE
+#define CAN_COPY (replica[peer].length > replica[r].length)
+#else
+#define CAN_COPY (REPLICA_TAIL(peer) > REPLICA_TAIL(r))
+#endif
+
+/* A new member counts only the answers of active replicas. */
+#ifdef WITHOUT_ACTIVE_SOURCES
+#define CAN_ANSWER true
+#else
+#define CAN_ANSWER (replica[peer].is_active || (CURRENT_SET(replica[r].membership) & BIT(r)))
+#endif
+
+/* What replica r asks of `peer`. */
+proctype PeerRequests(byte r; byte peer) {
+end:
+  do
+  :: d_step { /* Copies one record after the longest common prefix. */
+       (MEMBERS(replica[r].membership) & BIT(r)) && CAN_COPY ->
+       stored_index = 1;
+       do
+       :: EPOCH_AT(replica[r].log, stored_index) == EPOCH_AT(replica[peer].log, stored_index) ->
+          stored_index++
+       :: else -> break
+       od;
+       copied_epoch = EPOCH_AT(replica[peer].log, stored_index);
+       store_record(r, stored_index, copied_epoch);
+       RAISE(replica[r].promised_epoch, copied_epoch)
+     }
+  :: d_step {
+       !replica[r].is_active &&
+       (RECONCILIATION_PEERS(r) & ~replica[r].reconciled_peers & BIT(peer)) &&
+       replica[peer].membership == replica[r].membership && CAN_ANSWER ->
+       replica[peer].incarnation[r] = replica[r].incarnation[r];
+       for (i : 0 .. REPLICAS - 1) {
+         if
+         :: replica[peer].incarnation[i] > replica[r].incarnation[i] ->
+#ifndef WITHOUT_RECONCILIATION_INCARNATION_CHECK
+            replica[r].reconciled_peers = replica[r].reconciled_peers & ~BIT(i);
+#endif
+            replica[r].incarnation[i] = replica[peer].incarnation[i]
+         :: else
+         fi
+       }
+#ifndef WITHOUT_RECONCILED_PROMISE
+       RAISE(replica[r].promised_epoch, replica[peer].promised_epoch);
+#endif
+#ifndef WITHOUT_RECONCILED_TAIL
+       RAISE(replica[r].required_tail, REPLICA_TAIL(peer));
+#endif
+       replica[r].reconciled_peers = replica[r].reconciled_peers | BIT(peer)
+     }
+  od
+}
+
+#if defined(WITHOUT_RECONCILIATION)
+#define HAS_RECONCILED(r) true
+#elif defined(WITHOUT_SECOND_PEER)
+#define HAS_RECONCILED(r) (replica[r].reconciled_peers != 0)
+#else
+#define HAS_RECONCILED(r) (replica[r].reconciled_peers == RECONCILIATION_PEERS(r))
+#endif
+
+#ifdef WITHOUT_SINGLE_LOSS
+#define CAN_LOSE_DATA true
+#else
+#define CAN_LOSE_DATA ((damaged_replicas & ~BIT(r)) == 0)
+#endif
+
+#define CAN_RESTART (restart_count < RESTARTS && (RESTARTING_SET & BIT(r)))
+
+inline restart_replica() {
+  restart_count++;
+  replica[r].is_active = false;
+  replica[r].incarnation[r] = restart_count; /* It retries until no peer knows a higher one. */
+  restart_reconciliation(r)
+}
+
+inline roll_back_disk(remaining_length) {
+  damaged_replicas = damaged_replicas | BIT(r);
+  replica[r].length = remaining_length;
+  replica[r].log = PREFIX(replica[r].log, replica[r].length);
+  replica[r].promised_epoch = EPOCH_AT(replica[r].log, replica[r].length);
+  replica[r].membership = INITIAL;
+  for (i : 0 .. REPLICAS - 1) { replica[r].incarnation[i] = 0 }
+  restart_replica()
+}
+
+proctype Lifecycle(byte r) {
+end:
+  do
+  :: d_step { CAN_RESTART -> restart_replica() }
+  :: d_step { CAN_RESTART && CAN_LOSE_DATA -> roll_back_disk(0) }
+  :: d_step {
+       CAN_RESTART && CAN_LOSE_DATA && replica[r].length > 1 ->
+       roll_back_disk(replica[r].length - 1)
+     }
+  :: d_step {
+       !replica[r].is_active && (MEMBERS(replica[r].membership) & BIT(r)) && HAS_RECONCILED(r) &&
+       REPLICA_TAIL(r) >= replica[r].required_tail ->
+       replica[r].is_active = true;
+       was_new_member_active = was_new_member_active || r == 3;
+       damaged_replicas = damaged_replicas & ~BIT(r);
+       restart_reconciliation(r)
+     }
+  :: d_step {
+       replica[r].membership < controller_membership ->
+       replica[r].membership++;
+       restart_reconciliation(r)
+     }
+  od
+}
+
+#ifdef WITHOUT_NEW_MEMBER_REPORT
+#define CAN_LEAVE_JOINT_PHASE true
+#else
+#define CAN_LEAVE_JOINT_PHASE was_new_member_active
+#endif
+
+#if REPLACEMENT
+proctype Controller() {
+  controller_membership = JOINT;
+end:
+  if
+  :: d_step { CAN_LEAVE_JOINT_PHASE -> final_set = NEW_SET; controller_membership = FINAL }
+  :: d_step { CAN_ABORT -> final_set = OLD_SET; controller_membership = FINAL }
+  fi
+}
+#endif
+
+/* No quorum may lack a committed record. This needs no second writer to expose a loss. */
+#define LACKS_COMMIT(r, number) \
+  (replica[r].is_active && replica[r].membership == (number) && \
+   PREFIX(replica[r].log, committed_length) != committed_log)
+#define LACKING_SET(number) \
+  (LACKS_COMMIT(0, number) | (LACKS_COMMIT(1, number) << 1) | (LACKS_COMMIT(2, number) << 2) | \
+   ((REPLACEMENT && LACKS_COMMIT(REPLICAS - 1, number)) << 3))
+
+proctype DurabilityMonitor(byte number) {
+end:
+  d_step { IS_QUORUM(LACKING_SET(number), number) -> assert(false) }
+}
+
+init {
+  byte w, r, other;
+  atomic {
+    for (r : 0 .. REPLICAS - 1) {
+      replica[r].membership = INITIAL;
+      replica[r].is_active = (r < 3);
+      run Lifecycle(r);
+      for (other : 0 .. REPLICAS - 1) {
+        if
+        :: other != r -> run PeerRequests(r, other)
+        :: else
+        fi
+      }
+    }
+    for (w : 0 .. WRITERS - 1) {
+      if /* Two writers may ask for the same epoch. */
+      :: writer[w].epoch = (w == 0 -> 1 : writer[w - 1].epoch + 1)
+      :: w > INITIAL_HOLDER -> writer[w].epoch = writer[w - 1].epoch
+      fi;
+      writer[w].membership = INITIAL;
+      run Recovery(w);
+      for (r : 0 .. REPLICAS - 1) {
+        for (other : 1 .. RECORDS) { run Requests(w, r, other) }
+      }
+    }
+#if INITIAL_HOLDER
+    writer[0].is_holder = true;
+    for (r : 0 .. 2) { replica[r].promised_epoch = 1 }
+    for (other : 0 .. RECORDS - 1) { writer[0].log = writer[0].log | (1 << (3 * other)) }
+#endif
+    run DurabilityMonitor(INITIAL);
+#if REPLACEMENT
+    run DurabilityMonitor(JOINT);
+    run DurabilityMonitor(FINAL);
+    run Controller()
+#endif
+  }
+}
