@@ -35,17 +35,18 @@ void EtcdMemberPolicy::update_durations(const std::vector<EtcdMember>& members, 
 std::optional<EtcdAction> EtcdMemberPolicy::choose_action(const std::vector<EtcdMember>& members,
                                                           MonotonicTime now) {
   update_durations(members, now);
+  const auto is_in_cabinet = [&](const EtcdMember& member) {
+    return get_etcd_cabinet(member.name) == options_.cabinet;
+  };
   const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
   if (learner != members.end()) {
     if (failure_durations_[learner->id] < options_.member_timeout / 2) {
-      if (!learner->is_healthy) return std::nullopt;
+      // Raft drops concurrent configuration changes, so only the learner's cabinet promotes it.
+      if (!learner->is_healthy || !is_in_cabinet(*learner)) return std::nullopt;
       return EtcdAction{EtcdAction::Kind::kPromote, learner->id};
     }
     return EtcdAction{EtcdAction::Kind::kRemove, learner->id};
   }
-  const auto is_in_cabinet = [&](const EtcdMember& member) {
-    return get_etcd_cabinet(member.name) == options_.cabinet;
-  };
   if (members.size() < options_.member_count && std::ranges::none_of(members, is_in_cabinet) &&
       (has_removed_member_ || vacancy_duration_ >= options_.member_timeout / 3)) {
     return EtcdAction{EtcdAction::Kind::kAddSelf};
