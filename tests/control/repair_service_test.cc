@@ -170,6 +170,24 @@ TEST_F(RepairServiceTest, DeclaresNoNodeDownAfterControllerFaults) {
   EXPECT_EQ(cluster.get_event_count("node_down"), 0);
 }
 
+TEST(FailureDetectionTest, DeclaresNoNodeDownAfterShortPausesOfControllers) {
+  for (const int controller_count : {1, 2, 6}) {
+    TestCluster cluster(6, 2, controller_count);
+    const auto set_paused = [&](bool paused) {
+      for (int index = 0; index < (controller_count + 1) / 2; ++index) {
+        cluster.set_paused("c" + std::to_string(index + 1) + "-controller", paused);
+      }
+    };
+    for (Duration pause = 1s; pause < 5s; pause += 50ms) {
+      set_paused(true);
+      cluster.run_for(pause);
+      set_paused(false);
+      cluster.run_for(15s);
+    }
+    EXPECT_EQ(cluster.get_event_count("node_down"), 0) << "controller_count=" << controller_count;
+  }
+}
+
 TEST(RepairSpreadTest, GivesEachRepairItsOwnTargetWhenNodesSuffice) {
   constexpr int kChannelCount = 24;
   TestCluster cluster(10, 3, 4);

@@ -29,6 +29,7 @@ TestCluster::TestCluster(int cabinet_count, int cabinet_size, int controller_cou
       const pb::NodeInfo info = create_node_info(cabinet, number);
       nodes_[info.id()].settings = {.self = info, .controllers = controllers};
       start_node(info.id());
+      run_for(150ms);  // Nodes report at different phases.
     }
   }
   run_for(9s);
