@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace vmesh::control {
@@ -73,7 +74,10 @@ void Agent::send_report() {
   pb::ReportRequest* request = message.mutable_control()->mutable_report_request();
   *request->mutable_node() = context_.get_settings().self;
   *request->mutable_report() = create_report_();
-  request->set_revision(revision_);
+  // While an earlier report is unanswered its page may still arrive. A second copy would only add
+  // to the load of a slow node, so this report claims to need nothing.
+  const bool awaits_response = failover_time_.has_value() || failover_count_ != 0;
+  request->set_revision(awaits_response ? std::numeric_limits<Revision>::max() : revision_);
   controllers_.send(message);
 
   const MonotonicTime now = context_.get_time();
@@ -90,7 +94,7 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
   if (!response.degraded()) controllers_.select_if_preferred(source);
   if (!controllers_.is_selected(source)) return;
   failover_time_.reset();
-  failover_count_ = 0;
+  if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.
   if (advances && response.has_more()) {
     send_report();
   } else if (response.degraded()) {

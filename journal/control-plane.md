@@ -1,0 +1,86 @@
+# Control plane: sharding, failure detection and the store
+
+Figures are from real controllers, a real three-member etcd and the real peer transport on one
+32-core machine. Unless stated, the nodes are stand-ins: the real agent, 40 to a process, with
+replicas that report active at once. Other work shared the machine, at load averages of 6 to 146.
+
+## One key per change, and no coordination
+
+etcd's leases need at least 2 s and restart at each election, and its locks give no mutual
+exclusion. So every change is a compare-and-swap of one key, derived from the stored record and
+current reports. That gave three things for free: a write with an unknown outcome needs only another
+read, any controller continues a half-done repair, and each revision names one key, so a revision is
+a cursor for paging the directory.
+
+With 1,000 nodes, 1,250 channels and 8 controllers: 1,249 creations by 32 clients through one
+controller took 14 s. An idle controller then used 6 to 9% of a core and 25 MB, and wrote nothing in
+10 s. After the silent loss of a cabinet with a controller and etcd's leader, a creation took 1.4 s,
+its 40 nodes were suppressed at 4.4 s, and its 149 replicas were replaced at 29 s.
+
+## Should a creation read before it writes?
+
+etcd loads every key of a range before it filters by revision, so a poll first reads the revision
+alone. During a burst of creations each poll is still a full scan, and each creation waits for one.
+One run through all 8 controllers took 71 s, with 7 refusals, and I guessed that these scans were the
+cause. The compare-and-swap makes the read unnecessary for safety, so I removed it and alternated:
+
+| Variant | Time for 1,249 creations | Refused | etcd CPU | Most takeovers between two cabinets (even share 8.3) |
+| --- | --- | --- | --- | --- |
+| Read first | 10.7, 16.0, 7.5 s | 0, 0, 0 | 22, 22, 18 s | 13, 12, 12 |
+| No read | 46, 95, 5.1 s | 3, 25, 0 | 22, 30, 12 s | 14, 15, 18 |
+
+The guess was wrong: the slow runs remained. And without the read, controllers place from older
+copies, which breaks the takeover bound of about 14 until rebalancing catches up. The read stays.
+
+The slow runs happened on a starved machine, where controllers' ticks were up to 1 s late. Reading
+the agent for a feedback loop found one: a node that answers late fails over, asks the next
+controller for the same page, and so gets more work. A report now asks for no changes while an
+earlier one is unanswered. I have not shown that this loop caused the slow runs.
+
+## Not declaring nodes down on stale information
+
+A controller that is cut off sees every node as silent. "It cannot write anyway" is false: it may
+still reach etcd. Each guard, disabled alone in the deterministic tests:
+
+| Guard | Without it |
+| --- | --- |
+| Hear most cabinets | 2,534 false `node_down` writes from four 30 s isolations, as controllers undid each other |
+| Restart observation after a pause | No test failed, because long pauses also lose the majority. A sweep of 1 to 5 s pauses, added for this, gives 5 false writes |
+| Wait 2 s after the owners change | No test fails. It stays as slack for nodes that need several attempts to find a controller |
+| Controllers start repairs 500 ms apart | They choose the same idle target, and the test for one repair per node fails |
+
+## Placement
+
+The order of criteria matters more than their weights, so a score is a tuple. The takeover bound
+comes before CPU, because when CPU is short every node is overloaded and the bound would be lost.
+For 1,250 channels on 25 cabinets of 40, one placer gives at most 9 takeovers between two cabinets
+(even share 8.3), one per node, 1.92 cores on the busiest node after any loss, and no role off its
+slot.
+
+Any controller places a new channel, instead of forwarding each rendition to its cabinet's owner.
+Concurrent placers then reached 13, and the cabinet owners' rebalancing brought that to 11 within
+12 s. Rebalancing is needed anyway, since each failover changes a rendition's cabinet.
+
+## Replacing a replica
+
+The joint phase is also abandoned when a *remaining* member goes down. The new member reconciles with
+both, so it could never finish, and the joint quorum would keep the channel stalled even after the
+old member returned.
+
+## Replacing an etcd member
+
+The lost member is removed first, then a learner is added and promoted; the cluster had two voters for
+about 2 s. The replacement listens at the controller's own address, so it needs no extra
+configuration, and a firewall rule for the controller covers it.
+
+Three successive cabinet losses replaced all three original members, and the cluster then restarted
+from its data in 0.8 s. Of the three removed members, two exited within 8 s of the heal and one kept
+running, harmlessly. Those runs found two defects:
+
+- Every controller promoted the learner at once, and Raft dropped the concurrent changes. Now only
+  the learner's cabinet does.
+- A restarted controller was ready before it had listed the members. Readiness now waits for that.
+
+A local etcd connects from 127.0.0.1, so a cut member may still exchange traffic. I cut the leader's
+cabinet with rules that block its addresses entirely, and with rules that leave 127.0.0.1 open. A
+creation started at the cut succeeded in 2.4 s under both.
