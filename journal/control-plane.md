@@ -35,7 +35,9 @@ copies, which breaks the takeover bound of about 14 until rebalancing catches up
 The slow runs happened on a starved machine, where controllers' ticks were up to 1 s late. Reading
 the agent for a feedback loop found one: a node that answers late fails over, asks the next
 controller for the same page, and so gets more work. A report now asks for no changes while an
-earlier one is unanswered. I have not shown that this loop caused the slow runs.
+earlier one is unanswered. Three runs then took 4.1, 4.4 and 6.0 s with no refusal, but at a load
+average of only 30, so they do not show that this loop caused the slow runs. At that rate the eight
+placers reached 15 takeovers between two cabinets even with the read, measured before rebalancing.
 
 ## Not declaring nodes down on stale information
 
