@@ -10,6 +10,9 @@ target_link_libraries(vmesh_load_library PUBLIC
 add_executable(vmesh-load load/main.cc)
 target_link_libraries(vmesh-load vmesh_load_library)
 
+add_library(vmesh-clock-offset MODULE clock_offset.cc)
+set_target_properties(vmesh-clock-offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
 # vmesh-bench is the Python package as one executable archive.
 file(GLOB python_sources CONFIGURE_DEPENDS vmesh_bench/*.py)
 set(archive ${CMAKE_BINARY_DIR}/vmesh-bench)
@@ -21,6 +24,6 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E copy ${python_sources} ${staging_directory}/vmesh_bench
   COMMAND /usr/bin/python3 -m zipapp ${staging_directory} --main vmesh_bench.cli:main
           --python /usr/bin/python3 --output ${archive}
-  DEPENDS ${python_sources} vmesh-load
+  DEPENDS ${python_sources} vmesh-load vmesh-clock-offset
   COMMENT "Archiving vmesh-bench")
 add_custom_target(vmesh_bench ALL DEPENDS ${archive})

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <filesystem>
+#include <cmath>
 #include <utility>
 
 namespace vmesh::bench {
@@ -18,18 +18,17 @@ std::string get_error_code(const HttpResponse& response) {
 }  // namespace
 
 History::History(EventLoop& loop, const Plan& plan)
-    : loop_(loop), plan_(plan), interval_timer_(loop, [this] { write_interval(); }) {
-  file_.exceptions(std::ios::failbit | std::ios::badbit);
-  file_.open(plan.history_path);
+    : loop_(loop),
+      plan_(plan),
+      writer_(plan.history_path, plan.traffic_path),
+      interval_timer_(loop, [this] { write_interval(); }) {
   interval_timer_.schedule_at(1);
 }
 
 void History::write_record(std::string_view type, json fields) {
   fields["type"] = type;
   if (!fields.contains("time_s")) fields["time_s"] = loop_.get_time();
-  const std::string line = fields.dump(-1, ' ', false, json::error_handler_t::replace);
-  const std::lock_guard lock(file_mutex_);
-  file_ << line << '\n';
+  writer_.append_history(fields.dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
 Stream& History::get_stream(const std::string& channel, std::string_view rendition) {
@@ -140,16 +139,11 @@ void History::write_interval() {
                             {"segment_count", std::exchange(segment_count_, 0)},
                             {"segment_bytes", std::exchange(segment_bytes_, 0)}});
   const Seconds second = std::floor(loop_.get_time());
-  if (std::fmod(second, kSegmentDuration) == 0) write_traffic();
+  // The runner reads the traffic to resolve the delivery role.
+  if (std::fmod(second, kSegmentDuration) == 0) {
+    writer_.replace_traffic(json(std::exchange(traffic_, {})).dump());
+  }
   interval_timer_.schedule_at(second + 1);
-}
-
-// The runner reads this file to resolve the delivery role.
-void History::write_traffic() {
-  if (plan_.traffic_path.empty() || traffic_.empty()) return traffic_.clear();
-  const std::string temporary_path = plan_.traffic_path + ".new";
-  std::ofstream(temporary_path) << json(std::exchange(traffic_, {}));
-  std::filesystem::rename(temporary_path, plan_.traffic_path);
 }
 
 void History::finish() {
@@ -161,7 +155,7 @@ void History::finish() {
   }
   write_record("summary", {{"lateness_us", loop_.get_lateness().get_buckets()},
                            {"has_viewers", !plan_.audiences.empty()}});
-  file_.close();
+  writer_.close();
 }
 
 }  // namespace vmesh::bench

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <fstream>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <tuple>
-#include <unordered_map>
 
+#include "file_writer.h"
 #include "http_client.h"
 #include "plan.h"
 #include "playlist.h"
@@ -74,12 +72,10 @@ class History {
 
   void record_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
   void write_interval();
-  void write_traffic();
 
   EventLoop& loop_;
   const Plan& plan_;
-  std::mutex file_mutex_;
-  std::ofstream file_;
+  FileWriter writer_;
   Timer interval_timer_;
   std::map<std::pair<std::string, std::string>, Stream> streams_;
   std::map<FailureKey, FailureSummary> failures_;

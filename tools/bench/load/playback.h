@@ -10,8 +10,11 @@ namespace vmesh::bench {
 // time while the buffer holds media, and stalls otherwise.
 class Playback {
  public:
-  explicit Playback(Seconds start_time = 0, double preferred_bps = 0)
-      : time_(start_time), preferred_bps_(preferred_bps) {}
+  // The time from the first segment until `earliest_play_time` only fills the buffer, and is not
+  // counted.
+  explicit Playback(Seconds start_time = 0, double preferred_bps = 0,
+                    Seconds earliest_play_time = 0)
+      : time_(start_time), preferred_bps_(preferred_bps), earliest_play_time_(earliest_play_time) {}
 
   // Adds the time since the last call to `experience`.
   void advance_to(Seconds now, Experience& experience) {
@@ -31,6 +34,7 @@ class Playback {
 
   void add_segment(Seconds duration, double bitrate_bps) {
     has_started_ = true;
+    time_ = std::max(time_, earliest_play_time_);
     buffered_ += duration;
     buffered_bits_ += duration * bitrate_bps;
   }
@@ -41,6 +45,7 @@ class Playback {
  private:
   Seconds time_;
   double preferred_bps_;
+  Seconds earliest_play_time_;
   Seconds buffered_ = 0;
   double buffered_bits_ = 0;
   bool has_started_ = false;

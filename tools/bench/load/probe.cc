@@ -73,7 +73,7 @@ Url Probe::get_playlist_url(const Requester& requester) const {
 
 void Probe::request_playlist(Requester& requester) {
   requester.retry_timer.cancel();
-  if (playlist_ && next_sequence_ < playlist_->get_end_sequence()) {
+  if (playlist_ && next_sequence_ >= 0 && next_sequence_ < playlist_->get_end_sequence()) {
     return request_segment(requester);
   }
   Url url = get_playlist_url(requester);
@@ -93,7 +93,7 @@ void Probe::handle_playlist(Requester& requester, const HttpResponse& response, 
     playlist_ = playlist;
   }
   requester.endpoint = response.url.endpoint;
-  if (next_sequence_ < 0 && playlist_ && !playlist_->entries.empty()) {
+  if (next_sequence_ < 0 && playlist_) {
     next_sequence_ = playlist_->first_sequence;
   }
   if (next_sequence_ < 0 || !playlist_ || next_sequence_ >= playlist_->get_end_sequence()) {

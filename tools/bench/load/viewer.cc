@@ -8,7 +8,7 @@ namespace {
 constexpr Seconds kMaxBuffered = 30;
 // HLS lets a server hold a blocking reload for three target durations.
 constexpr Seconds kMaxBlockingWait = 3 * kSegmentDuration;
-// A viewer of a new broadcast waits for at most this much media to start behind the live edge.
+// A viewer of a new broadcast buffers at most this much media before it starts playback.
 constexpr Seconds kMaxWarmup = 10;
 constexpr Seconds kMaxRewind = 590;
 // How often a viewer looks for the return of its preferred rendition.
@@ -67,9 +67,9 @@ void Viewer::plan_session() {
 
   behind_live_ = loop.draw_uniform(group_.behind_live_s[0], group_.behind_live_s[1]);
   const auto warmup_count = static_cast<double>(count_segments(std::min(behind_live_, kMaxWarmup)));
-  Seconds start_time = (*on_air)[0] + warmup_count * kSegmentDuration;
-  start_time = start_time > loop.get_time() ? start_time + loop.draw_uniform(0, kSegmentDuration)
-                                            : loop.get_time();
+  const Seconds phase = loop.draw_uniform(0, kSegmentDuration);
+  earliest_play_time_ = (*on_air)[0] + warmup_count * kSegmentDuration + phase;
+  const Seconds start_time = std::max((*on_air)[0] + kSegmentDuration + phase, loop.get_time());
   session_end_time_ = std::min((*on_air)[1], leave_time_);
   if (start_time >= session_end_time_) return session_timer_.schedule_at(session_end_time_);
   if (group_.mean_session_s > 0 && audience_.channel_index < 0) {
@@ -87,8 +87,8 @@ void Viewer::start_session() {
   preferred_index_ = std::min(preference(context_.loop.get_random()), rendition_count - 1);
   rendition_index_ = preferred_index_;
   attempt_time_ = context_.loop.get_time();
-  playback_ =
-      Playback(attempt_time_, static_cast<double>(channel_->bitrates_bps[preferred_index_]));
+  playback_ = Playback(attempt_time_, static_cast<double>(channel_->bitrates_bps[preferred_index_]),
+                       earliest_play_time_);
   renditions_.assign(rendition_count, {});
   is_in_session_ = needs_join_ = true;
   was_refused_ = false;

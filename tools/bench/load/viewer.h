@@ -70,6 +70,7 @@ class Viewer {
   Seconds join_time_ = 0;
   Seconds reload_time_ = 0;
   Seconds behind_live_ = 0;
+  Seconds earliest_play_time_ = 0;
   Playback playback_;
   std::vector<Variant> variants_;
   std::vector<RenditionState> renditions_;

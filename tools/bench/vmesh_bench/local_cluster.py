@@ -65,12 +65,12 @@ class LocalCluster:
 
     cluster: Cluster
 
-    def __init__(self, vmesh: Path, directory: Path, recorder: Recorder) -> None:
-        self.directory = directory
+    def __init__(self, program_directory: Path, directory: Path, recorder: Recorder) -> None:
+        self.program_directory, self.directory = program_directory, directory
         self.cpu_groups = CpuGroups()
         self.environments: dict[str, dict[str, str]] = {}  # Added to the next start of a process.
         self.stopped_ids: set[str] = set()
-        self._vmesh = str(vmesh)
+        self._vmesh = str(program_directory / "vmesh")
         self._recorder = recorder
         self._children: list[subprocess.Popen[bytes]] = []
 

@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import signal
+import struct
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -55,7 +56,7 @@ class LocalFaults:
         topology = self._scenario["topology"]
         node_ids = [node["id"] for node in self._cluster.nodes]
         if any(fault["kind"] == "clock_step" for fault in self._scenario["faults"]):
-            self._preload_libfaketime()
+            self._preload_clock_offset()
         if topology["node_cores"]:
             try:
                 self._update_cpu_limits(node_ids)
@@ -221,29 +222,24 @@ class LocalFaults:
     def _update_clock_offsets(self, targets: list[str]) -> None:
         for target in targets:
             offset_s = sum(item["offset_s"] for item in self._list_values(target, "offset_s"))
-            path = self._get_clock_path(target)
-            path.with_suffix(".new").write_text(f"{offset_s:+f}\n")
-            path.with_suffix(".new").replace(path)
+            with self._get_clock_path(target).open("r+b") as file:
+                file.write(struct.pack("q", round(offset_s * 1e9)))
 
-    def _preload_libfaketime(self) -> None:
+    def _preload_clock_offset(self) -> None:
         """Restart the nodes and controllers, each with its own wall clock offset."""
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-        if library is None:
-            raise BenchError("clock_step needs libfaketime: install the package libfaketime")
+        library = self._local.program_directory / "libvmesh-clock-offset.so"
+        if not library.exists():
+            raise BenchError(f"clock_step needs {library}: run ./run build")
         self._recorder.record_emulation(
-            "clock_step: libfaketime in nodes and controllers, within 1 s; not in etcd"
+            "clock_step: an offset in the C library's wall clock of nodes and controllers, not etcd"
         )
+        for process_id in self._cluster.processes:
+            self._get_clock_path(process_id).write_bytes(struct.pack("q", 0))
         targets = [key for key, item in self._cluster.processes.items() if item["role"] != "etcd"]
-        self._update_clock_offsets(targets)
         for target in targets:
             self._local.environments[target] = {
                 "LD_PRELOAD": str(library),
-                "FAKETIME_TIMESTAMP_FILE": str(self._get_clock_path(target)),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-                "FAKETIME_DISABLE_SHM": "1",
-                "NO_FAKE_STAT": "1",
+                "VMESH_CLOCK_OFFSET_FILE": str(self._get_clock_path(target)),
             }
         self._local.stop_processes(targets, signal.SIGTERM)
         self._local.start_processes(targets)

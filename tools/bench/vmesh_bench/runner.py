@@ -105,8 +105,8 @@ class Runner:
             yield Cluster(self._options.manifest_path)
             return
         print_progress(f"starting {sum(self._scenario['topology']['cabinets'])} nodes")
-        vmesh = self._options.program_directory / "vmesh"
-        local = self._local = LocalCluster(vmesh, directory / "cluster", self._recorder)
+        local = LocalCluster(self._options.program_directory, directory / "cluster", self._recorder)
+        self._local = local
         try:
             local.start(self._scenario)
             self._local_faults = LocalFaults(local, self._scenario, self._recorder)
@@ -197,7 +197,7 @@ class Runner:
         stack.callback(generator.kill)
         # The generator must not run late when the nodes use every core. This needs privileges.
         with contextlib.suppress(PermissionError):
-            os.setpriority(os.PRIO_PROCESS, generator.pid, -10)
+            os.setpriority(os.PRIO_PROCESS, generator.pid, -18)
         return generator
 
     def _start_threads(
