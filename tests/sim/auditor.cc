@@ -35,6 +35,8 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
           [&](const StoreSegment& store) { observe_stored_segment(store); },
           [&](const DeleteSegment& deletion) { observe_deletion(node, deletion.key); },
           [&](const Event& event) {
+            require(event.name != "invariant_violated", "P11", "node={}: {}", node.get_id(),
+                    event.detail);
             if (event.name == "lease_acquired") observe_lease(node, event);
           },
           [&](const StartEncoder& start) {

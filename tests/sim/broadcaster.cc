@@ -13,6 +13,18 @@ constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kRetryDelay = 40ms;
 constexpr int kSessionIdBitCount = 53;
 
+std::string format_hello(const std::string& channel, const std::string& stream_key,
+                         std::uint64_t session_id, std::uint64_t attempt, std::uint32_t fps) {
+  return nlohmann::json{{"version", ingest::kProtocolVersion},
+                        {"channel", channel},
+                        {"stream_key", stream_key},
+                        {"session_id", session_id},
+                        {"attempt", attempt},
+                        {"fps", fps},
+                        {"gop_frames", 2 * fps}}
+      .dump();
+}
+
 }  // namespace
 
 Broadcaster::Broadcaster(Cluster& cluster, History& history, std::string channel,
@@ -86,15 +98,9 @@ void Broadcaster::connect(Duration hello_delay) {
             "P21", "session_id={}: the delayed attempt={} displaced attempt={}", session_id,
             attempt, ready_attempt_);
   };
-  const std::uint32_t fps = cluster_.get_scenario().fps;
-  const nlohmann::json hello = {{"version", ingest::kProtocolVersion},
-                                {"channel", channel_},
-                                {"stream_key", stream_key_},
-                                {"session_id", session_id_},
-                                {"attempt", attempt_},
-                                {"fps", fps},
-                                {"gop_frames", 2 * fps}};
-  node_->send_ingest(connection_, ingest::kHello, hello.dump());
+  node_->send_ingest(
+      connection_, ingest::kHello,
+      format_hello(channel_, stream_key_, session_id_, attempt_, cluster_.get_scenario().fps));
 }
 
 void Broadcaster::handle_message(std::uint8_t type, const std::string& body) {
@@ -172,6 +178,23 @@ void Broadcaster::send_due_frames() {
 MonotonicTime Broadcaster::get_send_time(std::uint64_t frame_index) const {
   return history_.get_session(session_id_).start_time +
          from_seconds(static_cast<double>(frame_index) / cluster_.get_scenario().fps);
+}
+
+void send_invalid_publish(Cluster& cluster, const std::string& channel) {
+  NodeHost& node = cluster.draw_node();
+  const std::shared_ptr<IngestConnection> connection = node.open_ingest();
+  connection->handle_close = [] {};
+  connection->handle_message = [](std::uint8_t type, const std::string&) {
+    require(type == ingest::kError || type == ingest::kKeepalive, "P21",
+            "an invalid publisher got a message of type={}", type);
+  };
+  Random& random = cluster.get_environment().get_random();
+  const std::string hello = format_hello(random.draw_bool(0.8) ? channel : "missing", "wrong-key",
+                                         1, 1, cluster.get_scenario().fps);
+  if (random.draw_bool(0.8)) {
+    node.send_ingest(connection, ingest::kHello, random.draw_bool(0.8) ? hello : hello.substr(1));
+  }
+  node.send_ingest(connection, ingest::kFrame, ingest::encode_frame_index(0) + "payload");
 }
 
 }  // namespace vmesh::sim

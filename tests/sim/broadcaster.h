@@ -65,4 +65,8 @@ class Broadcaster {
   MonotonicTime progress_time_;
 };
 
+// Opens a connection to a random node with a wrong key, a malformed HELLO or no HELLO. Checks that
+// the node sends nothing but KEEPALIVE and ERROR.
+void send_invalid_publish(Cluster& cluster, const std::string& channel);
+
 }  // namespace vmesh::sim

@@ -9,7 +9,6 @@ namespace {
 
 using Kind = ViewerRequest::Kind;
 
-constexpr Duration kHedgeInterval = 300ms;
 constexpr Duration kSegmentDuration = 2s;
 
 ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<Sequence> sequence) {
@@ -44,16 +43,23 @@ void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
 
 void ViewerClient::send_hedged_request(NodeHost& node, const ViewerRequest& request,
                                        Duration first_timeout, Acceptor accept) {
-  send_attempt(node, request, first_timeout, std::make_shared<Acceptor>(std::move(accept)));
+  send_attempt(node, request, first_timeout, true, std::make_shared<Acceptor>(std::move(accept)));
+}
+
+void ViewerClient::send_repeated_request(NodeHost& node, const ViewerRequest& request,
+                                         Acceptor accept) {
+  send_attempt(node, request, kHedgeInterval, false, std::make_shared<Acceptor>(std::move(accept)));
 }
 
 void ViewerClient::send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
-                                const std::shared_ptr<Acceptor>& accept) {
+                                bool changes_node, const std::shared_ptr<Acceptor>& accept) {
   send_request(node, request, [&node, accept](const ViewerResponse& response) {
     if (*accept && (*accept)(node, response)) *accept = nullptr;
   });
-  cluster_.get_environment().schedule(timeout, [this, &node, request, accept] {
-    if (*accept) send_attempt(cluster_.draw_fallback_node(node), request, kHedgeInterval, accept);
+  cluster_.get_environment().schedule(timeout, [=, this, &node] {
+    if (!*accept) return;
+    send_attempt(changes_node ? cluster_.draw_fallback_node(node) : node, request, kHedgeInterval,
+                 changes_node, accept);
   });
 }
 

@@ -11,6 +11,8 @@
 
 namespace vmesh::sim {
 
+inline constexpr Duration kHedgeInterval = 300ms;
+
 // Sends viewers' requests, and records every response in the history.
 class ViewerClient {
  public:
@@ -25,12 +27,15 @@ class ViewerClient {
   void send_hedged_request(NodeHost& node, const ViewerRequest& request, Duration first_timeout,
                            Acceptor accept);
 
+  // Asks `node` every 300 ms.
+  void send_repeated_request(NodeHost& node, const ViewerRequest& request, Acceptor accept);
+
   [[nodiscard]] Cluster& get_cluster() const { return cluster_; }
   [[nodiscard]] History& get_history() const { return history_; }
 
  private:
   void send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
-                    const std::shared_ptr<Acceptor>& accept);
+                    bool changes_node, const std::shared_ptr<Acceptor>& accept);
 
   Cluster& cluster_;
   History& history_;

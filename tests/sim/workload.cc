@@ -10,6 +10,7 @@ constexpr Duration kCreationTimeout = 20s;
 constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kRandomRequestInterval = 150ms;
 constexpr double kRewindProbability = 0.1;
+constexpr double kBadPublisherProbability = 0.01;
 constexpr Duration kNormalDelay = 1s;
 constexpr Duration kNormalAdvanceInterval = 2500ms;
 constexpr Duration kEndTimeout = 4s;
@@ -120,28 +121,33 @@ void Workload::start_random_requests() {
     const Probe& probe = channel.probes[random.draw_index(channel.probes.size())];
     send_random_request(client_, probe);
     if (limits_ && random.draw_bool(kRewindProbability)) {
-      start_rewind(probe.get_key(), random.draw_index(probe.get_next_sequence() + 1));
+      start_rewind(probe.get_key(), random.draw_index(probe.get_next_sequence() + 1), nullptr);
     }
+    if (random.draw_bool(kBadPublisherProbability)) send_invalid_publish(cluster_, channel.name);
   }
 }
 
-void Workload::start_rewind(const RenditionKey& key, Sequence sequence) {
+void Workload::start_rewind(const RenditionKey& key, Sequence sequence, NodeHost* node) {
   const Duration timeout = LivenessLimits().rewind_delay;
   const SegmentHistory* segment = history_.find_segment(key, sequence);
   if (segment == nullptr || segment->retention_deadline < environment_.get_time() + timeout) return;
   const auto is_pending = std::make_shared<bool>(true);
   ++pending_rewind_count_;
-  client_.send_hedged_request(cluster_.draw_node(),
-                              {.kind = ViewerRequest::Kind::kSegment,
-                               .channel = key.channel,
-                               .rendition = key.rendition,
-                               .sequence = sequence},
-                              300ms, [this, is_pending](NodeHost&, const ViewerResponse& response) {
-                                if (response.status != 200 && response.status != 410) return false;
-                                *is_pending = false;
-                                --pending_rewind_count_;
-                                return true;
-                              });
+  const ViewerRequest request{.kind = ViewerRequest::Kind::kSegment,
+                              .channel = key.channel,
+                              .rendition = key.rendition,
+                              .sequence = sequence};
+  const auto accept = [this, is_pending](NodeHost&, const ViewerResponse& response) {
+    if (response.status != 200 && response.status != 410) return false;
+    *is_pending = false;
+    --pending_rewind_count_;
+    return true;
+  };
+  if (node != nullptr) {
+    client_.send_repeated_request(*node, request, accept);
+  } else {
+    client_.send_hedged_request(cluster_.draw_node(), request, kHedgeInterval, accept);
+  }
   environment_.schedule(timeout, [=, this, version = limits_version_] {
     require(!*is_pending || !limits_ || version != limits_version_, "P3 delay",
             "channel={}, rendition={}, sequence={} was not fetched within {} s", key.channel,
@@ -174,6 +180,9 @@ void Workload::finish_sessions() {
 }
 
 void Workload::fetch_retained_segments() {
+  std::vector<NodeHost*> running_nodes;
+  std::ranges::copy_if(cluster_.get_nodes(), std::back_inserter(running_nodes),
+                       &NodeHost::is_running);
   for (const auto& [key, rendition] : history_.get_renditions()) {
     const std::size_t expected_count =
         rendition.segments.empty()
@@ -181,7 +190,9 @@ void Workload::fetch_retained_segments() {
             : rendition.segments.rbegin()->first - rendition.segments.begin()->first + 1;
     require(rendition.segments.size() == expected_count, "P4", "channel={}, rendition={} has a gap",
             key.channel, key.rendition);
-    for (const auto& [sequence, segment] : rendition.segments) start_rewind(key, sequence);
+    for (const auto& [sequence, segment] : rendition.segments) {
+      start_rewind(key, sequence, environment_.get_random().draw_element(running_nodes));
+    }
   }
   // Each rewind checks its own deadline.
   std::ignore = environment_.run_until([&] { return pending_rewind_count_ == 0; },

@@ -46,12 +46,13 @@ class Workload {
 
   // Ends or abandons each session, and checks that every acknowledged frame is listed in time.
   void finish_sessions();
-  // Checks that every segment within its retention can be fetched.
+  // Checks that every segment within its retention can be fetched, each at one running node.
   void fetch_retained_segments();
 
  private:
   void check_liveness();
-  void start_rewind(const RenditionKey& key, Sequence sequence);
+  // Asks only `node`, or one cabinet after another if it is null.
+  void start_rewind(const RenditionKey& key, Sequence sequence, NodeHost* node);
   void start_random_requests();
 
   Cluster& cluster_;
