@@ -28,6 +28,7 @@ from .targets import TargetResolver
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 GENERATOR_EXIT_TIMEOUT_S = 120
+GENERATOR_NICENESS = -18
 MAX_KEPT_LOG_BYTES = 256 << 20
 
 
@@ -196,8 +197,10 @@ class Runner:
         generator = stack.enter_context(subprocess.Popen(argv, start_new_session=True))
         stack.callback(generator.kill)
         # The generator must not run late when the nodes use every core. This needs privileges.
-        with contextlib.suppress(PermissionError):
-            os.setpriority(os.PRIO_PROCESS, generator.pid, -18)
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, generator.pid, GENERATOR_NICENESS)
+            # Where the kernel schedules by session, only the session's niceness counts.
+            Path(f"/proc/{generator.pid}/autogroup").write_text(str(GENERATOR_NICENESS))
         return generator
 
     def _start_threads(
