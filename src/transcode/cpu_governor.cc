@@ -10,16 +10,19 @@ namespace vmesh::transcode {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
-constexpr Duration kStarvedBacklog = 500ms;
-constexpr int kStarvedSampleCount = 4;
+// An encoder is starved if it has had this backlog for kStarvationTime, without reducing it.
+constexpr Duration kStarvedBacklog = 300ms;
+constexpr Duration kStarvationTime = 750ms;
+// A pause withdraws a rendition for many seconds, so a brief starvation does not cause one.
+constexpr Duration kPauseBacklog = 1500ms;
 // After this long, the configured capacity is tried again.
 constexpr Duration kMeasurementLifetime = 6s;
 // Leaves time to work off a backlog.
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
-// Standbys may have offered the same cores to several primaries, so a rendition does not move on at
-// once.
-constexpr Duration kMinTenure = 5s;
+// Standbys may offer cores that they do not have, so a rendition that was handed over stays.
+constexpr Duration kMinTenure = 30s;
+constexpr std::string_view kHandoverCause = "cpu_overload";
 
 }  // namespace
 
@@ -58,49 +61,61 @@ std::vector<LogId> CpuGovernor::rank_primaries() const {
 }
 
 void CpuGovernor::handle_tick() {
-  const Duration interval = context_.get_time() - sample_time_;
-  if (interval < kSampleInterval) return;
-  sample_time_ = context_.get_time();
-  measure_capacity(interval);
+  if (!sample_throttle_.try_acquire(context_.get_time(), kSampleInterval)) return;
+  measure_capacity();
   shed_load();
   restore_load();
 }
 
-void CpuGovernor::measure_capacity(Duration interval) {
+void CpuGovernor::measure_capacity() {
+  const MonotonicTime now = context_.get_time();
   std::map<LogId, Sample> samples;
-  Duration encoded_cost{};
   bool starved = false;
+  max_backlog_ = {};
   for (const auto& [log_id, transcoder] : transcoders_) {
     const Primary* primary = transcoder.find_primary();
     if (primary == nullptr) continue;
-    Sample& sample = samples[log_id] = {primary->get_writer().get_epoch(), primary->get_backlog(),
-                                        primary->get_encoded_cost()};
+    Sample& sample =
+        samples[log_id] = {primary->get_writer().get_epoch(), primary->get_encoded_cost()};
     const auto previous = samples_.find(log_id);
     if (previous == samples_.end() || previous->second.epoch != sample.epoch) continue;
-    encoded_cost += sample.encoded_cost - previous->second.encoded_cost;
-    if (primary->is_encoding() && primary->get_required_cores() > 0 &&
-        sample.backlog >= previous->second.backlog) {
-      sample.growth_count = previous->second.growth_count + 1;
-    }
+    encoded_cost_ += sample.encoded_cost - previous->second.encoded_cost;
+    const Duration backlog = primary->get_backlog();
+    if (!primary->is_encoding() || backlog < kStarvedBacklog) continue;
+    sample.lag = previous->second.lag;
+    if (!sample.lag || backlog < sample.lag->backlog) sample.lag = Lag{now, backlog};
+    if (now - sample.lag->start_time < kStarvationTime) continue;
     // A hung encoder says nothing about the CPU. Pausing it would exempt it from progress_timeout.
-    starved |= sample.encoded_cost > previous->second.encoded_cost &&
-               sample.backlog >= kStarvedBacklog && sample.growth_count >= kStarvedSampleCount;
+    if (sample.encoded_cost == previous->second.encoded_cost) continue;
+    max_backlog_ = std::max(max_backlog_, backlog);
+    starved = true;
   }
   samples_ = std::move(samples);
-  const double cores = kMeasuredUtilization * to_seconds(encoded_cost) / to_seconds(interval);
+  cost_history_.emplace_back(now, encoded_cost_);
+  while (cost_history_.size() > 2 && now - cost_history_[1].first >= kStarvationTime) {
+    cost_history_.pop_front();
+  }
+  if (!starved) return;
+  const auto& [start_time, start_cost] = cost_history_.front();
+  const double cores =
+      kMeasuredUtilization * to_seconds(encoded_cost_ - start_cost) / to_seconds(now - start_time);
   // A broadcaster that sends faster than real time also builds a backlog, at no loss of capacity.
-  if (starved && cores < get_load()) {
+  if (cores < get_load()) {
     measured_cores_ = cores;
-    starvation_time_ = context_.get_time();
-    for (auto& [log_id, sample] : samples_) sample.growth_count = 0;
+    starvation_time_ = now;
   }
 }
 
 bool CpuGovernor::hand_over(Transcoder& transcoder) {
-  const std::optional<NodeId> successor = transcoder.find_standby_with_capacity(
-      transcoder.find_primary()->get_required_cores() / kMeasuredUtilization);
+  const Primary& primary = *transcoder.find_primary();
+  if (transcoder.get_acquisition_cause() == kHandoverCause &&
+      context_.get_time() - transcoder.get_acquisition_time() < kMinTenure) {
+    return false;
+  }
+  const std::optional<NodeId> successor =
+      transcoder.find_standby_with_capacity(primary.get_required_cores() / kMeasuredUtilization);
   if (!successor) return false;
-  transcoder.release("cpu_overload", *successor);
+  transcoder.release(kHandoverCause, *successor);
   return true;
 }
 
@@ -112,8 +127,9 @@ void CpuGovernor::shed_load() {
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     if (!primary.is_running() || primary.get_required_cores() == 0) continue;
-    const bool settled = context_.get_time() - transcoder.get_acquisition_time() >= kMinTenure;
-    if ((settled && hand_over(transcoder)) || !is_pausable(log_id)) continue;
+    if (hand_over(transcoder) || !is_pausable(log_id)) continue;
+    if (get_load() <= context_.get_settings().self.cores() && max_backlog_ < kPauseBacklog)
+      continue;
     context_.report({.severity = Severity::kWarning,
                      .name = "rendition_paused",
                      .log_id = log_id,
@@ -135,7 +151,7 @@ void CpuGovernor::restore_load() {
     if (!is_pausable(*log_id) ||
         get_load() + primary.get_required_cores() <= kResumeUtilization * get_capacity()) {
       primary.resume();
-    } else if (tenure >= kMinTenure) {
+    } else {
       hand_over(transcoder);
     }
   }

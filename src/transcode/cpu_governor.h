@@ -1,6 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "transcode/transcoder.h"
 
@@ -15,7 +19,7 @@ using Transcoders = std::map<LogId, Transcoder>;
 class CpuGovernor {
  public:
   CpuGovernor(Context& context, Transcoders& transcoders)
-      : context_(context), transcoders_(transcoders), sample_time_(context.get_time()) {}
+      : context_(context), transcoders_(transcoders) {}
 
   void handle_tick();
 
@@ -23,18 +27,22 @@ class CpuGovernor {
   [[nodiscard]] bool is_starved() const;
 
  private:
+  // The lowest backlog of an encoder that has been behind without a break, and when it had it.
+  struct Lag {
+    MonotonicTime start_time;
+    Duration backlog{};
+  };
   struct Sample {
     Epoch epoch = 0;
-    Duration backlog{};
     Duration encoded_cost{};
-    int growth_count = 0;  // Consecutive samples in which the backlog grew.
+    std::optional<Lag> lag;
   };
 
   [[nodiscard]] double get_capacity() const;
   [[nodiscard]] double get_load() const;
   [[nodiscard]] bool is_pausable(LogId log_id) const;
   [[nodiscard]] std::vector<LogId> rank_primaries() const;
-  void measure_capacity(Duration interval);
+  void measure_capacity();
   void shed_load();
   void restore_load();
   bool hand_over(Transcoder& transcoder);
@@ -42,7 +50,10 @@ class CpuGovernor {
   Context& context_;
   Transcoders& transcoders_;
   std::map<LogId, Sample> samples_;
-  MonotonicTime sample_time_;
+  Throttle sample_throttle_;
+  Duration encoded_cost_{};  // Of all primaries so far.
+  std::deque<std::pair<MonotonicTime, Duration>> cost_history_;
+  Duration max_backlog_{};  // Of the starved encoders.
   double measured_cores_ = 0;
   MonotonicTime starvation_time_ = kDistantPast;
 };

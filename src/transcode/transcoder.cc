@@ -28,6 +28,7 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
       candidate_.reset();
       primary_ = std::make_unique<Primary>(context_, log_id_, *grant);
       acquisition_time_ = context_.get_time();
+      acquisition_cause_ = grant->cause;
     }
   }
 }

@@ -27,6 +27,7 @@ class Transcoder {
   // Returns the first standby that recently offered at least `cores`.
   [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
+  [[nodiscard]] const std::string& get_acquisition_cause() const { return acquisition_cause_; }
 
  private:
   struct StandbyOffer {
@@ -43,6 +44,7 @@ class Transcoder {
   std::optional<log::Candidate> candidate_;  // Invariant: set exactly while primary_ is null.
   std::unique_ptr<Primary> primary_;
   MonotonicTime acquisition_time_ = kDistantPast;
+  std::string acquisition_cause_;
   pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
   std::map<NodeId, StandbyOffer> offers_;
   Throttle connection_throttle_;
