@@ -18,3 +18,12 @@ workers cache immutable responses for 1 s, and deletion, creation and a five-fra
 404 or 410 at once, which nothing promises, since the same response tells every cache to keep it for a year. The promise is that the
 URL never gets other bytes. The test now checks that each 200 has the old bytes and ETag, and that every node then answers 410;
 it no longer accepts 404.
+
+## Making a deposed primary produce a second version
+
+With `zombie_primary`, the cut-off primary ignored its deposition but logged no second version in 60 s. The first guess was its
+input: replicas trim frames once the successor has consumed them. Keeping the frames under the defect did not fix the test. The
+controllers' logs showed the other cause: about 4 s into the partition they remove the node from the rendition's candidates, and on
+learning that, the node drops the transcoder. The defect now disables both. The test then passed three runs of three.
+
+So a real deposed primary is stopped three times before fencing matters: by its lease, by the reassignment, and by missing input.

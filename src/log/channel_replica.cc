@@ -224,6 +224,8 @@ void ChannelReplica::supervise_primary(LogNumber number) {
 
 void ChannelReplica::trim_frames() {
   RecordLog& frames = logs_[kFrameLog]->get_records();
+  // A deposed primary can encode a second version only from frames that its successor has consumed.
+  if (has_defect("zombie_primary") && frames.get_byte_count() <= kMaxBackfillFrameBytes) return;
   const Sequence live_sequence =
       frames.get_state(frames.get_commit_index()).frames().next_sequence();
   const Duration max_lag = context_.get_settings().max_backfill_lag;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/defects.h"
 
 namespace vmesh::transcode {
 
@@ -14,7 +15,9 @@ void TranscodeService::handle_channel_change(ChannelId channel_id) {
   };
   auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
   while (entry != transcoders_.end() && entry->first.channel_id == channel_id) {
-    if (is_candidate(entry->first.number)) {
+    const bool ignores_reassignment = has_defect("zombie_primary") && config != nullptr &&
+                                      entry->second.find_primary() != nullptr;
+    if (is_candidate(entry->first.number) || ignores_reassignment) {
       ++entry;
     } else {
       entry->second.release("reassigned");
