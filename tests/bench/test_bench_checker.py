@@ -179,7 +179,7 @@ def test_missing_segments_have_infinite_delay(history):
 
 def test_experience_measures_exclude_startup_within_limit(history):
     history.document["pass"] |= {"startup_p99_ms": 1000, "min_watch_pct": 95}
-    counts = {"session_count": 4, "refused_session_count": 1}
+    counts = {"viewer_count": 4, "session_count": 4, "refused_session_count": 1}
     times = {"requested_s": 101, "played_s": 90, "stalled_s": 10}
     experience = counts | times | {"played_bits": 3, "preferred_bits": 4}
     totals = dict.fromkeys(("playlist_count", "segment_count", "segment_bytes"), 0)

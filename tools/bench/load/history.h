@@ -14,6 +14,7 @@ namespace vmesh::bench {
 
 // What one viewer group experienced in one second.
 struct Experience {
+  std::uint64_t viewer_count = 0;  // At the end of the second.
   std::uint64_t session_count = 0;
   std::uint64_t refused_session_count = 0;
   Seconds requested_s = 0;
@@ -22,8 +23,8 @@ struct Experience {
   double played_bits = 0;
   double preferred_bits = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Experience, session_count, refused_session_count, requested_s,
-                                   played_s, stalled_s, played_bits, preferred_bits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Experience, viewer_count, session_count, refused_session_count,
+                                   requested_s, played_s, stalled_s, played_bits, preferred_bits)
 
 // A rendition under one of its names, and the distinct observations already written for it.
 struct Stream {

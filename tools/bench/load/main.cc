@@ -44,7 +44,7 @@ class Workload {
   static constexpr Seconds kExperienceOffset = 0.99;
 
   void update_experiences() {
-    for (Viewer& viewer : viewers_) viewer.update_experience();
+    for (Viewer& viewer : viewers_) viewer.record_interval();
     experience_timer_.schedule_at(std::round(context_.loop.get_time()) + kExperienceOffset);
   }
 

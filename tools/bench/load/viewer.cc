@@ -46,8 +46,13 @@ void Viewer::apply_fault(const ClientFaultPlan& fault) {
   request_timer_.schedule_at(fault.until_s);
 }
 
-void Viewer::update_experience() {
+void Viewer::record_interval() {
   if (!is_in_session_) return;
+  ++context_.history.get_experience(group_.group).viewer_count;
+  update_experience();
+}
+
+void Viewer::update_experience() {
   playback_.advance_to(context_.loop.get_time(), context_.history.get_experience(group_.group));
 }
 

@@ -13,8 +13,8 @@ class Viewer {
   Viewer(const Context& context, Popularity& popularity, const AudiencePlan& audience);
 
   void apply_fault(const ClientFaultPlan& fault);
-  // Accounts for playback up to the present.
-  void update_experience();
+  // Counts the viewer, and its playback up to the present, in the current interval.
+  void record_interval();
 
  private:
   struct Variant {
@@ -27,6 +27,7 @@ class Viewer {
     std::shared_ptr<const MediaPlaylist> playlist;
   };
 
+  void update_experience();
   void handle_session_timer();
   void plan_session();
   void start_session();

@@ -189,7 +189,7 @@ def check_shedding(timeline: Timeline) -> Violations:
     demand_bps: dict[int, float] = defaultdict(float)
     for record in history["interval"]:
         for group, experience in record["groups"].items():
-            demand_bps[round(record["time_s"])] += experience["requested_s"] * bitrates[group]
+            demand_bps[round(record["time_s"])] += experience["viewer_count"] * bitrates[group]
     # These faults reduce capacity by an amount that the estimate does not model.
     kinds = ("cpu_limit", "degrade_link", "disk")
     busy = [(item.onset_s, item.end_s) for item in timeline.faults if item.record["kind"] in kinds]

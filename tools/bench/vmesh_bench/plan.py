@@ -1,6 +1,7 @@
 """Splits the load over generator processes. load/plan.h reads the result."""
 
 import math
+import os
 import resource
 from dataclasses import dataclass
 
@@ -18,10 +19,10 @@ from .schedule import (
 BROADCASTER_NETWORK, PROBE_NETWORK, VIEWER_NETWORK = "127.200", "127.201", "127.202"
 CLIENT_ADDRESSES = "127.200.0.0/14"
 
-# What one process handles with less than half a core.
+# Low enough that a process stays punctual when a segment wakes all its viewers at once.
 MAX_VIEWERS_PER_PROCESS = 9000
-MAX_VIEWER_BPS_PER_PROCESS = 4e9
-MAX_CHANNELS_PER_PROCESS = 100
+MAX_VIEWER_BPS_PER_PROCESS = 500e6
+MAX_CHANNELS_PER_PROCESS = 25
 MAX_CHANNEL_BPS_PER_PROCESS = 200e6
 # The steady population joins at no more than this rate.
 INITIAL_JOINS_PER_S = 30_000
@@ -148,7 +149,9 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
         item["count"] * get_mean_bitrate_bps(scenario, scenario["viewers"][item["group_index"]])
         for item in audiences
     )
-    load: float = max(viewer_count / max_viewer_count, total_bps / MAX_VIEWER_BPS_PER_PROCESS)
+    useful_count = (os.cpu_count() or 1) * shard.count
+    throughput_load = min(useful_count, total_bps / MAX_VIEWER_BPS_PER_PROCESS)
+    load: float = max(viewer_count / max_viewer_count, throughput_load)
     return math.ceil(load / shard.count)
 
 

@@ -28,7 +28,7 @@ def draw_timeline(timeline: Timeline, seconds: dict[int, Json], path: Path) -> N
     delay_axes.set(ylabel="segment delay (ms)", yscale="log")
 
     for key, label in (
-        ("requested_s", "present"),
+        ("viewer_count", "present"),
         ("played_s", "playing"),
         ("stalled_s", "stalled"),
     ):

@@ -100,7 +100,7 @@ def summarize_load(history: History) -> Json:
         failures[f"{item['request']} {item['status']} {item['code']}".strip()] += item["count"]
     return {
         "generator_lateness_p99_ms": measure_lateness_ms(history),
-        "peak_viewers": round(max((item["requested_s"] for item in seconds.values()), default=0)),
+        "peak_viewers": max((item["viewer_count"] for item in seconds.values()), default=0),
         "peak_requests_per_s": max((item["request_count"] for item in seconds.values()), default=0),
         "segment_response_count": sum(item["segment_count"] for item in seconds.values()),
         "segment_bytes": sum(item["segment_bytes"] for item in seconds.values()),
