@@ -32,3 +32,8 @@ The demo must not need root, so `vmesh fault partition` asks each process to dro
 paused, which its peers cannot tell from a cut. The tests use nftables instead, so that they do not depend on the emulation.
 `ss` showed that etcd members connect from 127.0.0.1 whatever they listen on, so a firewall rule on the cabinet's addresses cuts
 a member off in one direction only. The pause and kill tests cover its full loss.
+
+## 1,000 nodes
+
+`vmesh cluster up --cabinets 25 --nodes-per-cabinet 40` returned after 25.1 s, and `down` stopped the 1,011 processes in 2.9 s. This
+is one run, on 32 cores that other work held at a load average above 200.
