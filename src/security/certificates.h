@@ -1,0 +1,46 @@
+#pragma once
+
+// Creates X.509 certificates with ECDSA P-256 keys. All functions are thread-safe.
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace vmesh::security {
+
+struct Credentials {
+  std::string certificate_pem;
+  std::string private_key_pem;  // PKCS #8, not encrypted.
+  bool operator==(const Credentials&) const = default;
+};
+
+struct CredentialPaths {
+  std::filesystem::path certificate_file;
+  std::filesystem::path private_key_file;
+};
+
+struct CertificateRequest {
+  std::string common_name;                // At most 64 bytes.
+  std::vector<std::string> ip_addresses;  // Subject alternative names, like dns_names.
+  std::vector<std::string> dns_names;
+  // From now. Validity starts one day in the past, which tolerates clock offsets.
+  std::chrono::days validity{825};
+};
+
+// Returns a self-signed certificate authority that is valid for ten years. Throws
+// Error("bad_certificate").
+[[nodiscard]] Credentials create_authority(const std::string& common_name);
+
+// Returns a new key, with a certificate for both TLS servers and TLS clients. Throws
+// Error("bad_certificate").
+[[nodiscard]] Credentials issue_certificate(const Credentials& authority,
+                                            const CertificateRequest& request);
+
+// Replaces each file atomically, the key first and with mode 0600. Throws as storage::File does.
+void write_credentials(const CredentialPaths& paths, const Credentials& credentials);
+
+// Does not validate the content. Throws as storage::File does.
+[[nodiscard]] Credentials read_credentials(const CredentialPaths& paths);
+
+}  // namespace vmesh::security

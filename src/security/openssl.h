@@ -1,0 +1,32 @@
+#pragma once
+
+// Ownership and error reporting for OpenSSL's C interface.
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+#include <string>
+
+namespace vmesh::security {
+
+struct OpenSslDeleter {
+  void operator()(BIGNUM* value) const { BN_free(value); }
+  void operator()(BIO* value) const { BIO_free(value); }
+  void operator()(EVP_CIPHER* value) const { EVP_CIPHER_free(value); }
+  void operator()(EVP_CIPHER_CTX* value) const { EVP_CIPHER_CTX_free(value); }
+  void operator()(EVP_PKEY* value) const { EVP_PKEY_free(value); }
+  void operator()(SSL* value) const { SSL_free(value); }
+  void operator()(SSL_CTX* value) const { SSL_CTX_free(value); }
+  void operator()(SSL_SESSION* value) const { SSL_SESSION_free(value); }
+  void operator()(X509* value) const { X509_free(value); }
+  void operator()(X509_EXTENSION* value) const { X509_EXTENSION_free(value); }
+};
+
+template <typename Type>
+using OpenSslPointer = std::unique_ptr<Type, OpenSslDeleter>;
+
+// Returns the reason of the calling thread's oldest OpenSSL error, and empties its error queue.
+[[nodiscard]] std::string take_openssl_error();
+
+}  // namespace vmesh::security
