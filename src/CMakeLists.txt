@@ -1,5 +1,5 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "/cli/main\\.cc$")
+list(FILTER sources EXCLUDE REGEX "/src/(cli/main\\.cc|media/[^/]*)$")
 
 add_library(vmesh_library STATIC ${sources})
 target_include_directories(vmesh_library PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -10,3 +10,9 @@ target_link_libraries(vmesh_library PUBLIC
 add_executable(vmesh cli/main.cc)
 target_compile_definitions(vmesh PRIVATE VMESH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(vmesh PRIVATE vmesh_library)
+
+# Only vmesh-media links the FFmpeg libraries, whose loading costs every process time and memory.
+file(GLOB media_sources CONFIGURE_DEPENDS media/*.cc)
+add_executable(vmesh-media ${media_sources})
+target_link_libraries(vmesh-media PRIVATE vmesh_library PkgConfig::MEDIA_PACKAGES)
+add_dependencies(vmesh vmesh-media)

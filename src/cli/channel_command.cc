@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <optional>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -14,14 +15,17 @@ using client::Json;
 
 struct ChannelOptions : ClusterOptions {
   std::string name;
-  std::string ladder{client::kDefaultLadder};
+  std::optional<std::string> ladder;
+  std::string codec = "synthetic";
   bool divergent = false;
 };
 
 void run_create(const ChannelOptions& options) {
-  const Json ladder = client::parse_ladder(options.ladder);
-  const Json result = options.create_client().create_channel(
-      {{"channel", options.name}, {"ladder", ladder}, {"divergent", options.divergent}});
+  const Json ladder = options.ladder ? client::parse_ladder(*options.ladder) : Json();
+  const Json result = options.create_client().create_channel({{"channel", options.name},
+                                                              {"ladder", ladder},
+                                                              {"codec", options.codec},
+                                                              {"divergent", options.divergent}});
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
@@ -69,8 +73,12 @@ void add_channel_command(CLI::App& app) {
     return command->callback([options, run_action] { run_action(*options); });
   };
   CLI::App* create = add_action("create", "Create a channel, and print its stream key", run_create);
-  create->add_option("--ladder", options->ladder, "Renditions besides source")
-      ->type_name("NAME:BITRATE_BPS:CPU_US_PER_FRAME,...")
+  create
+      ->add_option("--ladder", options->ladder,
+                   "Renditions besides source (default: 720p, 480p and 360p)")
+      ->type_name("NAME:BITRATE_BPS:CPU_US_PER_FRAME,...");
+  create->add_option("--codec", options->codec, "h264 for real video")
+      ->check(CLI::IsMember({"synthetic", "h264"}))
       ->capture_default_str();
   create->add_flag("--divergent", options->divergent,
                    "Make each owner of a rendition produce different valid bytes");

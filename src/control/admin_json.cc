@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "core/channel.h"
 #include "net/error_json.h"
 
 namespace vmesh::control {
@@ -29,6 +30,7 @@ Json convert_channel(const pb::ChannelConfig& config) {
   const pb::Membership& membership = config.membership();
   return {{"channel", config.name()},
           {"generation", config.generation()},
+          {"codec", get_codec_name(config.codec())},
           {"divergent", config.divergent()},
           {"initialized", config.initialized()},
           {"membership_number", membership.number()},

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,6 +28,13 @@ constexpr std::string_view kDefaultLadder = R"([
     {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
     {"name": "480p", "bitrate_bps": 1500000, "cpu_us_per_frame": 8000},
     {"name": "360p", "bitrate_bps": 750000, "cpu_us_per_frame": 5000}])";
+// The costs include decoding 1080p.
+constexpr std::string_view kDefaultH264Ladder = R"([
+    {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 24000},
+    {"name": "480p", "bitrate_bps": 1500000, "cpu_us_per_frame": 15000},
+    {"name": "360p", "bitrate_bps": 750000, "cpu_us_per_frame": 12000}])";
+constexpr std::uint32_t kMinPictureSize = 16;
+constexpr std::uint32_t kMaxPictureSize = 4096;
 
 // Returns a bounded ASCII rendering of `value` for an error message.
 std::string format_value(const Json& value) {
@@ -95,6 +103,30 @@ std::vector<pb::RenditionConfig> parse_ladder(const Json& ladder) {
   return renditions;
 }
 
+pb::Codec parse_codec(const Json& value) {
+  if (value.is_null()) return pb::CODEC_SYNTHETIC;
+  const auto codec = value.is_string() ? parse_codec_name(value.get<std::string>()) : std::nullopt;
+  if (codec) return *codec;
+  throw Error("bad_request", R"(codec={}, expected "synthetic" or "h264")", format_value(value));
+}
+
+// The name of an H.264 rendition starts with its size: "720p" (16:9) or "720x1280".
+void set_picture_size(pb::RenditionConfig& rendition) {
+  static const std::regex pattern("(?:([0-9]{1,4})x([0-9]{1,4})|([0-9]{1,4})p)(?:[_-].*)?");
+  if (std::smatch match; std::regex_match(rendition.name(), match, pattern)) {
+    const int height = std::stoi(match[match[3].matched ? 3 : 2]);
+    rendition.set_height(height);
+    rendition.set_width(match[1].matched ? std::stoi(match[1]) : (height * 8 + 4) / 9 * 2);
+  }
+  for (const std::uint32_t size : {rendition.width(), rendition.height()}) {
+    if (size >= kMinPictureSize && size <= kMaxPictureSize && size % 2 == 0) continue;
+    throw Error("bad_ladder",
+                "name={} with codec=h264, expected HEIGHTp or WIDTHxHEIGHT with even sizes from {} "
+                "to {}",
+                rendition.name(), kMinPictureSize, kMaxPictureSize);
+  }
+}
+
 }  // namespace
 
 void check_channel_name(std::string_view name) {
@@ -110,7 +142,7 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   }
   const Json request = Json::parse(body, nullptr, false);
   if (request.is_discarded()) throw Error("bad_request", "body is not valid JSON");
-  check_object(request, "bad_request", "body", {"channel", "ladder", "divergent"});
+  check_object(request, "bad_request", "body", {"channel", "ladder", "divergent", "codec"});
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {
@@ -125,11 +157,15 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   pb::ChannelConfig config;
   config.set_name(name.get<std::string>());
   config.set_divergent(divergent.is_boolean() && divergent.get<bool>());
+  config.set_codec(parse_codec(get_field(request, "codec")));
+  const bool is_h264 = config.codec() == pb::CODEC_H264;
   config.add_renditions()->set_name(std::string(kSourceRenditionName));
   const Json& ladder = get_field(request, "ladder");
   const bool uses_default = ladder.is_null() || (ladder.is_array() && ladder.empty());
-  for (const pb::RenditionConfig& rendition :
-       uses_default ? parse_ladder(Json::parse(kDefaultLadder)) : parse_ladder(ladder)) {
+  const std::string_view default_ladder = is_h264 ? kDefaultH264Ladder : kDefaultLadder;
+  for (pb::RenditionConfig& rendition :
+       uses_default ? parse_ladder(Json::parse(default_ladder)) : parse_ladder(ladder)) {
+    if (is_h264) set_picture_size(rendition);
     *config.add_renditions() = rendition;
   }
   return config;

@@ -17,6 +17,17 @@ bool is_valid_name(std::string_view name) {
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string_view::npos;
 }
 
+std::string_view get_codec_name(pb::Codec codec) {
+  return codec == pb::CODEC_H264 ? "h264" : "synthetic";
+}
+
+std::optional<pb::Codec> parse_codec_name(std::string_view name) {
+  for (const pb::Codec codec : {pb::CODEC_SYNTHETIC, pb::CODEC_H264}) {
+    if (name == get_codec_name(codec)) return codec;
+  }
+  return std::nullopt;
+}
+
 std::string hash_stream_key(std::string_view stream_key) { return compute_sha256(stream_key); }
 
 Sequence get_first_sequence(const pb::ChannelConfig& config) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,10 @@ inline constexpr std::string_view kSourceRenditionName = "source";
 
 // True if `name` matches [a-z0-9][a-z0-9_-]{0,62}.
 [[nodiscard]] bool is_valid_name(std::string_view name);
+
+// The names are "synthetic" and "h264".
+[[nodiscard]] std::string_view get_codec_name(pb::Codec codec);
+[[nodiscard]] std::optional<pb::Codec> parse_codec_name(std::string_view name);
 
 // Returns the value of ChannelConfig.stream_key_hash for `stream_key`.
 [[nodiscard]] std::string hash_stream_key(std::string_view stream_key);

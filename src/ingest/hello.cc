@@ -34,6 +34,22 @@ std::string get_string(const nlohmann::json& hello, const char* key) {
   return value->get<std::string>();
 }
 
+pb::Codec get_codec(const nlohmann::json& hello) {
+  if (!hello.contains("codec")) return pb::CODEC_SYNTHETIC;
+  if (const auto codec = parse_codec_name(get_string(hello, "codec"))) return *codec;
+  throw Error("bad_message", R"(HELLO field codec is unknown, expected "synthetic" or "h264")");
+}
+
+std::uint32_t get_fps(const nlohmann::json& hello) {
+  const std::uint64_t fps = get_integer(hello, "fps", 1, kMaxFps);
+  const std::uint64_t gop_frames = get_integer(hello, "gop_frames", 1, kMaxJsonInteger);
+  if (gop_frames != kSegmentSeconds * fps) {
+    throw Error("bad_message", "HELLO field gop_frames is {}, expected 2 * fps = {}", gop_frames,
+                kSegmentSeconds * fps);
+  }
+  return static_cast<std::uint32_t>(fps);
+}
+
 }  // namespace
 
 Hello parse_hello(std::string_view body) {
@@ -48,12 +64,8 @@ Hello parse_hello(std::string_view body) {
               .stream_key = get_string(json, "stream_key"),
               .session_id = get_integer(json, "session_id", 0, kMaxJsonInteger),
               .attempt = get_integer(json, "attempt", 0, kMaxJsonInteger),
-              .fps = static_cast<std::uint32_t>(get_integer(json, "fps", 1, kMaxFps))};
-  const std::uint64_t gop_frames = get_integer(json, "gop_frames", 1, kMaxJsonInteger);
-  if (gop_frames != std::uint64_t{kSegmentSeconds} * hello.fps) {
-    throw Error("bad_message", "HELLO field gop_frames is {}, expected 2 * fps = {}", gop_frames,
-                kSegmentSeconds * hello.fps);
-  }
+              .codec = get_codec(json)};
+  if (hello.codec == pb::CODEC_SYNTHETIC) hello.fps = get_fps(json);
   if (!is_valid_name(hello.channel)) {
     throw Error("unknown_channel", "HELLO field channel does not match [a-z0-9][a-z0-9_-]{{0,62}}");
   }

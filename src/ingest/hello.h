@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "proto/directory.pb.h"
+
 namespace vmesh::ingest {
 
 struct Hello {
@@ -11,7 +13,8 @@ struct Hello {
   std::string stream_key;
   std::uint64_t session_id = 0;
   std::uint64_t attempt = 0;
-  std::uint32_t fps = 0;
+  pb::Codec codec = pb::CODEC_SYNTHETIC;
+  std::uint32_t fps = 0;  // Synthetic codec only.
 };
 
 // Parses the body of a HELLO message. Throws Error with code bad_message.

@@ -58,6 +58,10 @@ void Session::handle_resolution(Resolution resolution) {
         Error("unavailable", "no controller confirmed whether channel {} exists", hello_.channel));
   } else if (hash_stream_key(hello_.stream_key) != config->stream_key_hash()) {
     refuse(Error("unauthorized", "stream_key is not the key of channel {}", hello_.channel));
+  } else if (hello_.codec != config->codec()) {
+    refuse(Error("codec_mismatch",
+                 "the stream has codec={}, but channel {} was created with --codec {}",
+                 get_codec_name(hello_.codec), hello_.channel, get_codec_name(config->codec())));
   } else {
     pb::SessionClaim claim;
     claim.set_session_id(hello_.session_id);
