@@ -73,7 +73,8 @@ Duration Broadcaster::compute_stall_duration() const {
 }
 
 void Broadcaster::connect(Duration hello_delay) {
-  if (connection_) node_->close_ingest(connection_);
+  // A connection that stays half open lets its delayed HELLO get as far as READY.
+  if (connection_ && environment_.get_random().draw_bool(0.5)) node_->close_ingest(connection_);
   node_ = &cluster_.draw_fallback_node(*node_);
   connection_ = node_->open_ingest();
   connection_->to_node->initial_delay = hello_delay;

@@ -103,7 +103,8 @@ void Disk::complete_file_operation() {
   FileOperation operation = std::move(file_queue_.front());
   file_queue_.pop_front();
   if (!file_queue_.empty()) schedule_completion([this] { complete_file_operation(); });
-  const bool is_failing = faults_.full_count > 0 || faults_.failing_sync_count > 0;
+  const bool is_failing =
+      faults_.full_count > 0 || faults_.failing_sync_count > 0 || faults_.failing_file_count > 0;
   std::visit(
       Overloaded{
           [&](const StoreSegment& store) {

@@ -211,6 +211,20 @@ void FaultInjector::shift_quorum(Duration duration) {
   });
 }
 
+void FaultInjector::cut_all_power(Duration duration) {
+  // After failing writes, only the write-ahead logs hold the newest segments.
+  const Duration delay = random_.draw_bool(0.5) ? random_.draw_duration(2s, 8s) : 0s;
+  for (NodeHost* node : cluster_.get_nodes()) {
+    raise_counter("file write errors of " + node->get_id(),
+                  node->get_disk().get_faults().failing_file_count, delay);
+  }
+  schedule_fault(delay, [this, duration] {
+    for (const Cabinet& cabinet : cluster_.get_cabinets()) {
+      cut_power(create_cabinet_target(*cabinet.nodes.front()), random_.draw_duration(0s, duration));
+    }
+  });
+}
+
 void FaultInjector::react_to_events(double probability) {
   static const std::set<std::string_view> kTransitions = {
       "lease_acquired",   "replica_active",     "replica_replacement_started",
@@ -257,11 +271,8 @@ void FaultInjector::inject_any_fault() {
   if (percentile < 72) return inject_network_fault(target, duration);
   if (percentile < 84) return inject_publisher_fault(duration);
   if (percentile < 88) return stop_controller(duration);
-  if (percentile < 91) {
-    for (const Cabinet& cabinet : cluster_.get_cabinets()) {
-      cut_power(create_cabinet_target(*cabinet.nodes.front()), random_.draw_duration(0s, duration));
-    }
-  } else if (percentile < 94) {
+  if (percentile < 91) return cut_all_power(duration);
+  if (percentile < 94) {
     const Duration long_duration = 3 * duration;
     for (NodeHost* node : random_.draw_bool(0.5) ? cluster_.get_nodes() : target.nodes) {
       raise_counter("slow encoders of " + node->get_id(), node->get_encoder_faults().slow_count,

@@ -55,6 +55,7 @@ class FaultInjector {
   void inject_node_fault(NodeHost& node, Duration duration);
   void inject_network_fault(const Target& target, Duration duration);
   void drop_message_kind(Duration duration);
+  void cut_all_power(Duration duration);
   void shift_quorum(Duration duration);
   void schedule_fault(Duration delay, Task inject);
   void inject_publisher_fault(Duration duration);
