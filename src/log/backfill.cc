@@ -14,6 +14,14 @@ constexpr Duration kTransferTimeout = 5s;
 constexpr Duration kBurstDuration = 100ms;
 constexpr std::size_t kMaxUnsyncedSegments = 4;
 
+// True if `store` lacks any sequence number between its retention floor and its live edge.
+bool has_gap(const RenditionStore& store) {
+  const Sequence next_sequence = store.get_live_edge().next_sequence();
+  pb::LogStatus complete_status;
+  complete_status.add_stored_segments()->set_end(next_sequence);
+  return store.get_archive().find_missing(complete_status, next_sequence).has_value();
+}
+
 }  // namespace
 
 void RepairBudget::charge(std::size_t byte_count) {
@@ -103,7 +111,12 @@ bool Backfill::is_complete(const pb::Membership& membership) const {
   for (const NodeId& peer : get_members(membership)) {
     if (peer != context_.get_node_id() && !inventories_.contains(peer)) return false;
   }
+  const bool has_silent_former_member =
+      std::ranges::any_of(membership.retiring_replicas(),
+                          [&](const NodeId& peer) { return !inventories_.contains(peer); });
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    // A former member deletes its segments after this report, and may hold the only copy of one.
+    if (has_silent_former_member && has_gap(logs_[number]->get_store())) return false;
     // The newest segments are still being written from the log.
     const RenditionStore& store = logs_[number]->get_store();
     const pb::LiveEdge& live_edge = store.get_live_edge();

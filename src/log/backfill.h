@@ -32,7 +32,8 @@ class Backfill {
   void handle_reply(LogNumber number, pb::BackfillReply reply);
   void handle_tick();
 
-  // True if every other member has reported recently, and no peer holds a missing segment.
+  // True if every other member has reported recently, and no peer holds a missing segment. While
+  // a retiring replica is silent, any missing segment counts as held by it.
   [[nodiscard]] bool is_complete(const pb::Membership& membership) const;
 
  private:

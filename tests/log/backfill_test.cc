@@ -1,0 +1,53 @@
+#include "log/backfill.h"
+
+#include <gtest/gtest.h>
+
+namespace vmesh::log {
+namespace {
+
+constexpr Sequence kNextSequence = 3;
+
+// Returns whether node d, which has replaced node c and holds `stored_sequences`, has backfilled.
+// The `reporting_peers` hold no segment.
+bool is_backfilled(const std::vector<Sequence>& stored_sequences,
+                   const std::vector<NodeId>& reporting_peers) {
+  Settings settings;
+  settings.self.set_id("d");
+  Context context(settings, 1, MonotonicTime());
+  WalQueue wal(context);
+  const SavedSegments::Listener listener;
+  ReplicaEnvironment environment{context, wal, listener};
+  pb::ChannelConfig config;
+  for (const char* node_id : {"a", "b", "d"}) config.mutable_membership()->add_replicas(node_id);
+  config.mutable_membership()->add_retiring_replicas("c");
+
+  StoredLog source_log;
+  source_log.header.emplace().mutable_base()->mutable_live_edge()->set_next_sequence(kNextSequence);
+  source_log.segment_sequences = stored_sequences;
+  ReplicaLogs logs;
+  logs.push_back(std::make_unique<ReplicaLog>(environment, config, kFrameLog, StoredLog{}));
+  logs.push_back(std::make_unique<ReplicaLog>(environment, config, kSourceLog, source_log));
+
+  RepairBudget budget(context);
+  Backfill backfill(environment, logs, budget);
+  pb::ReplicaStatus status;
+  status.add_logs();
+  status.add_logs();
+  for (const NodeId& peer : reporting_peers) backfill.handle_peer_status(peer, status);
+  return backfill.is_complete(config.membership());
+}
+
+TEST(BackfillTest, IsIncompleteWhileSilentRetiringReplicaMayHoldMissingSegment) {
+  EXPECT_FALSE(is_backfilled({0, 2}, {"a", "b"}));
+}
+
+TEST(BackfillTest, IsCompleteWithoutRetiringReplicaIfNoSegmentIsMissing) {
+  EXPECT_TRUE(is_backfilled({0, 1, 2}, {"a", "b"}));
+}
+
+TEST(BackfillTest, IsCompleteIfRetiringReplicaAlsoLacksMissingSegment) {
+  EXPECT_TRUE(is_backfilled({0, 2}, {"a", "b", "c"}));
+}
+
+}  // namespace
+}  // namespace vmesh::log
