@@ -27,6 +27,8 @@ add_model_test(one_restart safe RESTARTS=1)
 add_model_test(two_restarts safe RESTARTS=2 INITIAL_HOLDER=1 RESTARTING_SET=3)
 add_model_test(replacement_with_takeover safe ${replacement})
 add_model_test(replacement_with_restart safe ${replacement_with_restart})
+add_model_test(replacement_with_two_restarts safe
+  ${replacement} WRITERS=1 RESTARTS=2 RESTARTING_SET=1 CAN_ABORT=0)
 
 add_safeguard_tests(WRITERS=3 STRICT_GRANT FENCING PREDECESSOR_CHECK EPOCH_START)
 add_safeguard_tests("WRITERS=3;RECORDS=2;INITIAL_HOLDER=1" EPOCH_ORDER RECENT_SOURCE)

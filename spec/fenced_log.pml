@@ -67,6 +67,7 @@ typedef Replica {
   byte incarnation[REPLICAS]; /* Highest known, including its own. */
   bool is_active;
   byte reconciled_peers; /* Peers that accepted its incarnation. */
+  byte restarted_peers;  /* Those of them that have since announced a new incarnation. */
   byte required_tail     /* The most recent tail that those peers reported. */
 }
 
@@ -171,6 +172,7 @@ inline store_record(r, index, record_epoch) {
 
 inline restart_reconciliation(r) {
   replica[r].reconciled_peers = 0;
+  replica[r].restarted_peers = 0;
   replica[r].required_tail = 0
 }
 
@@ -308,6 +310,16 @@ end:
        !replica[r].is_active &&
        (RECONCILIATION_PEERS(r) & ~replica[r].reconciled_peers & BIT(peer)) &&
        replica[peer].membership == replica[r].membership && CAN_ANSWER ->
+#ifndef WITHOUT_RECONCILIATION_INCARNATION_CHECK
+       if
+       :: replica[r].incarnation[r] > replica[peer].incarnation[r] ->
+          replica[peer].restarted_peers =
+            replica[peer].restarted_peers | (replica[peer].reconciled_peers & BIT(r))
+       :: else
+       fi
+       replica[r].reconciled_peers = replica[r].reconciled_peers & ~replica[r].restarted_peers;
+       replica[r].restarted_peers = 0;
+#endif
        replica[peer].incarnation[r] = replica[r].incarnation[r];
        for (i : 0 .. REPLICAS - 1) {
          if

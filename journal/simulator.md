@@ -1,0 +1,76 @@
+# Simulator and model
+
+## Problem
+
+Tests on real processes reach a few dozen fault schedules a minute, and cannot lose unsynced writes
+or replay a failure. The simulator and the model were written from the design and the headers,
+independently of the protocol code.
+
+## Bugs
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Spin, after a suspicion from the design | New member D counts A's reconciliation reply. A comes back with a rolled-back disk, and reconciles with B and C under the old membership. A and C commit a record. B then answers D, the controller leaves the joint phase, and the quorum {B, D} lacks the record | The reconciler discards replies of older incarnations, as writers do. `ReconcilerTest` |
+| Simulator, P19, seed 873 of a mutant whose mutation was unrelated | A segment is saved on A and C; B later copies only the log's base. C loses its disk, A is down and replaced. The new member holds all that the *reporting* peers hold, so it reports a complete backfill. A is released just after it returns, and the last copy is lost | A gap counts as held by any silent retiring replica. `BackfillTest` |
+| Simulator, P9, 1 of the first 1,200 seeds | A hung encoder measures as a CPU capacity of 0, so the top rendition pauses. A paused rendition is exempt from the progress timeout, and stalled for over 4 s | Starvation requires some encoder progress. Seeds 3815 and 4143 |
+| Reading a trace | With `chunk_duration = 2s`, replicas deposed each healthy primary once per segment. No check noticed | The configuration is refused. The simulator now forbids moves after recovery |
+
+The checker had one false alarm: after a stall, a burst of segments passed through the playlist
+window between two reloads, and counted as never listed.
+
+## Checking the simulator
+
+The first 200 seeds passed, which proved little. With independent random faults, `empty_disk_votes`
+failed 1 seed in 100. Three additions together raised that to 94 in 1,000: a fault that commits on two
+replicas and then makes one of them the only link to the next quorum, faults right after protocol
+events, and the loss of one message kind. They were not measured separately. 594 seeds then covered 97%
+of the lines of `src/log`, `src/transcode`, `src/ingest` and the node core.
+
+Temporary mutations of the product, and the failures in 1,000 seeds:
+
+| Mutation | Failures |
+| --- | --- |
+| The read barrier does not wait for accepted records | 99 |
+| A grant is sent before its sync | 80 |
+| Reconciliation asks one peer | 75 |
+| Attempt numbers are ignored | 0, then 59 once abandoned connections stay half open |
+| Reconciliation copies no records | 31 |
+| Two empty disks may reconcile | 30 |
+| Records are trimmed before their segment is synced | 0, then 5 with file errors before a total power loss |
+| Reconciliation ignores the peers' fences | 2 |
+| A replica copies from a less recent peer | 1 |
+| Recovery orders tails by index only | 1 |
+| Writers count acknowledgements of old incarnations | **0** |
+| The reconciler counts replies of old incarnations | **0** |
+| The joint phase needs only the old majority | **0** |
+
+The last three need several faults inside one round trip. Spin finds each within seconds, so the two
+tools do not replace each other.
+
+A seed does not survive every change of the product. The fault plan has its own generator, which keeps
+the faults when the message count changes. Bugs that need exact timing get a unit test instead.
+
+The aim was tens of milliseconds per seed; it is 80 ms on a quiet machine. The profile is flat, with
+the allocator at about 20%. One run of 120 nodes and 60 channels took 50 s on a busy machine, so
+2,400 nodes need cheaper clients and audits first.
+
+## Making the model fit
+
+| Step | Replacement with two writers |
+| --- | --- |
+| First version | Unfinished after 120 s |
+| A writer's membership is that of its replies; finished writers forget their votes | 23 million states |
+| The first writer starts as the holder | 12 million |
+| Incarnations come from a counter; the new member's report is not a step | 7.1 million |
+| No lost acknowledgements without restarts | 5.1 million |
+
+With a restart as well, the search did not finish in 7 minutes. An invariant, that no quorum lacks a
+committed record, removed the need for a second writer: 4.3 million states.
+
+Two restarts then gave a counterexample that was the model's own. A replica also learns an incarnation
+from a peer's request; the code compares each stored reply with the highest known, and the model did
+not. After the correction, `REPLACEMENT=1 INITIAL_HOLDER=1 CAN_ABORT=0 WRITERS=1 RESTARTS=2` is safe in
+49 million states.
+
+A wrong guess: leaving the joint phase before the new member reports was expected to fail by itself.
+It fails only together with a lost disk, because the new member still reconciles before it votes.
