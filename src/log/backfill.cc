@@ -117,11 +117,12 @@ bool Backfill::is_complete(const pb::Membership& membership) const {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     // A former member deletes its segments after this report, and may hold the only copy of one.
     if (has_silent_former_member && has_gap(logs_[number]->get_store())) return false;
-    // The newest segments are still being written from the log.
+    // The newest segment may still be being written, if the log holds its records.
     const RenditionStore& store = logs_[number]->get_store();
-    const pb::LiveEdge& live_edge = store.get_live_edge();
-    if (find_missing(number, 0) || !store.get_archive().is_synced_below(
-                                       std::max<Sequence>(live_edge.next_sequence(), 1) - 1)) {
+    const Sequence required_end =
+        std::max(std::max<Sequence>(store.get_live_edge().next_sequence(), 1) - 1,
+                 logs_[number]->get_records().get_base().live_edge().next_sequence());
+    if (find_missing(number, 0) || !store.get_archive().is_synced_below(required_end)) {
       return false;
     }
   }
