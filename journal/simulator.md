@@ -13,6 +13,8 @@ independently of the protocol code.
 | Spin, after a suspicion from the design | New member D counts A's reconciliation reply. A comes back with a rolled-back disk, and reconciles with B and C under the old membership. A and C commit a record. B then answers D, the controller leaves the joint phase, and the quorum {B, D} lacks the record | The reconciler discards replies of older incarnations, as writers do. `ReconcilerTest` |
 | Simulator, P19, seed 873 of a mutant whose mutation was unrelated | A segment is saved on A and C; B later copies only the log's base. C loses its disk, A is down and replaced. The new member holds all that the *reporting* peers hold, so it reports a complete backfill. A is released just after it returns, and the last copy is lost | A gap counts as held by any silent retiring replica. `BackfillTest` |
 | Simulator, P9, 1 of the first 1,200 seeds | A hung encoder measures as a CPU capacity of 0, so the top rendition pauses. A paused rendition is exempt from the progress timeout, and stalled for over 4 s | Starvation requires some encoder progress. Seeds 3815 and 4143 |
+| Simulator, P19, seed 13893 | A replica reported a complete backfill while the write of its newest segment kept failing. That exemption is meant for segments whose records are in its log. The loss of the next disk then took the last copy | The exemption ends at the log's base |
+| Simulator, P18, seed 18665 | After healing, a controller removed a reporting primary from the candidates in the same tick in which it cleared the node's mark of down | A recent report outranks the mark |
 | Reading a trace | With `chunk_duration = 2s`, replicas deposed each healthy primary once per segment. No check noticed | The configuration is refused. The simulator now forbids moves after recovery |
 
 The checker had one false alarm: after a stall, a burst of segments passed through the playlist

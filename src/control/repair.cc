@@ -89,11 +89,11 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const Loa
   return advance_membership(membership, "replica_replacement_started", old_member, *new_member);
 }
 
-// Returns the lease holder, unless it is unknown or marked down.
-const NodeId* find_holder(LogId log_id, const LoadModel& model, const ChannelReports& reports) {
+// Returns the lease holder, or null without a recent report. A report outranks a mark of down,
+// which is cleared only some time after the node's return.
+const NodeId* find_holder(LogId log_id, const ChannelReports& reports) {
   const ChannelReports::Primary* primary = reports.find_primary(log_id);
-  if (primary == nullptr || model.get_health(primary->node_id) == NodeHealth::kDown) return nullptr;
-  return &primary->node_id;
+  return primary == nullptr ? nullptr : &primary->node_id;
 }
 
 // Rebuilds the candidates of `rendition`, which is part of `record`.
@@ -204,7 +204,7 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
   for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
     ++log_id.number;
     const NodeIds previous = rendition.candidates();
-    rebuild_candidates(record, rendition, find_holder(log_id, model, reports), model);
+    rebuild_candidates(record, rendition, find_holder(log_id, reports), model);
     if (std::ranges::equal(previous, rendition.candidates())) continue;
     changes.push_back(format_candidates(rendition));
     model.set_channel(record);
@@ -236,7 +236,7 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
                                             const LoadModel& model, const ChannelReports& reports) {
   pb::RenditionConfig& rendition =
       *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog));
-  const NodeId* holder = find_holder({record.config().id(), log_number}, model, reports);
+  const NodeId* holder = find_holder({record.config().id(), log_number}, reports);
   if (holder == nullptr || rendition.candidates_size() != kCandidateCount ||
       rendition.candidates(0) != *holder ||
       model.get_health(rendition.candidates(1)) != NodeHealth::kHealthy) {

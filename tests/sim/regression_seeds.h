@@ -6,8 +6,10 @@ namespace vmesh::sim {
 
 // Seeds that once failed. journal/simulator.md describes each bug.
 inline constexpr std::uint64_t kRegressionSeeds[] = {
-    3815,  // A hung encoder was taken for CPU starvation.
-    4143,  // The same.
+    3815,   // A hung encoder was taken for CPU starvation.
+    4143,   // The same.
+    13893,  // A backfill counted as complete before its newest segment was synced.
+    18665,  // A controller unassigned a live primary that was still marked down.
 };
 
 }  // namespace vmesh::sim
