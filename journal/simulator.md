@@ -76,3 +76,9 @@ not. After the correction, `REPLACEMENT=1 INITIAL_HOLDER=1 CAN_ABORT=0 WRITERS=1
 
 A wrong guess: leaving the joint phase before the new member reports was expected to fail by itself.
 It fails only together with a lost disk, because the new member still reconciles before it votes.
+
+## Runs
+
+`vmesh-sim --seeds 1..20000 --jobs 10` first failed seeds 13893 and 18665. After those two fixes it
+passed, and simulated 518,000 s in 143 s. Seeds 1 to 400 passed under ASan and UBSan, before the last
+three fixes.
