@@ -100,6 +100,11 @@ void print_channel(const Json& channel) {
     }
   }
   print_table(rows);
+  for (const auto& [name, rendition] : channel.at("renditions").items()) {
+    for (const char* key : {"unlisted_reason", "last_error"}) {
+      if (rendition.contains(key)) fmt::print("{} {}: {}\n", name, key, get_field(rendition, key));
+    }
+  }
 }
 
 }  // namespace vmesh::cli

@@ -72,7 +72,7 @@ struct RunQueue {
 };
 
 Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
-  return std::chrono::microseconds(job.frame ? slot.parameters.cpu_us_per_frame : 0);
+  return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
 }
 
 }  // namespace
@@ -194,9 +194,10 @@ class EncoderPool::Implementation {
     }
   }
 
-  // The cost includes the encoder's own work.
+  // The cost includes the encoder's own work. A real encoder has no other.
   bool run_job(EncoderSlot& slot, const EncoderJob& job) {
-    const Duration cost = get_cost(slot, job);
+    const Duration cost =
+        slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
     const MonotonicTime end_time = MonotonicClock::now() + cost;
     const Duration end_cpu_time = get_thread_cpu_time() + cost;
     EncoderFinished result{.encoder_id = slot.id};

@@ -1,4 +1,5 @@
-#include "codec/encoder.h"
+#include "codec/synthetic_encoder.h"
+
 #include "codec/synthetic_format.h"
 #include "core/error.h"
 
@@ -78,7 +79,7 @@ class SyntheticEncoder final : public Encoder {
 
 }  // namespace
 
-std::unique_ptr<Encoder> create_encoder(const EncoderParameters& parameters) {
+std::unique_ptr<Encoder> create_synthetic_encoder(const EncoderParameters& parameters) {
   return std::make_unique<SyntheticEncoder>(parameters);
 }
 

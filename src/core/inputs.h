@@ -53,6 +53,7 @@ struct IngestMessage {
   ConnectionId connection_id = 0;
   std::uint8_t type = 0;
   std::string body;
+  std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. Only labels segments.
 };
 struct IngestClosed {
   ConnectionId connection_id = 0;

@@ -1,6 +1,9 @@
 #include "delivery/delivery_service.h"
 
+#include "codec/fmp4.h"
+#include "codec/media_config.h"
 #include "core/channel.h"
+#include "core/digest.h"
 #include "delivery/messages.h"
 #include "delivery/responses.h"
 
@@ -18,6 +21,19 @@ pb::DeliveryMessage create_refusal(const pb::DeliveryMessage& request) {
   reply.mutable_notice()->set_token(request.subscribe().token());
   reply.mutable_notice()->set_is_reply(true);
   return reply;
+}
+
+ViewerResponse create_initialization_response(const ViewerRequest& request,
+                                              const pb::ChannelConfig& config) {
+  const std::optional<pb::MediaConfig> media = codec::parse_initialization_name(request.query);
+  if (!media || config.codec() != pb::CODEC_H264) {
+    return create_error_response(request, kStatusNotFound, "unknown_segment",
+                                 "the channel has no such initialization segment");
+  }
+  ViewerResponse response =
+      create_text_response(request, codec::create_initialization_segment(*media));
+  response.etag = encode_hex(compute_digest(*response.body));
+  return response;
 }
 
 }  // namespace
@@ -101,6 +117,10 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
                                        const pb::ChannelConfig& config,
                                        MonotonicTime arrival_time) {
   admission_.register_ladder(config);
+  if (request.kind == ViewerRequest::Kind::kInitialization) {
+    context_.emit(create_initialization_response(request, config));
+    return;
+  }
   if (request.kind == ViewerRequest::Kind::kJoin) {
     join_router_.handle_join(request, config);
     return;

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "delivery/messages.h"
 #include "delivery/responses.h"
+#include "delivery/variants.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -24,27 +25,11 @@ constexpr double kHotJoinCount = 3;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 constexpr int kDrawCount = 8;
 constexpr int kRetryAfterSpreadS = 3;
-constexpr std::uint64_t kDefaultSourceBitrateBps = 6'000'000;
 
 template <typename Container>
 const auto& draw_element(Context& context, const Container& container) {
   const std::uint64_t index = (context.generate_token() >> 1U) % container.size();
   return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
-}
-
-// Returns the source's peak segment bitrate, or an estimate from the ladder before any segment.
-std::uint64_t estimate_source_bitrate(const pb::ChannelConfig& config,
-                                      const pb::LiveEdge& live_edge) {
-  constexpr std::uint64_t kBitMicrosecondsPerByteSecond = 8'000'000;
-  constexpr std::uint32_t kMinDurationUs = 1'000'000;  // A partial GOP is mostly its keyframe.
-  std::uint64_t peak_bps = 0;
-  for (const pb::SegmentInfo& info : live_edge.window()) {
-    if (info.duration_us() < kMinDurationUs) continue;
-    peak_bps = std::max(peak_bps, info.size() * kBitMicrosecondsPerByteSecond / info.duration_us());
-  }
-  if (peak_bps > 0) return peak_bps;
-  return config.renditions_size() > 1 ? 2 * config.renditions(1).bitrate_bps()
-                                      : kDefaultSourceBitrateBps;
 }
 
 std::string format_channel_url(const pb::NodeInfo& node, const ViewerRequest& request) {
@@ -240,10 +225,9 @@ std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
     const pb::LiveEdge* known = streams_.get_stream(config, number).find_live_edge();
     const pb::LiveEdge& live_edge = known != nullptr ? *known : pb::LiveEdge::default_instance();
     if (live_edge.paused() || is_withdrawn(config, number, withdrawn_count)) continue;
-    const pb::RenditionConfig& rendition = get_rendition(config, number);
-    variants.push_back({format_rendition_name(rendition.name(), live_edge.generation()),
-                        number == kSourceLog ? estimate_source_bitrate(config, live_edge)
-                                             : rendition.bitrate_bps()});
+    if (std::optional<Variant> variant = create_variant(config, number, live_edge)) {
+      variants.push_back(std::move(*variant));
+    }
   }
   return variants;
 }

@@ -184,8 +184,8 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   if (request.sequence && *request.sequence >= next_sequence) {
     return check_timeout(held, kBlockingTimeout, "no such segment within 3 target durations");
   }
-  ViewerResponse response =
-      create_text_response(request, format_media_playlist(*live_edge, next_sequence));
+  ViewerResponse response = create_text_response(
+      request, format_media_playlist(*live_edge, next_sequence, config.codec()));
   response.next_sequence = next_sequence;
   return response;
 }
@@ -195,6 +195,11 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
                                                         const std::vector<FetchResult>& results) {
   const ViewerRequest& request = held.request;
   const Sequence sequence = request.sequence.value_or(0);
+  if (request.fragmented_mp4 != (config.codec() == pb::CODEC_H264)) {
+    return create_error_response(
+        request, kStatusNotFound, "unknown_segment",
+        fmt::format("the channel's segments end in .{}", get_segment_extension(config.codec())));
+  }
   if (sequence < get_first_sequence(config)) return create_expired(request);
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {

@@ -6,6 +6,7 @@
 
 #include "core/ids.h"
 #include "core/time.h"
+#include "proto/directory.pb.h"
 #include "proto/segment.pb.h"
 
 namespace vmesh::delivery {
@@ -14,11 +15,16 @@ inline constexpr std::chrono::seconds kTargetDuration = 2s;
 
 // Returns the media playlist of `live_edge`. An empty window starts at `next_sequence`.
 [[nodiscard]] std::string format_media_playlist(const pb::LiveEdge& live_edge,
-                                                Sequence next_sequence);
+                                                Sequence next_sequence,
+                                                pb::Codec codec = pb::CODEC_SYNTHETIC);
+
+// Returns the extension of segment URIs, without the dot.
+[[nodiscard]] std::string_view get_segment_extension(pb::Codec codec);
 
 struct Variant {
   std::string name;  // As in URLs.
   std::uint64_t bandwidth_bps = 0;
+  std::string attributes;  // Further ones of EXT-X-STREAM-INF, each after a comma.
 };
 
 // Lists `variants` under each of `channel_urls` in turn. Players treat the entries under later URLs

@@ -136,9 +136,12 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
   if (path == "playlist.m3u8") {
     return Resource{Kind::kPlaylist, channel, rendition, parse_blocking_sequence(query)};
   }
+  if (path.starts_with("init") && path.ends_with(".mp4")) {
+    return Resource{Kind::kInitialization, channel, rendition, std::nullopt, path};
+  }
   const auto sequence = parse_canonical_decimal(take_token(path, '.'));
-  if (!sequence || path != "seg") return std::nullopt;
-  return Resource{Kind::kSegment, channel, rendition, sequence};
+  if (!sequence || (path != "seg" && path != "m4s")) return std::nullopt;
+  return Resource{Kind::kSegment, channel, rendition, sequence, {}, path == "m4s"};
 }
 
 }  // namespace
@@ -168,10 +171,11 @@ std::optional<Request> parse_request(std::string_view input) {
 Resource parse_resource(std::string_view target) {
   const std::string_view path = take_token(target, '?');
   if (const auto resource = match_path(path, target)) return *resource;
-  throw RequestError(404, {"not_found",
-                           "path={}, expected /live/CHANNEL/index.m3u8, "
-                           "/live/CHANNEL/RENDITION/playlist.m3u8 or /live/CHANNEL/RENDITION/N.seg",
-                           path.substr(0, kMaxQuotedSize)});
+  throw RequestError(
+      404, {"not_found",
+            "path={}, expected /live/CHANNEL/index.m3u8, "
+            "/live/CHANNEL/RENDITION/playlist.m3u8 or /live/CHANNEL/RENDITION/N.seg (or N.m4s)",
+            path.substr(0, kMaxQuotedSize)});
 }
 
 }  // namespace vmesh::http

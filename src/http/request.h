@@ -61,6 +61,7 @@ struct Resource {
   std::string_view rendition;
   std::optional<Sequence> sequence;
   std::string_view query;
+  bool fragmented_mp4 = false;
 };
 
 // Throws RequestError with status 404 for an unknown path, and 400 for a bad query.

@@ -6,17 +6,20 @@ namespace {
 using Kind = ViewerRequest::Kind;
 
 Resource get_resource(const ViewerRequest& request) {
-  return {request.kind, request.channel, request.rendition, request.sequence, request.query};
+  return {request.kind,     request.channel, request.rendition,
+          request.sequence, request.query,   request.fragmented_mp4};
 }
 
 ContentKind get_content_kind(const Resource& resource) {
   if (resource.kind == Kind::kJoin) return ContentKind::kJoin;
+  if (resource.kind == Kind::kInitialization || resource.fragmented_mp4) return ContentKind::kMp4;
   if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
   return resource.sequence ? ContentKind::kBlockingPlaylist : ContentKind::kPlaylist;
 }
 
 // True if `response` is also correct for a request that arrived after the core computed it.
 bool is_valid_for_late_request(const Resource& resource, const SharedResponse& response) {
+  if (resource.kind == Kind::kInitialization) return response.status == 200;
   if (!resource.sequence || response.status == 404 || response.status == 400) return false;
   return resource.kind == Kind::kSegment || response.status != 200 ||
          response.next_sequence > *resource.sequence;
@@ -45,7 +48,8 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .channel = std::string(resource.channel),
                                                .rendition = std::string(resource.rendition),
                                                .sequence = resource.sequence,
-                                               .query = std::string(resource.query)},
+                                               .query = std::string(resource.query),
+                                               .fragmented_mp4 = resource.fragmented_mp4},
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   ++waiter_count_;
@@ -107,6 +111,8 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.sequence) {
     key_.append(reinterpret_cast<const char*>(&*resource.sequence), sizeof(Sequence));
   }
+  if (resource.fragmented_mp4) key_.append(1, 'm');
+  if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;
 }
 
@@ -117,7 +123,7 @@ const std::string& RequestCoalescer::format_cache_key(Resource resource) {
 }
 
 ResponsePointer RequestCoalescer::find_cached(const Resource& resource, MonotonicTime now) {
-  if (!resource.sequence) return nullptr;
+  if (!resource.sequence && resource.kind != Kind::kInitialization) return nullptr;
   const auto entry = cache_.find(format_cache_key(resource));
   if (entry == cache_.end() || now >= entry->second.expiry_time) return nullptr;
   const ResponsePointer& response = entry->second.response;

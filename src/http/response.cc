@@ -30,6 +30,11 @@ std::string_view get_content_fields(ContentKind kind) {
       return "Content-Type: application/octet-stream\r\n"
              "Cache-Control: public, max-age=31536000, immutable\r\n"
              "Accept-Ranges: bytes\r\n";
+    case ContentKind::kMp4:
+      return "Content-Type: video/mp4\r\n"
+             "X-Content-Type-Options: nosniff\r\n"
+             "Cache-Control: public, max-age=31536000, immutable\r\n"
+             "Accept-Ranges: bytes\r\n";
     case ContentKind::kBlockingPlaylist:  // Six target durations. The URL states the floor.
       return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=12\r\n";
     default:  // A cached copy could be older than a playlist that the viewer has already seen.
@@ -114,7 +119,7 @@ ResponsePointer render_response(const ViewerResponse& response, ContentKind kind
     return rendered;
   }
   rendered->fields += get_content_fields(kind);
-  rendered->accepts_ranges = kind == ContentKind::kSegment;
+  rendered->accepts_ranges = kind == ContentKind::kSegment || kind == ContentKind::kMp4;
   if (!response.etag.empty()) {
     rendered->etag = '"' + response.etag + '"';
     rendered->fields += "ETag: " + rendered->etag + "\r\n";

@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "ingest/media_segmenter.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
@@ -14,6 +15,17 @@ constexpr Duration kCommitTimeout = 2s;
 
 bool is_retryable(std::string_view code) {
   return code == "unavailable" || code == "overloaded" || code == "fenced";
+}
+
+void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
+  state.set_segment_byte_count(state.segment_byte_count() + size);
+  if (state.segment_byte_count() > kMaxGopSize) {
+    throw Error("bad_message", "the GOP reaches {} bytes at frame_index={}, expected at most {}",
+                state.segment_byte_count(), state.next_frame_index(), kMaxGopSize);
+  }
+  state.set_next_frame_index(state.next_frame_index() + 1);
+  state.set_segment_frame_count(state.segment_frame_count() + 1);
+  if (state.segment_frame_count() == kSegmentSeconds * state.fps()) log::end_segment(state);
 }
 
 }  // namespace
@@ -30,7 +42,7 @@ std::optional<std::string> Session::handle_client_message(IngestMessage message)
       return hello_.channel;
     }
     if (phase_ == Phase::kStreaming && message.type == kFrame) {
-      append_frame(std::move(message.body));
+      append_frame(std::move(message.body), message.unix_time_ms);
     } else if (phase_ == Phase::kStreaming && message.type == kEnd && message.body.empty()) {
       append_end(Phase::kEnding);
     } else if (phase_ != Phase::kTimingOut &&
@@ -76,12 +88,12 @@ pb::Record Session::create_first_record(const log::Grant& grant) {
   const pb::FrameState& state = grant.tail.state().frames();
   session_end_ = log::find_session_end(grant.tail, hello_.session_id);
   if (!session_end_ && !(state.open() && state.session_id() == hello_.session_id)) {
-    log::begin_session(record, hello_.session_id, hello_.fps);
+    log::begin_session(record, hello_.session_id, std::max(hello_.fps, 1U));
   }
   return record;
 }
 
-void Session::append_frame(std::string body) {
+void Session::append_frame(std::string body, std::int64_t unix_time_ms) {
   if (body.size() < kFrameIndexSize || body.size() - kFrameIndexSize > kMaxFramePayloadSize) {
     throw Error("bad_message", "FRAME has a body of {} bytes, expected {} to {}", body.size(),
                 kFrameIndexSize, kFrameIndexSize + kMaxFramePayloadSize);
@@ -94,14 +106,17 @@ void Session::append_frame(std::string body) {
                 state.next_frame_index());
   }
   body.erase(0, kFrameIndexSize);
-  state.set_segment_byte_count(state.segment_byte_count() + body.size());
-  if (state.segment_byte_count() > kMaxGopSize) {
-    throw Error("bad_message", "the GOP reaches {} bytes at frame_index={}, expected at most {}",
-                state.segment_byte_count(), state.next_frame_index(), kMaxGopSize);
+  if (hello_.codec == pb::CODEC_SYNTHETIC) {
+    add_synthetic_frame(state, body.size());
+  } else {
+    FrameStates states = add_media_frame(state, body, unix_time_ms);
+    if (states.before) {
+      pb::Record boundary;
+      *boundary.mutable_state()->mutable_frames() = std::move(*states.before);
+      writer.append(std::move(boundary));
+    }
+    state = std::move(states.after);
   }
-  state.set_next_frame_index(state.next_frame_index() + 1);
-  state.set_segment_frame_count(state.segment_frame_count() + 1);
-  if (state.segment_frame_count() == kSegmentSeconds * state.fps()) log::end_segment(state);
   record.mutable_frame()->set_payload(std::move(body));
   writer.append(std::move(record));
   frame_time_ = get_context().get_time();
@@ -160,7 +175,7 @@ void Session::advance_stream(log::Writer& writer) {
 
 void Session::send_ready(const pb::FrameState& state) {
   if (session_end_) return refuse_closed(*session_end_);
-  if (state.fps() != hello_.fps) {
+  if (hello_.codec == pb::CODEC_SYNTHETIC && state.fps() != hello_.fps) {
     return refuse(Error("bad_message", "HELLO field fps is {}, expected the session's fps={}",
                         hello_.fps, state.fps()));
   }

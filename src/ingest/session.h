@@ -38,7 +38,7 @@ class Session : public FrameLogOwner {
   void advance_stream(log::Writer& writer);
   void send_ready(const pb::FrameState& state);
   void check_writer(const log::Writer& writer);
-  void append_frame(std::string body);
+  void append_frame(std::string body, std::int64_t unix_time_ms);
   void append_end(Phase phase);
   void refuse_closed(std::uint64_t next_frame_index);
   void send(MessageType type, std::string body = {});

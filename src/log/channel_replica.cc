@@ -238,7 +238,7 @@ void ChannelReplica::trim_frames() {
         (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
          context_.get_time() - progress_[number].consume_time > max_lag);
     if (number == kSourceLog || !abandoned) {
-      trim_index = std::min(trim_index, checkpoint.input_index());
+      trim_index = std::min(trim_index, get_resume_index(checkpoint) - 1);
     }
   }
   if (trim_index > frames.get_base_index()) frames.trim(trim_index, {});
@@ -283,6 +283,13 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   status.set_disk_error(environment_.wal.describe_error());
   *status.mutable_incarnations() = environment_.incarnations;
   for (const auto& log : logs_) *status.add_logs() = log->create_status();
+  if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
+    // `channel show` needs the windows, which the periodic statuses leave out.
+    for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+      *status.mutable_logs(static_cast<int>(number))->mutable_live_edge() =
+          logs_[number]->get_store().get_live_edge();
+    }
+  }
   return status;
 }
 

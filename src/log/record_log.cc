@@ -11,7 +11,8 @@ constexpr std::size_t kRecordOverheadBytes = 512;
 }  // namespace
 
 std::size_t get_record_size(const pb::Record& record) {
-  return kRecordOverheadBytes + record.frame().payload().size() + record.chunk().payload().size();
+  return kRecordOverheadBytes + record.frame().payload().size() + record.chunk().payload().size() +
+         record.chunk().trailing_payload().size();
 }
 
 void RecordLog::reset(pb::LogBase base) {

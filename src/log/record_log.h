@@ -26,6 +26,12 @@ template <typename RecordOrSummary>
 // Returns the memory that `record` is charged for in queue limits.
 [[nodiscard]] std::size_t get_record_size(const pb::Record& record);
 
+// Returns the first record of the frame log that a primary needs to continue from `checkpoint`.
+[[nodiscard]] inline LogIndex get_resume_index(const pb::Checkpoint& checkpoint) {
+  return checkpoint.keyframe_index() != 0 ? checkpoint.keyframe_index()
+                                          : checkpoint.input_index() + 1;
+}
+
 // The records that one replica holds in memory: everything after a committed base.
 class RecordLog {
  public:

@@ -53,13 +53,17 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   auto segment = std::make_shared<pb::Segment>();
   std::size_t size = last.chunk().segment_prefix().size();
   for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
-    size += records.get_record(index).chunk().payload().size();
+    const pb::Chunk& chunk = records.get_record(index).chunk();
+    size += chunk.payload().size() + chunk.trailing_payload().size();
   }
   std::string& body = *segment->mutable_body();
   body.reserve(size);
   body += last.chunk().segment_prefix();
   for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
     body += records.get_record(index).chunk().payload();
+  }
+  for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
+    body += records.get_record(index).chunk().trailing_payload();
   }
 
   const pb::Checkpoint& checkpoint = last.state().checkpoint();
@@ -71,6 +75,7 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   info.set_discontinuity_sequence(checkpoint.discontinuity_sequence());
   info.set_size(body.size());
   info.set_digest(compute_digest(body));
+  if (last.chunk().has_segment_media()) *info.mutable_media() = last.chunk().segment_media();
   return segment;
 }
 

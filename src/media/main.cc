@@ -6,10 +6,14 @@
 #include <cstdio>
 #include <exception>
 
+#include "media/video_transcoder.h"
+
 int main(int argc, char** argv) {
   constexpr int kUsageErrorStatus = 2;
   CLI::App app("The media worker of vmesh, which starts it when needed", "vmesh-media");
   app.require_subcommand(1);
+  app.add_subcommand("transcode", "Transcode one rendition for the node on standard input")
+      ->callback(vmesh::media::run_transcode_worker);
 
   try {
     app.parse(argc, argv);

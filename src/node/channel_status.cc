@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
+#include "delivery/variants.h"
 #include "ingest/session.h"
 #include "log/candidate.h"
 
@@ -43,7 +44,8 @@ LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, 
   return view;
 }
 
-Json describe_rendition(const pb::RenditionConfig& rendition, const LogView& view) {
+Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view) {
+  const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::LogSummary& tail = view.latest->tail();
   // Before the first lease, the placed primary is shown.
   const NodeId& primary = tail.index() == 0 && !rendition.candidates().empty()
@@ -56,13 +58,21 @@ Json describe_rendition(const pb::RenditionConfig& rendition, const LogView& vie
   const char* state = !view.lease_live           ? "no_primary"
                       : view.live_edge->paused() ? "paused"
                                                  : "live";
-  return {{"primary", primary},
-          {"standbys", standbys},
-          {"epoch", tail.epoch()},
-          {"next_sequence", view.live_edge->next_sequence()},
-          {"state", state},
-          {"name", format_rendition_name(rendition.name(), view.live_edge->generation())},
-          {"epoch_cause", tail.epoch_start().cause()}};
+  Json description = {
+      {"primary", primary},
+      {"standbys", standbys},
+      {"epoch", tail.epoch()},
+      {"next_sequence", view.live_edge->next_sequence()},
+      {"state", state},
+      {"name", format_rendition_name(rendition.name(), view.live_edge->generation())},
+      {"epoch_cause", tail.epoch_start().cause()}};
+  if (const std::string& error = tail.state().checkpoint().encoder_error(); !error.empty()) {
+    description["last_error"] = error;
+  }
+  if (const auto reason = delivery::find_unlisted_reason(config, number, *view.live_edge)) {
+    description["unlisted_reason"] = *reason;
+  }
+  return description;
 }
 
 Json describe_replica(const pb::ReplicaStatus& status) {
@@ -84,12 +94,13 @@ Json describe_channel(const pb::ChannelConfig& config, const Replies& replies) {
   const bool on_air = frames.lease_live && tail.state().frames().open() &&
                       tail.epoch_start().cause() == ingest::kPublishCause;
   Json channel = {{"channel", config.name()},
+                  {"codec", get_codec_name(config.codec())},
                   {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},
                   {"replicas", config.membership().replicas()}};
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::RenditionConfig& rendition = get_rendition(config, number);
     channel["renditions"][rendition.name()] =
-        describe_rendition(rendition, merge_statuses(config, replies, number));
+        describe_rendition(config, number, merge_statuses(config, replies, number));
   }
   for (const NodeId& node_id : get_members(config.membership())) {
     channel["replica_states"][node_id] = replies.contains(node_id)

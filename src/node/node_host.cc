@@ -168,6 +168,9 @@ void NodeHost::post_input(Input input) {
 }
 
 void NodeHost::handle_input(Input input) {
+  if (auto* message = std::get_if<IngestMessage>(&input)) {
+    message->unix_time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  }
   for (Effect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
     execute_effect(std::move(effect));
   }

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "codec/media_config.h"
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/digest.h"
@@ -31,6 +32,33 @@ pb::Record create_first_record(const log::Grant& grant) {
   return record;
 }
 
+// Returns the duration of the segment of the last frame, which has `frame_count` frames.
+std::uint32_t get_segment_duration_us(const pb::FrameState& input, std::uint32_t frame_count) {
+  if (!input.has_media()) return frame_count * kMicrosecondsPerSecond / input.fps();
+  const pb::MediaState& media = input.media();
+  return (media.end_time() - media.segment_start_time()) * kMicrosecondsPerSecond /
+         codec::kTicksPerSecond;
+}
+
+bool is_keyframe(const pb::Record& record) {
+  return record.has_frame() && record.state().frames().media().gop_frame_count() == 1;
+}
+
+// Takes the payload of `record`.
+codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
+  const pb::FrameState& input = record.state().frames();
+  codec::EncoderJob job{.sequence = sequence, .media = input.media()};
+  if (record.has_frame()) {
+    job.frame = {input.session_id(),
+                 input.next_frame_index() - 1,
+                 input.fps(),
+                 sequence,
+                 std::move(*record.mutable_frame()->mutable_payload()),
+                 input.discontinuity_sequence()};
+  }
+  return job;
+}
+
 }  // namespace
 
 Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
@@ -45,7 +73,7 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
   if (contains_node(config.membership().replicas(), context_.get_node_id())) {
     frame_source_ = context_.get_node_id();
   }
-  if (!encoded_.paused()) read_from(encoded_.input_index() + 1);
+  if (!encoded_.paused()) read_from(log::get_resume_index(encoded_));
 }
 
 const pb::RenditionConfig& Primary::get_config() const {
@@ -104,29 +132,61 @@ void Primary::submit_jobs() {
       if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
       return;
     }
-    if (record->has_frame()) fps_ = record->state().frames().fps();
-    if (!skipping_) {
+    if (const pb::FrameState& input = record->state().frames(); record->has_frame()) {
+      fps_ = input.fps();
+      has_video_ = !input.has_media() || input.media().config().has_video();
+    }
+    if (skipping_) {
+      skip_record(std::move(*record));
+    } else if (record->index() <= submitted_.input_index()) {
+      submit_replay(std::move(*record));
+    } else {
       submit_job(std::move(*record));
-    } else if (record->state().frames().segment_frame_count() == 0) {
-      begin_generation(*record);
     }
   }
 }
 
+// A new generation starts at a segment boundary, once the decoder has seen a keyframe.
+void Primary::skip_record(pb::Record record) {
+  const pb::FrameState input = record.state().frames();
+  const LogIndex index = record.index();
+  const bool needs_keyframe = input.open() && input.media().gop_frame_count() > 0;
+  if (is_keyframe(record)) skipped_keyframe_index_ = index;
+  if (!needs_keyframe) skipped_keyframe_index_ = 0;
+  if (skipped_keyframe_index_ != 0) submit_replay(std::move(record));
+  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_keyframe_index_ != 0)) {
+    begin_generation(index, input.next_sequence());
+  }
+}
+
+void Primary::submit_replay(pb::Record record) {
+  if (!record.has_frame()) return;
+  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
+  encoder_job.replay = true;
+  jobs_.push_back({.runs_encoder = true, .replay = true});
+  run_encoder(std::move(encoder_job));
+}
+
 void Primary::submit_job(pb::Record record) {
   const pb::FrameState& input = record.state().frames();
-  codec::EncoderJob encoder_job;
+  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
   submitted_.set_input_index(record.index());
   if (record.has_frame()) {
-    encoder_job.frame = {input.session_id(), input.next_frame_index() - 1, input.fps(),
-                         submitted_.next_sequence(),
-                         std::move(*record.mutable_frame()->mutable_payload())};
     submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
-    submitted_.set_segment_duration_us(submitted_.segment_frame_count() * kMicrosecondsPerSecond /
-                                       input.fps());
     submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
   }
-  Job job{.has_frame = record.has_frame()};
+  if (record.has_frame() || (input.has_media() && submitted_.segment_frame_count() > 0)) {
+    submitted_.set_segment_duration_us(
+        get_segment_duration_us(input, submitted_.segment_frame_count()));
+  }
+  if (is_keyframe(record) && log_id_.number != kSourceLog) {
+    submitted_.set_keyframe_index(record.index());
+  } else if (!input.open() || input.next_frame_index() == 0 ||
+             input.media().gop_frame_count() == 0) {
+    submitted_.clear_keyframe_index();
+  }
+  Job job{.has_frame = record.has_frame(),
+          .begins_session = record.has_frame() && input.next_frame_index() == 1};
   if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
       (record.has_frame() || !has_defect("no_final_segment"))) {
     encoder_job.ends_segment = true;
@@ -139,11 +199,15 @@ void Primary::submit_job(pb::Record record) {
   job.runs_encoder = encoder_job.frame || encoder_job.ends_segment;
   jobs_.push_back(std::move(job));
   if (jobs_.back().runs_encoder) {
-    if (encoder_id_ == 0) start_encoder();
-    context_.emit(RunEncoder{encoder_id_, std::move(encoder_job)});
+    run_encoder(std::move(encoder_job));
   } else if (jobs_.size() == 1) {
     complete_job({});
   }
+}
+
+void Primary::run_encoder(codec::EncoderJob job) {
+  if (encoder_id_ == 0) start_encoder();
+  context_.emit(RunEncoder{encoder_id_, std::move(job)});
 }
 
 void Primary::start_encoder() {
@@ -156,33 +220,51 @@ void Primary::start_encoder() {
                     .bitrate_bps = get_config().bitrate_bps(),
                     .cpu_us_per_frame = get_config().cpu_us_per_frame(),
                     .salt = config.divergent() ? context_.generate_token() : 0,
-                    .state = encoded_.encoder_state()}});
+                    .state = skipping_ ? std::string() : encoded_.encoder_state(),
+                    .codec = config.codec(),
+                    .width = get_config().width(),
+                    .height = get_config().height()}});
 }
 
 void Primary::handle_encoder_result(EncoderFinished result) {
   if (!result.error.empty()) {
-    context_.report({.severity = Severity::kWarning,
-                     .name = "encoder_failed",
-                     .log_id = log_id_,
-                     .epoch = writer_.get_epoch(),
-                     .detail = result.error});
+    record_error("encoder_failed", std::move(result.error));
+    append_chunk();
     failed_ = true;
     return stop();
+  }
+  if (jobs_.front().begins_session) encoded_.clear_encoder_error();
+  if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
+    record_error("input_concealed", std::move(result.output.warning));
   }
   complete_job(std::move(result.output));
   while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
   submit_jobs();
 }
 
+void Primary::record_error(std::string_view event_name, std::string error) {
+  context_.report({.severity = Severity::kWarning,
+                   .name = event_name,
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .detail = error});
+  encoded_.set_encoder_error(std::move(error));
+}
+
 void Primary::complete_job(codec::EncoderOutput output) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  // During a replay this appends empty chunks, which show the replicas that the primary is not
+  // hung.
+  if (!chunk_start_time_) chunk_start_time_ = context_.get_time();
+  if (job.replay) return;
   job.checkpoint.set_paused(encoded_.paused());
+  job.checkpoint.set_encoder_error(encoded_.encoder_error());
   job.checkpoint.set_encoder_state(job.runs_encoder ? std::move(output.state)
                                                     : encoded_.encoder_state());
   encoded_ = std::move(job.checkpoint);
   *chunk_.mutable_payload() += output.payload;
-  if (!chunk_start_time_) chunk_start_time_ = context_.get_time();
+  *chunk_.mutable_trailing_payload() += output.trailing_payload;
   if (job.has_frame) {
     ++chunk_frame_count_;
     encoded_cost_ += std::chrono::microseconds(get_config().cpu_us_per_frame());
@@ -191,8 +273,10 @@ void Primary::complete_job(codec::EncoderOutput output) {
     chunk_.set_ends_segment(true);
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
+    if (output.segment_media) *chunk_.mutable_segment_media() = std::move(*output.segment_media);
   }
-  if (chunk_.ends_segment() || chunk_.payload().size() >= kMaxChunkBytes ||
+  if (chunk_.ends_segment() ||
+      chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
       chunk_frame_count_ * Duration(1s) >= fps_ * context_.get_settings().chunk_duration) {
     append_chunk();
   }
@@ -233,22 +317,24 @@ void Primary::resume() {
   if (get_backlog() > kMaxResumeBacklog) {
     skip_to_live_edge(frame_commit_index_ + 1);
   } else {
-    read_from(encoded_.input_index() + 1);
+    read_from(log::get_resume_index(encoded_));
   }
 }
 
 void Primary::skip_to_live_edge(LogIndex next_index) {
   pause();
   skipping_ = true;
+  skipped_keyframe_index_ = 0;
   read_from(next_index);
 }
 
-void Primary::begin_generation(const pb::Record& boundary) {
+void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
   skipping_ = false;
   pb::Checkpoint checkpoint;
   checkpoint.set_generation(encoded_.generation() + 1);
-  checkpoint.set_input_index(boundary.index());
-  checkpoint.set_next_sequence(boundary.state().frames().next_sequence());
+  checkpoint.set_input_index(input_index);
+  checkpoint.set_keyframe_index(skipped_keyframe_index_);
+  checkpoint.set_next_sequence(next_sequence);
   submitted_ = encoded_ = checkpoint;
   append_chunk();
   context_.report({.name = "rendition_resumed",
@@ -274,7 +360,7 @@ Duration Primary::get_backlog() const {
 }
 
 double Primary::get_required_cores() const {
-  if (context_.get_time() - frame_commit_time_ > kOffAirTimeout) return 0;
+  if (!has_video_ || context_.get_time() - frame_commit_time_ > kOffAirTimeout) return 0;
   return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
 }
 

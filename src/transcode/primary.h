@@ -34,7 +34,8 @@ class Primary {
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
   [[nodiscard]] bool is_running() const { return reader_.has_value(); }
-  [[nodiscard]] bool is_encoding() const { return !jobs_.empty(); }
+  // False during a replay, whose growing backlog says nothing about the CPU.
+  [[nodiscard]] bool is_encoding() const { return !jobs_.empty() && !jobs_.front().replay; }
   [[nodiscard]] bool has_failed() const { return failed_; }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;
@@ -49,6 +50,8 @@ class Primary {
     pb::Checkpoint checkpoint;  // After the record, without encoder_state.
     bool runs_encoder = false;
     bool has_frame = false;
+    bool begins_session = false;
+    bool replay = false;  // The record precedes the checkpoint, and only restores the decoder.
     std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
   };
 
@@ -57,8 +60,12 @@ class Primary {
   void skip_to_live_edge(LogIndex next_index);
   void submit_jobs();
   void submit_job(pb::Record record);
-  void begin_generation(const pb::Record& boundary);
+  void submit_replay(pb::Record record);
+  void skip_record(pb::Record record);
+  void begin_generation(LogIndex input_index, Sequence next_sequence);
+  void run_encoder(codec::EncoderJob job);
   void start_encoder();
+  void record_error(std::string_view event_name, std::string error);
   void complete_job(codec::EncoderOutput output);
   void append_chunk();
   void send_checkpoint();
@@ -71,6 +78,8 @@ class Primary {
   std::optional<log::FrameReader> reader_;
   EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
   bool skipping_ = false;     // Discarding frames up to the next segment boundary.
+  LogIndex skipped_keyframe_index_ = 0;
+  bool has_video_ = true;
   bool failed_ = false;
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.

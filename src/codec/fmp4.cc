@@ -1,0 +1,170 @@
+#include "codec/fmp4.h"
+
+#include <algorithm>
+#include <initializer_list>
+#include <numeric>
+
+#include "codec/media_config.h"
+
+namespace vmesh::codec {
+namespace {
+
+constexpr std::uint32_t kVideoTrackId = 1;
+constexpr std::uint32_t kAudioTrackId = 2;
+constexpr std::uint32_t kBoxHeaderSize = 8;
+constexpr std::uint32_t kFixedPointOne = 0x10000;
+constexpr std::uint32_t kVersionOne = 1U << 24U;  // In a full box's first word, before its flags.
+constexpr std::uint32_t kSyncSampleFlags = 0x02000000;
+constexpr std::uint32_t kNonSyncSampleFlags = 0x01010000;
+
+template <int kSize>
+std::string encode_integers(std::initializer_list<std::int64_t> values) {
+  std::string bytes;
+  for (const std::int64_t value : values) {
+    for (int index = kSize - 1; index >= 0; --index) {
+      bytes += static_cast<char>(static_cast<std::uint64_t>(value) >> (8U * index));
+    }
+  }
+  return bytes;
+}
+constexpr auto encode_u8 = encode_integers<1>;
+constexpr auto encode_u16 = encode_integers<2>;
+constexpr auto encode_u32 = encode_integers<4>;
+constexpr auto encode_u64 = encode_integers<8>;
+
+std::string create_box(const char* type, const std::string& content) {
+  return encode_u32({std::ssize(content) + kBoxHeaderSize}) + type + content;
+}
+
+std::string create_identity_matrix() {
+  return encode_u32({kFixedPointOne, 0, 0, 0, kFixedPointOne, 0, 0, 0, 0x40000000});
+}
+
+std::string create_video_entry(const pb::VideoConfig& video) {
+  constexpr std::int64_t kResolution = 72 * std::int64_t{kFixedPointOne};
+  const std::string compressor_name(32, '\0');
+  return create_box(
+      "avc1", encode_u32({0, 1, 0, 0, 0, 0}) + encode_u16({video.width(), video.height()}) +
+                  encode_u32({kResolution, kResolution, 0}) + encode_u16({1}) + compressor_name +
+                  encode_u16({24, -1}) + create_box("avcC", video.avc_decoder_configuration()));
+}
+
+// An ISO/IEC 14496-1 descriptor of less than 128 bytes.
+std::string create_descriptor(std::uint8_t tag, const std::string& content) {
+  return encode_u8({tag, std::ssize(content)}) + content;
+}
+
+std::string create_audio_entry(const pb::AudioConfig& audio) {
+  const std::string decoder_config =  // MPEG-4 audio, with an unknown buffer size and bitrate.
+      create_descriptor(4, encode_u8({0x40, 0x15, 0, 0, 0}) + encode_u32({0, 0}) +
+                               create_descriptor(5, audio.audio_specific_config()));
+  const std::string stream = create_descriptor(
+      3, encode_u8({0, 0, 0}) + decoder_config + create_descriptor(6, encode_u8({2})));
+  const std::uint32_t rate = audio.sample_rate() < kFixedPointOne ? audio.sample_rate() : 0;
+  return create_box("mp4a", encode_u32({0, 1, 0, 0}) +
+                                encode_u16({audio.channel_count(), 16, 0, 0, rate, 0}) +
+                                create_box("esds", encode_u32({0}) + stream));
+}
+
+struct Track {
+  std::uint32_t id = 0;
+  std::int64_t timescale = 0;
+  std::uint32_t width = 0;
+  std::uint32_t height = 0;
+  std::string sample_entry;
+};
+
+std::string create_media_information(const Track& track) {
+  const std::string header = track.id == kVideoTrackId ? create_box("vmhd", encode_u32({1, 0, 0}))
+                                                       : create_box("smhd", encode_u32({0, 0}));
+  const std::string references =
+      create_box("dref", encode_u32({0, 1}) + create_box("url ", encode_u32({1})));
+  const std::string tables =
+      create_box("stsd", encode_u32({0, 1}) + track.sample_entry) +
+      create_box("stts", encode_u32({0, 0})) + create_box("stsc", encode_u32({0, 0})) +
+      create_box("stsz", encode_u32({0, 0, 0})) + create_box("stco", encode_u32({0, 0}));
+  return create_box("minf", header + create_box("dinf", references) + create_box("stbl", tables));
+}
+
+std::string create_track(const Track& track) {
+  constexpr std::uint32_t kEnabledInMovie = 3;
+  constexpr std::uint32_t kUndeterminedLanguage = 0x55c4;
+  const bool is_video = track.id == kVideoTrackId;
+  const std::string header = create_box(
+      "tkhd", encode_u32({kEnabledInMovie, 0, 0, track.id, 0, 0, 0, 0}) +
+                  encode_u16({0, 0, is_video ? 0 : 0x100, 0}) + create_identity_matrix() +
+                  encode_u16({track.width, 0, track.height, 0}));
+  const std::string media_header = create_box(
+      "mdhd", encode_u32({0, 0, 0, track.timescale, 0}) + encode_u16({kUndeterminedLanguage, 0}));
+  const std::string handler = create_box("hdlr", encode_u32({0, 0}) + (is_video ? "vide" : "soun") +
+                                                     encode_u32({0, 0, 0}) + encode_u8({0}));
+  return create_box("trak", header + create_box("mdia", media_header + handler +
+                                                            create_media_information(track)));
+}
+
+std::string create_track_fragment(std::uint32_t track_id, const pb::SampleTable& table,
+                                  std::int64_t data_offset) {
+  constexpr std::uint32_t kBaseIsMoofWithDefaultFlags = 0x020020;
+  constexpr std::uint32_t kOffsetDurationsAndSizes = 0x301;
+  constexpr std::uint32_t kFlagsAndCompositionOffsets = 0xc00;
+  if (table.sizes().empty()) return {};
+  const bool is_video = track_id == kVideoTrackId;
+  std::string run = encode_u32(
+      {kOffsetDurationsAndSizes | (is_video ? kVersionOne | kFlagsAndCompositionOffsets : 0),
+       table.sizes_size(), data_offset});
+  for (int index = 0; index < table.sizes_size(); ++index) {
+    run += encode_u32({table.durations(index), table.sizes(index)});
+    if (!is_video) continue;
+    const bool is_keyframe =
+        std::ranges::binary_search(table.keyframe_indexes(), static_cast<std::uint32_t>(index));
+    run += encode_u32(
+        {is_keyframe ? kSyncSampleFlags : kNonSyncSampleFlags, table.composition_offsets(index)});
+  }
+  return create_box(
+      "traf",
+      create_box("tfhd", encode_u32({kBaseIsMoofWithDefaultFlags, track_id, kSyncSampleFlags})) +
+          create_box("tfdt", encode_u32({kVersionOne}) + encode_u64({table.first_time()})) +
+          create_box("trun", run));
+}
+
+}  // namespace
+
+std::string create_initialization_segment(const pb::MediaConfig& config) {
+  std::string tracks;
+  std::string defaults;
+  const auto add_track = [&](const Track& track) {
+    tracks += create_track(track);
+    defaults += create_box("trex", encode_u32({0, track.id, 1, 0, 0, 0}));
+  };
+  if (const pb::VideoConfig& video = config.video(); config.has_video()) {
+    add_track(
+        {kVideoTrackId, kTicksPerSecond, video.width(), video.height(), create_video_entry(video)});
+  }
+  if (const pb::AudioConfig& audio = config.audio(); config.has_audio()) {
+    add_track({kAudioTrackId, audio.sample_rate(), 0, 0, create_audio_entry(audio)});
+  }
+  const std::string header = create_box(
+      "mvhd", encode_u32({0, 0, 0, kTicksPerSecond, 0, kFixedPointOne, 0x01000000, 0, 0}) +
+                  create_identity_matrix() + encode_u32({0, 0, 0, 0, 0, 0, kAudioTrackId + 1}));
+  return create_box("ftyp", "iso6" + encode_u32({0}) + "iso6mp41") +
+         create_box("moov", header + tracks + create_box("mvex", defaults));
+}
+
+std::string create_fragment_header(Sequence sequence, const pb::SampleTable& video,
+                                   const pb::SampleTable& audio) {
+  const std::int64_t video_size = get_total_size(video);
+  const auto create_moof = [&](std::int64_t data_offset) {
+    return create_box(
+        "moof", create_box("mfhd", encode_u32({0, static_cast<std::uint32_t>(sequence + 1)})) +
+                    create_track_fragment(kVideoTrackId, video, data_offset) +
+                    create_track_fragment(kAudioTrackId, audio, data_offset + video_size));
+  };
+  return create_moof(std::ssize(create_moof(0)) + kBoxHeaderSize) +
+         encode_u32({kBoxHeaderSize + video_size + get_total_size(audio)}) + "mdat";
+}
+
+std::uint32_t get_total_size(const pb::SampleTable& table) {
+  return std::accumulate(table.sizes().begin(), table.sizes().end(), std::uint32_t{0});
+}
+
+}  // namespace vmesh::codec

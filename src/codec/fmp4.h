@@ -1,0 +1,23 @@
+#pragma once
+
+// Writes fragmented MP4 (ISO/IEC 14496-12) with an H.264 track, an AAC track or both.
+
+#include <string>
+
+#include "core/ids.h"
+#include "proto/transcode.pb.h"
+
+namespace vmesh::codec {
+
+// Requires that `config` passes check_media_config. The result is served as immutable: a change of
+// its bytes needs a new version in format_initialization_name.
+[[nodiscard]] std::string create_initialization_segment(const pb::MediaConfig& config);
+
+// Returns a moof box and the header of an mdat box, whose content must be the video samples and
+// then the audio samples. A table without samples is left out.
+[[nodiscard]] std::string create_fragment_header(Sequence sequence, const pb::SampleTable& video,
+                                                 const pb::SampleTable& audio);
+
+[[nodiscard]] std::uint32_t get_total_size(const pb::SampleTable& table);
+
+}  // namespace vmesh::codec

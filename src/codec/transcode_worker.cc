@@ -1,0 +1,122 @@
+#include "codec/transcode_worker.h"
+
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <system_error>
+#include <thread>
+
+#include "core/error.h"
+
+namespace vmesh::codec {
+namespace {
+
+constexpr timeval kTimeout{.tv_sec = 3};
+constexpr std::uint32_t kMaxMessageSize = 64 << 20;
+
+// Repeats `transfer`, which is send or recv, until it has moved `size` bytes.
+template <typename Transfer>
+bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size) {
+  while (size > 0) {
+    errno = 0;
+    const ssize_t count = transfer(socket, data, size, MSG_NOSIGNAL);
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) return false;
+    data += count;
+    size -= count;
+  }
+  return true;
+}
+
+// Returns 0 or an error number. Unlike fork, posix_spawn does not stall the node's other threads
+// to copy page tables.
+int spawn_worker(std::string path, int socket, pid_t& pid) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  std::string command = "transcode";
+  const std::array<char*, 3> argv = {path.data(), command.data(), nullptr};
+  const int error = posix_spawn(&pid, path.c_str(), &actions, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
+int wait_for_exit(pid_t pid) {
+  int status = 0;
+  while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) {
+  }
+  return status;
+}
+
+}  // namespace
+
+TranscodeWorker::TranscodeWorker() {
+  const std::string path =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("vmesh-media");
+  std::array<int, 2> sockets = {-1, -1};
+  const int error = ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0
+                        ? spawn_worker(path, sockets[1], pid_)
+                        : errno;
+  ::close(sockets[1]);
+  if (error != 0) {
+    ::close(sockets[0]);
+    throw Error("worker_failed", "cannot start {}: {}", path,
+                std::generic_category().message(error));
+  }
+  socket_ = sockets[0];
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    ::setsockopt(socket_, SOL_SOCKET, option, &kTimeout, sizeof(kTimeout));
+  }
+}
+
+TranscodeWorker::~TranscodeWorker() {
+  ::close(socket_);
+  if (pid_ == 0) return;
+  ::kill(pid_, SIGKILL);
+  // This may be the thread that renews leases, and a process of low priority can be slow to exit.
+  std::thread(wait_for_exit, pid_).detach();
+}
+
+pb::TranscodeResponse TranscodeWorker::call(const pb::TranscodeRequest& request) {
+  pb::TranscodeResponse response;
+  if (write_message(socket_, request) && read_message(socket_, response)) return response;
+  if (errno == EAGAIN) {
+    throw Error("worker_failed", "vmesh-media did not answer within {} s", kTimeout.tv_sec);
+  }
+  throw Error("worker_failed", "vmesh-media {}", reap_process());
+}
+
+std::string TranscodeWorker::reap_process() {
+  ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
+  const int status = wait_for_exit(std::exchange(pid_, 0));
+  if (WIFEXITED(status)) return fmt::format("exited with status={}", WEXITSTATUS(status));
+  if (WTERMSIG(status) == SIGPROF) return "exceeded its CPU time limit for one packet";
+  const char* name = sigabbrev_np(WTERMSIG(status));
+  return fmt::format("was terminated by SIG{}", name == nullptr ? "RT" : name);
+}
+
+bool write_message(int socket, const google::protobuf::MessageLite& message) {
+  const auto size = static_cast<std::uint32_t>(message.ByteSizeLong());
+  std::string bytes(reinterpret_cast<const char*>(&size), sizeof(size));
+  return message.AppendToString(&bytes) && transfer_all(::send, socket, bytes.data(), bytes.size());
+}
+
+bool read_message(int socket, google::protobuf::MessageLite& message) {
+  std::uint32_t size = 0;
+  if (!transfer_all(::recv, socket, reinterpret_cast<char*>(&size), sizeof(size)) ||
+      size > kMaxMessageSize) {
+    return false;
+  }
+  std::string bytes(size, '\0');
+  return transfer_all(::recv, socket, bytes.data(), size) && message.ParseFromString(bytes);
+}
+
+}  // namespace vmesh::codec

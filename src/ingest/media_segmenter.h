@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "proto/log.pb.h"
+
+namespace vmesh::ingest {
+
+// The frame log's states for one frame.
+struct FrameStates {
+  // Set if the segment in progress ends before the frame, with a record that has no body.
+  std::optional<pb::FrameState> before;
+  pb::FrameState after;
+};
+
+// Validates `payload`, a serialized MediaFrame, and decides the segment boundaries around it. See
+// docs/video.md for the rules. `unix_time_ms` is used only at the first frame of a session.
+// Throws Error with code bad_message or gop_too_long.
+[[nodiscard]] FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
+                                          std::int64_t unix_time_ms);
+
+}  // namespace vmesh::ingest

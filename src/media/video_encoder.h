@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "media/picture.h"
+#include "proto/transcode.pb.h"
+
+struct x264_t;
+
+namespace vmesh::media {
+
+// Encodes one closed GOP with x264: an IDR picture, then P-pictures, without delay. All that the
+// next GOP's encoder needs is in the TranscodeState. Encoders with the same size, bitrate and
+// PictureFormat have the same parameter sets, so their output can follow one initialization
+// segment.
+class VideoEncoder {
+ public:
+  // Requires state.format. Throws Error("encoder_failed").
+  VideoEncoder(int width, int height, std::uint64_t bitrate_bps, pb::TranscodeState& state);
+  ~VideoEncoder();
+  VideoEncoder(const VideoEncoder&) = delete;
+  VideoEncoder& operator=(const VideoEncoder&) = delete;
+
+  // Returns the avcC record.
+  [[nodiscard]] std::string create_configuration();
+  // `time` is above state.last_time. Throws Error("encoder_failed").
+  [[nodiscard]] pb::VideoPacket encode(const AVFrame& picture, std::int64_t time,
+                                       pb::TranscodeState& state);
+  // Steers the next segment's rate factor towards the bitrate.
+  static void finish_segment(std::uint64_t bitrate_bps, std::uint32_t frame_duration,
+                             pb::TranscodeState& state);
+
+ private:
+  x264_t* encoder_ = nullptr;
+  double refill_bits_;  // What each frame adds to the VBV buffer.
+};
+
+}  // namespace vmesh::media

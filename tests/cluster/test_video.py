@@ -1,0 +1,278 @@
+"""H.264 channels: segment boundaries, playlists, failover and failing decoders."""
+
+import os
+import signal
+import time
+from datetime import datetime, timezone
+from pathlib import Path
+
+import pytest
+
+from support.ingest import IngestConnection, MessageType, create_frame, create_hello
+from support.video import (
+    RENDITIONS,
+    Publisher,
+    create_frames,
+    create_video_channel,
+    decode_indexes,
+    decode_pictures,
+    fetch_body,
+    fetch_playlist,
+    generate_clip,
+    join_segments,
+    probe_media,
+    run_program,
+)
+from support.viewer import fetch_definitive, get_live_url
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def channel(cluster):
+    return create_video_channel(cluster)
+
+
+@pytest.fixture
+def create_clip(tmp_path):
+    return lambda seconds, **options: generate_clip(tmp_path / "clip.mp4", seconds, **options)
+
+
+def publish_frames(cluster, channel, frames, **options):
+    Publisher(channel, cluster.nodes[0], frames, speed=4, **options).run()
+
+
+def fetch_renditions(cluster, last_sequence):
+    """Return each rendition's segments, after checking that their playlists agree."""
+    result = {
+        name: fetch_playlist(node, f"final/{name}", last_sequence)
+        for name, node in zip(RENDITIONS, cluster.nodes)
+    }
+    timelines = [[segment[:4] for segment in segments] for segments in result.values()]
+    assert timelines[0] == timelines[1] == timelines[2]
+    assert [segment.sequence for segment in result["source"]] == list(range(last_sequence + 1))
+    assert all(segment.duration_s < 2.5 for segment in result["source"])
+    return result
+
+
+def show_rendition(cluster, name):
+    return cluster.run_json_command("channel", "show", "final")["renditions"][name]
+
+
+def fetch_index(cluster):
+    return fetch_body(cluster.nodes[0], "final/index.m3u8").decode()
+
+
+def check_content(clip, segments):
+    """Each picture and audio packet is present once, at its time relative to the first picture."""
+
+    def describe(streams):
+        video_times = sorted(packet["time"] for packet in streams["video"]["packets"])
+        audio = streams["audio"]["packets"]
+        return (
+            [time - video_times[0] for time in video_times],
+            [packet["data"] for packet in audio],
+            [float(packet["time"] - video_times[0]) for packet in audio],
+        )
+
+    data = join_segments(segments)
+    actual, expected = describe(probe_media(data)), describe(clip)
+    assert decode_indexes(data) == list(range(len(expected[0])))
+    assert actual[:2] == expected[:2]
+    assert actual[2] == pytest.approx(expected[2], abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    "options, durations",
+    [
+        (dict(), [2, 2, 2, 1]),
+        (dict(b_frames=0, gop=15), [2, 2, 2, 1]),
+        (dict(fps="30000/1001", sample_rate=44100), [2.002, 2.002, 2.002, 1.001]),
+    ],
+)
+def test_aligned_source_is_listed_and_every_rendition_has_each_frame_once(
+    cluster, channel, create_clip, options, durations
+):
+    clip = create_clip(7, **options)
+    publish_frames(cluster, channel, create_frames(clip))
+    for segments in fetch_renditions(cluster, 3).values():
+        check_content(clip, segments)
+        assert [segment.duration_s for segment in segments] == durations
+        assert decode_indexes(join_segments(segments[1:2])) == list(range(60, 120))
+        dates = [datetime.fromisoformat(segment.date) for segment in segments]
+        assert (dates[3] - dates[0]).total_seconds() == pytest.approx(sum(durations[:3]))
+        assert 0 < (datetime.now(timezone.utc) - dates[0]).total_seconds() < 300
+    index = fetch_index(cluster)
+    assert "/source/playlist.m3u8" in index
+    rate = "29.970" if "fps" in options else "30.000"
+    assert f'CODECS="avc1.640014,mp4a.40.2",RESOLUTION=256x144,FRAME-RATE={rate}\n' in index
+
+
+def test_long_gop_source_is_saved_but_unlisted_and_transcoded_segments_are_independent(
+    cluster, channel, create_clip
+):
+    clip = create_clip(9, gop=250)
+    publish_frames(cluster, channel, create_frames(clip))
+    renditions = fetch_renditions(cluster, 4)
+    for segments in renditions.values():
+        check_content(clip, segments)
+    indexes = [decode_indexes(join_segments([segment])) for segment in renditions["72p"]]
+    assert sum(indexes, []) == list(range(270))
+    assert "/source/" not in fetch_index(cluster)
+    assert "segment 1 does not start with a keyframe" in cluster.run_command(
+        "channel", "show", "final"
+    )
+
+
+@pytest.mark.parametrize("gop", [60, 250])
+@pytest.mark.parametrize("rendition", ["source", "144p"])
+def test_failover_inside_a_segment_keeps_each_frame_once(
+    cluster, channel, create_clip, gop, rendition
+):
+    clip = create_clip(9, gop=gop)
+    primary = cluster.get_process(show_rendition(cluster, rendition)["primary"])
+    node = next(node for node in cluster.nodes if node != primary)
+    publisher = Publisher(channel, node, create_frames(clip)).start()
+    wait_until(lambda: publisher.sent_count >= 150, "the middle of segment 2")
+    with cluster.inject_fault("partition", [primary]):
+        publisher.join()
+        segments = fetch_playlist(node, f"final/{rendition}", 4)
+    assert show_rendition(cluster, rendition)["primary"] != primary["id"]
+    assert {segment.discontinuity_sequence for segment in segments} == {0}
+    for segments in fetch_renditions(cluster, 4).values():
+        check_content(clip, segments)
+
+
+def test_new_session_saves_the_partial_gop_and_continues_numbers_and_times(
+    cluster, channel, create_clip
+):
+    frames = create_frames(create_clip(3))
+    for session_id in (1, 2):
+        publish_frames(cluster, channel, frames, session_id=session_id)
+    for segments in fetch_renditions(cluster, 3).values():
+        assert [segment.discontinuity_sequence for segment in segments] == [0, 0, 1, 1]
+        assert [segment.date for segment in segments] == sorted({item.date for item in segments})
+        packets = probe_media(join_segments(segments))["video"]["packets"]
+        times = sorted(packet["pts"] for packet in packets)
+        assert times == list(range(times[0], times[0] + 180 * 3000, 3000))
+        assert decode_indexes(join_segments(segments)) == 2 * list(range(90))
+
+
+def test_resolution_change_gives_the_source_a_new_map_and_pads_the_others(
+    cluster, channel, create_clip
+):
+    frames = create_frames(create_clip(3)) + create_frames(create_clip(3, size="180x180"), 3)
+    publish_frames(cluster, channel, frames)
+    renditions = fetch_renditions(cluster, 3)
+    source, scaled = renditions["source"], renditions["144p"]
+    assert [segment.discontinuity_sequence for segment in source] == [0, 0, 1, 1]
+    assert probe_media(join_segments(source[:2]))["video"]["width"] == 320
+    assert probe_media(join_segments(source[2:]))["video"]["width"] == 180
+    assert probe_media(join_segments(scaled))["video"]["width"] == 256
+    assert decode_indexes(join_segments(scaled[:2])) == list(range(90))
+    assert decode_indexes(join_segments(scaled[2:]), crop=144) == list(range(90))
+    assert max(decode_pictures(join_segments(scaled[2:]), "crop=48:ih:0:0")) < 16
+
+
+@pytest.mark.parametrize(
+    "options, kind, codecs",
+    [(dict(size=None), "audio", "mp4a.40.2"), (dict(sample_rate=None), "video", "avc1.640014")],
+)
+def test_session_with_one_track_advertises_only_that_track(
+    cluster, channel, create_clip, options, kind, codecs
+):
+    clip = create_clip(5, **options)
+    publish_frames(cluster, channel, create_frames(clip))
+    for segments in fetch_renditions(cluster, 2).values():
+        streams = probe_media(join_segments(segments))
+        assert list(streams) == [kind]
+        assert len(streams[kind]["packets"]) == len(clip[kind]["packets"])
+        assert segments[1].duration_s == pytest.approx(2, abs=0.02)
+    index = fetch_index(cluster)
+    assert f'CODECS="{codecs}"' in index
+    assert ("RESOLUTION" in index) == (kind == "video")
+
+
+def test_ffmpeg_plays_the_join_url(cluster, channel, create_clip):
+    publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(11))).start()
+    fetch_playlist(cluster.nodes[1], "final/72p", 0)
+    url = get_live_url(cluster.nodes[1], "final/index.m3u8")
+    output = run_program("ffmpeg", "-v", "fatal", "-i", url, "-frames:v", 150, "-c:v", "ffv1",
+                         "-c:a", "flac", "-f", "nut", "-")
+    indexes = decode_indexes(output)
+    assert indexes == list(range(indexes[0], indexes[0] + 150))
+    publisher.join()
+
+
+def test_rendition_returns_inside_a_gop_after_a_long_pause(cluster, create_clip):
+    # 144p claims 15 cores at 30 fps, and fits into a node at 4 fps.
+    channel = create_video_channel(cluster, ladder="144p:200000:500000,72p:80000:1000")
+    frames = create_frames(create_clip(24))
+    publish_frames(cluster, channel, frames)
+    wait_until(
+        lambda: any(cluster.read_events(node["id"], "rendition_paused") for node in cluster.nodes),
+        "the pause of 144p",
+    )
+    time.sleep(3)  # Off air, the rendition needs no cores and starts to skip.
+    frames = create_frames(create_clip(6, fps="4", b_frames=0))
+    publish_frames(cluster, channel, frames, session_id=2)
+    wait_until(lambda: show_rendition(cluster, "144p")["name"] == "144p.2", "a new generation")
+    segments = fetch_playlist(cluster.nodes[0], "final/144p.2", 14)
+    assert decode_indexes(join_segments(segments)) == list(range(8, 24))
+
+
+def find_workers(node):
+    tasks = Path(f"/proc/{node['pid']}/task").glob("*/children")
+    return [int(pid) for task in tasks for pid in task.read_text().split()]
+
+
+def test_decoder_crash_is_concealed_until_the_next_keyframe_and_reported(
+    cluster, channel, create_clip
+):
+    publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(7))).start()
+    fetch_playlist(cluster.nodes[0], "final/144p", 0)
+    before = show_rendition(cluster, "144p")
+    for pid in find_workers(cluster.get_process(before["primary"])):
+        os.kill(pid, signal.SIGABRT)
+    publisher.join()
+    indexes = decode_indexes(join_segments(fetch_renditions(cluster, 3)["144p"]))
+    assert all(index in (expected, 0) for expected, index in enumerate(indexes))
+    assert indexes.count(0) > 1 and len(indexes) == 210 and indexes[180:] == list(range(180, 210))
+    after = show_rendition(cluster, "144p")
+    assert after["epoch"] == before["epoch"]
+    assert after["last_error"] == "worker_failed: vmesh-media was terminated by SIGABRT"
+
+
+def test_undecodable_gop_repeats_a_picture_and_is_reported(cluster, channel, create_clip):
+    clip = create_clip(6)
+    for packet in clip["video"]["packets"][60:120]:
+        packet["data"] = (40).to_bytes(4) + b"\x65" + bytes([0, 1] * 19) + b"\x80"
+    publish_frames(cluster, channel, create_frames(clip))
+    indexes = decode_indexes(join_segments(fetch_renditions(cluster, 2)["144p"]))
+    assert indexes == [*range(60), *[59] * 60, *range(120, 180)]
+    assert "cannot decode a packet" in show_rendition(cluster, "144p")["last_error"]
+
+
+def test_gop_over_20_s_is_refused_with_its_cause(cluster, channel, create_clip):
+    frames = create_frames(create_clip(21, fps="5", gop=1000))
+    with IngestConnection(cluster.nodes[0]) as connection:
+        connection.send_bytes(create_hello(channel, 1, codec="h264"))
+        connection.receive_until(MessageType.READY)
+        for index, frame in enumerate(frames[:102]):
+            connection.send_bytes(create_frame(index, frame.payload))
+        error = connection.receive_error()
+    assert (error["code"], error["retryable"]) == ("gop_too_long", False)
+    assert "keyframe interval" in error["message"]
+
+
+def test_wrong_codec_and_wrong_urls_get_errors(cluster, channel):
+    node = cluster.nodes[0]
+    for target, codec in ((channel, "synthetic"), (cluster.create_channel("other"), "h264")):
+        with IngestConnection(node) as connection:
+            connection.send_bytes(create_hello(target, 1, codec=codec))
+            assert connection.receive_error()["code"] == "codec_mismatch"
+    for path in ("final/72p/0.seg", "other/720p/0.m4s", "final/72p/init1-00.mp4"):
+        assert fetch_definitive(node, path).status == 404
+    error = cluster.run_command(
+        "channel", "create", "bad", "--codec", "h264", "--ladder", "hd:1000:0", expected_status=1
+    )
+    assert "expected HEIGHTp or WIDTHxHEIGHT" in error
