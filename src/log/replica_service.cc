@@ -17,6 +17,7 @@ ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered
     : context_(context),
       wal_(context),
       repair_budget_(context),
+      scrubber_(context, *this, [this](SegmentKey key) { return find_stored_key(key); }),
       unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_keys)),
       start_time_(context.get_time()),
       snapshot_time_(start_time_ + kSnapshotDelay) {
@@ -98,6 +99,7 @@ void ReplicaService::handle_segment_loaded(const SegmentLoaded& loaded) {
 void ReplicaService::handle_tick() {
   for (const auto& [channel_id, replica] : replicas_) replica->handle_tick();
   maintain_wal();
+  scrubber_.handle_tick();
   while (!unclaimed_.empty() &&
          context_.get_time() - start_time_ > context_.get_settings().retention) {
     drop_unclaimed(unclaimed_.begin()->first);
@@ -165,6 +167,21 @@ RenditionStore* ReplicaService::find_store(LogId log_id) const {
 RenditionStore* ReplicaService::find_active_store(LogId log_id) const {
   ChannelReplica* replica = find_replica(log_id.channel_id);
   return replica == nullptr || !replica->is_active() ? nullptr : replica->find_store(log_id.number);
+}
+
+std::optional<SegmentKey> ReplicaService::find_stored_key(SegmentKey lower_bound) const {
+  for (auto entry = replicas_.lower_bound(lower_bound.log_id.channel_id); entry != replicas_.end();
+       ++entry) {
+    for (LogId log_id{entry->first, kSourceLog}; RenditionStore* store = find_store(log_id);
+         ++log_id.number) {
+      if (log_id < lower_bound.log_id) continue;
+      const Sequence first = log_id == lower_bound.log_id ? lower_bound.sequence : 0;
+      if (const auto sequence = store->get_archive().find_first_from(first)) {
+        return SegmentKey{log_id, *sequence};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/channel_replica.h"
+#include "log/scrubber.h"
 
 namespace vmesh::log {
 
@@ -39,6 +40,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] ChannelReplica* find_replica(ChannelId channel_id) const;
   [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
   [[nodiscard]] RenditionStore* find_active_store(LogId log_id) const;
+  [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
   void drop_unclaimed(ChannelId channel_id);
   void maintain_wal();
   void write_snapshots();
@@ -46,6 +48,7 @@ class ReplicaService : public SavedSegments {
   Context& context_;
   WalQueue wal_;
   RepairBudget repair_budget_;
+  Scrubber scrubber_;
   Listener listener_;
   std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
   // Found on disk, for channels that the directory does not list yet.

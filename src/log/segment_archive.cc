@@ -112,6 +112,11 @@ void SegmentArchive::drop() {
   while (!pending_reads_.empty()) complete_reads(pending_reads_.begin()->first, {});
 }
 
+std::optional<Sequence> SegmentArchive::find_first_from(Sequence sequence) const {
+  const auto entry = sequences_.lower_bound(sequence);
+  return entry == sequences_.end() ? std::nullopt : std::optional(*entry);
+}
+
 bool SegmentArchive::is_synced_below(Sequence sequence) const {
   return unsynced_.empty() || unsynced_.begin()->first >= sequence;
 }

@@ -40,6 +40,8 @@ class SegmentArchive {
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] bool contains(Sequence sequence) const { return sequences_.contains(sequence); }
+  // Returns the lowest segment that is not below `sequence`.
+  [[nodiscard]] std::optional<Sequence> find_first_from(Sequence sequence) const;
   // True if every added segment below `sequence` is durable.
   [[nodiscard]] bool is_synced_below(Sequence sequence) const;
   [[nodiscard]] std::size_t get_unsynced_count() const { return unsynced_.size(); }
