@@ -32,6 +32,10 @@ class DeliveryService {
   [[nodiscard]] bool is_busy() const;
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
+  // Returns the estimated viewers that this node's replica of `log_id` supplies.
+  [[nodiscard]] std::uint32_t get_audience(LogId log_id) const {
+    return origin_.get_audience(log_id);
+  }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
   }

@@ -120,6 +120,7 @@ void JoinRouter::advance_join(std::uint64_t token) {
     if (candidate.node_id == context_.get_node_id()) {
       const pb::AdmitReply reply = admission_.admit_viewer(message.admit_request());
       if (!reply.admitted()) continue;
+      streams_.count_join(config->id());
       accept_join(token, *config, context_.get_settings().self, reply.withdrawn_count());
       return;
     }
@@ -221,13 +222,17 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
 std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
                                                std::size_t withdrawn_count) {
   std::vector<Variant> variants;
+  std::size_t source_count = 0;
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge* known = streams_.get_stream(config, number).find_live_edge();
     const pb::LiveEdge& live_edge = known != nullptr ? *known : pb::LiveEdge::default_instance();
+    // Primaries pause independently, but the ladder is only ever withdrawn from the top.
+    if (live_edge.paused()) variants.resize(source_count);
     if (live_edge.paused() || is_withdrawn(config, number, withdrawn_count)) continue;
     if (std::optional<Variant> variant = create_variant(config, number, live_edge)) {
       variants.push_back(std::move(*variant));
     }
+    if (number == kSourceLog) source_count = variants.size();
   }
   return variants;
 }

@@ -38,6 +38,11 @@ void Origin::remove_expired() {
   });
 }
 
+std::uint32_t Origin::get_audience(LogId log_id) const {
+  const auto entry = publications_.find(log_id);
+  return entry == publications_.end() ? 0 : entry->second.subscribers.get_audience();
+}
+
 void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request) {
   const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
   const Sequence next_sequence = live_edge == nullptr ? 0 : live_edge->next_sequence();

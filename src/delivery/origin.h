@@ -18,6 +18,7 @@ class Origin {
 
   void handle_request(const NodeId& source, LogId log_id, const pb::DeliveryMessage& request);
   void remove_expired();
+  [[nodiscard]] std::uint32_t get_audience(LogId log_id) const;
 
  private:
   struct Publication {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/digest.h"
 #include "delivery/messages.h"
@@ -11,6 +12,8 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kDemandDuration = 10s;
+// Viewers do not announce that they leave, so a join counts for this long on average.
+constexpr Duration kMeanSessionDuration = 600s;
 constexpr std::size_t kMaxBarrierWaiterCount = 8192;
 
 bool contradicts_window(const pb::LiveEdge& live_edge, const pb::SegmentInfo& info) {
@@ -57,6 +60,25 @@ void Stream::demand_notices() {
 void Stream::demand_segments() {
   segment_demand_time_ = context_.get_time();
   demand_notices();
+}
+
+void Stream::count_join() {
+  join_count_ = get_recent_join_count() + 1;
+  join_time_ = context_.get_time();
+}
+
+double Stream::get_recent_join_count() const {
+  const Duration age = context_.get_time() - join_time_;
+  return join_count_ * std::exp(-to_seconds(age) / to_seconds(kMeanSessionDuration));
+}
+
+void Stream::refresh_subscribers() {
+  subscribers_.remove_expired();
+  std::uint32_t audience = subscribers_.get_audience();
+  if (context_.get_time() - segment_demand_time_ < kDemandDuration) {
+    audience += static_cast<std::uint32_t>(std::max(1.0, std::round(get_recent_join_count())));
+  }
+  upstream_.set_audience(audience);
 }
 
 void Stream::handle_message(const NodeId& source, pb::Message message) {

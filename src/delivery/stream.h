@@ -33,12 +33,15 @@ class Stream {
   // Each keeps the stream subscribed for 10 s: to notices, or to notices and segments.
   void demand_notices();
   void demand_segments();
+  // Records that this node admitted a viewer of the channel.
+  void count_join();
 
   // The caller runs update afterwards.
   void handle_message(const NodeId& source, pb::Message message);
   // Runs timers and answers other nodes. Returns the fetches that finished since the last call.
   [[nodiscard]] std::vector<FetchResult> update();
-  void remove_expired_subscribers() { subscribers_.remove_expired(); }
+  // Removes lapsed subscribers, and updates the audience that this node reports.
+  void refresh_subscribers();
 
   [[nodiscard]] LogId get_log_id() const { return log_id_; }
   // Returns null before the first notice.
@@ -76,6 +79,7 @@ class Stream {
   void answer_barrier_waiters();
   [[nodiscard]] bool is_upstream(const NodeId& source, std::uint64_t token) const;
   [[nodiscard]] bool needs_segments() const;
+  [[nodiscard]] double get_recent_join_count() const;
 
   Context& context_;
   SegmentCache& cache_;
@@ -90,6 +94,8 @@ class Stream {
   std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
   MonotonicTime notice_demand_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
+  double join_count_ = 0;  // Decays from join_time_ on.
+  MonotonicTime join_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::delivery

@@ -29,6 +29,7 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
   if (subscriber.token != request.token()) subscriber.first_push_sequence.reset();
   subscriber.token = request.token();
   subscriber.renewal_time = context_.get_time();
+  subscriber.audience = request.audience();
   set_push(subscriber, request.push());
 
   pb::DeliveryMessage message = create_notice(subscriber, live_edge);
@@ -80,6 +81,12 @@ bool SubscriberTable::is_pushed(const NodeId& node_id, Sequence sequence) const 
   if (entry == subscribers_.end()) return false;
   const std::optional<Sequence>& first_sequence = entry->second.first_push_sequence;
   return first_sequence && *first_sequence <= sequence;
+}
+
+std::uint32_t SubscriberTable::get_audience() const {
+  std::uint32_t audience = 0;
+  for (const auto& [node_id, subscriber] : subscribers_) audience += subscriber.audience;
+  return audience;
 }
 
 pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,

@@ -28,6 +28,8 @@ class SubscriberTable {
 
   [[nodiscard]] bool is_pushed(const NodeId& node_id, Sequence sequence) const;
   [[nodiscard]] bool has_push_subscriber() const { return push_count_ > 0; }
+  // Returns the sum of the audiences that the push subscribers reported.
+  [[nodiscard]] std::uint32_t get_audience() const;
   [[nodiscard]] bool is_empty() const { return subscribers_.empty(); }
 
  private:
@@ -35,6 +37,7 @@ class SubscriberTable {
     std::uint64_t token = 0;
     MonotonicTime renewal_time;
     bool push = false;
+    std::uint32_t audience = 0;
     std::optional<Sequence> first_push_sequence;  // Empty without `push` or a live edge.
   };
 

@@ -168,6 +168,7 @@ void Upstream::send_subscribe(Link& link, bool push) {
   request.mutable_subscribe()->set_token(link.token);
   request.mutable_subscribe()->set_next_log_index(next_log_index_);
   request.mutable_subscribe()->set_push(push);
+  if (push) request.mutable_subscribe()->set_audience(audience_);
   send_request(link, std::move(request));
 }
 

@@ -37,6 +37,8 @@ class Upstream {
   void set_route(const Route& route);
   // Records that this node's live edge advanced, from any source.
   void set_next_log_index(LogIndex next_log_index);
+  // Sets the audience that later push subscriptions report.
+  void set_audience(std::uint32_t audience) { audience_ = audience; }
   // Requires that find_link(notice.token()) is not null.
   void handle_notice(const pb::Notice& notice);
   // Sends the subscription requests that are due. `push` asks one source for segments.
@@ -70,6 +72,7 @@ class Upstream {
   Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
   std::vector<Link> links_;
   LogIndex next_log_index_ = 0;
+  std::uint32_t audience_ = 0;
   bool using_fallback_ = false;
 };
 

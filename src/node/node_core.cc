@@ -113,7 +113,7 @@ class NodeCore::Services {
     if (message.has_control()) {
       agent_.handle_message(source, message);
     } else if (message.log().has_heartbeat()) {
-      replicas_.handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
+      handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
     } else if (message.log().has_heartbeat_reply()) {
       handle_heartbeat_reply(source, message.log().heartbeat_reply());
     } else if (message.channel_id() == 0 && !message.has_config()) {
@@ -139,6 +139,13 @@ class NodeCore::Services {
       default:
         return replicas_.handle_message(source, std::move(message));
     }
+  }
+
+  void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
+    for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
+      lease.set_audience(delivery_.get_audience({lease.channel_id(), lease.log_number()}));
+    }
+    replicas_.handle_heartbeat(source, std::move(heartbeat));
   }
 
   void handle_heartbeat_reply(const NodeId& source, const pb::Heartbeat& reply) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/channel.h"
 
@@ -49,14 +50,17 @@ bool CpuGovernor::is_pausable(LogId log_id) const {
   return log_id.number != kSourceLog && log_id.number + 1 != get_log_count(config);
 }
 
-// Returns the primaries in the order in which they are shed: from the top of the ladder.
+// Returns the primaries in the order in which they are shed: from the top of the ladder, and within
+// a level the least watched first.
 std::vector<LogId> CpuGovernor::rank_primaries() const {
   std::vector<LogId> log_ids;
   for (const auto& [log_id, transcoder] : transcoders_) {
     if (transcoder.find_primary() != nullptr) log_ids.push_back(log_id);
   }
-  std::ranges::stable_sort(
-      log_ids, {}, [&](LogId log_id) { return std::pair(!is_pausable(log_id), log_id.number); });
+  std::ranges::stable_sort(log_ids, {}, [&](LogId log_id) {
+    return std::tuple(!is_pausable(log_id), log_id.number,
+                      transcoders_.at(log_id).find_primary()->get_audience());
+  });
   return log_ids;
 }
 

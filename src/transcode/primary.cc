@@ -98,6 +98,10 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
 void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                                      const pb::Heartbeat::Lease& lease) {
   writer_.handle_heartbeat_reply(source, send_time, lease);
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  audiences_[source] = lease.audience();
+  std::erase_if(audiences_,
+                [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
   if (lease.frame_commit_index() > frame_commit_index_) {
     frame_commit_index_ = lease.frame_commit_index();
     frame_commit_time_ = context_.get_time();
@@ -357,6 +361,12 @@ Duration Primary::get_backlog() const {
   const LogIndex frame_count =
       frame_commit_index_ - std::min(frame_commit_index_, encoded_.input_index());
   return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
+}
+
+std::uint64_t Primary::get_audience() const {
+  std::uint64_t audience = 0;
+  for (const auto& [replica, count] : audiences_) audience += count;
+  return audience;
 }
 
 double Primary::get_required_cores() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "core/inputs.h"
@@ -41,6 +42,8 @@ class Primary {
   [[nodiscard]] Duration get_backlog() const;
   // Cores that encoding in real time takes. 0 while no frames arrive.
   [[nodiscard]] double get_required_cores() const;
+  // Estimated viewers, as the current replicas last reported them.
+  [[nodiscard]] std::uint64_t get_audience() const;
   // CPU time of all frames encoded so far, at the configured cost.
   [[nodiscard]] Duration get_encoded_cost() const { return encoded_cost_; }
 
@@ -93,6 +96,7 @@ class Primary {
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;
   Duration encoded_cost_{};
+  std::map<NodeId, std::uint32_t> audiences_;  // By replica.
   std::string test_segment_body_;  // Only under the zombie_primary defect.
 };
 

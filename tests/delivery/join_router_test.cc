@@ -43,6 +43,39 @@ TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
   EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
 }
 
+TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
+  const auto get_audience = [&] {
+    std::uint32_t audience = 0;
+    for (const NodeId& replica : network.config.membership().replicas()) {
+      audience += network.get_node(replica).service.get_audience(kLogId);
+    }
+    return audience;
+  };
+  network.save_segments();
+  for (int index = 0; index < 3; ++index) network.join_channel(kEdge);  // Packed onto a relay.
+  for (int index = 0; index < 20; ++index) network.join_channel(kEdge);
+  network.get_playlist(kEdge);
+  network.get_playlist("c1-n2");  // A viewer that changed node counts without a join.
+  network.run_for(4s);
+  EXPECT_EQ(get_audience(), 21U);
+  network.run_for(20s);
+  EXPECT_EQ(get_audience(), 0U);
+}
+
+TEST(JoinOrderTest, OmitsTranscodedRenditionsAboveAPausedOne) {
+  TestNetwork network(4, 3);
+  for (const char* name : {"240p", "144p"}) network.config.add_renditions()->set_name(name);
+  network.update_config();
+  for (const NodeId& replica : network.config.membership().replicas()) {
+    network.get_node(replica).replica.paused_log_number = kLogId.number + 2;  // 240p.
+  }
+  const TimedResponse response = network.join_channel(kEdge);
+  for (const char* name : {"/source/", "/144p/"}) EXPECT_THAT(*response.body, HasSubstr(name));
+  for (const char* name : {"/720p/", "/360p/", "/240p/"}) {
+    EXPECT_THAT(*response.body, Not(HasSubstr(name)));
+  }
+}
+
 TEST_F(JoinRouterTest, ServesHotChannelAtEntryNode) {
   for (int index = 0; index < 4; ++index) network.join_channel(kEdge);
   const TimedResponse response = network.join_channel(kEdge);

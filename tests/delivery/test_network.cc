@@ -35,6 +35,12 @@ pb::ChannelConfig create_config() {
 
 const pb::LiveEdge* FakeReplica::find_live_edge(LogId log_id) const {
   if (!active) return nullptr;
+  static const pb::LiveEdge kPausedLiveEdge = [] {
+    pb::LiveEdge live_edge;
+    live_edge.set_paused(true);
+    return live_edge;
+  }();
+  if (log_id.number == paused_log_number) return &kPausedLiveEdge;
   return log_id == kLogId ? &live_edge_ : &pb::LiveEdge::default_instance();
 }
 

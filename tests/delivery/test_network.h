@@ -28,6 +28,7 @@ class FakeReplica : public log::SavedSegments {
   void commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
 
   bool active = false;
+  std::optional<LogNumber> paused_log_number;  // One of the empty renditions.
   Sequence retention_floor = 0;
   std::map<Sequence, SegmentPointer> segments;
 
