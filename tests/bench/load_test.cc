@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "host_health.h"
 #include "playback.h"
 #include "playlist.h"
 #include "reference_codec.h"
@@ -25,6 +26,17 @@ std::string format_digest(const std::string& body) {
   const std::string digest = compute_sha256(body);
   return fmt::format("{:02x}",
                      fmt::join(std::vector<unsigned char>(digest.begin(), digest.end()), ""));
+}
+
+TEST(HostHealthTest, WithdrawsHostFromTenSecondsOfSilenceUntilItAnswers) {
+  HostHealth health;
+  health.record_attempt("a", 1);
+  health.record_attempt("a", 9);
+  EXPECT_FALSE(health.is_withdrawn("a", 10.9));
+  EXPECT_TRUE(health.is_withdrawn("a", 11));
+  EXPECT_FALSE(health.is_withdrawn("b", 11));
+  health.record_answer("a");
+  EXPECT_FALSE(health.is_withdrawn("a", 12));
 }
 
 TEST(ReferenceCodecTest, MatchesTestVectors) {

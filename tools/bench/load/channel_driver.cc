@@ -41,7 +41,7 @@ void ChannelDriver::finish() {
 void ChannelDriver::request_offer() {
   const std::string& query = probes_.back().get_query();
   offer_client_.fetch(
-      {.url = create_channel_url(context_.draw_node(), channel_, "index.m3u8", query),
+      {.url = create_channel_url(context_.draw_any_node(), channel_, "index.m3u8", query),
        .timeout = kJoinTimeout},
       [this](HttpResponse& response) { handle_offer(response); });
 }

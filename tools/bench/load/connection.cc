@@ -12,6 +12,7 @@
 #include <array>
 #include <system_error>
 #include <unordered_map>
+#include <utility>
 
 namespace vmesh::bench {
 namespace {
@@ -77,6 +78,8 @@ void Connection::open(const Endpoint& endpoint) {
       errno == EADDRNOTAVAIL) {
     throw std::system_error(errno, std::system_category(), "connect to " + endpoint.host);
   }
+  unanswered_host_ = endpoint.host;
+  loop_.get_host_health().record_attempt(endpoint.host, loop_.get_time());
   update_events();
 }
 
@@ -134,6 +137,9 @@ void Connection::receive() {
     close();
     listener_.handle_close();
     return;
+  }
+  if (!unanswered_host_.empty()) {
+    loop_.get_host_health().record_answer(std::exchange(unanswered_host_, {}));
   }
   if (receive_bytes_per_second_ > 0) {
     throttle_timer_.schedule_after(static_cast<double>(size) / receive_bytes_per_second_);

@@ -57,6 +57,7 @@ class Connection : private EventHandler {
   int abandoned_descriptor_ = -1;
   std::uint32_t events_ = 0;
   std::string unsent_;
+  std::string unanswered_host_;  // Empty once the peer has sent data.
 };
 
 }  // namespace vmesh::bench

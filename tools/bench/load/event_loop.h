@@ -8,6 +8,8 @@
 #include <map>
 #include <random>
 
+#include "host_health.h"
+
 namespace vmesh::bench {
 
 // Durations, and instants counted from the start of load.
@@ -65,6 +67,8 @@ class EventLoop {
 
   [[nodiscard]] Seconds get_time() const;
   void run_until(Seconds end_time);
+  // Shared by all connections of this loop.
+  [[nodiscard]] HostHealth& get_host_health() { return host_health_; }
 
   // Changes the epoll events of `descriptor` from `old_events` to `new_events`; 0 is unregistered.
   void update_events(int descriptor, std::uint32_t old_events, std::uint32_t new_events,
@@ -84,6 +88,7 @@ class EventLoop {
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
   Histogram lateness_;
   std::mt19937_64 random_;
+  HostHealth host_health_;
 };
 
 }  // namespace vmesh::bench
