@@ -5,6 +5,7 @@ import json
 import os
 import re
 import subprocess
+from pathlib import Path
 from typing import NamedTuple
 
 from support.viewer import fetch_url
@@ -115,6 +116,25 @@ class Cluster:
 
         return wait_until(find_holder, f"a holder of role={role} in channel {channel.name}")
 
+    def get_replicas(self, channel):
+        state = self.run_json_command("channel", "show", channel.name)
+        return [self.get_process(node_id) for node_id in state["replicas"]]
+
+    def wait_for_active_replicas(self, channel):
+        def are_active():
+            states = self.run_json_command("channel", "show", channel.name)["replica_states"]
+            return all(state.get("state") == "active" for state in states.values())
+
+        wait_until(are_active, f"three active replicas of channel {channel.name}")
+
+    def read_segment_files(self, node):
+        """Map the name of each segment file of `node` to its bytes."""
+        files = {}
+        for path in Path(node["data_directory"]).glob("segments/*.seg"):
+            with contextlib.suppress(FileNotFoundError):
+                files[path.name] = path.read_bytes()
+        return files
+
     def read_events(self, process_id, event):
         lines = (self.directory / process_id / "log.jsonl").read_text().split("\n")[:-1]
         return [entry for entry in map(json.loads, lines) if entry.get("event") == event]
@@ -125,6 +145,19 @@ class Cluster:
         assert response.status == 200
         pattern = rf'^vmesh_events_total{{.*event="{event}".*}} (\S+)'
         return sum(map(float, re.findall(pattern, response.body.decode(), re.MULTILINE)))
+
+    @contextlib.contextmanager
+    def emulate_faults(self, nodes, **faults):
+        """Apply `faults`, the body of POST /v1/faults, to `nodes` inside the block."""
+
+        def post_faults(body):
+            for node in nodes:
+                url = f"http://{node['host']}:{node['admin_port']}/v1/faults"
+                assert fetch_url(url, "POST", json.dumps(body)).status == 200
+
+        post_faults(faults)
+        yield
+        post_faults({})
 
     @contextlib.contextmanager
     def inject_fault(self, fault, processes):
