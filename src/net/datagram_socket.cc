@@ -3,6 +3,7 @@
 #include <array>
 
 #include "core/error.h"
+#include "net/traffic_class.h"
 
 namespace vmesh::net {
 
@@ -16,6 +17,7 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, const Endpoint& loc
   try {
     socket_ = std::make_shared<udp::socket>(io_context, local_endpoint);
     socket_->non_blocking(true);
+    mark_priority_traffic(socket_->native_handle());
     socket_->set_option(udp::socket::receive_buffer_size(kReceiveBufferSize));
   } catch (const boost::system::system_error& error) {
     throw Error("listen_failed", "cannot bind UDP host={}, port={}: {}",

@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "net/traffic_class.h"
+
 namespace vmesh::net {
 namespace {
 
@@ -56,6 +58,7 @@ TcpDialer::Socket TcpDialer::open_socket() const {
   auto socket = std::make_shared<tcp::socket>(io_context_, remote_endpoint_.protocol());
   socket->non_blocking(true);
   socket->set_option(tcp::no_delay(true));
+  mark_priority_traffic(socket->native_handle());
   set_integer_option(*socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
   if (!local_address_.is_unspecified()) {
     // Defers the choice of a port to connect, so that different destinations can share one.

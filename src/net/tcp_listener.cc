@@ -6,6 +6,7 @@
 
 #include "core/error.h"
 #include "core/time.h"
+#include "net/traffic_class.h"
 
 namespace vmesh::net {
 namespace {
@@ -49,7 +50,9 @@ TcpListener::TcpListener(asio::io_context& io_context, const std::string& host, 
                          SocketHandler socket_handler)
     : acceptor_(open_acceptor(io_context, host, port)),
       retry_timer_(io_context),
-      socket_handler_(std::move(socket_handler)) {}
+      socket_handler_(std::move(socket_handler)) {
+  mark_priority_traffic(acceptor_.native_handle());
+}
 
 void TcpListener::set_accepting(bool accepting) {
   accepting_ = accepting;

@@ -26,6 +26,7 @@ def create_parser() -> argparse.ArgumentParser:
     run = commands.add_parser("run", help="run a scenario, and write its history and report")
     run.add_argument("scenario", type=Path)
     run.add_argument("--out", type=Path, required=True, help="output directory")
+    run.add_argument("--fifo-uplinks", action="store_true", help="capped uplinks ignore the DSCP")
     hosts = run.add_argument_group("platform multi_host")
     hosts.add_argument("--cluster", type=Path, help="cluster.json of the existing cluster")
     hosts.add_argument("--shard-index", type=int, default=0, help="this generator host's number")
@@ -70,7 +71,14 @@ def create_run_options(arguments: argparse.Namespace, scenario: Json) -> RunOpti
     for name in ("history", "logs", "scenario.json"):
         if (output / name).exists() and not is_earlier_run:
             raise BenchError(f"--out={output} holds {name}, which is not from an earlier run")
-    return RunOptions(output, program_directory, arguments.cluster, shard, arguments.start_time)
+    return RunOptions(
+        output,
+        program_directory,
+        arguments.cluster,
+        shard,
+        arguments.start_time,
+        arguments.fifo_uplinks,
+    )
 
 
 def check_directories(directories: list[Path]) -> int:

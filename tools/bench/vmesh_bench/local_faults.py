@@ -44,8 +44,10 @@ def flip_bits(data_directory: Path, bit_count: int, generator: random.Random) ->
 class LocalFaults:
     """Each inject_KIND method is a generator: it applies the fault, yields, and undoes it."""
 
-    def __init__(self, local: LocalCluster, scenario: Json, recorder: Recorder) -> None:
-        self.network = Network(local.cluster.processes.values(), recorder)
+    def __init__(
+        self, local: LocalCluster, scenario: Json, recorder: Recorder, has_fifo_uplinks: bool
+    ) -> None:
+        self.network = Network(local.cluster.processes.values(), recorder, has_fifo_uplinks)
         self._local, self._cluster = local, local.cluster
         self._scenario, self._recorder = scenario, recorder
         self._lock = threading.Lock()

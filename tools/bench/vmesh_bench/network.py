@@ -11,6 +11,7 @@ from .recorder import Recorder
 # No fault applies to the runner's admin requests.
 RUNNER_ADDRESS = "127.250.0.1"
 UNLIMITED_MBPS = 400_000
+MARKED_PRIORITY, DEFAULT_PRIORITY = 1, 2
 
 
 def format_set(hosts: Iterable[str]) -> str:
@@ -24,8 +25,9 @@ def format_loss(loss_pct: float) -> str:
 class Network:
     """Thread-safe. Each change replaces the whole rule set atomically."""
 
-    def __init__(self, processes: Iterable[Json], recorder: Recorder) -> None:
-        self._processes = list(processes)
+    def __init__(self, processes: Iterable[Json], recorder: Recorder, is_fifo: bool) -> None:
+        """With `is_fifo`, a capped uplink ignores the DSCP of its packets."""
+        self._processes, self._is_fifo = list(processes), is_fifo
         self._recorder = recorder
         self._lock = threading.Lock()
         self._rules: dict[str, list[str]] = {}
@@ -83,11 +85,13 @@ class Network:
         return lowest
 
     def _update_classes(self, hosts: set[str]) -> None:
-        """Give each of `hosts` an HTB class, which is a token bucket with its own queue."""
+        """Give each of `hosts` a token bucket, with a queue for marked packets and one for others."""
         if self._has_htb is None:
             try:
                 run_command("tc qdisc add dev lo root handle 1: htb direct_qlen 100000".split())
                 self._has_htb = True
+                queue = "one FIFO queue" if self._is_fifo else "priority for packets with a DSCP"
+                self._recorder.record_emulation(f"uplink rate: an HTB token bucket with {queue}")
             except BenchError:
                 self._has_htb = False
                 self._recorder.record_emulation("uplink rate: an nftables policer, with no queue")
@@ -95,14 +99,25 @@ class Network:
             return
         rates, lines = self._get_rates(), []
         for host in sorted(hosts):
-            number = self._class_numbers.setdefault(host, len(self._class_numbers) + 1)
+            number = self._class_numbers.setdefault(host, 3 * len(self._class_numbers) + 1)
             kbps = max(8, round(rates.get(host, UNLIMITED_MBPS) * 1e3))
             burst = min(max(kbps * 125 // 200, 70_000), 1 << 24)  # 5 ms, and one whole packet.
+            ceiling = f"ceil {kbps}kbit cburst {burst} quantum 65536"
             lines.append(
                 f"class replace dev lo parent 1: classid 1:{number:x} htb rate {kbps}kbit "
-                f"burst {burst} cburst {burst} quantum 65536\n"
+                f"burst {burst} {ceiling}\n"
             )
+            # The queues have next to no rate of their own, and borrow in order of priority.
+            lines += [
+                f"class replace dev lo parent 1:{number:x} classid 1:{number + priority:x} htb "
+                f"rate 8kbit burst 1600 prio {priority} {ceiling}\n"
+                for priority in (MARKED_PRIORITY, DEFAULT_PRIORITY)
+            ]
         run_command(["tc", "-batch", "-"], "".join(lines))
+
+    def _format_classifier(self, hosts: Iterable[str], priority: int) -> str:
+        classes = (f"{host} : 1:{self._class_numbers[host] + priority:x}" for host in hosts)
+        return f"meta priority set ip saddr map {format_set(classes)}"
 
     def _format_ruleset(self) -> str:
         # Dropping on input hides the drop from the sender; on output, send() would fail.
@@ -111,8 +126,10 @@ class Network:
         output_rules = [f"ip daddr {RUNNER_ADDRESS} accept"]
         rates = self._get_rates()
         if rates and self._has_htb:
-            classes = format_set(f"{host} : 1:{self._class_numbers[host]:x}" for host in rates)
-            output_rules.append(f"meta priority set ip saddr map {classes}")
+            output_rules.append(self._format_classifier(rates, DEFAULT_PRIORITY))
+            if not self._is_fifo:
+                classifier = self._format_classifier(rates, MARKED_PRIORITY)
+                output_rules.append(f"ip dscp != 0 {classifier}")
         else:
             input_rules += [
                 f"ip saddr {host} limit rate over {round(mbps * 125_000)} bytes/second drop"

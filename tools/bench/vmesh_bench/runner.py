@@ -36,9 +36,10 @@ MAX_KEPT_LOG_BYTES = 256 << 20
 class RunOptions:
     output_directory: Path
     program_directory: Path  # Holds vmesh and vmesh-load.
-    manifest_path: Path | None = None  # multi_host only, as are the rest.
+    manifest_path: Path | None = None  # multi_host only, as are the next two.
     shard: Shard = Shard()
     start_unix_s: float | None = None
+    has_fifo_uplinks: bool = False  # single_machine only.
 
 
 def describe_hardware() -> Json:
@@ -110,7 +111,9 @@ class Runner:
         self._local = local
         try:
             local.start(self._scenario)
-            self._local_faults = LocalFaults(local, self._scenario, self._recorder)
+            self._local_faults = LocalFaults(
+                local, self._scenario, self._recorder, self._options.has_fifo_uplinks
+            )
             self._local_faults.apply_topology()
             yield local.cluster
         finally:
