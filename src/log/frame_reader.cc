@@ -28,7 +28,9 @@ FrameReader::FrameReader(Context& context, LogId reader_log, LogIndex next_index
 }
 
 void FrameReader::handle_reply(pb::ReadReply reply) {
-  if (reply.trimmed_index() == next_index_) restart_index_ = reply.commit_index() + 1;
+  if (reply.trimmed_index() == next_index_) {
+    restart_index_ = std::max(reply.commit_index(), next_index_ + 1);
+  }
   for (pb::Record& record : *reply.mutable_records()) {
     if (record.index() < next_index_) continue;
     if (record.index() > next_index_) {

@@ -319,7 +319,8 @@ void Primary::pause() {
 
 void Primary::resume() {
   if (get_backlog() > kMaxResumeBacklog) {
-    skip_to_live_edge(frame_commit_index_ + 1);
+    // After a broadcast, the last record is the only boundary that will arrive.
+    skip_to_live_edge(frame_commit_index_);
   } else {
     read_from(log::get_resume_index(encoded_));
   }

@@ -97,7 +97,7 @@ class Primary {
   std::uint32_t fps_;
   Duration encoded_cost_{};
   std::map<NodeId, std::uint32_t> audiences_;  // By replica.
-  std::string test_segment_body_;  // Only under the zombie_primary defect.
+  std::string test_segment_body_;              // Only under the zombie_primary defect.
 };
 
 }  // namespace vmesh::transcode

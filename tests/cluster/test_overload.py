@@ -1,0 +1,42 @@
+"""More channels than the encoders have CPU budget for."""
+
+import re
+
+from support.ingest import Broadcaster
+from support.viewer import fetch_definitive
+from support.waiting import wait_until
+
+
+def list_offered_renditions(node, channel):
+    playlist = fetch_definitive(node, f"{channel.name}/index.m3u8").body.decode()
+    return set(re.findall(rf"/live/{channel.name}/([^/.]+)", playlist))
+
+
+def test_unwatched_channels_lose_their_top_rendition_and_regain_it(
+    unstarted_cluster, create_stream
+):
+    # A transcoded rendition needs 0.015 cores, so three nodes carry 15 of the 18.
+    cluster = unstarted_cluster.start("--node-option", "cores=0.08", cabinet_sizes="1,1,1")
+    node = cluster.nodes[0]
+    watched = create_stream("watched")
+    channels = [cluster.create_channel(f"unwatched-{index}") for index in range(8)]
+    broadcaster = watched.start_broadcaster()
+    watched.wait_for_progress(segment_count=2)
+
+    others = [Broadcaster(channel, cluster.nodes).start() for channel in channels]
+    watched.wait_for_progress(segment_count=3)
+    offers = [list_offered_renditions(node, channel) for channel in channels]
+    assert offers.count({"source", "360p"}) >= 3
+    assert all(offer >= {"source", "360p"} for offer in offers)
+    for other in others:
+        other.finish()
+
+    wait_until(
+        lambda: all("720p" in list_offered_renditions(node, channel) for channel in channels),
+        "720p in every channel",
+    )
+    broadcaster.finish()
+    watched.verify()
+    events = [cluster.read_events(item["id"], "rendition_paused") for item in cluster.nodes]
+    paused_channels = {event["channel"] for items in events for event in items}
+    assert paused_channels and "watched" not in paused_channels
