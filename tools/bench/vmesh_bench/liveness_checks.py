@@ -17,6 +17,7 @@ CATCH_UP_S = 10
 NORMAL_DELAY_S = 1
 SHEDDING_THRESHOLD = 0.7
 OVERLOAD_RETURN_S = 15
+MAX_INITIAL_BUFFER_S = 3 * SEGMENT_S
 STATUS_TIMEOUT, STATUS_CLOSED = -1, 0
 
 
@@ -182,14 +183,24 @@ def estimate_utilization(timeline: Timeline, second: int, viewer_bps: float) -> 
     return max(cpu_demand, (viewer_bps + media_bps) / capacity_bps) / node_count
 
 
+def get_initial_buffer_s(group: Json) -> float:
+    """Return a lower bound of the media that a viewer of `group` fetches when it joins."""
+    return float(min(group["behind_live_s"][0], MAX_INITIAL_BUFFER_S))
+
+
 def check_shedding(timeline: Timeline) -> Violations:
     """P15: nothing is refused or withdrawn below 70% of capacity, or 15 s after overload."""
     history, scenario = timeline.history, timeline.history.scenario
     bitrates = {item["group"]: get_mean_bitrate_bps(scenario, item) for item in scenario["viewers"]}
-    demand_bps: dict[int, float] = defaultdict(float)
+    viewer_counts: dict[tuple[int, str], float] = defaultdict(float)
     for record in history["interval"]:
         for group, experience in record["groups"].items():
-            demand_bps[round(record["time_s"])] += experience["viewer_count"] * bitrates[group]
+            viewer_counts[round(record["time_s"]), group] += experience["viewer_count"]
+    buffers_s = {item["group"]: get_initial_buffer_s(item) for item in scenario["viewers"]}
+    demand_bps: dict[int, float] = defaultdict(float)
+    for (second, group), count in viewer_counts.items():
+        arrival_count = max(0, count - viewer_counts.get((second - 1, group), 0))
+        demand_bps[second] += (count + arrival_count * buffers_s[group]) * bitrates[group]
     # These faults reduce capacity by an amount that the estimate does not model.
     kinds = ("cpu_limit", "degrade_link", "disk")
     busy = [(item.onset_s, item.end_s) for item in timeline.faults if item.record["kind"] in kinds]

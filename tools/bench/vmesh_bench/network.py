@@ -85,7 +85,7 @@ class Network:
         return lowest
 
     def _update_classes(self, hosts: set[str]) -> None:
-        """Give each of `hosts` a token bucket, with a queue for marked packets and one for others."""
+        """Give each of `hosts` a token bucket, with queues for marked and unmarked packets."""
         if self._has_htb is None:
             try:
                 run_command("tc qdisc add dev lo root handle 1: htb direct_qlen 100000".split())
