@@ -43,6 +43,7 @@ struct EncoderJob {
   pb::MediaState media;   // After `frame`, or else after the previous frame.
   // `frame` precedes EncoderParameters::state. It restores the decoder, and has no output.
   bool replay = false;
+  bool has_backlog = false;  // The encoder may use more threads.
 };
 
 // The body of a segment is its last job's `segment_prefix`, then every job's `payload`, then every

@@ -103,6 +103,7 @@ class H264Encoder final : public Encoder {
     if (frame.has_video()) request.mutable_packet()->Swap(frame.mutable_video());
     request.set_frame_duration(clamp_duration(job.media.end_time() - job.media.frame_time()));
     request.set_replay(job.replay);
+    request.set_has_backlog(job.has_backlog);
     request.set_conceal(state_.has_failure_time());
     request.set_ends_segment(job.ends_segment);
 

@@ -21,8 +21,9 @@ constexpr double kMaxRateFactor = 48;
 // Six steps of the rate factor halve the bitrate. Half of that correction does not oscillate.
 constexpr double kFirstRateGain = 6;
 constexpr double kRateGain = 3;
-// One thread encodes this many pixels per second with room to work off a backlog.
+// One thread decodes 1080p30, and scales and encodes this many pixels per second.
 constexpr double kPixelRatePerThread = 1280 * 720 * 32;
+constexpr double kAcceleration = 3;
 constexpr double kMaxThreadCount = 8;
 
 double get_frame_seconds(const pb::TranscodeState& state) {
@@ -58,9 +59,10 @@ std::string encode_parameter_set(const x264_nal_t& unit) {
 
 }  // namespace
 
-VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps,
+VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, bool accelerated,
                            pb::TranscodeState& state)
-    : refill_bits_(codec::kMaxRateRatio * static_cast<double>(bitrate_bps) *
+    : accelerated_(accelerated),
+      refill_bits_(codec::kMaxRateRatio * static_cast<double>(bitrate_bps) *
                    get_frame_seconds(state)) {
   if (state.rate_factor() == 0) state.set_rate_factor(kInitialRateFactor);
   const double fps = static_cast<double>(kTicksPerSecond) / state.format().frame_duration();
@@ -71,8 +73,9 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps,
   parameters.i_width = width;
   parameters.i_height = height;
   set_format(parameters, state.format());
-  parameters.i_threads = static_cast<int>(
-      std::min(std::ceil(width * height * fps / kPixelRatePerThread), kMaxThreadCount));
+  parameters.i_threads = static_cast<int>(std::min(
+      std::ceil((accelerated ? kAcceleration : 1) * width * height * fps / kPixelRatePerThread),
+      kMaxThreadCount));
   parameters.i_level_idc =
       select_level(parameters, fps, codec::kMaxRateRatio * static_cast<double>(bitrate_bps) / 1000);
   parameters.i_keyint_max = X264_KEYINT_MAX_INFINITE;
@@ -125,6 +128,7 @@ pb::VideoPacket VideoEncoder::encode(const AVFrame& picture, std::int64_t time,
 
   if (state.segment_frame_count() == 0) state.set_segment_start_time(time);
   state.set_last_time(time);
+  state.set_rate_factor_sum(state.rate_factor_sum() + output.prop.f_crf_avg);
   state.set_segment_frame_count(state.segment_frame_count() + 1);
   state.set_segment_byte_count(state.segment_byte_count() + size);
   state.set_buffer_deficit_bits(
@@ -145,14 +149,17 @@ void VideoEncoder::finish_segment(std::uint64_t bitrate_bps, std::uint32_t frame
                               kTicksPerSecond / static_cast<double>(duration);
     const double correction = (state.rate_factor_settled() ? kRateGain : kFirstRateGain) *
                               std::log2(actual_bps / static_cast<double>(bitrate_bps));
+    // While the VBV binds, the bitrate belongs to a higher rate factor than the configured one.
+    const double effective_rate_factor = state.rate_factor_sum() / state.segment_frame_count();
     state.set_rate_factor(
-        std::clamp(state.rate_factor() + correction, kMinRateFactor, kMaxRateFactor));
+        std::clamp(effective_rate_factor + correction, kMinRateFactor, kMaxRateFactor));
     state.set_rate_factor_settled(true);
     state.set_mean_frame_duration(duration / state.segment_frame_count());
   }
   state.set_buffer_deficit_bits(std::min(
       state.buffer_deficit_bits(), codec::kRateBufferSeconds * static_cast<double>(bitrate_bps)));
   state.clear_segment_frame_count();
+  state.clear_rate_factor_sum();
   state.clear_segment_byte_count();
 }
 

@@ -15,12 +15,15 @@ namespace vmesh::media {
 // segment.
 class VideoEncoder {
  public:
-  // Requires state.format. Throws Error("encoder_failed").
-  VideoEncoder(int width, int height, std::uint64_t bitrate_bps, pb::TranscodeState& state);
+  // Requires state.format. An `accelerated` encoder has more slice threads than real time needs.
+  // Throws Error("encoder_failed").
+  VideoEncoder(int width, int height, std::uint64_t bitrate_bps, bool accelerated,
+               pb::TranscodeState& state);
   ~VideoEncoder();
   VideoEncoder(const VideoEncoder&) = delete;
   VideoEncoder& operator=(const VideoEncoder&) = delete;
 
+  [[nodiscard]] bool is_accelerated() const { return accelerated_; }
   // Returns the avcC record.
   [[nodiscard]] std::string create_configuration();
   // `time` is above state.last_time. Throws Error("encoder_failed").
@@ -32,6 +35,7 @@ class VideoEncoder {
 
  private:
   x264_t* encoder_ = nullptr;
+  bool accelerated_;
   double refill_bits_;  // What each frame adds to the VBV buffer.
 };
 

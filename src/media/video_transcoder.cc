@@ -16,9 +16,9 @@ extern "C" {
 namespace vmesh::media {
 namespace {
 
-constexpr unsigned kMaxReplayThreadCount = 8;
+constexpr unsigned kMaxDecoderThreadCount = 8;
 // H.264 reorders at most 16 pictures, and each decoder thread holds one more.
-constexpr int kMaxDelayedCount = 16 + kMaxReplayThreadCount;
+constexpr int kMaxDelayedCount = 16 + kMaxDecoderThreadCount;
 
 // Returns the frame duration of the nearest whole frame rate, or of its NTSC variant.
 std::uint32_t round_frame_duration(std::uint32_t duration) {
@@ -74,11 +74,12 @@ void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
   while (state_.pending_times_size() > kMaxDelayedCount) encode_next_picture(nullptr);
 }
 
-// Threads shorten a replay. Afterwards they only add delay, so the next keyframe drops them.
+// Threads shorten a replay or a backlog. Afterwards they only add delay, so a keyframe drops them.
 void VideoTranscoder::open_decoder() {
   const int thread_count = static_cast<int>(
-      request_.replay() ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxReplayThreadCount)
-                        : 1);
+      request_.replay() || request_.has_backlog()
+          ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDecoderThreadCount)
+          : 1);
   if (!decoder_ || decoder_->get_thread_count() != thread_count ||
       decoder_->get_configuration() != request_.avc_decoder_configuration()) {
     decoder_.emplace(request_.avc_decoder_configuration(), thread_count);
@@ -113,8 +114,9 @@ void VideoTranscoder::encode_next_picture(const AVFrame* picture) {
     *state_.mutable_format() = create_format(picture != nullptr ? *picture : scaler_->get_canvas(),
                                              request_.frame_duration());
   }
-  if (!encoder_) {
-    encoder_.emplace(request_.width(), request_.height(), request_.bitrate_bps(), state_);
+  if (!encoder_ || (request_.has_backlog() && !encoder_->is_accelerated())) {
+    encoder_.emplace(request_.width(), request_.height(), request_.bitrate_bps(),
+                     request_.has_backlog(), state_);
     response_.set_avc_decoder_configuration(encoder_->create_configuration());
   }
   *response_.add_packets() = encoder_->encode(scaler_->get_canvas(), time, state_);

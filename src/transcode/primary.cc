@@ -20,6 +20,7 @@ constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 // A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
 constexpr Duration kMaxResumeBacklog = 8s;
 constexpr Duration kCaughtUpBacklog = 300ms;
+constexpr Duration kAccelerationBacklog = 250ms;  // Below the backlog that CpuGovernor acts on.
 constexpr Duration kOffAirTimeout = 2s;
 // Repeats the last checkpoint while no segment ends, which keeps the standbys' connections open.
 constexpr Duration kCheckpointInterval = 2500ms;
@@ -211,6 +212,7 @@ void Primary::submit_job(pb::Record record) {
 
 void Primary::run_encoder(codec::EncoderJob job) {
   if (encoder_id_ == 0) start_encoder();
+  job.has_backlog = get_backlog() > kAccelerationBacklog;
   context_.emit(RunEncoder{encoder_id_, std::move(job)});
 }
 
