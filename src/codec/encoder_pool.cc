@@ -71,6 +71,11 @@ struct RunQueue {
   std::vector<std::thread> threads;
 };
 
+// A real transcoder is costly whatever its configuration claims.
+bool is_cheap(const EncoderParameters& parameters) {
+  return parameters.cpu_us_per_frame == 0 && parameters.width == 0;
+}
+
 Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
   return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
 }
@@ -118,7 +123,7 @@ class EncoderPool::Implementation {
     const SlotPointer& slot = entry->second;
     slot->jobs.push_back(std::move(effect.job));
     if (std::exchange(slot->scheduled, true)) return;
-    RunQueue& queue = slot->parameters.cpu_us_per_frame == 0 ? cheap_queue_ : costly_queue_;
+    RunQueue& queue = is_cheap(slot->parameters) ? cheap_queue_ : costly_queue_;
     queue.slots.push_back(slot);
     if (queue.threads.size() <
         std::min(queue.max_thread_count, queue.running_count + queue.slots.size())) {

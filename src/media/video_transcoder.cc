@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <csignal>
 #include <thread>
 
 #include "codec/media_config.h"
@@ -127,6 +128,9 @@ bool VideoTranscoder::is_pending(std::int64_t time) const {
 }
 
 void run_transcode_worker() {
+  // A signal to the node's whole process group must not look like a decoder failure.
+  std::signal(SIGINT, SIG_IGN);
+  std::signal(SIGTERM, SIG_IGN);
   av_log_set_level(AV_LOG_QUIET);  // Bad input must not flood the node's log.
   VideoTranscoder transcoder;
   for (pb::TranscodeRequest request; codec::read_message(STDIN_FILENO, request);) {

@@ -123,6 +123,7 @@ void Primary::handle_tick() {
     append_chunk();
     context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
   }
+  if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
   send_checkpoint();
   submit_jobs();
 }
@@ -137,7 +138,9 @@ void Primary::submit_jobs() {
       if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
       return;
     }
-    if (const pb::FrameState& input = record->state().frames(); record->has_frame()) {
+    const pb::FrameState& input = record->state().frames();
+    media_session_ended_ = input.has_media() && !input.open();
+    if (record->has_frame()) {
       fps_ = input.fps();
       has_video_ = !input.has_media() || input.media().config().has_video();
     }
@@ -351,8 +354,12 @@ void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
                    .detail = format_rendition_name(get_config().name(), checkpoint.generation())});
 }
 
-void Primary::stop() {
+void Primary::stop_encoder() {
   if (encoder_id_ != 0) context_.emit(StopEncoder{std::exchange(encoder_id_, 0)});
+}
+
+void Primary::stop() {
+  stop_encoder();
   if (reader_) reader_->unsubscribe();
   reader_.reset();
   jobs_.clear();

@@ -68,6 +68,7 @@ class Primary {
   void begin_generation(LogIndex input_index, Sequence next_sequence);
   void run_encoder(codec::EncoderJob job);
   void start_encoder();
+  void stop_encoder();
   void record_error(std::string_view event_name, std::string error);
   void complete_job(codec::EncoderOutput output);
   void append_chunk();
@@ -83,6 +84,7 @@ class Primary {
   bool skipping_ = false;     // Discarding frames up to the next segment boundary.
   LogIndex skipped_keyframe_index_ = 0;
   bool has_video_ = true;
+  bool media_session_ended_ = false;
   bool failed_ = false;
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.

@@ -1,8 +1,9 @@
 """H.264 channels: segment boundaries, playlists, failover and failing decoders."""
 
 import os
+import shutil
 import signal
-import time
+import subprocess
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -123,6 +124,16 @@ def test_long_gop_source_is_saved_but_unlisted_and_transcoded_segments_are_indep
     )
 
 
+def test_accelerated_encoder_keeps_the_initialization_segment(cluster, create_clip):
+    channel = create_video_channel(cluster, ladder="480p:500000:1000")
+    clip = create_clip(6)
+    frames = create_frames(clip)
+    # The first 1.5 s arrive at once, so the encoder adds slice threads and later drops them.
+    frames = [frame._replace(time_s=frame.time_s - 1.5) for frame in frames]
+    Publisher(channel, cluster.nodes[0], frames).run()
+    check_content(clip, fetch_playlist(cluster.nodes[0], "final/480p", 2))
+
+
 @pytest.mark.parametrize("gop", [60, 250])
 @pytest.mark.parametrize("rendition", ["source", "144p"])
 def test_failover_inside_a_segment_keeps_each_frame_once(
@@ -206,23 +217,19 @@ def test_ffmpeg_plays_the_join_url(cluster, channel, create_clip):
 def test_rendition_returns_inside_a_gop_after_a_long_pause(cluster, create_clip):
     # 144p claims 15 cores at 30 fps, and fits into a node at 4 fps.
     channel = create_video_channel(cluster, ladder="144p:200000:500000,72p:80000:1000")
-    frames = create_frames(create_clip(24))
+    frames = create_frames(create_clip(23))
+    # During 4 s without frames, the rendition needs no cores and starts to skip.
+    for frame in create_frames(create_clip(6, fps="4", b_frames=0), start_s=23):
+        frames.append(frame._replace(time_s=frame.time_s + 16))
     publish_frames(cluster, channel, frames)
-    wait_until(
-        lambda: any(cluster.read_events(node["id"], "rendition_paused") for node in cluster.nodes),
-        "the pause of 144p",
-    )
-    time.sleep(3)  # Off air, the rendition needs no cores and starts to skip.
-    frames = create_frames(create_clip(6, fps="4", b_frames=0))
-    publish_frames(cluster, channel, frames, session_id=2)
     wait_until(lambda: show_rendition(cluster, "144p")["name"] == "144p.2", "a new generation")
     segments = fetch_playlist(cluster.nodes[0], "final/144p.2", 14)
     assert decode_indexes(join_segments(segments)) == list(range(8, 24))
 
 
 def find_workers(node):
-    tasks = Path(f"/proc/{node['pid']}/task").glob("*/children")
-    return [int(pid) for task in tasks for pid in task.read_text().split()]
+    result = subprocess.run(["pgrep", "-P", str(node["pid"])], capture_output=True)
+    return list(map(int, result.stdout.split()))
 
 
 def test_decoder_crash_is_concealed_until_the_next_keyframe_and_reported(
@@ -240,6 +247,28 @@ def test_decoder_crash_is_concealed_until_the_next_keyframe_and_reported(
     after = show_rendition(cluster, "144p")
     assert after["epoch"] == before["epoch"]
     assert after["last_error"] == "worker_failed: vmesh-media was terminated by SIGABRT"
+
+
+def test_workers_exit_after_the_session(cluster, channel, create_clip):
+    publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(3))).start()
+    wait_until(lambda: any(map(find_workers, cluster.nodes)), "a worker")
+    publisher.join()
+    wait_until(lambda: not any(map(find_workers, cluster.nodes)), "the exit of the workers")
+
+
+def test_missing_worker_program_is_reported_and_spares_the_source(
+    vmesh, unstarted_cluster, create_clip, tmp_path
+):
+    worker_path = vmesh.path.with_name("vmesh-media")
+    vmesh.path = Path(shutil.copy(vmesh.path, tmp_path))
+    cluster = unstarted_cluster.start()
+    clip = create_clip(3)
+    publish_frames(cluster, create_video_channel(cluster), create_frames(clip))
+    check_content(clip, fetch_playlist(cluster.nodes[0], "final/source", 1))
+    error = wait_until(lambda: show_rendition(cluster, "72p").get("last_error"), "last_error")
+    assert f"cannot start {tmp_path}/vmesh-media" in error
+    shutil.copy(worker_path, tmp_path)
+    check_content(clip, fetch_playlist(cluster.nodes[0], "final/72p", 1))
 
 
 def test_undecodable_gop_repeats_a_picture_and_is_reported(cluster, channel, create_clip):
