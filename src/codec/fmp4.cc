@@ -17,8 +17,10 @@ constexpr std::uint32_t kVersionOne = 1U << 24U;  // In a full box's first word,
 constexpr std::uint32_t kSyncSampleFlags = 0x02000000;
 constexpr std::uint32_t kNonSyncSampleFlags = 0x01010000;
 
+using Integers = std::initializer_list<std::int64_t>;
+
 template <int kSize>
-std::string encode_integers(std::initializer_list<std::int64_t> values) {
+std::string encode_integers(Integers values) {
   std::string bytes;
   for (const std::int64_t value : values) {
     for (int index = kSize - 1; index >= 0; --index) {
@@ -27,10 +29,10 @@ std::string encode_integers(std::initializer_list<std::int64_t> values) {
   }
   return bytes;
 }
-constexpr auto encode_u8 = encode_integers<1>;
-constexpr auto encode_u16 = encode_integers<2>;
-constexpr auto encode_u32 = encode_integers<4>;
-constexpr auto encode_u64 = encode_integers<8>;
+std::string encode_u8(Integers values) { return encode_integers<1>(values); }
+std::string encode_u16(Integers values) { return encode_integers<2>(values); }
+std::string encode_u32(Integers values) { return encode_integers<4>(values); }
+std::string encode_u64(Integers values) { return encode_integers<8>(values); }
 
 std::string create_box(const char* type, const std::string& content) {
   return encode_u32({std::ssize(content) + kBoxHeaderSize}) + type + content;

@@ -237,27 +237,27 @@ void Primary::start_encoder() {
 
 void Primary::handle_encoder_result(EncoderFinished result) {
   if (!result.error.empty()) {
-    record_error("encoder_failed", std::move(result.error));
+    record_error("encoder_failed", result.error);
     append_chunk();
     failed_ = true;
     return stop();
   }
   if (jobs_.front().begins_session) encoded_.clear_encoder_error();
   if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
-    record_error("input_concealed", std::move(result.output.warning));
+    record_error("input_concealed", result.output.warning);
   }
   complete_job(std::move(result.output));
   while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
   submit_jobs();
 }
 
-void Primary::record_error(std::string_view event_name, std::string error) {
+void Primary::record_error(std::string_view event_name, const std::string& error) {
   context_.report({.severity = Severity::kWarning,
                    .name = event_name,
                    .log_id = log_id_,
                    .epoch = writer_.get_epoch(),
                    .detail = error});
-  encoded_.set_encoder_error(std::move(error));
+  encoded_.set_encoder_error(error);
 }
 
 void Primary::complete_job(codec::EncoderOutput output) {
@@ -269,8 +269,8 @@ void Primary::complete_job(codec::EncoderOutput output) {
   if (job.replay) return;
   job.checkpoint.set_paused(encoded_.paused());
   job.checkpoint.set_encoder_error(encoded_.encoder_error());
-  job.checkpoint.set_encoder_state(job.runs_encoder ? std::move(output.state)
-                                                    : encoded_.encoder_state());
+  if (!job.runs_encoder) output.state = encoded_.encoder_state();
+  job.checkpoint.set_encoder_state(std::move(output.state));
   encoded_ = std::move(job.checkpoint);
   *chunk_.mutable_payload() += output.payload;
   *chunk_.mutable_trailing_payload() += output.trailing_payload;
@@ -282,7 +282,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
     chunk_.set_ends_segment(true);
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
-    if (output.segment_media) *chunk_.mutable_segment_media() = std::move(*output.segment_media);
+    if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
   }
   if (chunk_.ends_segment() ||
       chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||

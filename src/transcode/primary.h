@@ -69,7 +69,7 @@ class Primary {
   void run_encoder(codec::EncoderJob job);
   void start_encoder();
   void stop_encoder();
-  void record_error(std::string_view event_name, std::string error);
+  void record_error(std::string_view event_name, const std::string& error);
   void complete_job(codec::EncoderOutput output);
   void append_chunk();
   void send_checkpoint();

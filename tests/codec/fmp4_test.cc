@@ -1,5 +1,6 @@
 #include "codec/fmp4.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "codec/media_config.h"
@@ -21,7 +22,7 @@ TEST(InitializationSegmentTest, RejectsMalformedAndNonCanonicalNames) {
   for (const std::string& name :
        std::vector<std::string>{"", "init1-.mp4", "init1-0.mp4", "init1-zz.mp4", "init1-0a00.mp4",
                                 "init2-" + token + ".mp4", "init1-" + token + "7801.mp4",
-                                "init1-" + token + token + ".mp4"}) {
+                                fmt::format("init1-{0}{0}.mp4", token)}) {
     EXPECT_FALSE(parse_initialization_name(name).has_value()) << name;
   }
 }
