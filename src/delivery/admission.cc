@@ -13,6 +13,10 @@ namespace {
 constexpr double kPackUtilization = 0.50;
 constexpr double kSpillUtilization = 0.70;
 constexpr double kRefusalUtilization = 0.90;
+// Each withdrawal takes seconds, so admission runs ahead by no more than one of them can free.
+constexpr double kSheddableUtilization = 1.25;
+// A new viewer first fills its buffer, at a multiple of its bitrate.
+constexpr double kStartupFactor = 2;
 // Time constant of a reservation: about the delay until a new viewer shows in the meter.
 constexpr Duration kReservationLifetime = 2500ms;
 
@@ -41,16 +45,17 @@ void Admission::register_ladder(const pb::ChannelConfig& config) {
 pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
   const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
   const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kReservationLifetime));
-  reserved_mean_bps_ *= decay;
-  reserved_lowest_bps_ *= decay;
+  reserved_bps_ *= decay;
 
   pb::AdmitReply reply;
   reply.set_token(request.token());
   reply.set_admitted(has_room(request));
   reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
   if (reply.admitted()) {
-    reserved_mean_bps_ += static_cast<double>(request.mean_bitrate_bps());
-    reserved_lowest_bps_ += static_cast<double>(request.lowest_bitrate_bps());
+    // Each withdrawal about halves the mean bitrate.
+    reserved_bps_ += std::max(static_cast<double>(request.lowest_bitrate_bps()),
+                              static_cast<double>(request.mean_bitrate_bps()) /
+                                  std::exp2(static_cast<double>(get_withdrawn_count())));
   }
   return reply;
 }
@@ -68,19 +73,12 @@ double Admission::compute_utilization(double extra_bps) const {
 bool Admission::has_room(const pb::AdmitRequest& request) const {
   if (request.bound() != pb::AdmitRequest::BOUND_CAPACITY) {
     const bool is_packing = request.bound() == pb::AdmitRequest::BOUND_PACK;
-    return get_withdrawn_count() == 0 && compute_utilization(reserved_mean_bps_) <
-                                             (is_packing ? kPackUtilization : kSpillUtilization);
+    return get_withdrawn_count() == 0 &&
+           compute_utilization(reserved_bps_) < (is_packing ? kPackUtilization : kSpillUtilization);
   }
-  // While renditions can still be withdrawn, only a burst of joins that would fill the uplink even
-  // at the lowest bitrate is refused.
-  if (get_withdrawn_count() < max_withdrawn_count_) {
-    const double lowest_share = static_cast<double>(request.lowest_bitrate_bps()) /
-                                std::max(1.0, static_cast<double>(request.mean_bitrate_bps()));
-    const double sheddable_bps = meter_.get_rate_bps() * (1 - std::min(lowest_share, 1.0));
-    return compute_utilization(0) < 1 &&
-           compute_utilization(reserved_lowest_bps_ - sheddable_bps) < kRefusalUtilization;
-  }
-  return compute_utilization(reserved_lowest_bps_) < kRefusalUtilization;
+  const double peak_utilization = compute_utilization(kStartupFactor * reserved_bps_);
+  if (get_withdrawn_count() >= max_withdrawn_count_) return peak_utilization < kRefusalUtilization;
+  return compute_utilization(0) < 1 && peak_utilization < kSheddableUtilization;
 }
 
 bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number, std::size_t withdrawn_count) {

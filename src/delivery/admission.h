@@ -35,8 +35,7 @@ class Admission {
   std::size_t max_withdrawn_count_ = 0;
   std::uint64_t viewer_connection_count_ = 0;
   // Bitrates of recent joins, which decay as the meter starts to include them.
-  double reserved_mean_bps_ = 0;
-  double reserved_lowest_bps_ = 0;
+  double reserved_bps_ = 0;
   MonotonicTime decay_time_ = kDistantPast;
 };
 

@@ -10,6 +10,7 @@ constexpr double kRestoreUtilization = 0.80;
 constexpr double kRewindUtilization = 0.85;
 constexpr double kWithdrawUtilization = 0.92;
 constexpr double kMaxLoadFactor = 2.5;
+constexpr double kLadderStepFactor = 2;
 // One segment duration for viewers to switch, and one for the meter to show it.
 constexpr Duration kSettleDuration = 4s;
 constexpr Duration kRewindSettleDuration = 1s;
@@ -34,6 +35,7 @@ void LoadShedder::update(MonotonicTime now, double utilization, std::size_t max_
     last.load_factor = utilization * kMaxLoadFactor <= last.previous_utilization
                            ? kMaxLoadFactor
                            : std::max(1.0, last.previous_utilization / utilization);
+    last.was_insufficient = utilization >= kWithdrawUtilization;
   }
   if (utilization >= kWithdrawUtilization) {
     if (withdrawals_.size() < max_withdrawn_count) withdraw_rendition(now, utilization);
@@ -60,8 +62,10 @@ void LoadShedder::restore_renditions(MonotonicTime now, double utilization) {
   const std::size_t previous_count = withdrawals_.size();
   double predicted = utilization;
   while (!withdrawals_.empty()) {
-    predicted *= withdrawals_.back().load_factor.value_or(kMaxLoadFactor);
-    if (predicted >= kRestoreUtilization) break;
+    const Withdrawal& last = withdrawals_.back();
+    const double load_factor = last.load_factor.value_or(kMaxLoadFactor);
+    if (predicted * load_factor >= kRestoreUtilization) break;
+    predicted *= last.was_insufficient ? kLadderStepFactor : load_factor;
     withdrawals_.pop_back();
   }
   if (withdrawals_.size() == previous_count) {

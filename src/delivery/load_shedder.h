@@ -25,6 +25,7 @@ class LoadShedder {
   struct Withdrawal {
     double previous_utilization = 0;
     std::optional<double> load_factor;  // Empty until the utilization has settled.
+    bool was_insufficient = false;      // The uplink stayed full, so load_factor is a lower bound.
   };
 
   void withdraw_rendition(MonotonicTime now, double utilization);

@@ -115,7 +115,7 @@ TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
   }
   EXPECT_EQ(viewer_counts.size(), 12U);
   for (const auto& [node_id, count] : viewer_counts) {
-    EXPECT_LE(count * 750'000ULL, TestNetwork::kUplinkBps) << node_id;
+    EXPECT_LE(count * 3'000'000ULL, TestNetwork::kUplinkBps) << node_id;
   }
 }
 

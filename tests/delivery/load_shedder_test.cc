@@ -48,6 +48,13 @@ TEST_F(LoadShedderTest, RarelyProbesUnderSustainedOverload) {
   EXPECT_EQ(shedder.get_withdrawn_count(), 1U);
 }
 
+TEST_F(LoadShedderTest, RestoresOneRenditionInADipOfADeepOverload) {
+  run_load(12, 30s);
+  ASSERT_EQ(shedder.get_withdrawn_count(), 3U);
+  shedder.update(now, 0.69, 3);
+  EXPECT_EQ(shedder.get_withdrawn_count(), 2U);
+}
+
 TEST_F(LoadShedderTest, RestoresFullServiceWithinFifteenSeconds) {
   for (const double overload : {1.1, 1.7, 3.0, 6.0, 12.0}) {
     for (const Duration duration : {6s, 10s, 14s, 120s}) {
