@@ -244,9 +244,15 @@ void Viewer::handle_failure(std::string_view request, const HttpResponse& respon
     if (!std::exchange(was_refused_, true)) {
       ++context_.history.get_experience(group_.group).refused_session_count;
     }
-    needs_join_ = needs_join_ || !playback_.has_started();
+    // An admitted viewer needs no join: it keeps its variants.
+    needs_join_ = !playback_.has_started();
     if (needs_join_) attempt_time_ = kNever;
+    if (is_rejoin) {
+      failure_count_ = 0;
+      return continue_at(context_.loop.get_time() + group_.retry_s);
+    }
   }
+  if (!is_join && response.status == 503) handle_refusal(request);
   if (request == "segment" && response.status == 410) skip_to(next_sequence_ + 1);
 
   // The first failure moves to the redundant variant at once. The second asks for new variants.
@@ -255,6 +261,16 @@ void Viewer::handle_failure(std::string_view request, const HttpResponse& respon
   needs_join_ = needs_join_ || !is_join;
   const Seconds retry_after = group_.obeys_retry_after ? response.retry_after : 0;
   continue_at(context_.loop.get_time() + std::max(group_.retry_s, retry_after));
+}
+
+// Steps down from a refused rendition. A live viewer that has fallen into refused history skips it.
+void Viewer::handle_refusal(std::string_view request) {
+  const auto& playlist = renditions_[rendition_index_].playlist;
+  if (request == "playlist") {
+    select_rendition(std::min(rendition_index_ + 1, renditions_.size() - 1));
+  } else if (behind_live_ <= kMaxWarmup && failure_count_ > 0) {
+    skip_to(std::max(next_sequence_ + 1, playlist->get_end_sequence() - 3));
+  }
 }
 
 void Viewer::skip_to(std::int64_t sequence) {

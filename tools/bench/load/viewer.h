@@ -43,6 +43,7 @@ class Viewer {
   void handle_failure(std::string_view request, const HttpResponse& response);
   void continue_at(Seconds time);
 
+  void handle_refusal(std::string_view request);
   void skip_to(std::int64_t sequence);
   void adapt_rendition(const HttpResponse& response);
   // Selects the nearest offered rendition at or below `index`, else above. Without ABR, only

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 
+from .audit_checks import index_events
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
 from .history import get_base_name, get_segment_key
 from .plan import get_mean_bitrate_bps
@@ -37,6 +38,7 @@ def check_source_frames(timeline: Timeline) -> Violations:
     """P7: every acknowledged frame is in a source segment in time."""
     history = timeline.history
     list_times = history.get_first_times("entry")
+    sync_times = index_events(timeline, "segment_synced")
     sources = {
         (item["session_id"], item["first_frame_index"]): item
         for item in history["segment"]
@@ -53,6 +55,10 @@ def check_source_frames(timeline: Timeline) -> Violations:
             listed_s = (
                 list_times.get(get_segment_key(segment), item.arrival_s) if segment else math.inf
             )
+            if segment and timeline.is_withdrawn((name, "source"), item):
+                # Nodes refused the playlist, so the time of the second copy stands for the listing.
+                copies_s = sorted(sync_times.get(get_segment_key(segment), {}).values())
+                listed_s = copies_s[1] if len(copies_s) > 1 else listed_s
             limit_s = LISTING_LIMIT_S
             start_s = item.due_s + session["acknowledgement_delays_ms"][first // gop_frames] / 1e3
             if count < gop_frames:

@@ -172,10 +172,16 @@ class Timeline:
                 elif name in offered and is_open:
                     items[-1] = (items[-1][0], offer["time_s"] + WITHDRAWAL_MARGIN_S)
         for item in self.history["failure"]:
-            if item["request"] == "playlist" and item["code"] == "rendition_shed":
+            if item["request"] != "playlist" or item["code"] not in OVERLOAD_CODES:
+                continue
+            # The lowest rendition is never withdrawn, so a refusal does not excuse its delay.
+            if get_base_name(item["rendition"]) != self._get_lowest_name(item["channel"]):
                 margins = item["time_s"] - WITHDRAWAL_MARGIN_S, item["time_s"] + WITHDRAWAL_MARGIN_S
                 intervals[item["channel"], get_base_name(item["rendition"])].append(margins)
         return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
+
+    def _get_lowest_name(self, channel: str) -> str:
+        return str(self.history.channels[channel]["renditions"][-1])
 
     def _find_overload(self) -> IntervalSet:
         """Overload is declared by a refusal with an overload code, or a withdrawal."""
