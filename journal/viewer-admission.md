@@ -14,6 +14,9 @@ nearly idle node. There are two reservations: the ladder's mean decides when to 
 nobody, and its lowest bitrate decides when to refuse. In the simulated test, 3,000 simultaneous joins at
 one node spread over all 12 nodes, and none admits more than its uplink carries at the lowest bitrate.
 
+On real processes, refusing by the lowest bitrate admitted far more than shedding could absorb in time, and one
+reservation replaced the two ([fault-testing.md](fault-testing.md)).
+
 ## Measuring egress
 
 Blocked viewers all fetch at the same instant, so a 250 ms sample reads 8 times the mean or zero. The

@@ -1,0 +1,72 @@
+# Fault testing on real processes
+
+The tester did not write the product. Seventeen scenarios covered every fault kind and target role, most with churn,
+replaced frames, `per_request` routing, rewind, slow viewers and a 10 ms round trip. The last run of each violated no safety
+property. Everything below concerns liveness, overload or the harness.
+
+The first twelve clusters ran at once on one disk, and those that finished all failed P13 before any fault: syncs took
+over a second. Later runs kept their data on tmpfs, so they say nothing about real sync latency.
+
+## Product
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| A corrupt segment that nobody requested was never repaired | Reading the code | A scrubber. `test_disks.py` flips a bit in segments that viewers have cached |
+| A join offered 720p without 480p, since primaries pause independently | `cpu_overload`, and a starved soak | Omit transcoded renditions above a paused one. Pausing them too would free CPU, but cut off their viewers and make returns serial; not built |
+| Shedding ignored the audience | Reading the code | Sum it up the relay tree. The core sees only coalesced requests, so it is estimated from joins |
+| A rendition paused for over 8 s stayed withdrawn after its broadcast ended | The first run of `test_overload.py` | Resume from the last committed record, which replicas now keep |
+| Viewer bursts delayed heartbeats and appends | A surge to 48% of 30 Mbit/s uplinks | Mark them with a DSCP; see below |
+| A dip to 69% in a deep overload restored three renditions at once | The logs of `uplink_overload` | A withdrawal that left the uplink full counts as a factor of 2 |
+| Admission counted joins at the lowest bitrate, 12 s before they could be at it | `uplink_overload` | Count twice the offered bitrate, up to 125% |
+
+## Uplinks: improved, and still failing
+
+Blocked viewers fetch together, and the node writes every response at once. The uplink's queue then holds up to a
+whole segment period. The rows are cumulative, one run each, with a player timeout of 1 s.
+
+| Change | 900 viewers at 48%, then 60% after a cabinet loss | 5,150 viewers at 460% |
+| --- | --- | --- |
+| Baseline, one FIFO queue | 22 violations, 9 moves of one rendition, 4.1 s failover delay | 84 violations, 6 moves, 38% rebuffering |
+| DSCP, and an uplink that honors it | 4 violations, 1 move, 1.1 s; 0.3% refused | 63 violations, no move, 38% |
+| Joins count twice, up to 100% | 3 violations; 3.9% refused, which is worse | 35 violations, 29% |
+| Restore one at a time; harness fixes below | 3 violations; 2.2% refused | 22 violations, 14% |
+| Joins count twice, up to 125% | 3 violations; 0.1% refused | Not run |
+
+The DSCP row changes the test's environment as well as the product. The kernel's default queue honors the mark, and
+this kernel has no `fq_codel` to compare with. `--fifo-uplinks` keeps the old environment.
+
+With a player timeout of 3 s, the last version has 969 violations in the overload, mostly joins answered after over 2 s,
+and 11% rebuffering. (A timeout of 1 s hides those joins from P10.) Giving small packets priority, to imitate fair
+queueing, removed the late joins but raised rebuffering to 69%, so the queue discipline alone is no cure.
+
+What remains:
+
+- The viewer server should pace its writes below the uplink's rate, round-robin and small responses first. The queue
+  would then be in the process, where its delay can drive admission, and no DSCP would be needed.
+- After a cabinet loss, viewers move to their backups without being admitted there. At a mean of 60%, some nodes
+  refused rewind and one join (P15). Nothing moves admitted viewers to a less loaded node.
+- Admitted viewers have no token, so a second join can be refused.
+
+## Other open findings
+
+- With three cabinets of 1, 3 and 2 nodes, the third fault in 47 s sent all 11 takeovers to one cabinet (P17, limit 10).
+  The likely cause is that the other survivor had just been paused, and so ranked last.
+- Startup p99 was 2 to 5 s in three runs with a blackout, a flap or a 60 ms round trip. No promise bounds it, and the
+  cause was not examined. `cluster_power_loss.json` has no startup limit.
+
+## Harness
+
+Each of these makes a check or a client more lenient, so each needs a second reader.
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| Clients drew nodes that had been dead for minutes. With 3 of 7 cabinets gone, that alone gave 10 violations | `successive_losses` | A host silent for 10 s is not drawn. The run then had none |
+| P15 ignored the 6 s that a joining viewer fetches at once | The 48% surge, where nodes measured up to 133% | Count it as demand |
+| A playing viewer stalled until a second join succeeded, or forever on refused history | `uplink_overload` | Keep the variants, step down, skip ahead |
+| P7 and P9 timed renditions whose playlist was refused for bandwidth | The same | That refusal is a withdrawal, except of the lowest. P7 then uses the second sync |
+
+## Review of `RestoresFullServiceWithinFifteenSeconds`
+
+Its precondition is that the overload changed the shedder's state at least once. It only guards against a vacuous pass,
+and all 20 cases still assert full service after 15 s, also those that end during a probe. That is strict enough.
+The file has one commit before this review, so the earlier precondition could not be compared.
