@@ -39,7 +39,7 @@ find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(PACKAGES REQUIRED IMPORTED_TARGET libxxhash tomlplusplus prometheus-cpp-core)
 pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
-                  libavcodec libavformat libavutil libswscale x264)
+                  libavcodec libavformat libavutil libswscale srt x264)
 
 add_subdirectory(proto)
 add_subdirectory(src)

@@ -20,6 +20,21 @@ struct ChannelOptions : ClusterOptions {
   bool divergent = false;
 };
 
+void print_urls(const ChannelOptions& options, const std::string& key) {
+  const std::vector<cluster::Process> nodes = options.create_client().list_shuffled_nodes();
+  if (nodes.empty()) return;
+  const cluster::Process& node = nodes.front();
+  const std::string host =
+      node.host.find(':') == std::string::npos ? node.host : "[" + node.host + "]";
+  fmt::print(
+      "Any node accepts these URLs:\n"
+      "  RTMP  rtmp://{0}:{3}/live/{1}?key={2}\n"
+      "  OBS   server rtmp://{0}:{3}/live, stream key {1}?key={2}\n"
+      "  SRT   srt://{0}:{4}?streamid=#!::r={1},m=publish,s={2}\n"
+      "  HLS   http://{0}:{5}/live/{1}/index.m3u8\n",
+      host, options.name, key, node.rtmp_port, node.srt_port, node.http_port);
+}
+
 void run_create(const ChannelOptions& options) {
   const Json ladder = options.ladder ? client::parse_ladder(*options.ladder) : Json();
   const Json result = options.create_client().create_channel({{"channel", options.name},
@@ -29,6 +44,7 @@ void run_create(const ChannelOptions& options) {
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
+  if (options.codec == "h264") print_urls(options, result.at("stream_key"));
 }
 
 void run_show(const ChannelOptions& options) {

@@ -12,6 +12,8 @@ void add_node_command(CLI::App& app) {
       add_config_flags(command, {{"slot", "Position of the node in its cabinet"},
                                  {"http_port", "Port for viewers"},
                                  {"ingest_port", "Port for broadcasters"},
+                                 {"rtmp_port", "Port for RTMP broadcasters"},
+                                 {"srt_port", "Port for SRT broadcasters"},
                                  {"cores", "CPU budget of the encoders"},
                                  {"uplink_mbps", "Bandwidth budget in Mbit/s"}});
   command.callback([load_config] { node::NodeHost(node::read_node_config(load_config())).run(); });

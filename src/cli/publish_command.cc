@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/broadcaster.h"
+#include "client/media_input.h"
 #include "cluster/interrupt.h"
 #include "core/error.h"
 #include "ingest/protocol.h"
@@ -18,6 +19,8 @@ struct PublishOptions : ClusterOptions {
   client::BroadcastConfig config;
   std::vector<std::string> node_addresses;
   std::optional<Duration> duration;
+  std::string input_path;
+  bool loops = false;
 };
 
 std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
@@ -29,6 +32,15 @@ std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
         {.id = text, .cabinet = text, .host = address.host, .ingest_port = address.port});
   }
   return nodes;
+}
+
+// An unusable input must not displace the channel's current session.
+void wait_for_first_frame(client::MediaInput& input) {
+  for (input.read_frames(); input.get_frame_count() == 0; input.read_frames()) {
+    input.throw_if_failed();
+    cluster::throw_if_interrupted();
+    cluster::sleep_unless_interrupted(5ms);
+  }
 }
 
 void run_publish(const PublishOptions& options) {
@@ -49,6 +61,12 @@ void run_publish(const PublishOptions& options) {
     fmt::print("{}: {}\n", event, detail);
   };
   cluster::catch_interrupts();
+  client::MediaInput input({options.loops ? "--loop=1" : "--loop=0", "--", options.input_path},
+                           STDIN_FILENO);
+  if (!options.input_path.empty()) {
+    wait_for_first_frame(input);
+    config.input = &input;
+  }
   const client::BroadcastResult result = client::publish_session(config);
   if (!options.prints_json) return;
   print_json({{"event", "summary"},
@@ -63,7 +81,7 @@ void add_publish_command(CLI::App& app) {
   const auto options = std::make_shared<PublishOptions>();
   client::BroadcastConfig& config = options->config;
   CLI::App& command =
-      *app.add_subcommand("publish", "Broadcast synthetic frames in real time, until Ctrl-C");
+      *app.add_subcommand("publish", "Broadcast a video or synthetic frames in real time");
   add_channel_option(command, "channel", config.channel)->required();
   command.add_option("--key", config.stream_key, "Stream key from `vmesh channel create`")
       ->envname("VMESH_STREAM_KEY")
@@ -77,6 +95,12 @@ void add_publish_command(CLI::App& app) {
           ->check(CLI::PositiveNumber);
   add_duration_option(command, "--duration", options->duration, "End after this time")
       ->excludes(frames);
+  CLI::Option* input = command
+                           .add_option("--input", options->input_path,
+                                       "H.264 and AAC file, or - for an FLV or MPEG-TS pipe")
+                           ->type_name("FILE")
+                           ->excludes("--bitrate", "--fps", "--duration");
+  command.add_flag("--loop", options->loops, "Repeat the input file")->needs(input);
   add_cluster_options(command, *options)
       ->add_option("--node", options->node_addresses, "Ingest addresses in different cabinets")
       ->type_name("HOST:PORT,...")

@@ -26,6 +26,8 @@ void append_processes(const Json& entries, std::string_view role, std::vector<Pr
                     .host = entry.value("host", "")};
     process.http_port = entry.value("http_port", process.http_port);
     process.ingest_port = entry.value("ingest_port", process.ingest_port);
+    process.rtmp_port = entry.value("rtmp_port", process.rtmp_port);
+    process.srt_port = entry.value("srt_port", process.srt_port);
     process.admin_port = entry.value("admin_port", process.admin_port);
     processes.push_back(std::move(process));
   }

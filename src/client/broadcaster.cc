@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/ingest_connection.h"
+#include "client/media_input.h"
 #include "codec/synthetic_segment.h"
 #include "core/error.h"
 #include "ingest/protocol.h"
@@ -32,6 +33,7 @@ class Broadcaster {
       try {
         run_attempt();
         report_event("ended", fmt::format("{} frames are committed", result_.acknowledged_count));
+        if (config_.input != nullptr) config_.input->throw_if_failed();
         return result_;
       } catch (const Error& error) {
         if (error.get_code() != "disconnected") throw;
@@ -68,10 +70,12 @@ class Broadcaster {
     MonotonicTime silence_deadline = MonotonicClock::now() + kSilenceTimeout;
     while (true) {
       check_progress();
+      // The demultiplexer of a client whose key is unchecked must not start.
+      if (config_.input != nullptr && next_index_) read_input(connection);
       if (connection.is_writable()) send_due_message(connection);
       MonotonicTime deadline = silence_deadline;
       if (connection.is_writable() && next_index_ && !is_end_sent_) {
-        deadline = std::min(deadline, config_.get_send_time(*next_index_));
+        deadline = std::min(deadline, get_due_time(*next_index_));
       }
       if (const auto message = connection.receive_message(deadline)) {
         silence_deadline = MonotonicClock::now() + kSilenceTimeout;
@@ -86,6 +90,33 @@ class Broadcaster {
     }
   }
 
+  void read_input(IngestConnection& connection) {
+    MediaInput& input = *config_.input;
+    input.release_frames(result_.acknowledged_count);
+    input.read_frames();
+    if (input.has_ended()) frame_count_ = std::min(frame_count_, input.get_frame_count());
+    connection.watch_descriptor(input.get_descriptor());
+  }
+
+  [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
+    if (config_.input == nullptr) return config_.get_send_time(index);
+    return index < config_.input->get_frame_count() ? kDistantPast : MonotonicTime::max();
+  }
+
+  [[nodiscard]] std::string create_hello() const {
+    nlohmann::json hello = {{"version", ingest::kProtocolVersion},
+                            {"channel", config_.channel},
+                            {"stream_key", config_.stream_key},
+                            {"session_id", result_.session_id},
+                            {"attempt", result_.attempt_count - 1}};
+    if (config_.input != nullptr) {
+      hello["codec"] = "h264";
+    } else {
+      hello.update({{"fps", config_.fps}, {"gop_frames", 2 * config_.fps}});
+    }
+    return hello.dump();
+  }
+
   void check_progress() {
     if (config_.should_stop()) {
       if (sent_count_ == 0) throw Error("interrupted", "stopped before the first frame");
@@ -98,21 +129,18 @@ class Broadcaster {
 
   void send_due_message(IngestConnection& connection) {
     if (!is_hello_sent_) {
-      const nlohmann::json hello = {
-          {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
-          {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
-          {"attempt", result_.attempt_count - 1}, {"fps", config_.fps},
-          {"gop_frames", 2 * config_.fps}};
-      connection.send_message(ingest::kHello, hello.dump());
+      connection.send_message(ingest::kHello, create_hello());
       is_hello_sent_ = true;
     } else if (!next_index_ || is_end_sent_) {
       return;
     } else if (*next_index_ == frame_count_) {
       connection.send_message(ingest::kEnd, "");
       is_end_sent_ = true;
-    } else if (MonotonicClock::now() >= config_.get_send_time(*next_index_)) {
+    } else if (MonotonicClock::now() >= get_due_time(*next_index_)) {
       const std::string payload =
-          codec::generate_payload(result_.session_id, *next_index_, config_.get_frame_size());
+          config_.input != nullptr
+              ? config_.input->get_frame(*next_index_)
+              : codec::generate_payload(result_.session_id, *next_index_, config_.get_frame_size());
       connection.send_message(ingest::kFrame, ingest::encode_frame_index(*next_index_) + payload);
       sent_count_ = std::max(sent_count_, ++*next_index_);
     }

@@ -11,10 +11,14 @@
 
 namespace vmesh::client {
 
+class MediaInput;
+
 struct BroadcastConfig {
   std::string channel;
   std::string stream_key;
   std::vector<cluster::Process> nodes;  // Tried in order. Not empty.
+  // If set, the session carries its H.264 frames as they arrive, and not synthetic ones.
+  MediaInput* input = nullptr;
   std::uint32_t fps = 30;
   std::uint64_t bitrate_bps = 6'000'000;
   std::uint64_t frame_count = std::numeric_limits<std::uint64_t>::max();
@@ -38,9 +42,10 @@ struct BroadcastResult {
   std::uint64_t attempt_count = 0;
 };
 
-// Publishes one session of synthetic frames in real time, and resumes it in another cabinet after
+// Publishes one session in real time, and resumes it in another cabinet after
 // a failure. Blocks until the end of the session is committed. Throws Error with the code of a
 // non-retryable refusal, "protocol_violation", or "unavailable" after config.progress_timeout.
+// If config.input fails, ends the session and then throws its error.
 BroadcastResult publish_session(const BroadcastConfig& config);
 
 }  // namespace vmesh::client

@@ -42,6 +42,13 @@ std::optional<net::FramedMessage> IngestConnection::receive_message(MonotonicTim
   return message;
 }
 
+void IngestConnection::watch_descriptor(int descriptor) {
+  if (descriptor < 0 || std::exchange(is_watching_, true)) return;
+  if (!watched_.is_open()) watched_.assign(::dup(descriptor));
+  watched_.async_wait(asio::posix::descriptor_base::wait_read,
+                      [this](error_code) { is_watching_ = false; });
+}
+
 void IngestConnection::start_read() {
   socket_.async_read_some(asio::buffer(read_buffer_), [this](error_code error, std::size_t size) {
     std::string_view input(read_buffer_.data(), size);

@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -28,11 +29,17 @@ class IngestConnection {
   // one. After the last message of a failed connection, throws Error "disconnected".
   [[nodiscard]] std::optional<net::FramedMessage> receive_message(MonotonicTime deadline);
 
+  // Makes it an I/O event when `descriptor` is next readable. Ignores -1. Every other call must
+  // pass the same descriptor.
+  void watch_descriptor(int descriptor);
+
  private:
   void start_read();
 
   boost::asio::io_context io_context_{1};
   boost::asio::ip::tcp::socket socket_{io_context_};
+  boost::asio::posix::stream_descriptor watched_{io_context_};
+  bool is_watching_ = false;
   net::IngestParser parser_;
   std::string read_buffer_ = std::string(4096, '\0');
   std::string write_buffer_;

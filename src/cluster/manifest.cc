@@ -27,6 +27,8 @@ Json encode_process(const Process& process) {
     entry["http_port"] = process.http_port;
     entry["https_port"] = process.https_port;
     entry["ingest_port"] = process.ingest_port;
+    entry["rtmp_port"] = process.rtmp_port;
+    entry["srt_port"] = process.srt_port;
     entry["admin_port"] = process.admin_port;
   }
   return entry;
@@ -44,6 +46,8 @@ Process decode_process(const Json& entry) {
     process.http_port = entry.at("http_port");
     process.https_port = entry.at("https_port");
     process.ingest_port = entry.at("ingest_port");
+    process.rtmp_port = entry.value("rtmp_port", process.rtmp_port);
+    process.srt_port = entry.value("srt_port", process.srt_port);
     process.admin_port = entry.at("admin_port");
   }
   return process;

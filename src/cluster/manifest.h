@@ -30,6 +30,8 @@ struct Process {
   std::uint16_t http_port = 8080;
   std::uint16_t https_port = 8443;
   std::uint16_t ingest_port = 7000;
+  std::uint16_t rtmp_port = 1935;
+  std::uint16_t srt_port = 9000;
   std::uint16_t admin_port = kAdminPort;
 
   // Holds the configuration, the logs and `data_directory`.

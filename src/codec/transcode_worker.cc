@@ -1,6 +1,5 @@
 #include "codec/transcode_worker.h"
 
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,11 +8,12 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
-#include <filesystem>
 #include <system_error>
 #include <thread>
 
+#include "codec/media_process.h"
 #include "core/error.h"
+#include "http/file_descriptor.h"
 
 namespace vmesh::codec {
 namespace {
@@ -35,20 +35,6 @@ bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size) {
   return true;
 }
 
-// Returns 0 or an error number. Unlike fork, posix_spawn does not stall the node's other threads
-// to copy page tables.
-int spawn_worker(std::string path, int socket, pid_t& pid) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  std::string command = "transcode";
-  const std::array<char*, 3> argv = {path.data(), command.data(), nullptr};
-  const int error = posix_spawn(&pid, path.c_str(), &actions, nullptr, argv.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  return error;
-}
-
 int wait_for_exit(pid_t pid) {
   int status = 0;
   while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) {
@@ -59,19 +45,19 @@ int wait_for_exit(pid_t pid) {
 }  // namespace
 
 TranscodeWorker::TranscodeWorker() {
-  const std::string path =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("vmesh-media");
-  std::array<int, 2> sockets = {-1, -1};
-  const int error = ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0
-                        ? spawn_worker(path, sockets[1], pid_)
-                        : errno;
-  ::close(sockets[1]);
-  if (error != 0) {
-    ::close(sockets[0]);
-    throw Error("worker_failed", "cannot start {}: {}", path,
-                std::generic_category().message(error));
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw Error("worker_failed", "cannot create a socket pair: {}",
+                std::generic_category().message(errno));
   }
+  const http::FileDescriptor worker_socket(sockets[1]);
   socket_ = sockets[0];
+  try {
+    pid_ = spawn_media_process({"transcode"}, worker_socket.get_value(), STDOUT_FILENO);
+  } catch (const Error&) {
+    ::close(socket_);
+    throw;
+  }
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     ::setsockopt(socket_, SOL_SOCKET, option, &kTimeout, sizeof(kTimeout));
   }

@@ -56,6 +56,8 @@ Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
                {"http_port", info.http_port()},
                {"https_port", info.https_port()},
                {"ingest_port", info.ingest_port()},
+               {"rtmp_port", info.rtmp_port()},
+               {"srt_port", info.srt_port()},
                {"cores", info.cores()},
                {"suppressed", info.suppressed()},
                {"encoder_cores", summary.encoder_cores()},

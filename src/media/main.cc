@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <exception>
 
+#include "media/demuxer.h"
+#include "media/srt_gateway.h"
 #include "media/video_transcoder.h"
 
 int main(int argc, char** argv) {
@@ -14,6 +16,20 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.add_subcommand("transcode", "Transcode one rendition for the node on standard input")
       ->callback(vmesh::media::run_transcode_worker);
+
+  vmesh::media::DemuxOptions demux_options;
+  CLI::App& demux = *app.add_subcommand("demux", "Convert a file or pipe to ingest frames");
+  demux.add_option("path", demux_options.path)->required();
+  demux.add_option("--format", demux_options.format);
+  demux.add_flag("--loop", demux_options.loops);
+  demux.callback([&] { vmesh::media::run_demuxer(demux_options); });
+
+  std::string host;
+  std::uint16_t ingest_port = 0;
+  CLI::App& gateway = *app.add_subcommand("srt-gateway", "Serve SRT publishers for a node");
+  gateway.add_option("host", host)->required();
+  gateway.add_option("ingest_port", ingest_port)->required();
+  gateway.callback([&] { vmesh::media::run_srt_gateway(host, ingest_port); });
 
   try {
     app.parse(argc, argv);

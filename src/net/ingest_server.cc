@@ -29,7 +29,7 @@ struct Connection {
   tcp::socket socket;
   asio::steady_timer timer;
   std::optional<MonotonicTime> deadline;  // For the first message, or for closing.
-  IngestParser parser{ingest::kMaxHelloSize};
+  std::unique_ptr<IngestTranslator> translator;
   std::string unparsed_input;  // The rest of the read during which the connection was paused.
   std::string output;
   bool announced = false;  // The input handler knows the connection, and expects IngestClosed.
@@ -57,9 +57,8 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
 
   void execute(const SendIngest& effect) {
     if (Connection* connection = find_open_connection(effect.connection_id)) {
-      connection->output += encode_ingest_message(effect.type, effect.body);
+      connection->translator->encode_message(effect.type, effect.body, connection->output);
       write_output(*connection);
-      if (connection->output.size() > options_.max_write_queue_size) abort_connection(*connection);
     }
   }
 
@@ -128,6 +127,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (error || connections_.size() >= options_.max_connection_count + kMaxRefusedCount) return;
     const ConnectionId id = next_connection_id_++;
     Connection& connection = connections_.try_emplace(id, id, std::move(socket)).first->second;
+    connection.translator = options_.create_translator();
     if (connections_.size() > options_.max_connection_count) {
       const Error refusal("overloaded", "node has reached its limit of {} ingest connections",
                           options_.max_connection_count);
@@ -149,7 +149,12 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     const ConnectionId id = connection.id;
     const bool notify =
         (connection.closing || connection.finished) && std::exchange(connection.announced, false);
+    std::vector<FramedMessage> messages;
+    if (notify) messages = connection.translator->finish_input();
     if (connection.finished) connections_.erase(id);
+    for (FramedMessage& message : messages) {
+      input_handler_(IngestMessage{id, message.type, std::move(message.body)});
+    }
     if (notify) input_handler_(IngestClosed{id});
   }
 
@@ -158,7 +163,8 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
       connection.finished = true;
       return;
     }
-    const Error error("bad_message", "no HELLO within {} s of connecting",
+    const Error error("bad_message", "no {} within {} s of connecting",
+                      connection.translator->get_opening_name(),
                       to_seconds(options_.hello_timeout));
     reject_connection(connection, error, /*retryable=*/false);
   }
@@ -179,16 +185,17 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
       return;
     }
     deliver_messages(connection, {read_buffer_.data(), size});
+    if (!connection.output.empty()) write_output(connection);
     if (can_read(connection)) {
       wait_for_socket(connection, tcp::socket::wait_read, &Connection::awaiting_read);
     }
   }
 
   void deliver_messages(Connection& connection, std::string_view input) {
-    while (!input.empty() && !connection.closing && can_read(connection)) {
+    while (!connection.closing && can_read(connection)) {
       std::optional<FramedMessage> message;
       try {
-        message = connection.parser.parse_message(input);
+        message = connection.translator->parse_message(input, connection.output);
       } catch (const Error& error) {
         reject_connection(connection, error, /*retryable=*/false);
       }
@@ -209,6 +216,8 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     }
     if (error && error != asio::error::would_block) {
       abort_connection(connection);
+    } else if (connection.output.size() > options_.max_write_queue_size) {
+      abort_connection(connection);
     } else if (!connection.output.empty()) {
       wait_for_socket(connection, tcp::socket::wait_write, &Connection::awaiting_write);
     } else if (connection.closing) {
@@ -217,8 +226,10 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   }
 
   void reject_connection(Connection& connection, const Error& error, bool retryable) {
-    connection.output += encode_ingest_message(
-        ingest::kError, format_error_json(error.get_code(), error.get_message(), retryable));
+    connection.translator->encode_message(
+        ingest::kError, format_error_json(error.get_code(), error.get_message(), retryable),
+        connection.output);
+    options_.on_refusal(error);
     start_closing(connection);
   }
 
@@ -240,7 +251,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   std::shared_ptr<TcpListener> listener_;
   std::map<ConnectionId, Connection> connections_;
   std::vector<char> read_buffer_;
-  ConnectionId next_connection_id_ = 1;
+  ConnectionId next_connection_id_ = options_.first_connection_id;
   bool frozen_ = false;
 };
 

@@ -7,8 +7,10 @@
 #include <memory>
 #include <string>
 
+#include "core/error.h"
 #include "core/inputs.h"
 #include "core/time.h"
+#include "net/ingest_translator.h"
 
 namespace vmesh::net {
 
@@ -19,9 +21,15 @@ struct IngestServerOptions {
   std::size_t max_write_queue_size = std::size_t{64} << 10;  // Bytes. More closes the connection.
   Duration hello_timeout = 5s;
   Duration close_timeout = 1s;  // How long a closing connection waits for the client to close.
+  ConnectionId first_connection_id = 1;
+  std::function<std::unique_ptr<IngestTranslator>()> create_translator = [] {
+    return std::make_unique<NativeTranslator>();
+  };
+  // Receives the errors that the server itself sends to a client.
+  std::function<void(const Error&)> on_refusal = [](const Error&) {};
 };
 
-// Frames the native ingest protocol over TCP. Runs on the caller's io_context, which has one
+// Carries an ingest protocol over TCP. Runs on the caller's io_context, which has one
 // thread. Not thread-safe. The destructor closes every connection without IngestClosed.
 class IngestServer {
  public:

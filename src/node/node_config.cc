@@ -25,6 +25,8 @@ void read_node_info(TomlTable& table, pb::NodeInfo& self) {
   self.set_http_port(table.get_port("http_port", 8080));
   self.set_https_port(table.get_port("https_port", 8443));
   self.set_ingest_port(table.get_port("ingest_port", 7000));
+  self.set_rtmp_port(table.get_port("rtmp_port", 1935));
+  self.set_srt_port(table.get_port("srt_port", 9000));
   self.set_cores(table.get_number("cores", 4.0, 0.01, 1024));
   self.set_uplink_bps(
       static_cast<std::uint64_t>(table.get_number("uplink_mbps", 10'000, 0.1, 1e7) * 1e6));

@@ -12,6 +12,7 @@
 #include "node/node_config.h"
 #include "node/node_core.h"
 #include "node/process.h"
+#include "node/srt_launcher.h"
 #include "storage/directory_store.h"
 #include "storage/segment_store.h"
 #include "storage/write_ahead_log.h"
@@ -31,6 +32,8 @@ class NodeHost {
  private:
   [[nodiscard]] storage::Handlers create_storage_handlers();
   [[nodiscard]] NodeCore create_core(const Settings& settings);
+  [[nodiscard]] net::IngestServerOptions create_rtmp_options(const NodeConfig& config);
+  [[nodiscard]] net::IngestServer& get_ingest_server(ConnectionId connection_id);
   void add_admin_routes(const ProcessConfig& config);
   void add_metrics();
   void set_faults(const net::EmulatedFaults& faults);
@@ -50,6 +53,8 @@ class NodeHost {
   net::PeerTransport transport_;
   codec::EncoderPool encoder_pool_;
   net::IngestServer ingest_server_;
+  net::IngestServer rtmp_server_;
+  SrtLauncher srt_launcher_;
   http::ViewerServer viewer_server_;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;

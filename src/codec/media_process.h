@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+namespace vmesh::codec {
+
+// Starts the vmesh-media program that is beside this one, with `input` and `output` as its standard
+// input and output. Throws Error("worker_failed").
+[[nodiscard]] pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output);
+
+// A vmesh-media process whose standard output is a pipe. The destructor kills it and waits.
+class MediaProcess {
+ public:
+  MediaProcess(std::vector<std::string> arguments, int input);
+  ~MediaProcess();
+  MediaProcess(const MediaProcess&) = delete;
+  MediaProcess& operator=(const MediaProcess&) = delete;
+
+  // The non-blocking read end of the pipe.
+  [[nodiscard]] int get_output() const { return output_; }
+
+ private:
+  pid_t pid_ = 0;
+  int output_ = -1;
+};
+
+}  // namespace vmesh::codec

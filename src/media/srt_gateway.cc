@@ -1,0 +1,189 @@
+#include "media/srt_gateway.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <srt/access_control.h>
+#include <srt/srt.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "client/broadcaster.h"
+#include "client/media_input.h"
+#include "http/file_descriptor.h"
+#include "source/publish_address.h"
+
+namespace vmesh::media {
+namespace {
+
+constexpr int kPeerIdleTimeoutMs = 2000;
+constexpr int kMaxPublisherCount = 64;
+constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kAcceptTimeout = 2s;
+// The listen callback blocks the thread that receives for all publishers. A node refuses a wrong
+// key at once, but may need a round trip to confirm that a channel is unknown.
+constexpr Duration kShortVerdictTimeout = 10ms;
+constexpr Duration kLongVerdictTimeout = 100ms;
+constexpr Duration kLongVerdictInterval = 1s;
+
+void report_failure(std::string_view text) {
+  const std::string line = fmt::format("{:.1000}\n", text);
+  std::ignore = ::write(STDOUT_FILENO, line.data(), line.size());
+}
+
+int get_reject_reason(std::string_view code) {
+  if (code == "unauthorized") return SRT_REJX_UNAUTHORIZED;
+  if (code == "unknown_channel") return SRT_REJX_NOTFOUND;
+  if (code == "codec_mismatch") return SRT_REJX_NOTSUP_MEDIA;
+  if (code == "overloaded") return SRT_REJX_OVERLOAD;
+  return code == "bad_url" ? SRT_REJX_BAD_REQUEST : SRT_REJX_DOWN;
+}
+
+// One publisher, from its handshake to the end of its session.
+class Publisher {
+ public:
+  Publisher(SRTSOCKET socket, client::BroadcastConfig config)
+      : socket_(socket), config_(std::move(config)) {}
+
+  // Returns the reject reason, or 0 if the node accepted the session or has not answered.
+  int wait_for_verdict(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, timeout, [this] { return verdict_.has_value(); });
+    return verdict_.value_or(0);
+  }
+
+  void run() {
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return set_verdict(SRT_REJX_OVERLOAD);
+    const std::jthread receiver([this, output = http::FileDescriptor(ends[1])]() mutable {
+      copy_packets(http::FileDescriptor(std::move(output)).get_value());
+    });
+    const http::FileDescriptor read_end(ends[0]);
+    try {
+      client::MediaInput input({"--format=mpegts", "-"}, read_end.get_value());
+      config_.input = &input;
+      config_.on_event = [this](const std::string& event, const std::string&) {
+        if (event == "ready") set_verdict(0);
+      };
+      client::publish_session(config_);
+    } catch (const Error& error) {
+      set_verdict(get_reject_reason(error.get_code()));
+      report_failure(fmt::format("{} (channel {})", error.what(), config_.channel));
+    }
+    is_finished_ = true;
+  }
+
+ private:
+  void set_verdict(int reject_reason) {
+    const std::lock_guard lock(mutex_);
+    verdict_ = verdict_.value_or(reject_reason);
+    condition_.notify_all();
+  }
+
+  // Copies from the socket to `output` until either closes, or the session ends.
+  void copy_packets(int output) {
+    const MonotonicTime deadline = MonotonicClock::now() + kAcceptTimeout;
+    while (srt_getsockstate(socket_) < SRTS_CONNECTED && MonotonicClock::now() < deadline) {
+      std::this_thread::sleep_for(2ms);
+    }
+    std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
+    while (!is_finished_) {
+      const int size = srt_recv(socket_, packet.data(), packet.size());
+      if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_ETIMEOUT) continue;
+      if (size <= 0 || ::write(output, packet.data(), size) != size) break;
+    }
+    srt_close(socket_);
+  }
+
+  SRTSOCKET socket_;
+  client::BroadcastConfig config_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::optional<int> verdict_;
+  std::atomic<bool> is_finished_ = false;
+};
+
+class Gateway {
+ public:
+  explicit Gateway(cluster::Process node) : node_(std::move(node)) {}
+
+  [[noreturn]] void run() {
+    const SRTSOCKET listener = open_listener();
+    std::thread([listener] {
+      while (true) srt_accept(listener, nullptr, nullptr);  // Publisher already has the socket.
+    }).detach();
+    MonotonicTime busy_time = MonotonicClock::now();
+    pollfd output{.fd = STDOUT_FILENO};  // Reports POLLERR once the node has exited.
+    while (::poll(&output, 1, 1000) <= 0 && MonotonicClock::now() - busy_time < kIdleTimeout) {
+      if (publisher_count_ > 0) busy_time = MonotonicClock::now();
+    }
+    std::_Exit(0);
+  }
+
+ private:
+  SRTSOCKET open_listener() {
+    srt_startup();
+    srt_setloglevel(LOG_CRIT);  // Lower levels can quote a stream id.
+    const SRTSOCKET listener = srt_create_socket();
+    const int receive_timeout_ms = 100;
+    srt_setsockflag(listener, SRTO_PEERIDLETIMEO, &kPeerIdleTimeoutMs, sizeof(int));
+    srt_setsockflag(listener, SRTO_RCVTIMEO, &receive_timeout_ms, sizeof(int));
+    const auto callback = [](void* self, SRTSOCKET socket, int, const sockaddr*, const char* id) {
+      const int reject_reason = static_cast<Gateway*>(self)->admit_publisher(socket, id);
+      if (reject_reason != 0) srt_setrejectreason(socket, reject_reason);
+      return reject_reason == 0 ? 0 : -1;
+    };
+    if (srt_listen_callback(listener, callback, this) != 0 ||
+        srt_bind_acquire(listener, STDIN_FILENO) != 0 ||
+        srt_listen(listener, kMaxPublisherCount) != 0) {
+      report_failure(fmt::format("listen_failed: {}", srt_getlasterror_str()));
+      std::_Exit(1);
+    }
+    return listener;
+  }
+
+  // Returns a reject reason, or 0.
+  int admit_publisher(SRTSOCKET socket, const char* stream_id) {
+    try {
+      const source::PublishAddress address = source::parse_srt_stream_id(stream_id);
+      if (publisher_count_ >= kMaxPublisherCount) {
+        throw Error("overloaded", "the node has its limit of {} SRT publishers",
+                    kMaxPublisherCount);
+      }
+      const auto publisher = std::make_shared<Publisher>(
+          socket, client::BroadcastConfig{.channel = address.channel,
+                                          .stream_key = address.stream_key,
+                                          .nodes = {node_},
+                                          .progress_timeout = 10s});
+      ++publisher_count_;
+      std::thread([this, publisher] {
+        publisher->run();
+        --publisher_count_;
+      }).detach();
+      const bool may_wait = long_wait_.try_acquire(MonotonicClock::now(), kLongVerdictInterval);
+      return publisher->wait_for_verdict(may_wait ? kLongVerdictTimeout : kShortVerdictTimeout);
+    } catch (const Error& error) {
+      report_failure(error.what());
+      return get_reject_reason(error.get_code());
+    }
+  }
+
+  cluster::Process node_;
+  std::atomic<int> publisher_count_ = 0;
+  Throttle long_wait_;
+};
+
+}  // namespace
+
+void run_srt_gateway(const std::string& host, std::uint16_t ingest_port) {
+  std::signal(SIGPIPE, SIG_IGN);
+  Gateway({.id = host, .host = host, .ingest_port = ingest_port}).run();
+}
+
+}  // namespace vmesh::media

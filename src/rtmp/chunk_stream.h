@@ -1,0 +1,81 @@
+#pragma once
+
+// The RTMP handshake and chunk stream. Performs no I/O.
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace vmesh::rtmp {
+
+enum MessageType : std::uint8_t {
+  kSetChunkSize = 1,
+  kAbort = 2,
+  kAcknowledgement = 3,
+  kUserControl = 4,
+  kWindowSize = 5,
+  kPeerBandwidth = 6,
+  kAudio = 8,
+  kVideo = 9,
+  kAmf3Command = 17,
+  kCommand = 20,
+};
+
+inline constexpr std::size_t kHandshakeSize = 1536;
+
+struct Message {
+  std::uint8_t type = 0;
+  std::uint32_t stream_id = 0;
+  std::uint32_t timestamp = 0;  // Milliseconds.
+  std::string body;
+};
+
+// Returns `message` in chunks of the default size.
+[[nodiscard]] std::string encode_chunks(const Message& message);
+
+// The server's side of a connection. Memory grows with the bytes received, not with an announced
+// length.
+class ChunkReader {
+ public:
+  // Removes bytes from the front of `input` until a message is complete or `input` is empty, and
+  // appends the handshake reply to `output`. Throws Error("bad_message").
+  [[nodiscard]] std::optional<Message> read_message(std::string_view& input, std::string& output);
+
+  // Raises the limit of a message from 64 KiB to 4 MiB. Incomplete messages may total twice that.
+  void accept_media();
+
+  // The number of received bytes before the first incomplete message.
+  [[nodiscard]] std::uint64_t get_complete_byte_count() const { return complete_byte_count_; }
+
+ private:
+  struct Stream {
+    Message message;
+    std::uint32_t length = 0;
+    std::uint32_t delta = 0;
+    bool has_extended_timestamp = false;
+  };
+
+  // Moves input to header_, and returns true once that has `size` bytes.
+  bool fill_header(std::string_view& input, std::size_t size);
+  std::string_view take_bytes(std::string_view& input, std::size_t max_size);
+  bool read_handshake(std::string_view& input, std::string& output);
+  bool read_header(std::string_view& input);
+  void begin_chunk(Stream& stream, unsigned format, std::string_view fields);
+  void apply_control_message(const Message& message);
+
+  int handshake_step_ = 0;  // The number of received parts, of C1 and C2.
+  std::string header_;
+  std::map<std::uint32_t, Stream> streams_;
+  Stream* current_stream_ = nullptr;  // Null between chunks.
+  std::size_t chunk_remainder_ = 0;
+  std::size_t chunk_size_ = 128;
+  std::size_t max_message_size_ = std::size_t{64} << 10;
+  std::size_t buffered_size_ = 0;
+  std::uint64_t byte_count_ = 0;
+  std::uint64_t complete_byte_count_ = 0;
+};
+
+}  // namespace vmesh::rtmp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "core/error.h"
+#include "source/frame_builder.h"
+
+namespace vmesh::source {
+
+// Converts the H.264 and AAC packets of any container to the MediaFrames of one session. See
+// docs/broadcasting.md. Performs no I/O. Methods throw Error "bad_message", "unsupported_codec" or
+// "gop_too_long", after which only pop_frame may be called.
+class Normalizer {
+ public:
+  // The container's timestamps, converted to Ticks, are modulo `wrap_period`.
+  explicit Normalizer(Ticks wrap_period) : timeline_(wrap_period) {}
+
+  // See H264Reader for the accepted forms.
+  void set_video_configuration(std::string_view bytes) { h264_.set_configuration(bytes); }
+  void add_video(std::string_view bytes, std::optional<Ticks> dts, Ticks composition_offset);
+
+  void set_audio_configuration(std::string_view audio_specific_config);
+  // `bytes` is one raw AAC frame, or any number of ADTS frames.
+  void add_audio(std::string_view bytes, std::optional<Ticks> pts);
+
+  // Call at the end of the input. Audio after the last picture is dropped.
+  void finish() { builder_.finish(); }
+
+  [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
+
+ private:
+  void add_aac_frame(const AacFormat& format, std::string_view data, std::optional<Ticks> pts);
+
+  H264Reader h264_;
+  std::optional<AacFormat> raw_audio_format_;
+  Timeline timeline_;
+  FrameBuilder builder_;
+};
+
+// `track` is "video" or "audio".
+[[nodiscard]] Error create_codec_error(std::string_view track, std::string_view codec_name);
+
+}  // namespace vmesh::source

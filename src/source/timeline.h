@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+namespace vmesh::source {
+
+using Ticks = std::int64_t;  // At 90 kHz.
+
+inline constexpr Ticks kTicksPerSecond = 90'000;
+inline constexpr Ticks kTicksPerMillisecond = 90;
+inline constexpr Ticks kRtmpWrapPeriod = (Ticks{1} << 32) * kTicksPerMillisecond;
+inline constexpr Ticks kMpegTsWrapPeriod = Ticks{1} << 33;
+
+// A longer step of one track is a timestamp jump, and a track this far behind the other has
+// stopped.
+inline constexpr Ticks kMaxGap = 2 * kTicksPerSecond;
+
+// Maps a sender's timestamps to times that rise without jumps. After a jump, a track continues at
+// its expected time, and the other track adopts the same offset when it jumps too, so the two stay
+// synchronized. A missing timestamp means the expected time.
+class Timeline {
+ public:
+  // Timestamps are modulo `wrap_period`.
+  explicit Timeline(Ticks wrap_period) : wrap_period_(wrap_period) {}
+
+  // The result exceeds the previous one.
+  [[nodiscard]] Ticks map_video(std::optional<Ticks> dts);
+
+  // Counts samples while that agrees with `pts` within 60 ms. Returns nothing for a packet that
+  // must be dropped, because the samples run ahead of the timestamps.
+  [[nodiscard]] std::optional<Ticks> map_audio(std::optional<Ticks> pts, std::uint32_t sample_count,
+                                               std::uint32_t sample_rate);
+
+  // The expected distance between video frames.
+  [[nodiscard]] Ticks get_frame_duration() const { return frame_duration_; }
+
+ private:
+  struct Track {
+    std::optional<Ticks> next_time;  // Empty before the first packet.
+    Ticks offset = 0;                // Time minus timestamp, modulo wrap_period_.
+  };
+
+  [[nodiscard]] Ticks get_deviation(Ticks timestamp, Ticks offset, Ticks expected_time) const;
+  [[nodiscard]] Ticks map_timestamp(Track& track, const Track& other,
+                                    std::optional<Ticks> timestamp) const;
+  void add_frame_interval(Ticks interval);
+
+  Ticks wrap_period_;
+  Track video_;
+  Track audio_;
+  std::optional<Ticks> last_video_time_;
+  std::deque<Ticks> frame_intervals_;
+  Ticks frame_duration_ = kTicksPerSecond / 30;
+  Ticks audio_start_time_ = 0;  // Of the current run of contiguous samples.
+  std::int64_t audio_sample_count_ = 0;
+  std::uint32_t audio_sample_rate_ = 0;
+};
+
+}  // namespace vmesh::source

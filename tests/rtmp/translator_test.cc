@@ -1,0 +1,128 @@
+#include "rtmp/translator.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "support/media_samples.h"
+
+namespace vmesh::rtmp {
+namespace {
+
+using testing::HasSubstr;
+
+struct Connection {
+  void receive_bytes(std::string_view bytes, std::size_t read_size = 1000) {
+    for (; !bytes.empty(); bytes.remove_prefix(std::min(bytes.size(), read_size))) {
+      std::string_view input = bytes.substr(0, read_size);
+      while (auto message = translator.parse_message(input, output)) {
+        if (message->type == ingest::kHello) translator.encode_message(ingest::kReady, "", output);
+        messages.push_back(std::move(*message));
+      }
+    }
+  }
+
+  Translator translator{7};
+  std::string output;
+  std::vector<net::FramedMessage> messages;
+};
+
+void expect_refusal(const std::string& bytes, const std::string& cause) {
+  EXPECT_THAT([&] { Connection().receive_bytes(bytes); },
+              testing::ThrowsMessage<Error>(HasSubstr(cause)));
+}
+
+TEST(RtmpTranslatorTest, ConvertsASessionAcrossExtendedAndWrappedTimestamps) {
+  for (const std::uint32_t start_ms : {0U, 0xffffffU - 46, 0xffffffffU - 100}) {
+    for (const std::size_t read_size : {1, 100'000}) {
+      Connection connection;
+      connection.receive_bytes(test::create_rtmp_opening() + test::create_rtmp_media(10, start_ms),
+                               read_size);
+      ASSERT_EQ(connection.messages.size(), 11);
+      EXPECT_THAT(connection.messages[0].body, HasSubstr(R"("stream_key":"secret")"));
+      EXPECT_THAT(connection.output, HasSubstr("NetStream.Publish.Start"));
+      pb::MediaFrame frame;
+      ASSERT_TRUE(frame.ParseFromString(connection.messages[10].body.substr(8)));
+      EXPECT_EQ(frame.video().dts(), 9 * 23 * 90);
+      EXPECT_EQ(frame.video().composition_offset(), 46 * 90);
+      EXPECT_EQ(connection.translator.finish_input().at(0).type, ingest::kEnd);
+    }
+  }
+}
+
+TEST(RtmpTranslatorTest, AppliesChunkSizeAndCompressedHeaders) {
+  std::string bytes = '\3' + std::string(2 * kHandshakeSize, 'x');
+  bytes += encode_chunks({.type = kSetChunkSize, .body = std::string("\0\0\0\2", 4)});
+  bytes += std::string("\0\7\0\0\x0a\0\0\3\x08\1\0\0\0xy\xc0\7z", 18);  // Format 0, then 3.
+  bytes += std::string("\x80\7\0\0\5xy\xc0\7z\xc0\7xy\xc0\7z", 17);     // Format 2, then 3.
+  ChunkReader reader;
+  std::string output;
+  std::string_view input = bytes;
+  std::vector<std::string> messages;
+  while (const auto message = reader.read_message(input, output)) {
+    if (message->type == kAudio)
+      messages.push_back(std::to_string(message->timestamp) + message->body);
+  }
+  EXPECT_THAT(messages, testing::ElementsAre("10xyz", "15xyz", "20xyz"));
+}
+
+TEST(RtmpTranslatorTest, AcknowledgesOnlyTheBytesOfCommittedFrames) {
+  const std::string opening =
+      test::create_rtmp_opening() +
+      encode_chunks({.type = kWindowSize, .body = std::string("\0\0\0\1", 4)});
+  Connection connection;
+  connection.receive_bytes(opening);
+  connection.output.clear();
+  connection.receive_bytes(test::create_rtmp_media(10));
+  EXPECT_EQ(connection.output, "");
+  connection.translator.encode_message(ingest::kAck, ingest::encode_frame_index(4),
+                                       connection.output);
+  const std::string byte_count =
+      ingest::encode_frame_index(opening.size() + test::create_rtmp_media(4).size());
+  EXPECT_EQ(connection.output,
+            encode_chunks({.type = kAcknowledgement, .body = byte_count.substr(4)}));
+}
+
+TEST(RtmpTranslatorTest, RefusesBadInputAndNamesTheCause) {
+  const std::string handshake = '\3' + std::string(2 * kHandshakeSize, 'x');
+  const std::string opening = test::create_rtmp_opening();
+  expect_refusal("GET / HTTP/1.1\r\n", "version=71");
+  expect_refusal(handshake + encode_chunks({.type = kCommand, .body = std::string(70'000, 'x')}),
+                 "at most 65536");
+  expect_refusal(handshake + test::create_rtmp_media(1), "before NetStream.Publish.Start");
+  expect_refusal(test::create_rtmp_opening("secret"), "bad_url");
+  expect_refusal(opening + encode_chunks({kVideo, 1, 0, "\x90hvc1"}), "HEVC in enhanced RTMP");
+  expect_refusal(opening + encode_chunks({kAudio, 1, 0, "\x2fxx"}), "MP3");
+  nlohmann::json nested = nlohmann::json::object();
+  std::string streams = handshake;
+  for (char index = 2; index < 40; ++index) {
+    nested = {{"a", nested}};
+    streams += index + std::string(11, '\0');
+  }
+  expect_refusal(handshake + test::create_rtmp_command(nlohmann::json::array({nested})), "nesting");
+  expect_refusal(streams, "32 RTMP chunk streams");
+}
+
+TEST(RtmpTranslatorTest, AcceptsOrRefusesMutatedInput) {
+  const std::string seed = test::create_rtmp_opening() + test::create_rtmp_media(3);
+  std::mt19937 random(1);
+  int refusal_count = 0;
+  for (int run = 0; run < 20'000; ++run) {
+    std::string bytes = seed;
+    for (int count = 0; count <= run % 4; ++count) {
+      bytes[2 * kHandshakeSize + random() % (bytes.size() - 2 * kHandshakeSize)] =
+          static_cast<char>(random());
+    }
+    Connection connection;
+    try {
+      connection.receive_bytes(bytes);
+    } catch (const Error&) {
+      ++refusal_count;
+    }
+    std::ignore = connection.translator.finish_input();
+  }
+  EXPECT_THAT(refusal_count, testing::AllOf(testing::Gt(0), testing::Lt(20'000)));
+}
+
+}  // namespace
+}  // namespace vmesh::rtmp
