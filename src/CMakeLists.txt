@@ -16,3 +16,11 @@ file(GLOB media_sources CONFIGURE_DEPENDS media/*.cc)
 add_executable(vmesh-media ${media_sources})
 target_link_libraries(vmesh-media PRIVATE vmesh_library PkgConfig::MEDIA_PACKAGES)
 add_dependencies(vmesh vmesh-media)
+
+# Optional, because it exists only for x86-64. Without it, HTTPS uses OpenSSL's slower AES-GCM.
+find_library(IPSEC_MB_LIBRARY IPSec_MB)
+if(IPSEC_MB_LIBRARY)
+  target_link_libraries(vmesh_library PRIVATE ${IPSEC_MB_LIBRARY})
+  set_source_files_properties(security/aes_gcm_provider.cc PROPERTIES
+                              COMPILE_DEFINITIONS VMESH_HAVE_IPSEC_MB)
+endif()

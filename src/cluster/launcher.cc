@@ -159,7 +159,7 @@ Manifest start_cluster(const fs::path& directory,
     manifest = is_new ? plan_new_cluster(fs::canonical(directory), apply_options)
                       : load_cluster(directory, apply_options);
     if (is_new) {
-      write_configuration(manifest);
+      write_configuration(directory, manifest);
       write_manifest(directory, manifest);  // Lets `cluster down` follow a crash of this command.
     }
     start_processes(directory, manifest, is_new, deadline, started);
@@ -169,6 +169,8 @@ Manifest start_cluster(const fs::path& directory,
     if (is_new) {
       for (const Process& process : manifest.processes) fs::remove_all(process.get_directory());
       fs::remove(get_manifest_path(directory));
+      fs::remove(get_authority_paths(directory).certificate_file);
+      fs::remove(get_authority_paths(directory).private_key_file);
       std::error_code ignored;
       if (is_new_directory) fs::remove(directory, ignored);
     }

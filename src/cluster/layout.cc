@@ -166,7 +166,9 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
   return manifest;
 }
 
-void write_configuration(const Manifest& manifest) {
+void write_configuration(const fs::path& directory, const Manifest& manifest) {
+  const security::Credentials authority = security::create_authority("vmesh local cluster HTTPS");
+  security::write_credentials(get_authority_paths(directory), authority);
   toml::array etcd_endpoints;
   // A controller that replaces a lost member runs it at its own address.
   for (const std::string_view role : {kEtcdRole, kControllerRole}) {
@@ -185,11 +187,18 @@ void write_configuration(const Manifest& manifest) {
           process, toml::table{{"etcd_endpoints", etcd_endpoints}, {"etcd_command", find_etcd()}},
           manifest.spec.controller_options);
     } else if (process.role == kNodeRole) {
-      write_process_config(process,
-                           toml::table{{"slot", next_slots[process.cabinet]++},
-                                       {"http_threads", kHttpThreadCount},
-                                       {"controllers", controllers}},
-                           manifest.spec.node_options);
+      const security::CredentialPaths https_paths{process.get_directory() / "https.pem",
+                                                  process.get_directory() / "https.key"};
+      security::write_credentials(
+          https_paths, security::issue_certificate(authority, {process.id, {process.host}}));
+      write_process_config(
+          process,
+          toml::table{{"slot", next_slots[process.cabinet]++},
+                      {"http_threads", kHttpThreadCount},
+                      {"https_certificate_file", https_paths.certificate_file.string()},
+                      {"https_private_key_file", https_paths.private_key_file.string()},
+                      {"controllers", controllers}},
+          manifest.spec.node_options);
     }
   }
 }

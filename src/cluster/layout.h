@@ -21,6 +21,6 @@ inline constexpr std::uint16_t kEtcdClientPort = 2379;
                                     const ClusterSpec& spec);
 
 // Creates each process's directory and configuration file. Throws Error "bad_option" or "io_error".
-void write_configuration(const Manifest& manifest);
+void write_configuration(const std::filesystem::path& directory, const Manifest& manifest);
 
 }  // namespace vmesh::cluster

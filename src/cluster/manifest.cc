@@ -59,6 +59,10 @@ std::filesystem::path get_manifest_path(const std::filesystem::path& directory) 
   return directory / "cluster.json";
 }
 
+security::CredentialPaths get_authority_paths(const std::filesystem::path& directory) {
+  return {directory / "https-ca.pem", directory / "https-ca.key"};
+}
+
 Manifest read_manifest(const std::filesystem::path& directory) {
   const std::string path = get_manifest_path(directory);
   std::ifstream file(path);
@@ -88,6 +92,8 @@ Manifest read_manifest(const std::filesystem::path& directory) {
 
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
   Json document = {{"version", kManifestVersion},
+                   {"https_ca_file",
+                    get_authority_paths(std::filesystem::canonical(directory)).certificate_file},
                    {"cabinet_sizes", manifest.spec.cabinet_sizes},
                    {"subnet", manifest.spec.subnet},
                    {"node_options", manifest.spec.node_options},

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "security/certificates.h"
+
 namespace vmesh::cluster {
 
 inline constexpr std::string_view kNodeRole = "node";
@@ -52,6 +54,9 @@ struct Manifest {
 };
 
 [[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
+
+// The certificate authority that signs the nodes' certificates.
+[[nodiscard]] security::CredentialPaths get_authority_paths(const std::filesystem::path& directory);
 
 // Throws Error "no_cluster" or "bad_manifest".
 [[nodiscard]] Manifest read_manifest(const std::filesystem::path& directory);

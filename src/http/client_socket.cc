@@ -1,8 +1,12 @@
 #include "http/client_socket.h"
 
+#include <linux/sock_diag.h>
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -16,7 +20,7 @@ void ClientSocket::handle_events(std::uint32_t epoll_events) {
 }
 
 std::size_t ClientSocket::read_bytes(std::span<char> buffer) {
-  if (closed_ || (!readable_ && !input_ended_)) return 0;
+  if (!is_readable()) return 0;
   const ssize_t size = recv(descriptor_.get_value(), buffer.data(), buffer.size(), 0);
   readable_ = size == std::ssize(buffer);
   if (size > 0) return static_cast<std::size_t>(size);
@@ -29,9 +33,46 @@ std::size_t ClientSocket::write_bytes(std::string_view header, std::string_view 
   std::array<iovec, 2> parts{{{const_cast<char*>(header.data()), header.size()},
                               {const_cast<char*>(body.data()), body.size()}}};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t size = sendmsg(descriptor_.get_value(), &message, MSG_NOSIGNAL);
-  writable_ = size == std::ssize(header) + std::ssize(body);
-  if (size >= 0) return static_cast<std::size_t>(size);
+  return handle_write_result(sendmsg(descriptor_.get_value(), &message, MSG_NOSIGNAL),
+                             header.size() + body.size());
+}
+
+std::size_t ClientSocket::write_file(std::string_view header, int file_descriptor,
+                                     std::size_t file_offset, std::size_t body_size) {
+  if (closed_ || !writable_) return 0;
+  const int descriptor = descriptor_.get_value();
+  std::size_t size = 0;
+  if (!header.empty()) {
+    size = handle_write_result(
+        send(descriptor, header.data(), header.size(), MSG_NOSIGNAL | MSG_MORE), header.size());
+    if (!writable_) return size;
+  }
+  auto offset = static_cast<off_t>(file_offset);
+  const ssize_t result = sendfile(descriptor, file_descriptor, &offset, body_size);
+  size += handle_write_result(result, body_size);
+  // A pending signal also shortens a sendfile, and no event follows that. Only EAGAIN is certain.
+  if (result > 0) writable_ = true;
+  return size;
+}
+
+std::size_t ClientSocket::query_send_room() {
+  if (closed_ || !writable_) return 0;
+  // Like a write that fails with EAGAIN, a negative result makes the kernel send an event later.
+  pollfd request{.fd = descriptor_.get_value(), .events = POLLOUT};
+  writable_ = poll(&request, 1, 0) != 0;
+  if (!writable_) return 0;
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(descriptor_.get_value(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  const std::size_t capacity = memory[SK_MEMINFO_SNDBUF];
+  const std::size_t room =
+      capacity - std::min<std::size_t>(memory[SK_MEMINFO_WMEM_QUEUED], capacity);
+  return std::max<std::size_t>(room - room / 8, 1);  // The kernel also charges its own structures.
+}
+
+std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t requested_size) {
+  writable_ = std::cmp_equal(result, requested_size);
+  if (result >= 0) return static_cast<std::size_t>(result);
   closed_ = errno != EAGAIN;
   return 0;
 }

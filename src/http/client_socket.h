@@ -18,16 +18,27 @@ class ClientSocket {
 
   void handle_events(std::uint32_t epoll_events);
 
-  // Both return the number of bytes transferred. After 0, wait for an event unless is_closed().
+  // These return the number of bytes transferred. After 0, wait for an event unless is_closed().
   [[nodiscard]] std::size_t read_bytes(std::span<char> buffer);
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+  // The body is `body_size` bytes of a file. The thread must block or ignore SIGPIPE.
+  [[nodiscard]] std::size_t write_file(std::string_view header, int file_descriptor,
+                                       std::size_t file_offset, std::size_t body_size);
+
+  // Estimates how many bytes a write would transfer, considering only the send buffer's size. With
+  // TCP_NOTSENT_LOWAT, at least half of that option's value fits too. After 0, wait for an event.
+  [[nodiscard]] std::size_t query_send_room();
 
   void shut_down_output() const;
+
+  [[nodiscard]] bool is_readable() const { return !closed_ && (readable_ || input_ended_); }
 
   // True after an error, or once a read has reached the end of the input.
   [[nodiscard]] bool is_closed() const { return closed_; }
 
  private:
+  [[nodiscard]] std::size_t handle_write_result(ssize_t result, std::size_t requested_size);
+
   FileDescriptor descriptor_;
   bool readable_ = false;
   bool writable_ = true;

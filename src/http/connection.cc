@@ -16,11 +16,17 @@ void assign_buffer(std::string& buffer, std::string_view content) {
 
 }  // namespace
 
-Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor)
+Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor,
+                       bool secure)
     : context_(context),
       id_(id),
       socket_(std::move(descriptor)),
-      deadline_(context.now + context.options.idle_timeout) {}
+      deadline_(context.now + context.options.idle_timeout) {
+  if (!secure) return;
+  tls_ = std::make_unique<TlsSession>(context.shared->tls_context->create_session(), socket_,
+                                      context.tls_buffers);
+  deadline_ = context.now + context.options.handshake_timeout;
+}
 
 void Connection::set_response(ResponsePointer response) {
   response_ = std::move(response);
@@ -31,7 +37,8 @@ Connection::Progress Connection::advance() {
   int step_count = 0;
   while (step_count < kMaxStepsPerTurn && run_step()) ++step_count;
   if (socket_.is_closed()) return Progress::kFinished;
-  const bool is_runnable = step_count == kMaxStepsPerTurn;
+  const bool is_runnable =
+      step_count == kMaxStepsPerTurn || (tls_ && tls_->take_yielded() && !is_overdue());
   if (is_overdue() && state_ == State::kDraining) return Progress::kFinished;
   if (is_runnable) return Progress::kRunnable;
   if (!is_overdue()) return Progress::kBlocked;
@@ -42,6 +49,7 @@ Connection::Progress Connection::advance() {
 }
 
 bool Connection::run_step() {
+  if (tls_ && tls_->get_state() != TlsSession::State::kEstablished) return establish_tls();
   switch (state_) {
     case State::kReading:
       return read_request();
@@ -56,11 +64,30 @@ bool Connection::run_step() {
   }
 }
 
+bool Connection::establish_tls() {
+  if (tls_->get_state() == TlsSession::State::kHandshaking) tls_->continue_handshake();
+  switch (tls_->get_state()) {
+    case TlsSession::State::kHandshaking:
+      return false;
+    case TlsSession::State::kEstablished:
+      deadline_ = context_.now + context_.options.idle_timeout;
+      return true;
+    case TlsSession::State::kPlainHttp:
+      tls_.reset();
+      reject_input(400, {"https_required", "this port expects https://, but got plain HTTP"});
+      return true;
+    default:
+      start_draining();
+      return true;
+  }
+}
+
 bool Connection::read_request() {
   std::string_view input = input_;
   if (input.empty() || !handle_input(input)) {
-    const std::size_t size = socket_.read_bytes(context_.read_buffer);
-    if (size == 0) return false;
+    const std::size_t size =
+        tls_ ? tls_->read_bytes(context_.read_buffer) : socket_.read_bytes(context_.read_buffer);
+    if (size == 0) return tls_ && tls_->get_state() == TlsSession::State::kEnded;
     input = {context_.read_buffer.data(), size};
     if (!input_.empty()) {
       input_ += input;  // The next step parses it.
@@ -93,7 +120,8 @@ void Connection::handle_request(Request request) {
   deadline_ = MonotonicTime::max();  // The coalescer enforces response_timeout.
   if (request_options_.method == Method::kOptions) return set_response(render_preflight_response());
   try {
-    const Resource resource = parse_resource(request.target);
+    Resource resource = parse_resource(request.target);
+    resource.secure = tls_ != nullptr;
     if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
       set_response(std::move(response));
     }
@@ -115,33 +143,53 @@ bool Connection::start_response() {
   counters.bytes_total.fetch_add(header.size() + content.body.size(), std::memory_order_relaxed);
   counters.responses_total.at(content.status).fetch_add(1, std::memory_order_relaxed);
   unsent_body_ = content.body;
+  if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
+    body_file_ = context_.shared->body_files.locate_body(response_->body, context_.now);
+  }
   state_ = State::kWriting;
   deadline_ = context_.now + context_.options.write_timeout;
   return write_response(header);
 }
 
 bool Connection::write_response(std::string_view header) {
-  const std::size_t size = socket_.write_bytes(header, unsent_body_);
+  const std::size_t size = write_bytes(header);
   const std::size_t header_size = std::min(size, header.size());
   assign_buffer(unsent_header_, header.substr(header_size));
   unsent_body_.remove_prefix(size - header_size);
-  if (size == 0) return false;
-  deadline_ = context_.now + context_.options.write_timeout;
-  if (unsent_header_.empty() && unsent_body_.empty()) finish_response();
-  return true;
+  if (unsent_header_.empty() && unsent_body_.empty() && (!tls_ || tls_->is_flushed())) {
+    finish_response();
+    return true;
+  }
+  if (size > 0) deadline_ = context_.now + context_.options.write_timeout;
+  return size > 0;
+}
+
+std::size_t Connection::write_bytes(std::string_view header) {
+  if (tls_) return tls_->write_bytes(header, unsent_body_);
+  if (!body_file_.file) return socket_.write_bytes(header, unsent_body_);
+  const auto body_offset = static_cast<std::size_t>(unsent_body_.data() - response_->body->data());
+  return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset + body_offset,
+                            unsent_body_.size());
 }
 
 void Connection::finish_response() {
   response_.reset();
+  body_file_ = {};
   if (request_options_.keep_alive) {
     state_ = State::kReading;
     const ViewerServerOptions& options = context_.options;
     deadline_ = context_.now + (input_.empty() ? options.idle_timeout : options.request_timeout);
   } else {
-    socket_.shut_down_output();
-    state_ = State::kDraining;
-    deadline_ = context_.now + kDrainTimeout;
+    if (tls_) tls_->send_close_notify();
+    start_draining();
   }
+}
+
+void Connection::start_draining() {
+  tls_.reset();
+  socket_.shut_down_output();
+  state_ = State::kDraining;
+  deadline_ = context_.now + kDrainTimeout;
 }
 
 }  // namespace vmesh::http

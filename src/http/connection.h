@@ -3,12 +3,15 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "http/body_file_store.h"
 #include "http/client_socket.h"
 #include "http/request_coalescer.h"
+#include "http/tls_session.h"
 #include "http/viewer_server.h"
 
 namespace vmesh::http {
@@ -21,15 +24,24 @@ struct WorkerCounters {
   std::array<std::atomic<std::uint64_t>, 600> responses_total{};  // Indexed by status code.
 };
 
+// What the workers of one server share. Thread-safe.
+struct SharedServerState {
+  std::atomic<std::size_t> connection_count = 0;
+  BodyFileStore body_files;
+  std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
+};
+
 // What the connections of one worker share, so that an idle connection owns no buffer.
 struct ConnectionContext {
   ViewerServerOptions options;
+  std::shared_ptr<SharedServerState> shared;
   RequestCoalescer coalescer;
   WorkerCounters counters;
   MonotonicTime now;
   std::string date_field;
   std::vector<char> read_buffer = std::vector<char>(4096);
   std::string header_buffer;
+  TlsBuffers tls_buffers;
 };
 
 // One viewer connection. Handles its requests one at a time, in order, and reads no further input
@@ -42,7 +54,10 @@ class Connection {
     kFinished,  // Destroy the connection.
   };
 
-  Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor);
+  // A connection that is `secure` starts with a TLS handshake.
+  Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor, bool secure);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
@@ -66,18 +81,22 @@ class Connection {
 
   // These return false if the connection is blocked.
   bool run_step();
+  bool establish_tls();
   bool read_request();
   bool handle_input(std::string_view& input);
   bool start_response();
   bool write_response(std::string_view header);
 
+  [[nodiscard]] std::size_t write_bytes(std::string_view header);
   void handle_request(Request request);
   void reject_input(int status, const Error& error);
   void finish_response();
+  void start_draining();
 
   ConnectionContext& context_;
   WaiterId id_;
   ClientSocket socket_;
+  std::unique_ptr<TlsSession> tls_;  // Null for plain HTTP, and while draining.
   State state_ = State::kReading;
   MonotonicTime deadline_;
   std::string input_;  // An incomplete request, or pipelined ones.
@@ -85,6 +104,7 @@ class Connection {
   ResponsePointer response_;
   std::string unsent_header_;
   std::string_view unsent_body_;  // Points into response_.
+  FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
 };
 
 }  // namespace vmesh::http

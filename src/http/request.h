@@ -62,6 +62,7 @@ struct Resource {
   std::optional<Sequence> sequence;
   std::string_view query;
   bool fragmented_mp4 = false;
+  bool secure = false;  // Not part of the target: the connection sets it.
 };
 
 // Throws RequestError with status 404 for an unknown path, and 400 for a bad query.

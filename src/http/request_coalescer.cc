@@ -48,6 +48,7 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .channel = std::string(resource.channel),
                                                .rendition = std::string(resource.rendition),
                                                .sequence = resource.sequence,
+                                               .secure = resource.secure,
                                                .query = std::string(resource.query),
                                                .fragmented_mp4 = resource.fragmented_mp4},
                                               now);

@@ -1,8 +1,11 @@
 #include "http/viewer_server.h"
 
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <system_error>
 
 #include "http/worker.h"
 #include "net/tcp_listener.h"
@@ -18,25 +21,51 @@ std::size_t get_connection_capacity() {
   return limit.rlim_cur - std::min(limit.rlim_cur / 2, kMaxReservedCount);
 }
 
+// Replaces a `port` of 0 with the selected one. Accepted sockets inherit the options.
+Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
+                       std::size_t worker_index, bool secure) {
+  boost::asio::io_context io_context;
+  const auto sharing = worker_index == 0 ? net::PortSharing::kFirst : net::PortSharing::kAdditional;
+  auto acceptor = net::open_acceptor(io_context, options.host, port, sharing);
+  port = acceptor.local_endpoint().port();
+  const std::string& algorithm = options.congestion_control;
+  if (!algorithm.empty() && setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION,
+                                       algorithm.data(), algorithm.size()) != 0) {
+    throw Error(
+        "listen_failed",
+        "cannot select congestion_control={}: {}; see net.ipv4.tcp_allowed_congestion_control",
+        algorithm, std::generic_category().message(errno));
+  }
+  if (secure) {  // Ciphertext is per viewer, so this bounds what a slow one holds in the kernel.
+    const int max_unsent_size = 2 * kTlsBatchSize;
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_size,
+               sizeof max_unsent_size);
+  }
+  return {FileDescriptor(acceptor.release()), secure};
+}
+
 }  // namespace
 
 ViewerServer::ViewerServer(const ViewerServerOptions& options,
                            const RequestHandler& request_handler)
-    : port_(options.port) {
+    : port_(options.port), https_port_(options.https_port) {
   if (options.thread_count == 0) throw Error("bad_config", "thread_count=0, expected at least 1");
   ViewerServerOptions worker_options = options;
   worker_options.max_connection_count =
       std::min(options.max_connection_count, get_connection_capacity());
 
-  boost::asio::io_context io_context;
-  const auto connection_count = std::make_shared<std::atomic<std::size_t>>(0);
+  const auto shared = std::make_shared<SharedServerState>();
+  if (!options.tls.paths.certificate_file.empty()) {
+    shared->tls_context = std::make_unique<TlsContext>(options.tls);
+  }
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    const auto sharing = index == 0 ? net::PortSharing::kFirst : net::PortSharing::kAdditional;
-    auto acceptor = net::open_acceptor(io_context, options.host, port_, sharing);
-    port_ = acceptor.local_endpoint().port();
-    workers_.push_back(std::make_unique<Worker>(worker_options, index,
-                                                FileDescriptor(acceptor.release()),
-                                                connection_count, request_handler));
+    std::vector<Listener> listeners;
+    listeners.push_back(open_listener(options, port_, index, /*secure=*/false));
+    if (shared->tls_context) {
+      listeners.push_back(open_listener(options, https_port_, index, /*secure=*/true));
+    }
+    workers_.push_back(std::make_unique<Worker>(worker_options, index, std::move(listeners), shared,
+                                                request_handler));
   }
   set_frozen(false);  // Only now, because the handler may call execute, which reads workers_.
 }

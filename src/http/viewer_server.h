@@ -10,19 +10,24 @@
 
 #include "core/time.h"
 #include "core/viewer.h"
+#include "http/tls_context.h"
 
 namespace vmesh::http {
 
 struct ViewerServerOptions {
-  std::string host;        // An IP address.
-  std::uint16_t port = 0;  // 0 selects a free port.
+  std::string host;              // An IP address.
+  std::uint16_t port = 0;        // 0 selects a free port.
+  std::uint16_t https_port = 0;  // Likewise.
+  TlsOptions tls;  // Without a certificate file, the server does not listen on https_port.
+  std::string congestion_control;  // Empty for the system's default.
   std::size_t thread_count = 1;
   // Of all threads, and lowered to fit RLIMIT_NOFILE. Further connections get 503.
   std::size_t max_connection_count = 500'000;
-  Duration idle_timeout = 60s;      // Between requests.
-  Duration request_timeout = 10s;   // From the first to the last byte of a request.
-  Duration write_timeout = 30s;     // Without progress in sending a response.
-  Duration response_timeout = 10s;  // Without a ViewerResponse; viewers then get 503.
+  Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
+  Duration idle_timeout = 60s;       // Between requests.
+  Duration request_timeout = 10s;    // From the first to the last byte of a request.
+  Duration write_timeout = 30s;      // Without progress in sending a response.
+  Duration response_timeout = 10s;   // Without a ViewerResponse; viewers then get 503.
 };
 
 struct ViewerStatistics {
@@ -42,7 +47,7 @@ class ViewerServer {
   // block. Request ids are unique within the server.
   using RequestHandler = std::function<void(ViewerRequest)>;
 
-  // Starts listening. Throws Error("listen_failed").
+  // Starts listening. Throws Error "listen_failed" or "bad_certificate".
   ViewerServer(const ViewerServerOptions& options, const RequestHandler& request_handler);
   ~ViewerServer();
   ViewerServer(const ViewerServer&) = delete;
@@ -55,10 +60,12 @@ class ViewerServer {
   void set_frozen(bool frozen);
 
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
+  [[nodiscard]] std::uint16_t get_https_port() const { return https_port_; }
   [[nodiscard]] ViewerStatistics get_statistics() const;
 
  private:
   std::uint16_t port_ = 0;
+  std::uint16_t https_port_ = 0;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

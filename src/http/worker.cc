@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <limits>
 #include <span>
 #include <system_error>
@@ -16,8 +17,8 @@ namespace vmesh::http {
 namespace {
 
 // The tag of a connection in epoll is its slot index.
-constexpr std::uint64_t kListenerTag = std::numeric_limits<std::uint64_t>::max();
-constexpr std::uint64_t kWakeTag = kListenerTag - 1;
+constexpr std::uint64_t kFirstListenerTag = std::uint64_t{1} << 32;
+constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 
 // These bound one iteration of the loop, and so the delay of core requests and responses.
 constexpr std::size_t kMaxEventCount = 512;
@@ -25,25 +26,39 @@ constexpr std::size_t kMaxAcceptCount = 64;
 constexpr std::size_t kMaxRunCount = 128;
 
 Duration get_tick_interval(const ViewerServerOptions& options) {
-  const Duration shortest_timeout = std::min({options.idle_timeout, options.request_timeout,
-                                              options.write_timeout, options.response_timeout});
+  const Duration shortest_timeout =
+      std::min({options.handshake_timeout, options.idle_timeout, options.request_timeout,
+                options.write_timeout, options.response_timeout});
   return std::clamp<Duration>(shortest_timeout / 4, 1ms, 1s);
+}
+
+// sendfile has no MSG_NOSIGNAL.
+void block_pipe_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 }  // namespace
 
-Worker::Worker(const ViewerServerOptions& options, std::size_t index, FileDescriptor listener,
-               SharedConnectionCount connection_count, ViewerServer::RequestHandler request_handler)
+Worker::Worker(const ViewerServerOptions& options, std::size_t index,
+               std::vector<Listener> listeners, std::shared_ptr<SharedServerState> shared,
+               ViewerServer::RequestHandler request_handler)
     : request_handler_(std::move(request_handler)),
-      connection_count_(std::move(connection_count)),
-      listener_(std::move(listener)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      context_{options, RequestCoalescer({.first_request_id = options.thread_count + index,
-                                          .request_id_stride = options.thread_count,
-                                          .response_timeout = options.response_timeout})} {
-  if (!watch_descriptor(listener_.get_value(), EPOLLIN, kListenerTag) ||
-      !watch_descriptor(wake_event_.get_value(), EPOLLIN, kWakeTag)) {
+      listeners_(std::move(listeners)),
+      context_{options, std::move(shared),
+               RequestCoalescer({.first_request_id = options.thread_count + index,
+                                 .request_id_stride = options.thread_count,
+                                 .response_timeout = options.response_timeout})} {
+  bool is_watching = watch_descriptor(wake_event_.get_value(), EPOLLIN, kWakeTag);
+  std::uint64_t tag = kFirstListenerTag;
+  for (const Listener& listener : listeners_) {
+    is_watching = is_watching && watch_descriptor(listener.descriptor.get_value(), EPOLLIN, tag++);
+  }
+  if (!is_watching) {
     throw Error("listen_failed", "cannot create the event loop of viewer thread {}: {}", index,
                 std::generic_category().message(errno));
   }
@@ -87,6 +102,7 @@ bool Worker::watch_descriptor(int descriptor, std::uint32_t events, std::uint64_
 
 void Worker::run_loop() {
   pthread_setname_np(pthread_self(), "vmesh-http");
+  block_pipe_signal();
   std::array<epoll_event, kMaxEventCount> events{};
   while (true) {
     const int event_count =
@@ -96,7 +112,7 @@ void Worker::run_loop() {
       handle_event(event);
     }
     if (context_.now >= next_tick_time_) handle_tick();
-    accept_connections();
+    for (Listener& listener : listeners_) accept_connections(listener);
     distribute_responses();
     run_connections();
     send_requests();
@@ -104,13 +120,18 @@ void Worker::run_loop() {
 }
 
 int Worker::get_wait_timeout_ms() const {
-  if (!run_queue_.empty() || listener_state_ == ListenerState::kReadable) return 0;
-  if (free_indexes_.size() == slots_.size() && context_.coalescer.is_idle() &&
-      listener_state_ == ListenerState::kEmpty) {
+  if (!run_queue_.empty() || has_listener(Listener::State::kReadable)) return 0;
+  if (free_indexes_.size() == slots_.size() && context_.coalescer.is_idle() && !has_body_files_ &&
+      !has_listener(Listener::State::kFailed)) {
     return -1;
   }
   const Duration remaining = std::max(next_tick_time_ - context_.now, Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
+}
+
+bool Worker::has_listener(Listener::State state) const {
+  return std::any_of(listeners_.begin(), listeners_.end(),
+                     [state](const Listener& listener) { return listener.state == state; });
 }
 
 bool Worker::receive_responses() {
@@ -135,8 +156,8 @@ void Worker::update_time() {
 void Worker::handle_event(const epoll_event& event) {
   const std::uint64_t tag = event.data.u64;
   if (tag == kWakeTag) return;
-  if (tag == kListenerTag) {
-    listener_state_ = ListenerState::kReadable;
+  if (tag >= kFirstListenerTag) {
+    listeners_[tag - kFirstListenerTag].state = Listener::State::kReadable;
   } else if (std::optional<Connection>& connection = slots_[tag].connection) {
     connection->handle_events(event.events);
     schedule_slot(static_cast<std::uint32_t>(tag));
@@ -146,45 +167,49 @@ void Worker::handle_event(const epoll_event& event) {
 void Worker::handle_tick() {
   next_tick_time_ = context_.now + get_tick_interval(context_.options);
   context_.coalescer.handle_tick(context_.now);
-  if (listener_state_ == ListenerState::kFailed) listener_state_ = ListenerState::kReadable;
+  has_body_files_ = context_.shared->body_files.remove_idle_bodies(context_.now);
+  for (Listener& listener : listeners_) {
+    if (listener.state == Listener::State::kFailed) listener.state = Listener::State::kReadable;
+  }
   for (std::uint32_t index = 0; index < slots_.size(); ++index) {
     const std::optional<Connection>& connection = slots_[index].connection;
     if (connection && connection->is_overdue()) schedule_slot(index);
   }
 }
 
-void Worker::accept_connections() {
+void Worker::accept_connections(Listener& listener) {
   for (std::size_t count = 0;
-       count < kMaxAcceptCount && listener_state_ == ListenerState::kReadable; ++count) {
+       count < kMaxAcceptCount && listener.state == Listener::State::kReadable; ++count) {
     const int descriptor =
-        accept4(listener_.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+        accept4(listener.descriptor.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (descriptor >= 0) {
-      add_connection(FileDescriptor(descriptor));
+      add_connection(FileDescriptor(descriptor), listener.secure);
     } else if (errno == EAGAIN) {
-      listener_state_ = ListenerState::kEmpty;
+      listener.state = Listener::State::kEmpty;
     } else if (errno != ECONNABORTED) {
-      listener_state_ = ListenerState::kFailed;  // Such as EMFILE. The next tick retries.
+      listener.state = Listener::State::kFailed;  // Such as EMFILE. The next tick retries.
     }
   }
 }
 
-void Worker::add_connection(FileDescriptor descriptor) {
+void Worker::add_connection(FileDescriptor descriptor, bool secure) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<std::uint32_t>(slots_.size()));
     slots_.emplace_back();
   }
   const std::uint32_t index = free_indexes_.back();
   const std::size_t limit = context_.options.max_connection_count;
-  const std::size_t count = ++*connection_count_;
+  const std::size_t count = ++context_.shared->connection_count;
   if (count > limit + kMaxRefusedCount ||
       !watch_descriptor(descriptor.get_value(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, index)) {
-    --*connection_count_;
+    --context_.shared->connection_count;
     return;
   }
   free_indexes_.pop_back();
   ++context_.counters.connection_count;
   const WaiterId id = WaiterId{++accept_count_} << 32 | index;
-  Connection& connection = slots_[index].connection.emplace(context_, id, std::move(descriptor));
+  Connection& connection =
+      slots_[index].connection.emplace(context_, id, std::move(descriptor), secure);
   if (count > limit) {
     connection.set_response(render_error(
         503, {"overloaded", "node has reached its limit of {} viewer connections", limit}));
@@ -218,7 +243,7 @@ void Worker::run_connections() {
     const Connection::Progress progress = connection->advance();
     if (progress == Connection::Progress::kRunnable) schedule_slot(index);
     if (progress == Connection::Progress::kFinished) {
-      --*connection_count_;
+      --context_.shared->connection_count;
       --context_.counters.connection_count;
       connection.reset();
       free_indexes_.push_back(index);

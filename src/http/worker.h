@@ -16,19 +16,24 @@
 
 namespace vmesh::http {
 
-// The number of connections of all workers.
-using SharedConnectionCount = std::shared_ptr<std::atomic<std::size_t>>;
+struct Listener {
+  enum class State : std::uint8_t { kEmpty, kReadable, kFailed };
+
+  FileDescriptor descriptor;
+  bool secure = false;
+  State state = State::kEmpty;
+};
 
 // Connections above max_connection_count that receive 503. Further ones are only closed.
 inline constexpr std::size_t kMaxRefusedCount = 256;
 
-// One thread of the viewer server, with its epoll loop, listening socket and connections. Its
+// One thread of the viewer server, with its epoll loop, listening sockets and connections. Its
 // request ids are congruent to `index` modulo options.thread_count. Public methods are thread-safe.
 class Worker {
  public:
   // Starts the thread, frozen. Throws Error("listen_failed").
-  Worker(const ViewerServerOptions& options, std::size_t index, FileDescriptor listener,
-         SharedConnectionCount connection_count, ViewerServer::RequestHandler request_handler);
+  Worker(const ViewerServerOptions& options, std::size_t index, std::vector<Listener> listeners,
+         std::shared_ptr<SharedServerState> shared, ViewerServer::RequestHandler request_handler);
   ~Worker();
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
@@ -48,13 +53,14 @@ class Worker {
 
   void run_loop();
   [[nodiscard]] int get_wait_timeout_ms() const;
+  [[nodiscard]] bool has_listener(Listener::State state) const;
   // Blocks while the server is frozen. Returns false when the worker stops.
   [[nodiscard]] bool receive_responses();
   void update_time();
   void handle_event(const epoll_event& event);
   void handle_tick();
-  void accept_connections();
-  void add_connection(FileDescriptor descriptor);
+  void accept_connections(Listener& listener);
+  void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
   void schedule_slot(std::uint32_t index);
   void run_connections();
@@ -63,19 +69,17 @@ class Worker {
   void wake_thread() const;
 
   const ViewerServer::RequestHandler request_handler_;
-  const SharedConnectionCount connection_count_;
-  const FileDescriptor listener_;
   const FileDescriptor epoll_;
   const FileDescriptor wake_event_;
 
   // Used only by the thread.
+  std::vector<Listener> listeners_;
   ConnectionContext context_;
   std::deque<Slot> slots_;
   std::vector<std::uint32_t> free_indexes_;
   std::deque<std::uint32_t> run_queue_;
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
-  enum class ListenerState : std::uint8_t { kEmpty, kReadable, kFailed };
-  ListenerState listener_state_ = ListenerState::kEmpty;
+  bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;
   std::time_t date_time_ = 0;
 

@@ -49,6 +49,16 @@ std::vector<pb::NodeInfo> read_controllers(TomlTable& table) {
   return controllers;
 }
 
+security::CredentialPaths read_https_paths(TomlTable& table) {
+  security::CredentialPaths paths{table.get_path("https_certificate_file"),
+                                  table.get_path("https_private_key_file")};
+  if (paths.certificate_file.empty() != paths.private_key_file.empty()) {
+    table.reject_value("https_private_key_file",
+                       "a path if and only if https_certificate_file is set");
+  }
+  return paths;
+}
+
 void read_durations(TomlTable& table, Settings& settings) {
   static constexpr std::array kFields{
       std::pair{"lease_duration", &Settings::lease_duration},
@@ -91,6 +101,8 @@ NodeConfig read_node_config(TomlTable table) {
   const auto core_count = static_cast<std::int64_t>(std::ceil(settings.self.cores()));
   config.http_thread_count = static_cast<std::size_t>(
       table.get_integer("http_threads", std::min(core_count, kMaxThreadCount), 1, kMaxThreadCount));
+  config.https_paths = read_https_paths(table);
+  config.congestion_control = table.get_string("congestion_control", "");
   config.storage_limit_bytes = read_mebibytes(table, "storage_limit_mib", 0, 0);
   if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
     config.encoder_cost_mode = codec::CostMode::kTimer;

@@ -7,6 +7,7 @@
 #include "core/settings.h"
 #include "core/toml_file.h"
 #include "node/process_config.h"
+#include "security/certificates.h"
 
 namespace vmesh::node {
 
@@ -14,6 +15,8 @@ struct NodeConfig {
   ProcessConfig process;
   Settings settings;
   std::size_t http_thread_count = 1;
+  security::CredentialPaths https_paths;  // Empty without HTTPS.
+  std::string congestion_control;
   std::uint64_t storage_limit_bytes = 0;  // 0 leaves only the file system's limit.
   codec::CostMode encoder_cost_mode = codec::CostMode::kCpu;
 };

@@ -62,10 +62,16 @@ NodeHost::NodeHost(const NodeConfig& config)
                    [this](Input input) { handle_input(std::move(input)); }),
       srt_launcher_(process_, config.process.bind_host, to_port(config.settings.self.srt_port()),
                     ingest_server_.get_port()),
-      viewer_server_({.host = config.process.bind_host,
-                      .port = to_port(config.settings.self.http_port()),
-                      .thread_count = config.http_thread_count},
-                     [this](ViewerRequest request) { post_input(std::move(request)); }),
+      viewer_server_(
+          {.host = config.process.bind_host,
+           .port = to_port(config.settings.self.http_port()),
+           .https_port = to_port(config.settings.self.https_port()),
+           .tls = {.paths = config.https_paths,
+                   .reload_handler =
+                       [this](const std::string& error) { report_certificate_reload(error); }},
+           .congestion_control = config.congestion_control,
+           .thread_count = config.http_thread_count},
+          [this](ViewerRequest request) { post_input(std::move(request)); }),
       admin_server_(
           process_.get_io_context(),
           {.host = config.process.bind_host, .port = to_port(config.settings.self.admin_port())}),
@@ -164,6 +170,16 @@ void NodeHost::add_metrics() {
                     [this] { return viewer_server_.get_statistics().connection_count; });
   metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
                       [this] { return viewer_server_.get_statistics().bytes_total; });
+}
+
+// Thread-safe.
+void NodeHost::report_certificate_reload(const std::string& error) {
+  boost::asio::post(process_.get_io_context(), [this, error] {
+    process_.report_event(
+        {.severity = error.empty() ? Severity::kInfo : Severity::kWarning,
+         .name = error.empty() ? "https_certificate_reloaded" : "https_certificate_rejected",
+         .detail = error});
+  });
 }
 
 void NodeHost::set_faults(const net::EmulatedFaults& faults) {

@@ -36,6 +36,7 @@ class NodeHost {
   [[nodiscard]] net::IngestServer& get_ingest_server(ConnectionId connection_id);
   void add_admin_routes(const ProcessConfig& config);
   void add_metrics();
+  void report_certificate_reload(const std::string& error);
   void set_faults(const net::EmulatedFaults& faults);
   void sample_resources();
 

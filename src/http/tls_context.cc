@@ -1,0 +1,107 @@
+#include "http/tls_context.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "core/error.h"
+#include "security/aes_gcm_provider.h"
+
+namespace vmesh::http {
+namespace {
+
+using security::OpenSslPointer;
+using security::take_openssl_error;
+
+// AES-128-GCM is the cheapest with AES instructions. A client without them lists ChaCha20 first.
+constexpr const char* kCipherSuites =
+    "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384";
+
+OpenSslPointer<SSL_CTX> create_context() {
+  const security::CryptoLibrary library = security::get_accelerated_library();
+  OpenSslPointer<SSL_CTX> context(
+      SSL_CTX_new_ex(library.context, library.properties, TLS_server_method()));
+  SSL_CTX* value = context.get();
+  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(value, kCipherSuites) != 1) {
+    throw Error("bad_certificate", "cannot configure TLS 1.3: {}", take_openssl_error());
+  }
+  SSL_CTX_set_options(value, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_mode(value, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(value, 1);
+  SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);  // Tickets carry the whole session.
+  SSL_CTX_set_num_tickets(value, 1);
+  // The default callback prompts on the terminal for the passphrase of an encrypted key.
+  SSL_CTX_set_default_passwd_cb(value, [](char*, int, int, void*) { return -1; });
+  return context;
+}
+
+OpenSslPointer<SSL_CTX> load_context(const security::CredentialPaths& paths) {
+  OpenSslPointer<SSL_CTX> context = create_context();
+  if (SSL_CTX_use_certificate_chain_file(context.get(), paths.certificate_file.c_str()) != 1) {
+    throw Error("bad_certificate", "cannot load a PEM certificate chain from {}: {}",
+                paths.certificate_file.string(), take_openssl_error());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context.get(), paths.private_key_file.c_str(),
+                                  SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    throw Error("bad_certificate", "cannot load the unencrypted PEM key of {} from {}: {}",
+                paths.certificate_file.string(), paths.private_key_file.string(),
+                take_openssl_error());
+  }
+  return context;
+}
+
+// Returns empty strings if a file is unreadable. load_context reports the cause.
+security::Credentials read_file_content(const security::CredentialPaths& paths) {
+  try {
+    return security::read_credentials(paths);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+}  // namespace
+
+TlsContext::TlsContext(TlsOptions options)
+    : options_(std::move(options)),
+      file_content_(read_file_content(options_.paths)),
+      context_(load_context(options_.paths)),
+      thread_([this](const std::stop_token& stop_token) { watch_files(stop_token); }) {}
+
+OpenSslPointer<SSL> TlsContext::create_session() const {
+  const std::lock_guard lock(mutex_);
+  return OpenSslPointer<SSL>(SSL_new(context_.get()));
+}
+
+void TlsContext::watch_files(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "vmesh-tls");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stopped.wait_for(lock, stop_token, options_.reload_interval,
+                           [&] { return stop_token.stop_requested(); })) {
+    security::Credentials content = read_file_content(options_.paths);
+    if (content == file_content_) continue;
+    file_content_ = std::move(content);
+    reload_files();
+  }
+}
+
+void TlsContext::reload_files() {
+  std::string error_message;
+  try {
+    OpenSslPointer<SSL_CTX> context = load_context(options_.paths);
+    if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) <= 0) {
+      throw Error("bad_certificate", "the certificate in {} has expired",
+                  options_.paths.certificate_file.string());
+    }
+    const std::lock_guard lock(mutex_);
+    context_.swap(context);
+  } catch (const Error& error) {
+    error_message = error.get_message();
+  }
+  if (options_.reload_handler) options_.reload_handler(error_message);
+}
+
+}  // namespace vmesh::http

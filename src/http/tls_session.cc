@@ -1,0 +1,146 @@
+#include "http/tls_session.h"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+
+namespace vmesh::http {
+namespace {
+
+constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+// A write of this size skips the query for room, and so may leave this much ciphertext unsent.
+constexpr std::size_t kMinBatchSize = 4096;
+// Socket reads per call. OpenSSL itself continues for as long as records without data arrive.
+constexpr int kMaxReadCount = 4;
+
+TlsSession& get_session(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
+
+}  // namespace
+
+// A write never blocks: it appends to the thread's buffer, which flush_records sends.
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* value = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "vmesh");
+    BIO_meth_set_write(value, [](BIO* bio, const char* data, int size) {
+      get_session(bio).buffers_.records.append(data, static_cast<std::size_t>(size));
+      return size;
+    });
+    BIO_meth_set_read(value, [](BIO* bio, char* data, int capacity) {
+      const auto size = get_session(bio).read_records({data, static_cast<std::size_t>(capacity)});
+      BIO_clear_retry_flags(bio);
+      if (size > 0) return static_cast<int>(size);
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    BIO_meth_set_ctrl(value, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return value;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket,
+                       TlsBuffers& buffers)
+    : session_(std::move(session)), socket_(socket), buffers_(buffers) {
+  BIO* bio = session_ ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) {
+    ERR_clear_error();
+    state_ = State::kEnded;
+    return;
+  }
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  SSL_set_accept_state(session_.get());
+}
+
+void TlsSession::continue_handshake() {
+  if (!prepare_read()) return;
+  const int result = SSL_do_handshake(session_.get());
+  if (result == 1) state_ = State::kEstablished;
+  handle_result(result);
+  flush_records();
+}
+
+std::size_t TlsSession::read_bytes(std::span<char> buffer) {
+  if (!prepare_read()) return 0;
+  std::size_t size = 0;
+  handle_result(SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size));
+  flush_records();
+  return size;
+}
+
+std::size_t TlsSession::write_bytes(std::string_view header, std::string_view body) {
+  if (!flush_records()) return 0;
+  std::size_t size = header.size() + body.size();
+  if (size > kMinBatchSize) {
+    const std::size_t room = socket_.query_send_room();
+    if (room == 0) return 0;
+    size = std::min(size, std::clamp(room, kMinBatchSize, kTlsBatchSize));
+  }
+  header = header.substr(0, size);
+  body = body.substr(0, size - header.size());
+  if (!header.empty()) {  // It shares a record with the start of the body.
+    const std::size_t shared_size =
+        std::min(body.size(), kMaxRecordSize - std::min(header.size(), kMaxRecordSize));
+    encrypt_bytes(buffers_.plaintext.assign(header).append(body.substr(0, shared_size)));
+    body.remove_prefix(shared_size);
+  }
+  encrypt_bytes(body);
+  flush_records();
+  return state_ == State::kEstablished ? size : 0;
+}
+
+void TlsSession::send_close_notify() {
+  if (!flush_records()) return;
+  if (SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+  flush_records();
+}
+
+std::size_t TlsSession::read_records(std::span<char> buffer) {
+  if (remaining_read_count_ == 0) {
+    yielded_ = true;
+    return 0;
+  }
+  --remaining_read_count_;
+  return socket_.read_bytes(buffer);
+}
+
+// Input can cause output, so none is read while output is unsent.
+bool TlsSession::prepare_read() {
+  remaining_read_count_ = kMaxReadCount;
+  return flush_records() && (socket_.is_readable() || SSL_has_pending(session_.get()) == 1);
+}
+
+// Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
+void TlsSession::handle_result(int result) {
+  if (result == 1 || SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
+  const bool is_plain_http = ERR_GET_LIB(ERR_peek_error()) == ERR_LIB_SSL &&
+                             ERR_GET_REASON(ERR_peek_error()) == SSL_R_HTTP_REQUEST;
+  state_ = is_plain_http && state_ == State::kHandshaking ? State::kPlainHttp : State::kEnded;
+  ERR_clear_error();
+}
+
+void TlsSession::encrypt_bytes(std::string_view plaintext) {
+  std::size_t size = 0;
+  if (plaintext.empty() || state_ != State::kEstablished) return;
+  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return;
+  state_ = State::kEnded;
+  ERR_clear_error();
+}
+
+// Empties the shared buffer. Returns is_flushed().
+bool TlsSession::flush_records() {
+  std::string& records = buffers_.records;
+  if (records.empty() && is_flushed()) return true;
+  const std::size_t size = socket_.write_bytes(unsent_records_, records);
+  const std::size_t old_size = std::min(size, unsent_records_.size());
+  std::string remainder = unsent_records_.substr(old_size);
+  remainder.append(records, size - old_size);
+  unsent_records_.swap(remainder);
+  records.clear();
+  return is_flushed();
+}
+
+}  // namespace vmesh::http

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "http/client_socket.h"
+#include "security/openssl.h"
+
+namespace vmesh::http {
+
+// The most plaintext that one write encrypts. Its records stay in the L2 cache until they are sent.
+inline constexpr std::size_t kTlsBatchSize = std::size_t{128} << 10;
+
+// Scratch space that the sessions of one thread share.
+struct TlsBuffers {
+  std::string plaintext;
+  std::string records;
+};
+
+// The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
+// only what the socket has room for, so a slow viewer holds almost no ciphertext. Not thread-safe.
+class TlsSession {
+ public:
+  enum class State : std::uint8_t {
+    kHandshaking,
+    kEstablished,
+    kEnded,      // After an error or the client's close_notify. Any alert has been written.
+    kPlainHttp,  // The client sent an HTTP request instead of a handshake.
+  };
+
+  // `socket` and `buffers` outlive the session. A null `session` starts as kEnded.
+  TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket, TlsBuffers& buffers);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  void continue_handshake();
+
+  // As in ClientSocket, in bytes of plaintext. Both first send what is_flushed() waits for.
+  [[nodiscard]] std::size_t read_bytes(std::span<char> buffer);
+  [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+
+  void send_close_notify();
+
+  [[nodiscard]] State get_state() const { return state_; }
+  // True if the socket has accepted all records.
+  [[nodiscard]] bool is_flushed() const { return unsent_records_.empty(); }
+  // True once after a read or a handshake step that stopped to let other connections run.
+  [[nodiscard]] bool take_yielded() { return std::exchange(yielded_, false); }
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  [[nodiscard]] std::size_t read_records(std::span<char> buffer);
+  [[nodiscard]] bool prepare_read();
+  void handle_result(int result);
+  void encrypt_bytes(std::string_view plaintext);
+  bool flush_records();
+
+  security::OpenSslPointer<SSL> session_;
+  ClientSocket& socket_;
+  TlsBuffers& buffers_;
+  std::string unsent_records_;
+  State state_ = State::kHandshaking;
+  int remaining_read_count_ = 0;
+  bool yielded_ = false;
+};
+
+}  // namespace vmesh::http
