@@ -1,0 +1,214 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "http/viewer_server.h"
+#include "security/aes_gcm_provider.h"
+#include "support/blocking_queue.h"
+#include "support/tcp_client.h"
+#include "support/temporary_directory.h"
+
+namespace vmesh::http {
+namespace {
+
+using security::OpenSslPointer;
+using test::TcpClient;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+std::string format_request(std::string_view fields, std::string_view path = "720p/5.seg") {
+  return fmt::format("GET /live/a/{} HTTP/1.1\r\nHost: test\r\n{}\r\n", path, fields);
+}
+
+// A blocking client with OpenSSL's own ciphers. Its receive buffer is small, which forces partial
+// writes.
+class TlsClient {
+ public:
+  TlsClient(std::uint16_t port, const std::filesystem::path& authority_file, SSL_SESSION* session) {
+    socket_.open(boost::asio::ip::tcp::v4());
+    socket_.set_option(boost::asio::socket_base::receive_buffer_size(8192));
+    socket_.connect({boost::asio::ip::make_address(test::kLoopbackHost), port});
+    SSL_CTX_load_verify_file(context_.get(), authority_file.c_str());
+    SSL_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_set_fd(tls_.get(), socket_.native_handle());
+    SSL_set_session(tls_.get(), session);
+    if (SSL_connect(tls_.get()) != 1)
+      throw Error("handshake", "{}", security::take_openssl_error());
+  }
+
+  [[nodiscard]] SSL* get_tls() const { return tls_.get(); }
+
+  // Returns all input up to the server's close_notify.
+  std::string exchange_bytes(const std::string& output) {
+    SSL_write(tls_.get(), output.data(), static_cast<int>(output.size()));
+    std::string input;
+    std::array<char, 4096> buffer{};
+    for (std::size_t size = 0; SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &size) == 1;) {
+      input.append(buffer.data(), size);
+    }
+    EXPECT_NE(SSL_get_shutdown(tls_.get()) & SSL_RECEIVED_SHUTDOWN, 0);
+    SSL_set_shutdown(tls_.get(), SSL_SENT_SHUTDOWN);
+    return input;
+  }
+
+ private:
+  boost::asio::io_context io_context_;
+  boost::asio::ip::tcp::socket socket_{io_context_};
+  OpenSslPointer<SSL_CTX> context_{SSL_CTX_new(TLS_client_method())};
+  OpenSslPointer<SSL> tls_{SSL_new(context_.get())};
+};
+
+class HttpsServerTest : public testing::Test {
+ protected:
+  void start_server(Duration handshake_timeout = 10s) {
+    std::mt19937 random(1);
+    for (char& byte : *segment_) byte = static_cast<char>(random());
+    security::write_credentials({authority_file_, directory_.get_path() / "ca.key"}, authority_);
+    security::write_credentials(paths_, security::issue_certificate(authority_, {"first"}));
+    server_ = std::make_unique<ViewerServer>(
+        ViewerServerOptions{
+            .host = test::kLoopbackHost,
+            .tls = {paths_, 10ms, [this](const std::string& error) { reload_errors_.push(error); }},
+            .handshake_timeout = handshake_timeout},
+        [this](const ViewerRequest& request) {
+          const bool is_join = request.kind == ViewerRequest::Kind::kJoin;
+          server_->execute({request.request_id, 200,
+                            is_join
+                                ? std::make_shared<std::string>(request.secure ? "secure" : "plain")
+                                : segment_});
+        });
+  }
+
+  std::unique_ptr<TlsClient> connect_client(SSL_SESSION* session = nullptr) {
+    return std::make_unique<TlsClient>(server_->get_https_port(), authority_file_, session);
+  }
+
+  std::string get_certificate_subject() {
+    std::array<char, 64> text{};
+    return X509_NAME_oneline(
+        X509_get_subject_name(SSL_get0_peer_certificate(connect_client()->get_tls())), text.data(),
+        text.size());
+  }
+
+  void wait_for_reload_error(std::string_view expected) {
+    while (reload_errors_.pop().find(expected) == std::string::npos) {
+    }
+  }
+
+  const std::string join_request_ = format_request("Connection: close\r\n", "index.m3u8");
+  test::TemporaryDirectory directory_;
+  std::filesystem::path authority_file_ = directory_.get_path() / "ca.pem";
+  security::CredentialPaths paths_{directory_.get_path() / "node.pem",
+                                   directory_.get_path() / "node.key"};
+  security::Credentials authority_ = security::create_authority("authority");
+  std::shared_ptr<std::string> segment_ = std::make_shared<std::string>(750'001, '\0');
+  test::BlockingQueue<std::string> reload_errors_;
+  std::unique_ptr<ViewerServer> server_;
+};
+
+TEST_F(HttpsServerTest, AnswersPipelinedRangesThroughPartialWrites) {
+  start_server();
+  constexpr std::size_t kRequestCount = 120;  // More input than one read takes.
+  std::string requests;
+  const auto get_size = [](std::size_t index) { return index % 20 == 0 ? 700'000 : index * 67; };
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    requests +=
+        format_request(fmt::format("Range: bytes={}-{}\r\n", index, index + get_size(index) - 1));
+  }
+  const std::string responses = connect_client()->exchange_bytes(requests + join_request_);
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    ASSERT_EQ(responses.substr(offset, 12), "HTTP/1.1 206") << index;
+    offset = responses.find("\r\n\r\n", offset) + 4;
+    ASSERT_EQ(responses.compare(offset, get_size(index), *segment_, index, get_size(index)), 0);
+    offset += get_size(index);
+  }
+  EXPECT_THAT(responses.substr(offset), EndsWith("\r\n\r\nsecure"));
+}
+
+TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {
+  start_server();
+  const auto first = connect_client();
+  EXPECT_THAT(first->exchange_bytes(join_request_), EndsWith("secure"));
+  const auto second = connect_client(SSL_get0_session(first->get_tls()));
+  EXPECT_EQ(SSL_session_reused(second->get_tls()), 1);
+  ASSERT_EQ(SSL_key_update(second->get_tls(), SSL_KEY_UPDATE_REQUESTED), 1);
+  EXPECT_THAT(second->exchange_bytes(join_request_), EndsWith("secure"));
+}
+
+TEST_F(HttpsServerTest, KeepsCertificateUntilValidReplacementArrives) {
+  start_server();
+  const auto old_client = connect_client();
+  test::write_file(paths_.certificate_file,
+                   security::issue_certificate(authority_, {"no-key"}).certificate_pem);
+  wait_for_reload_error("key values mismatch");
+  test::write_file(paths_.certificate_file, "garbage");
+  wait_for_reload_error("cannot load a PEM certificate chain");
+  security::write_credentials(
+      paths_, security::issue_certificate(
+                  authority_, {.common_name = "expired", .validity = std::chrono::days(-1)}));
+  wait_for_reload_error("has expired");
+  EXPECT_EQ(get_certificate_subject(), "/CN=first");
+  security::write_credentials(paths_, security::issue_certificate(authority_, {"second"}));
+  while (!reload_errors_.pop().empty()) {
+  }
+  EXPECT_EQ(get_certificate_subject(), "/CN=second");
+  EXPECT_THAT(old_client->exchange_bytes(join_request_), EndsWith("secure"));
+}
+
+TEST_F(HttpsServerTest, ExplainsPlainHttpAndClosesOnGarbage) {
+  start_server();
+  const auto response = TcpClient(server_->get_https_port()).fetch_target("/live/a/index.m3u8");
+  EXPECT_EQ(response.status, 400);
+  EXPECT_THAT(response.body, HasSubstr("https_required"));
+  TcpClient client(server_->get_https_port());
+  client.send_bytes(*segment_);
+  EXPECT_THAT(client.read_until_closed(), testing::Not(HasSubstr("HTTP")));
+  EXPECT_THAT(connect_client()->exchange_bytes(join_request_), EndsWith("secure"));
+}
+
+TEST_F(HttpsServerTest, ClosesIncompleteHandshakeAfterTimeout) {
+  start_server(/*handshake_timeout=*/50ms);
+  TcpClient client(server_->get_https_port());
+  client.send_bytes("\x16\x03\x01");
+  EXPECT_EQ(client.read_until_closed(), "");
+}
+
+TEST_F(HttpsServerTest, PlainPortSendsRangesOfPopularSegmentFromFile) {
+  start_server();
+  TcpClient client(server_->get_port());
+  EXPECT_EQ(client.fetch_target("/live/a/index.m3u8").body, "plain");
+  for (std::size_t offset = 0; offset < 60'000; offset += 9'999) {
+    const auto response =
+        client.fetch_target("/live/a/720p/5.seg", fmt::format("Range: bytes={}-\r\n", offset));
+    EXPECT_TRUE(response.body == segment_->substr(offset)) << offset;
+  }
+}
+
+TEST(AesGcmProviderTest, DecryptsOpenSslCiphertextOnlyIfUnmodified) {
+  const security::CryptoLibrary library = security::get_accelerated_library();
+  const OpenSslPointer<EVP_CIPHER> cipher(
+      EVP_CIPHER_fetch(library.context, "AES-128-GCM", library.properties));
+  const std::array<unsigned char, 16> key{1, 2, 3};  // Also the nonce and the associated data.
+  for (const int modified_index : {-1, 0, 999, 1000, 1015}) {
+    std::array<unsigned char, 1016> record{};  // 1000 bytes of data, then the tag.
+    const OpenSslPointer<EVP_CIPHER_CTX> state(EVP_CIPHER_CTX_new());
+    int size = 0;
+    const auto transform_record = [&] {
+      return EVP_CipherUpdate(state.get(), nullptr, &size, key.data(), 5) == 1 &&
+             EVP_CipherUpdate(state.get(), record.data(), &size, record.data(), 1000) == 1 &&
+             EVP_CipherFinal_ex(state.get(), record.data(), &size) == 1;
+    };
+    EVP_EncryptInit(state.get(), EVP_aes_128_gcm(), key.data(), key.data());
+    ASSERT_TRUE(transform_record());
+    EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_GET_TAG, 16, &record[1000]);
+    if (modified_index >= 0) record.at(modified_index) ^= 1;
+    EVP_DecryptInit(state.get(), cipher.get(), key.data(), key.data());
+    EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_SET_TAG, 16, &record[1000]);
+    EXPECT_EQ(transform_record(), modified_index < 0) << modified_index;
+    EXPECT_EQ(std::count(record.begin(), record.begin() + 999, 0), modified_index == 0 ? 998 : 999);
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::http

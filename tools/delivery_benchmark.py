@@ -1,0 +1,155 @@
+#!/usr/bin/python3
+"""Compares a node of a real cluster with nginx, alternately, each pinned to one core.
+
+Needs root, nginx and ten cores. Run it as: unshare -n -m tools/delivery_benchmark.py FIGURE...
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import statistics
+import subprocess
+import tempfile
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+NGINX_PORTS = {"http_port": 8081, "https_port": 8444}
+NGINX_CONFIG = """
+daemon off; user root; pid {root}/nginx.pid; error_log stderr crit; worker_rlimit_nofile 20000;
+events {{ worker_connections 16384; multi_accept on; }}
+http {{
+  access_log off; server_tokens off; etag off; keepalive_requests 100000000;
+  open_file_cache max=10000; sendfile on; sendfile_max_chunk 0; tcp_nopush on;
+  ssl_protocols TLSv1.3; ssl_buffer_size {buffer_size}; output_buffers 1 {buffer_size};
+  ssl_certificate {node_directory}/https.pem; ssl_certificate_key {node_directory}/https.key;
+  server {{
+    listen {host}:{http_port} reuseport backlog=4096;
+    listen {host}:{https_port} ssl reuseport backlog=4096;
+    root {root};
+    location ~ \\.m3u8$ {{ sendfile off; open_file_cache_valid 1s; }}
+  }}
+}}
+"""
+# The load generator's mode, and whether a segment follows each playlist.
+FIGURES = {
+    "https": ("https", True),
+    "http": ("http", True),
+    "playlist": ("http", False),
+    "full": ("full", False),
+    "resumed": ("resumed", False),
+}
+
+
+def run_command(*arguments: object) -> str:
+    return subprocess.check_output([str(argument) for argument in arguments], text=True)
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Returns the user and system time of all threads of the process."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def copy_rendition(node: dict[str, Any], root: Path) -> list[list[str]]:
+    """Copies the playlist and its segments to root. Returns [target, file] of each, in order."""
+    def copy_target(name: str) -> list[str]:
+        target = f"/live/bench/source/{name}"
+        path = root / target[1:].split("?")[0]
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with urllib.request.urlopen(f"http://{node['host']}:{node['http_port']}{target}") as reply:
+            path.write_bytes(reply.read())
+        return [target, str(path)]
+
+    names = re.findall(r"^\d+\.seg", Path(copy_target("playlist.m3u8")[1]).read_text(), re.M)
+    playlist = copy_target(f"playlist.m3u8?_HLS_msn={names[-1].split('.')[0]}")
+    return [playlist] + [copy_target(name) for name in names]
+
+
+def measure_server(command: list[str], pid: int) -> tuple[float, float, float]:
+    """Returns responses per CPU second, CPU seconds per GB, and the server's CPU utilization."""
+    samples = []
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as load:
+        for line in load.stdout or []:
+            samples.append([*map(float, line.split()), read_cpu_seconds(pid), os.times().elapsed])
+    if load.returncode != 0:
+        raise SystemExit(f"the load generator exited with status {load.returncode}")
+    count, size, cpu_seconds, seconds = (end - start for start, end in zip(*samples))
+    return count / cpu_seconds, cpu_seconds / size * 1e9, cpu_seconds / seconds
+
+
+def start_cluster(vmesh: Path, directory: Path, stack: contextlib.ExitStack) -> dict[str, Any]:
+    """Publishes three segments of 750 KB. Returns cluster.json."""
+    run_command(vmesh, "cluster", "up", "--dir", directory, "--cabinets", 3, "--nodes-per-cabinet",
+                1, "--node-option", "http_threads=1", "--node-option", "uplink_mbps=10000000")
+    stack.callback(run_command, vmesh, "cluster", "down", "--dir", directory)
+    channel = json.loads(run_command(vmesh, "channel", "create", "bench", "--dir", directory,
+                                     "--json", "--ladder", "low:100000:100"))
+    run_command(vmesh, "publish", "bench", "--dir", directory, "--key", channel["stream_key"],
+                "--bitrate", 3_000_000, "--fps", 30, "--frames", 180)
+    run_command(vmesh, "watch", "bench", "--dir", directory, "--segments", 3)
+    manifest: dict[str, Any] = json.loads((directory / "cluster.json").read_text())
+    return manifest
+
+
+def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+    if len(json.loads(run_command("ip", "-json", "link"))) > 1:
+        raise SystemExit("expected a new network namespace: run under `unshare -n -m`")
+    server_core, *load_cores = sorted(os.sched_getaffinity(0))[-10:]
+    run_command("ip", "link", "set", "lo", "up")
+    run_command("ip", "route", "change", "local", "127.0.0.0/8", "dev", "lo", "table", "local",
+                "congctl", options.congestion_control)
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    root = directory / "root"
+    root.mkdir()
+    run_command("mount", "-t", "tmpfs", "-o", "huge=always", "none", root)
+    stack.callback(run_command, "umount", "--lazy", root)
+    manifest = start_cluster(options.build / "vmesh", directory / "cluster", stack)
+    node = next(process for process in manifest["processes"] if process["role"] == "node")
+    playlist, *segments = copy_rendition(node, root)
+    run_command("taskset", "-a", "-p", "-c", server_core, node["pid"])
+    (root / "nginx.conf").write_text(NGINX_CONFIG.format(
+        root=root, host=node["host"], node_directory=Path(node["data_directory"]).parent,
+        buffer_size=options.nginx_buffer_size, **NGINX_PORTS))
+    nginx = stack.enter_context(subprocess.Popen(
+        ["taskset", "-c", str(server_core), "/usr/sbin/nginx", "-e", "stderr",
+         "-c", str(root / "nginx.conf"), "-g", "master_process off;"]))
+    stack.callback(nginx.terminate)
+
+    servers = {"vmesh": node, "nginx": {"pid": nginx.pid, **NGINX_PORTS}}
+    for figure in options.figures:
+        mode, has_segments = FIGURES[figure]
+        targets = [word for segment in segments for word in playlist + segment * has_segments]
+        rates: dict[str, list[float]] = {name: [] for name in servers}
+        for name, server in list(servers.items()) * options.runs:
+            rate, seconds_per_gb, utilization = measure_server(
+                ["taskset", "-c", ",".join(map(str, load_cores)),
+                 str(options.build / "vmesh-delivery-load"), node["host"],
+                 str(server["http_port" if mode == "http" else "https_port"]), mode,
+                 manifest["https_ca_file"], str(options.connections), str(options.seconds),
+                 *targets], server["pid"])
+            rates[name].append(rate)
+            # A viewer takes two responses every 2 s.
+            unit = f"viewers/core, {seconds_per_gb:.3f} s/GB" if has_segments else "requests/CPU s"
+            print(f"{figure} {name}: {rate:.0f} {unit}, {utilization:.0%} busy", flush=True)
+        ratio = statistics.median(rates["vmesh"]) / statistics.median(rates["nginx"])
+        print(f"{figure}: ratio of medians {ratio:.2f}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("figures", nargs="+", choices=list(FIGURES))
+    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=3)
+    parser.add_argument("--connections", type=int, default=256)
+    parser.add_argument("--congestion-control", default="cubic", help="for both servers")
+    parser.add_argument("--nginx-buffer-size", default="256k")
+    with contextlib.ExitStack() as stack:
+        run_benchmark(parser.parse_args(), stack)
+
+
+if __name__ == "__main__":
+    main()
