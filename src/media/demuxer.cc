@@ -55,6 +55,10 @@ class Demuxer {
   }
 
   void run() {
+    if (options_.loops && (!is_paced_ || options_.path == "-")) {
+      throw Error("bad_option", "input is \"{}\", expected a regular file for --loop",
+                  options_.path);
+    }
     do {
       read_input();
       normalizer_.finish();
@@ -62,7 +66,7 @@ class Demuxer {
       if (!start_time_)
         throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio");
       loop_offset_ += end_time_ - first_time_;
-    } while (options_.loops && is_paced_);
+    } while (options_.loops);
   }
 
  private:

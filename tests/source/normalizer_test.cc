@@ -43,6 +43,8 @@ Frames normalize_stream(const TimeFunction& map_video, const TimeFunction& map_a
   return frames;
 }
 
+Ticks get_time(const pb::AudioPacket& packet) { return packet.pts() * kSecond / 44100; }
+
 std::optional<Ticks> keep_time(Ticks time) { return time; }
 std::optional<Ticks> omit_packet(Ticks) { return std::nullopt; }
 TimeFunction omit_range(Ticks start, Ticks end) {
@@ -61,7 +63,7 @@ void expect_regular_stream(const Frames& frames, Ticks tolerance) {
     ASSERT_EQ(frame.config().has_audio(), index % 60 == 0);
     for (const pb::AudioPacket& packet : frame.audio()) {
       ASSERT_EQ(packet.pts(), std::exchange(expected_pts, expected_pts + 1024));
-      ASSERT_NEAR(packet.pts() * kSecond / 44100, std::stoll(packet.data()), 1);
+      ASSERT_NEAR(get_time(packet), std::stoll(packet.data()), 1);
     }
   }
   EXPECT_GT(expected_pts, 11 * 44100);
@@ -73,8 +75,7 @@ std::string describe_tracks(const Frames& frames) {
   std::string previous_tracks;
   Ticks previous_time = -1;
   for (const pb::MediaFrame& frame : frames) {
-    const Ticks time =
-        frame.has_video() ? frame.video().dts() : frame.audio(0).pts() * kSecond / 44100;
+    const Ticks time = frame.has_video() ? frame.video().dts() : get_time(frame.audio(0));
     EXPECT_THAT(time - std::exchange(previous_time, time),
                 testing::AllOf(testing::Gt(0), testing::Le(kMaxGap)));
     const std::string tracks = std::string(frame.config().has_video() ? "v" : "") +
@@ -120,7 +121,7 @@ TEST(NormalizerTest, BoundsAudioDriftAndKeepsGaps) {
         scale, [&](Ticks time) { return omit_range(kSecond, 2 * kSecond)(scale(time)); });
     for (const pb::MediaFrame& frame : frames) {
       for (const pb::AudioPacket& packet : frame.audio()) {
-        ASSERT_NEAR(packet.pts() * kSecond / 44100, scale(std::stoll(packet.data())), 61 * 90);
+        ASSERT_NEAR(get_time(packet), scale(std::stoll(packet.data())), 61 * 90);
       }
     }
     EXPECT_EQ(describe_tracks(frames), "va ");

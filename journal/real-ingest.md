@@ -1,0 +1,58 @@
+# Ingest of RTMP, SRT and files
+
+## Problem
+
+Real broadcasters speak RTMP or SRT, with timestamps that wrap, jump and round. Fencing and acknowledgement already existed
+for the native protocol, and must not exist three times. An idle node must stay under 25 MiB and 0.5% of a core.
+
+## Where libavformat and libsrt run
+
+A minimal program with each library, idle for 5 s, one run each:
+
+| Program | RSS | Threads | CPU |
+| --- | --- | --- | --- |
+| Empty | 1.5 MB | 1 | 2 ms |
+| Linked with libavformat (134 shared objects), never called | 26.8 MB | 1 | 67 ms, all at startup |
+| libsrt, listening | 6.0 MB | 4 | 27 ms; its receiver wakes 105 times a second, 0.4% of a core |
+
+Either library alone spends one of the two budgets. Options for SRT:
+
+| Option | Verdict |
+| --- | --- |
+| libsrt in the node from startup | 0.4% of a core on every idle node |
+| libsrt in the node, started by the first datagram | Not built. A crash in it would take the node's leases along |
+| A gateway process that inherits the node's UDP socket at the first datagram | Chosen. The datagram stays in the socket, so the first handshake succeeds |
+
+With the last, an idle node with all ports open measured 13.9 MiB RSS and 3.5 ms of CPU in 5 s (0.07%).
+
+The gateway reuses the reference broadcaster and the demultiplexer process of `publish --input`, so it adds no session
+logic and no input to the core. The key check of the listen callback is a real HELLO. That callback blocks the thread that
+receives for all publishers, so it waits 10 ms, or 100 ms once a second, and then accepts provisionally. libavformat
+in Debian loads the GnuTLS build of libsrt, so the gateway links the same build: two copies would share symbol names.
+
+## RTMP
+
+libavformat's listener serves one publisher and ignores the key, and Debian has no RTMP server library, so the handshake,
+chunks and AMF0 are written here. They are a translator inside the existing ingest server, which keeps sockets, timeouts
+and backpressure in one class. The handshake is the plain one. ffmpeg and librtmp (through curl), from which the client of
+OBS derives, both publish with it. OBS itself was not run; a unit test replays its command sequence.
+
+A URL without `?key=` is refused before HELLO. Otherwise a user who pastes only the key into OBS would have it
+logged as an unknown channel name.
+
+## Timestamps
+
+- One offset for both tracks fails when only one jumps, and independent offsets lose synchronization when both jump at
+  different packets. So each track has an offset, and takes the other's whenever that lands nearer its expected time.
+- Audio is timed by sample count, since at 44.1 kHz a millisecond is 44 samples, and each rounding would be a gap or overlap.
+  The 60 ms threshold is a choice, above two packets of jitter; it was not tuned by listening.
+- Holding each frame until the next would give exact durations and keep trailing audio, for 33 ms more delay on every
+  segment. The duration is estimated instead, as the mean of recent intervals near their median.
+- `--loop` adds the file's duration to the timestamps. Relying on jump detection would shift audio against video by the
+  difference of their lengths, once that exceeds 250 ms.
+- `avformat_find_stream_info` is skipped for pipes, where it would buffer live input. Matroska files need it for the DTS.
+
+## Observed loss at the end of an SRT stream
+
+Four simultaneous ffmpeg senders of 180 frames had 178, 179, 178 and 178 saved. The likely cause is that libsrt drops
+the packets that are not yet due when the peer closes; that was not confirmed. RTMP and `publish --input` save every frame.
