@@ -56,3 +56,16 @@ logged as an unknown channel name.
 
 Four simultaneous ffmpeg senders of 180 frames had 178, 179, 178 and 178 saved. The likely cause is that libsrt drops
 the packets that are not yet due when the peer closes; that was not confirmed. RTMP and `publish --input` save every frame.
+
+## Stall beside nginx-rtmp
+
+`tools/video/measure_rtmp_stall.py` kills the RTMP server, and ffmpeg reconnects 1 s later with a keyframe. The longest interval
+between source segments, for kills at 1/6, 1/2 and 5/6 of a GOP:
+
+| GOP | nginx-rtmp | vmesh |
+| --- | --- | --- |
+| 2 s | 3.57, 4.21, 4.90 s | 1.94, 2.29, 2.94 s |
+| 8.33 s | 10.96, 13.71, 16.45 s | 2.76, 2.10, 2.12 s |
+
+nginx loses the GOP in progress and cuts only at keyframes. vmesh saves the committed part when the next session begins, which
+splits the outage into two intervals. The frames of the outage itself are lost in both.
