@@ -64,7 +64,7 @@ also compiling. The core was a stub on the same CPU that answers at once, and wr
 
 The segment row is no evidence of parity. It ran under BBR, because the network namespace refused a change to CUBIC. Earlier runs
 under CUBIC on a quiet machine gave nginx 9.4 kreq/s with `sendfile`, and a copying `send` like this server's about a quarter of
-that. Bodies without a copy are still to do; every socket write is in `ClientSocket::write_bytes`.
+that. [https-delivery.md](https-delivery.md) continues with `sendfile`.
 
 10,000 idle connections cost 291 bytes each of resident memory, not counting the kernel's sockets. A thread wakes once a second
 with connections, and never without.

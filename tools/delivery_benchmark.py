@@ -146,7 +146,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=3)
     parser.add_argument("--connections", type=int, default=256)
     parser.add_argument("--congestion-control", default="cubic", help="for both servers")
-    parser.add_argument("--nginx-buffer-size", default="256k")
+    parser.add_argument("--nginx-buffer-size", default="64k")
     with contextlib.ExitStack() as stack:
         run_benchmark(parser.parse_args(), stack)
 

@@ -146,6 +146,7 @@ int main(int argument_count, char** argument_values) {
   SSL_CTX_set_verify(workload.tls_context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_min_proto_version(workload.tls_context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(workload.tls_context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set1_groups_list(workload.tls_context, "X25519");  // The key share that browsers send.
   SSL_CTX_set_read_ahead(workload.tls_context, 1);
   for (std::size_t index = 6; index + 1 < arguments.size(); index += 2) {
     std::ifstream file(arguments[index + 1], std::ios::binary);

@@ -1,0 +1,85 @@
+# HTTPS delivery
+
+## Problem and roofline
+
+Browsers require HTTPS, and nginx spends 1.0 to 1.5 CPU seconds per GB on it, against 0.2 over plain HTTP. Ciphertext differs
+per viewer, so without kernel TLS each byte is encrypted once and copied into the socket once. On this machine a copying send
+costs 0.25 s/GB and the fastest cipher 0.10, so the floor is about 0.35 s/GB: 7,600 viewers per core at 750 KB every 2 s.
+
+All figures are from `tools/delivery_benchmark.py` on a shared 32-vCPU AMD EPYC guest, over loopback. Other work ran at the same
+time, often two more of these benchmarks, and repeats drifted by up to 30%. Compare ratios, not rows.
+
+## Cipher
+
+AES-128-GCM on 16 KiB, GB per CPU second, three runs:
+
+| Debian 12 library | GB/s |
+| --- | --- |
+| intel-ipsec-mb 1.3 (VAES, AVX-512) | 8.7, 11.2, 10.3 |
+| libgcrypt 1.10 | 2.7, 3.3, 4.2 |
+| GnuTLS 3.7 | 2.5, 2.3, 3.9 |
+| OpenSSL 3.0 | 1.9, 2.4, 2.8 |
+| Nettle | 1.4, 1.4, 1.7 |
+
+wolfSSL and BoringSSL were not measured, and Debian 12 has no isa-l_crypto. OpenSSL keeps the handshake and the record layer, and
+a provider, its supported extension point, forwards one cipher to intel-ipsec-mb. The provider has a library context of its own,
+so nothing else in the process uses it. Other CPUs and architectures use OpenSSL's cipher. The load generator and the tests
+decrypt with OpenSSL's cipher, so they check the provider independently.
+
+## Each change by itself
+
+Each row removes or varies one thing, through a temporary patch. nginx had 256k buffers.
+
+| HTTPS variant | vmesh, viewers per core | nginx, alternating | Ratio of medians |
+| --- | --- | --- | --- |
+| As committed: 128 KiB of records per send | 4814, 4785, 5553 | 1759, 1699, 1745 | 2.76 |
+| OpenSSL's AES-GCM | 3084, 2689, 2935 | 1845, 1918, 1619 | 1.59 |
+| 16 KiB per send, still with the query for room | 3107, 2404, 2757 | 1683, 1694, 1462 | 1.64 |
+| 64 KiB per send | 5561, 6262, 6185 | 2019, 2243, 2254 | 2.76 |
+
+The cipher and the batching each give about 1.7x, and neither reaches 2x alone. 64 and 128 KiB tie.
+
+| Plain HTTP variant | vmesh | nginx | Ratio of medians |
+| --- | --- | --- | --- |
+| As committed: `sendfile` from huge pages | 12547, 13074, 12851 | 14187, 12583, 12254 | 1.02 |
+| `sendfile` from small pages | 9494, 10432, 10363 | 12687, 12016, 12546 | 0.83 |
+| Copying send | 9506, 10827, 12534 | 12740, 14054, 14300 | 0.77 |
+
+The copy was expected to reach a quarter of nginx, as it had under wrk. Under this load generator it reaches three quarters, and
+a memory file gains almost nothing without huge pages. Segments are therefore packed into 4 MiB files that `MADV_COLLAPSE`
+converts. A file is never overwritten, since sockets still refer to its pages after `sendfile` returns.
+
+## Tuning nginx
+
+The first comparison flattered vmesh: 256k, taken from an earlier prototype, is not nginx's best buffer size.
+
+| `ssl_buffer_size` and `output_buffers` | nginx | vmesh, alternating | Ratio of medians |
+| --- | --- | --- | --- |
+| 16k | 1727, 1914, 1873 | 4571, 5150, 5131 | 2.74 |
+| 64k | 2265, 1950, 2854 | 4442, 4677, 4912 | 2.06 |
+| 64k, with no other run of this benchmark | 2655, 2671, 2623, 2711, 2676 | 5839, 6550, 5515, 6652, 6421 | 2.40 |
+| 128k | 1998, 2175, 1669 | 5195, 5034, 4986 | 2.52 |
+| 1m | 2386, 1577, 2738 | 5046, 6228, 6445 | 2.61 |
+
+The benchmark now defaults to 64k.
+
+## Memory
+
+A batch that the socket refuses must be kept, because its record numbers are spent: up to 128 KiB per slow viewer. So a session
+first asks with `poll` and `SO_MEMINFO` how much fits, and `TCP_NOTSENT_LOWAT` at twice the batch size ensures that a writable
+socket has room below that limit too. With 2,000 clients, the node's anonymous memory grew by 17.9 KiB per idle connection, and
+18.0 KiB once each had requested a segment and stopped reading. The kernel then held 251 KB per connection.
+
+## Handshakes
+
+The first result was 389 full and 375 resumed handshakes per second, and nginx had the same. The profile showed generic big-number
+code: the machine's OpenSSL configuration lists P-384 first, so the load generator sent that key share. It now offers X25519, as
+browsers do, and both servers reach about 2,000. Resumption saves only about 10%, because it still exchanges keys. Handshakes are
+not optimized: 29,000 joins per second need about 15 cores across the fleet for each connection that a join opens.
+
+## Not done
+
+- Playlists reach 1.23x nginx, and the goal is 1.5x. A request already costs one `recv` and one `sendmsg`; io_uring was not tried.
+- In a profile that included connection setup, `memmove` took 11% and the cipher 12%. OpenSSL copies plaintext into its record
+  buffer, and the session copies records into the batch. OpenSSL 3.0 has no interface that avoids either copy.
+- Viewers paced at real time, and uneven popularity, were not measured.
