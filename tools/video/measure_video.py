@@ -187,7 +187,7 @@ def measure_failover(cluster: Cluster, clip: Path, seconds: int, fault_time_s: f
         future = executor.submit(follow_rendition, nodes[0], "720p", seconds // SEGMENT_S - 1)
         time.sleep(max(0, start_time + fault_time_s - time.monotonic()))
         cluster.run_command("fault", "pause", "--cabinet", nodes[-1]["cabinet"])
-        delay_s = max(future.result()[1][int(fault_time_s) // SEGMENT_S :])
+        delay_s = max(future.result()[1][1:])
         rendition = cluster.show_channel()["renditions"]["720p"]
         print(f"{fault_time_s=:.2f} {delay_s=:.3f} epoch={rendition['epoch']}", flush=True)
         cluster.run_command("fault", "heal", "--cabinet", nodes[-1]["cabinet"])
