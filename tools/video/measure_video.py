@@ -122,7 +122,7 @@ def format_encoder_options(name: str, bitrate_bps: int) -> list[str]:
     return (
         f"-vf scale={size} -c:v libx264 -preset veryfast -tune zerolatency -threads 1 "
         f"-b:v {bitrate_bps} -maxrate {nominal_bps * 11 // 10} -bufsize {nominal_bps // 2} "
-        f"-g {SEGMENT_S * FPS} -sc_threshold 0 -c:a copy"
+        f"-g {SEGMENT_S * FPS} -sc_threshold 0 -fps_mode passthrough -c:a copy"
     ).split()
 
 
