@@ -63,10 +63,18 @@ class Cluster:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         return [process for process in processes if process["role"] == "node"]
 
+    def print_overload_events(self) -> None:
+        """Other load on the machine starves the encoders, and explains a bad or aborted run."""
+        for node in self.get_nodes():
+            for line in (self.directory / node["id"] / "log.jsonl").read_text().splitlines():
+                if re.search("cpu_overload|rendition_paused|input_concealed|no_progress", line):
+                    print(line)
+
     @contextlib.contextmanager
     def publish_clip(self, clip: Path) -> Iterator[None]:
         self.run_command("cluster", "up", "--cabinets", 6, "--nodes-per-cabinet", 1)
         with contextlib.ExitStack() as stack:
+            stack.callback(self.print_overload_events)
             stack.callback(self.run_command, "cluster", "down")
             channel = self.run_command("channel", "create", "video", "--codec", "h264", "--json")
             publisher = subprocess.Popen(

@@ -1,0 +1,42 @@
+#include "codec/h264_encoder.h"
+
+#include <gmock/gmock.h>
+
+#include "codec/media_config.h"
+#include "proto/transcode.pb.h"
+#include "support/media_frames.h"
+
+namespace vmesh::codec {
+namespace {
+
+// A segment of one keyframe that the decoder rejects.
+EncoderJob create_job(std::int64_t time) {
+  EncoderJob job{.ends_segment = true};
+  job.frame = {.frame_index = 1,
+               .payload = test::create_video_frame(time, 3000, true).SerializeAsString()};
+  *job.media.mutable_config() = test::create_media_config();
+  job.media.set_frame_time(time);
+  job.media.set_end_time(time + 3000);
+  return job;
+}
+
+TEST(H264EncoderTest, SuccessorDoesNotDecodeUntilAKeyframeOneSecondAfterAFailure) {
+  pb::H264State state;
+  state.set_version(1);
+  state.set_failure_time(kTicksPerSecond);
+  const auto encoder = create_h264_encoder(
+      {.bitrate_bps = 100'000, .state = state.SerializeAsString(), .width = 64, .height = 36});
+  EncoderJob replay = create_job(kTicksPerSecond);
+  replay.replay = true;
+  replay.ends_segment = false;
+  EXPECT_EQ(encoder->encode(replay).warning, "");
+
+  const EncoderOutput concealed = encoder->encode(create_job(kTicksPerSecond + 3000));
+  EXPECT_EQ(concealed.warning, "");
+  EXPECT_EQ(concealed.segment_media.value_or(pb::SegmentMedia()).video_frame_count(), 1);
+  EXPECT_THAT(encoder->encode(create_job(2 * kTicksPerSecond)).warning,
+              ::testing::StartsWith("decoder_error"));
+}
+
+}  // namespace
+}  // namespace vmesh::codec
