@@ -69,3 +69,8 @@ between source segments, for kills at 1/6, 1/2 and 5/6 of a GOP:
 
 nginx loses the GOP in progress and cuts only at keyframes. vmesh saves the committed part when the next session begins, which
 splits the outage into two intervals. The frames of the outage itself are lost in both.
+
+## Fuzzing
+
+A first libFuzzer run under ASan and UBSan, from an empty corpus, made 490,000 executions in 45 s without a failure. Its
+coverage was still rising, so it is weak evidence for the H.264 parsers.
