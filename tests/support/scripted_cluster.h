@@ -1,0 +1,278 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/channel.h"
+#include "core/overloaded.h"
+#include "ingest/protocol.h"
+#include "node/node_core.h"
+
+namespace vmesh::test {
+
+inline constexpr ChannelId kChannelId = 7;
+inline constexpr int kFps = 10;
+
+// Channel "live" with replicas a, b and c, and only the source rendition, which has no candidates.
+inline pb::ChannelConfig create_channel_config() {
+  pb::ChannelConfig config;
+  config.set_id(kChannelId);
+  config.set_name("live");
+  config.set_stream_key_hash(hash_stream_key("key"));
+  config.add_renditions()->set_name("source");
+  config.mutable_membership()->set_number(1);
+  for (const char* node_id : {"a", "b", "c"}) config.mutable_membership()->add_replicas(node_id);
+  return config;
+}
+
+inline std::string create_hello(std::uint64_t session_id, std::uint64_t attempt) {
+  return R"({"version":1,"channel":"live","stream_key":"key","fps":10,"gop_frames":20,)"
+         R"("session_id":)" +
+         std::to_string(session_id) + R"(,"attempt":)" + std::to_string(attempt) + "}";
+}
+
+// One NodeCore with an in-memory disk and encoder. Tests set the switches and read the outputs.
+struct ScriptedNode {
+  Settings settings;
+  std::unique_ptr<node::NodeCore> core;  // Null after a crash.
+  bool syncs_automatically = true;
+  bool fails_syncs = false;
+  bool encoder_hangs = false;
+  bool encoder_fails = false;
+
+  std::vector<std::string> wal_entries;  // The synced ones.
+  std::vector<AppendWal> unsynced_entries;
+  std::size_t wal_file_start = 0;  // Index in wal_entries.
+  int trim_count = 0;
+  std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
+  std::map<EncoderId, std::string> encoder_states;
+  std::vector<Event> events;
+  std::map<ConnectionId, std::vector<SendIngest>> ingest_replies;  // Without keepalives.
+  std::set<ConnectionId> closed_connections;
+  int encoded_frame_count = 0;
+};
+
+// Replicas a, b and c, and further nodes d, x, y and z. Messages arrive in order and without delay.
+// The encoder's output for a frame is the number of earlier frames, according to its checkpoint.
+class ScriptedCluster {
+ public:
+  pb::ChannelConfig config = create_channel_config();
+  std::map<NodeId, ScriptedNode> nodes;
+  std::set<NodeId> isolated_nodes;
+  // Sees every message. Returning true drops it.
+  std::function<bool(const NodeId& source, const SendMessage&)> drop_filter;
+  std::vector<pb::Message> script_inbox;  // Messages to senders that are not in `nodes`.
+
+  ScriptedCluster() {
+    for (const char* node_id : {"a", "b", "c", "d", "x", "y", "z"}) {
+      Settings& settings = nodes[node_id].settings;
+      settings.self.set_id(node_id);
+      settings.self.set_cores(4);
+      settings.controllers.emplace_back().set_id("controller");
+    }
+  }
+
+  void start_cluster() {
+    for (const auto& [node_id, node] : nodes) start_node(node_id);
+    advance_time(300ms);
+    config.set_initialized(true);
+    publish_config();
+    advance_time(300ms);
+  }
+
+  // Starts or restarts a node. Unsynced entries are lost.
+  void start_node(const NodeId& node_id) {
+    ScriptedNode& node = nodes.at(node_id);
+    RecoveredState recovered{.wal_entries = node.wal_entries};
+    for (const auto& [key, segment] : node.segments) recovered.segment_keys.push_back(key);
+    node.unsynced_entries.clear();
+    node.wal_file_start = node.wal_entries.size();
+    node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);
+    push_config(node_id);
+  }
+
+  void publish_config() {
+    config.set_version(config.version() + 1);
+    for (const auto& [node_id, node] : nodes) push_config(node_id);
+  }
+
+  // Handles `input` and everything that it causes.
+  void deliver_input(const NodeId& node_id, Input input) {
+    queue_.emplace_back(node_id, std::move(input));
+    while (!queue_.empty()) {
+      auto [destination, next] = std::move(queue_.front());
+      queue_.pop_front();
+      ScriptedNode& node = nodes.at(destination);
+      if (!node.core) continue;
+      for (Effect& effect : node.core->handle(std::move(next), now_)) execute_effect(node, effect);
+      if (node.syncs_automatically && !node.unsynced_entries.empty()) {
+        queue_.emplace_back(destination, sync_entries(node));
+      }
+    }
+  }
+
+  void sync_wal(const NodeId& node_id) { deliver_input(node_id, sync_entries(nodes.at(node_id))); }
+
+  void advance_time(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      now_ += 10ms;
+      for (const auto& [node_id, node] : nodes) {
+        if (node.core && node.core->get_next_tick_time() <= now_) deliver_input(node_id, Tick{});
+      }
+    }
+  }
+
+  [[nodiscard]] pb::Message create_message(LogNumber number = kFrameLog) const {
+    pb::Message message;
+    message.set_channel_id(kChannelId);
+    message.set_log_number(number);
+    message.set_config_version(config.version());
+    message.set_membership_number(config.membership().number());
+    return message;
+  }
+
+  // Returns the log message that `node_id` sends at once in reply, or an empty one.
+  pb::LogMessage send_request(const NodeId& node_id, const pb::Message& message) {
+    script_inbox.clear();
+    deliver_input(node_id, PeerMessage{"script", message});
+    return script_inbox.empty() ? pb::LogMessage{} : script_inbox.back().log();
+  }
+
+  pb::ReplicaStatus get_status(const NodeId& node_id) {
+    pb::Message message = create_message();
+    message.mutable_log()->mutable_status_request();
+    return send_request(node_id, message).status_reply();
+  }
+
+  pb::LogStatus get_log_status(const NodeId& node_id, LogNumber number) {
+    return get_status(node_id).logs(static_cast<int>(number));
+  }
+
+  // Opens a new connection to `node_id`, which the ingest methods below then use.
+  void send_hello(const NodeId& node_id, const std::string& body = create_hello(1, 1)) {
+    ingest_node_ = node_id;
+    ++connection_id_;
+    send_ingest(ingest::kHello, body);
+    const std::vector<SendIngest>& replies = get_ingest_replies();
+    const bool ready = !replies.empty() && replies[0].type == ingest::kReady;
+    frame_index_ = ready ? ingest::decode_frame_index(replies[0].body) : 0;
+  }
+
+  void send_ingest(std::uint8_t type, const std::string& body = {}) {
+    if (nodes.at(ingest_node_).closed_connections.contains(connection_id_)) return;
+    deliver_input(ingest_node_, IngestMessage{connection_id_, type, body});
+  }
+
+  // Sends frames in real time.
+  void send_frames(int frame_count) {
+    for (int count = 0; count < frame_count; ++count) {
+      send_ingest(ingest::kFrame, ingest::encode_frame_index(frame_index_++) + "payload");
+      advance_time(Duration(1s) / kFps);
+    }
+  }
+
+  const std::vector<SendIngest>& get_ingest_replies() {
+    return nodes.at(ingest_node_).ingest_replies[connection_id_];
+  }
+
+  // Returns "READY n", "ACK n", "END", the body of an ERROR, or "none".
+  std::string describe_last_reply() {
+    if (get_ingest_replies().empty()) return "none";
+    const SendIngest& reply = get_ingest_replies().back();
+    if (reply.type == ingest::kError) return reply.body;
+    if (reply.type == ingest::kEnd) return "END";
+    return (reply.type == ingest::kReady ? "READY " : "ACK ") +
+           std::to_string(ingest::decode_frame_index(reply.body));
+  }
+
+ private:
+  void push_config(const NodeId& node_id) {
+    pb::Message message;
+    *message.mutable_control()->mutable_push()->add_channels() = config;
+    deliver_input(node_id, PeerMessage{"controller", message});
+  }
+
+  static Input sync_entries(ScriptedNode& node) {
+    const std::vector<AppendWal> entries = std::exchange(node.unsynced_entries, {});
+    if (node.fails_syncs) return WalFailed{"injected failure"};
+    for (const AppendWal& append : entries) node.wal_entries.push_back(append.entry);
+    return WalSynced{entries.empty() ? 0 : entries.back().entry_number};
+  }
+
+  void route_message(const NodeId& source, SendMessage& send) {
+    if ((drop_filter && drop_filter(source, send)) || isolated_nodes.contains(source) ||
+        isolated_nodes.contains(send.destination) || send.destination == "controller") {
+      return;
+    }
+    if (nodes.contains(send.destination)) {
+      queue_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});
+    } else {
+      script_inbox.push_back(std::move(send.message));
+    }
+  }
+
+  static EncoderFinished run_encoder(ScriptedNode& node, const RunEncoder& run) {
+    EncoderFinished result{.encoder_id = run.encoder_id};
+    if (node.encoder_fails) result.error = "injected failure";
+    std::string& state = node.encoder_states[run.encoder_id];
+    if (run.job.frame) {
+      result.output.payload = std::to_string(state.size()) + ",";
+      state += '.';
+      ++node.encoded_frame_count;
+    }
+    result.output.state = state;
+    return result;
+  }
+
+  void execute_effect(ScriptedNode& node, Effect& effect) {
+    const NodeId& node_id = node.settings.self.id();
+    std::visit(
+        Overloaded{[&](SendMessage& send) { route_message(node_id, send); },
+                   [&](AppendWal& append) { node.unsynced_entries.push_back(std::move(append)); },
+                   [&](RotateWal&) {
+                     node.wal_file_start = node.wal_entries.size() + node.unsynced_entries.size();
+                   },
+                   [&](TrimWal&) {
+                     queue_.emplace_back(node_id, sync_entries(node));
+                     if (node.fails_syncs) return;
+                     const auto begin = node.wal_entries.begin();
+                     node.wal_entries.erase(begin, begin + std::exchange(node.wal_file_start, 0));
+                     ++node.trim_count;
+                   },
+                   [&](StoreSegment& store) {
+                     node.segments[store.key] = store.segment;
+                     queue_.emplace_back(node_id, SegmentStored{store.key});
+                   },
+                   [&](LoadSegment& load) {
+                     queue_.emplace_back(node_id, SegmentLoaded{load.key, node.segments[load.key]});
+                   },
+                   [&](DeleteSegment& deletion) { node.segments.erase(deletion.key); },
+                   [&](StartEncoder& start) {
+                     node.encoder_states[start.encoder_id] = start.parameters.state;
+                   },
+                   [&](RunEncoder& run) {
+                     if (!node.encoder_hangs) queue_.emplace_back(node_id, run_encoder(node, run));
+                   },
+                   [&](SendIngest& send) {
+                     if (send.type == ingest::kKeepalive) return;
+                     node.ingest_replies[send.connection_id].push_back(std::move(send));
+                   },
+                   [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
+                   [&](Event& event) { node.events.push_back(std::move(event)); }, [](auto&) {}},
+        effect);
+  }
+
+  MonotonicTime now_{1h};
+  std::uint64_t seed_ = 0;
+  std::deque<std::pair<NodeId, Input>> queue_;
+  NodeId ingest_node_;
+  ConnectionId connection_id_ = 0;
+  std::uint64_t frame_index_ = 0;
+};
+
+}  // namespace vmesh::test
