@@ -114,7 +114,9 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   const auto is_valid = [&](const pb::ReplicaStatus& status) {
     return static_cast<std::size_t>(status.logs_size()) == logs_.size();
   };
-  if (body.has_peer_status() && is_valid(body.peer_status())) {
+  const bool is_replica = is_member(config_.membership(), source) ||
+                          contains_node(config_.membership().retiring_replicas(), source);
+  if (body.has_peer_status() && is_replica && is_valid(body.peer_status())) {
     return handle_peer_status(source, body.peer_status());
   }
   if (!is_member(config_.membership(), source)) return;

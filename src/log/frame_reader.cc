@@ -37,6 +37,7 @@ void FrameReader::handle_reply(pb::ReadReply reply) {
       if (rewind_throttle_.try_acquire(context_.get_time(), kRewindInterval)) send_request(true);
       return;
     }
+    if (record.has_frame() && record.state().frames().fps() == 0) return;  // Malformed.
     ++next_index_;
     byte_count_ += get_record_size(record);
     records_.push_back(std::move(record));

@@ -21,6 +21,8 @@ constexpr Duration kLongVacancyNoticeInterval = 100ms;
 pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
                                                        const pb::LeaseRequest& request,
                                                        const RecordLog& records) const {
+  // A holder_token of 0 means that the holder's token is unknown, and must match no request.
+  if (request.token() == 0) return pb::LeaseReply::RESULT_HELD;
   if (request.token() == fence_.holder_token()) return pb::LeaseReply::RESULT_AVAILABLE;
   bool preempts = false;
   if (request.has_claim()) {

@@ -26,7 +26,8 @@ RecordLog::AppendResult RecordLog::append(const pb::Record& record) {
   if (record.index() <= get_base_index() || contains(get_position(record))) {
     return AppendResult::kDuplicate;
   }
-  if (!contains({record.previous_epoch(), record.index() - 1})) {
+  if (record.epoch() < record.previous_epoch() ||
+      !contains({record.previous_epoch(), record.index() - 1})) {
     return AppendResult::kMissingPredecessor;
   }
   if (record.index() <= commit_index_) return AppendResult::kConflictsWithCommitted;

@@ -11,7 +11,14 @@ constexpr Duration kResendInterval = 40ms;
 
 bool ConfigExchange::handle_message(const NodeId& source, const pb::Message& message) {
   if (message.has_config()) {
-    context_.get_directory().update_channel(message.config());
+    const pb::ChannelConfig& update = message.config();
+    // State machines are sized for a channel's logs when they are created.
+    const pb::ChannelConfig* known = context_.get_directory().find_channel(update.id());
+    if (known == nullptr ||
+        (update.name() == known->name() &&
+         (update.deleted() || get_log_count(update) == get_log_count(*known)))) {
+      context_.get_directory().update_channel(update);
+    }
     return false;
   }
   const pb::ChannelConfig* config = context_.get_directory().find_channel(message.channel_id());

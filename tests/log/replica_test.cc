@@ -1,0 +1,250 @@
+#include <gtest/gtest.h>
+
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+constexpr SegmentKey kFirstSegment{{kChannelId, kSourceLog}, 0};
+
+class ReplicaTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  pb::LogMessage request_lease(Epoch epoch, std::uint64_t token) {
+    pb::Message message = create_message();
+    message.mutable_log()->mutable_lease_request()->set_epoch(epoch);
+    message.mutable_log()->mutable_lease_request()->set_token(token);
+    return send_request("a", message);
+  }
+
+  bool is_granted(Epoch epoch, std::uint64_t token) {
+    return request_lease(epoch, token).lease_reply().result() == pb::LeaseReply::RESULT_GRANTED;
+  }
+
+  pb::AppendReply::Result send_append(Epoch epoch) {
+    pb::Message message = create_message();
+    message.mutable_log()->mutable_append_request()->set_epoch(epoch);
+    message.mutable_log()->mutable_append_request()->set_probe_index(1);
+    return send_request("a", message).append_reply().result();
+  }
+
+  void restart_with_empty_disk(const NodeId& node_id) {
+    nodes[node_id].wal_entries.clear();
+    nodes[node_id].segments.clear();
+    start_node(node_id);
+  }
+
+  void start_stream(int frame_count) {
+    config.mutable_renditions(0)->add_candidates("x");
+    publish_config();
+    send_hello("y");
+    send_frames(frame_count);
+  }
+
+  // Node d replaces node c.
+  void begin_joint_phase() {
+    config.mutable_membership()->set_number(2);
+    for (const char* id : {"a", "b", "d"}) config.mutable_membership()->add_next_replicas(id);
+    publish_config();
+  }
+};
+
+TEST_F(ReplicaTest, GrantsOnlyAfterExpiry) {
+  ASSERT_TRUE(is_granted(1, 11));
+  advance_time(690ms);
+  EXPECT_FALSE(is_granted(2, 13));
+  advance_time(10ms);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
+TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
+  ASSERT_TRUE(is_granted(1, 11));
+  pb::Message message = create_message();
+  message.mutable_log()->mutable_lease_release()->set_epoch(1);
+  message.mutable_log()->mutable_lease_release()->set_token(11);
+  send_request("a", message);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
+TEST_F(ReplicaTest, GrantIsSentOnlyAfterSync) {
+  nodes["a"].syncs_automatically = false;
+  EXPECT_FALSE(request_lease(1, 11).has_lease_reply());
+  sync_wal("a");
+  ASSERT_EQ(script_inbox.size(), 1);
+  EXPECT_EQ(script_inbox[0].log().lease_reply().result(), pb::LeaseReply::RESULT_GRANTED);
+}
+
+TEST_F(ReplicaTest, ProbeRaisesNoEpoch) {
+  EXPECT_EQ(request_lease(0, 11).lease_reply().result(), pb::LeaseReply::RESULT_AVAILABLE);
+  EXPECT_EQ(get_log_status("a", kFrameLog).fence().promised_epoch(), 0);
+}
+
+TEST_F(ReplicaTest, RequestWithoutTokenDoesNotPreemptObservedLease) {
+  send_append(1);
+  EXPECT_FALSE(is_granted(2, 0));
+}
+
+TEST_F(ReplicaTest, StaleEpochIsRejectedAfterRestart) {
+  ASSERT_TRUE(is_granted(5, 11));
+  start_node("a");
+  advance_time(300ms);
+  EXPECT_EQ(send_append(4), pb::AppendReply::RESULT_STALE_EPOCH);
+}
+
+TEST_F(ReplicaTest, RestartedReplicaIsSilentUntilBothPeersAnswer) {
+  isolated_nodes = {"c"};
+  start_node("a");
+  advance_time(2s);
+  EXPECT_FALSE(request_lease(1, 11).has_lease_reply());
+  isolated_nodes.clear();
+  advance_time(300ms);
+  EXPECT_TRUE(is_granted(1, 11));
+}
+
+TEST_F(ReplicaTest, TwoEmptyDisksStall) {
+  start_stream(3);
+  nodes["b"].core.reset();
+  restart_with_empty_disk("a");
+  restart_with_empty_disk("b");
+  advance_time(3s);
+  EXPECT_FALSE(get_status("a").active());
+  EXPECT_FALSE(get_status("b").active());
+}
+
+TEST_F(ReplicaTest, OlderTailIsCommittedOnlyWithEpochStartRecord) {
+  send_hello("y");
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_append_reply();
+  };
+  send_frames(1);
+  nodes["y"].core.reset();
+  send_hello("z", create_hello(1, 2));
+  advance_time(200ms);
+  EXPECT_EQ(describe_last_reply(), "none");
+  EXPECT_EQ(get_log_status("a", kFrameLog).commit_index(), 1);
+  drop_filter = nullptr;
+  advance_time(100ms);
+  EXPECT_EQ(describe_last_reply(), "READY 1");
+  EXPECT_EQ(get_log_status("a", kFrameLog).commit_index(), 3);
+}
+
+TEST_F(ReplicaTest, AcknowledgementOfOldIncarnationIsDiscarded) {
+  send_hello("y");
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_append_request() && send.destination != "a";
+  };
+  send_frames(1);
+  restart_with_empty_disk("a");
+  nodes["a"].core.reset();
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_append_request() && send.destination != "b";
+  };
+  advance_time(200ms);
+  ASSERT_EQ(get_log_status("b", kFrameLog).tail().index(), 2);
+  EXPECT_EQ(describe_last_reply(), "READY 0");
+}
+
+TEST_F(ReplicaTest, JointPhaseNeedsMajorityOfBothSets) {
+  start_stream(1);
+  begin_joint_phase();
+  advance_time(300ms);
+  nodes["b"].syncs_automatically = nodes["d"].syncs_automatically = false;
+  send_frames(1);
+  EXPECT_EQ(describe_last_reply(), "ACK 1");
+  sync_wal("d");
+  EXPECT_EQ(describe_last_reply(), "ACK 2");
+}
+
+TEST_F(ReplicaTest, NewMemberNeedsBothRemainingMembersButNotReplacedOne) {
+  start_stream(25);
+  isolated_nodes = {"b", "c"};
+  begin_joint_phase();
+  advance_time(1s);
+  EXPECT_FALSE(get_status("d").active());
+  isolated_nodes = {"c"};
+  advance_time(2s);
+  EXPECT_TRUE(get_status("d").active());
+  EXPECT_TRUE(nodes["d"].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, WholeClusterRecoversFromRotatedAndTrimmedWal) {
+  for (const char* node_id : {"a", "b", "c"}) {
+    nodes[node_id].settings.wal_file_bytes = 1000;
+    start_node(node_id);
+  }
+  advance_time(500ms);
+  start_stream(95);
+  ASSERT_GE(nodes["a"].trim_count, 2);
+  for (auto& [node_id, node] : nodes) node.core.reset();
+  for (const auto& [node_id, node] : nodes) start_node(node_id);
+  advance_time(1s);
+  send_hello("y", create_hello(1, 2));
+  EXPECT_EQ(describe_last_reply(), "READY 95");
+  send_frames(10);
+  EXPECT_EQ(nodes["a"].segments.size(), 5);
+}
+
+TEST_F(ReplicaTest, FailedSyncStopsGrantsUntilRecovery) {
+  nodes["a"].fails_syncs = true;
+  EXPECT_FALSE(is_granted(1, 11));
+  EXPECT_EQ(request_lease(1, 11).lease_reply().result(), pb::LeaseReply::RESULT_DISK_UNAVAILABLE);
+  nodes["a"].fails_syncs = false;
+  advance_time(1100ms);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
+TEST_F(ReplicaTest, SegmentExpiresAfterRetention) {
+  nodes["a"].settings.retention = 5s;
+  start_node("a");
+  start_stream(141);  // The seventh segment removes the first one from the playlist.
+  advance_time(5s);
+  EXPECT_TRUE(nodes["a"].segments.contains(kFirstSegment));
+  advance_time(11s);
+  for (const char* id : {"a", "b"}) EXPECT_FALSE(nodes[id].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, CorruptSegmentIsBackfilled) {
+  start_stream(25);
+  nodes["a"].segments.at(kFirstSegment) = nullptr;
+  pb::Message message = create_message(kSourceLog);
+  message.mutable_log()->mutable_backfill_request();
+  EXPECT_FALSE(send_request("a", message).backfill_reply().has_segment());
+  advance_time(1s);
+  EXPECT_EQ(send_request("a", message).backfill_reply().segment().body(),
+            nodes["b"].segments.at(kFirstSegment)->body());
+}
+
+TEST_F(ReplicaTest, BackfillObeysRepairRate) {
+  start_stream(105);
+  nodes["a"].settings.repair_bytes_per_second = 60;  // One segment.
+  restart_with_empty_disk("a");
+  advance_time(2s);
+  EXPECT_LE(nodes["a"].segments.size(), 3);
+  advance_time(4s);
+  EXPECT_EQ(nodes["a"].segments.size(), 5);
+}
+
+TEST_F(ReplicaTest, RetentionFloorOfNonMemberDeletesNothing) {
+  start_stream(25);
+  pb::Message message = create_message();
+  pb::ReplicaStatus& status = *message.mutable_log()->mutable_peer_status() = get_status("b");
+  status.mutable_logs(kSourceLog)->set_retention_floor(100);
+  send_request("a", message);
+  EXPECT_TRUE(nodes["a"].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, PeerConfigWithOtherRenditionCountIsIgnored) {
+  pb::Message message = create_message();
+  *message.mutable_config() = config;
+  message.mutable_config()->set_version(config.version() + 1);
+  message.mutable_config()->add_renditions();
+  send_request("a", message);
+  message = create_message(2);
+  message.mutable_log()->mutable_lease_request()->set_token(11);
+  EXPECT_FALSE(send_request("a", message).has_lease_reply());
+  EXPECT_TRUE(script_inbox.empty());
+}
+
+}  // namespace
+}  // namespace vmesh::test
