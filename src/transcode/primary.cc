@@ -60,6 +60,13 @@ codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
   return job;
 }
 
+// A paused primary reads no frame, but the governor needs its frame rate to resume it.
+std::uint32_t derive_fps(const pb::Checkpoint& checkpoint) {
+  if (checkpoint.segment_duration_us() == 0) return kAssumedFps;
+  return std::max<std::uint32_t>(1, checkpoint.segment_frame_count() * kMicrosecondsPerSecond /
+                                        checkpoint.segment_duration_us());
+}
+
 }  // namespace
 
 Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
@@ -69,7 +76,7 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
       frame_source_(grant.tail_source),
       submitted_(writer_.get_state().checkpoint()),
       encoded_(submitted_),
-      fps_(kAssumedFps) {
+      fps_(derive_fps(encoded_)) {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   if (contains_node(config.membership().replicas(), context_.get_node_id())) {
     frame_source_ = context_.get_node_id();
@@ -114,6 +121,12 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 void Primary::handle_tick() {
   writer_.handle_tick();
   if (reader_) reader_->handle_tick();
+  // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
+  if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
+  if (encoded_.paused() &&
+      context_.get_time() - progress_time_ > context_.get_settings().progress_timeout) {
+    return writer_.release("no_progress");
+  }
   if (chunk_start_time_ &&
       context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
     append_chunk();
@@ -263,6 +276,7 @@ void Primary::record_error(std::string_view event_name, const std::string& error
 void Primary::complete_job(codec::EncoderOutput output) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  progress_time_ = context_.get_time();
   // During a replay this appends empty chunks, which show the replicas that the primary is not
   // hung.
   if (!chunk_start_time_) chunk_start_time_ = context_.get_time();

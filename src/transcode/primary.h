@@ -89,7 +89,8 @@ class Primary {
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;
-  pb::Chunk chunk_;  // Output that has not been appended.
+  MonotonicTime progress_time_ = context_.get_time();  // When the encoder was last idle or done.
+  pb::Chunk chunk_;                                    // Output that has not been appended.
   std::optional<MonotonicTime> chunk_start_time_;
   std::uint32_t chunk_frame_count_ = 0;
   Sequence announced_sequence_ = 0;  // Of the last checkpoint sent to the standbys.

@@ -1,0 +1,153 @@
+#include <gtest/gtest.h>
+
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+constexpr LogNumber kHighLog = 2;
+constexpr LogNumber kMiddleLog = 3;
+constexpr LogNumber kLowLog = 4;
+
+// Three transcoded renditions of one core each, with candidates x, y and z.
+class TranscodeTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void start_stream(double primary_cores = 4, double standby_cores = 4) {
+    nodes["x"].settings.self.set_cores(primary_cores);
+    for (const char* node_id : {"y", "z"}) nodes[node_id].settings.self.set_cores(standby_cores);
+    config.mutable_renditions(0)->add_candidates("d");
+    for (const char* name : {"high", "middle", "low"}) {
+      pb::RenditionConfig& rendition = *config.add_renditions();
+      rendition.set_name(name);
+      rendition.set_cpu_us_per_frame(1'000'000 / kFps);
+      for (const char* node_id : {"x", "y", "z"}) rendition.add_candidates(node_id);
+    }
+    start_cluster();
+    send_hello("d");
+    send_frames(10);
+  }
+
+  // Pauses the high rendition, and crashes its primary after `frame_count` frames. Node y, which
+  // takes over, has enough cores.
+  void take_over_paused_rendition(int frame_count) {
+    drop_filter = [](const NodeId&, const SendMessage& send) {
+      return send.message.log().has_standby_status();  // Prevents a handover.
+    };
+    start_stream(2.5);
+    send_frames(frame_count);
+    ASSERT_TRUE(get_live_edge(kHighLog).paused());
+    nodes["x"].core.reset();
+  }
+
+  NodeId get_holder(LogNumber number) { return get_log_status("a", number).fence().holder(); }
+  std::string get_cause() { return get_log_status("a", kHighLog).tail().epoch_start().cause(); }
+  pb::LiveEdge get_live_edge(LogNumber number) { return get_log_status("a", number).live_edge(); }
+
+  void expect_complete_first_segment() {
+    EXPECT_EQ(nodes["a"].segments.at({{kChannelId, kHighLog}, 0})->body(),
+              "0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,");
+  }
+};
+
+TEST_F(TranscodeTest, StandbysTakeOverInRankOrder) {
+  start_stream();
+  for (const char* expected_holder : {"x", "y", "z"}) {
+    EXPECT_EQ(get_holder(kHighLog), expected_holder);
+    nodes[expected_holder].core.reset();
+    send_frames(10);
+  }
+}
+
+TEST_F(TranscodeTest, OutageOf500MillisecondsKeepsEpoch) {
+  start_stream();
+  isolated_nodes = {"x"};
+  send_frames(5);
+  isolated_nodes.clear();
+  send_frames(20);
+  EXPECT_EQ(get_log_status("a", kHighLog).fence().promised_epoch(), 1);
+  expect_complete_first_segment();
+}
+
+TEST_F(TranscodeTest, TakeoverWithinSegmentContinuesFromLastChunk) {
+  start_stream();
+  nodes["x"].core.reset();
+  send_frames(10);
+  expect_complete_first_segment();
+  EXPECT_EQ(nodes["y"].encoded_frame_count, 3 * 10);
+}
+
+TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {
+  start_stream();
+  nodes["x"].encoder_hangs = true;
+  send_frames(12);
+  EXPECT_EQ(get_holder(kHighLog), "x");
+  send_frames(10);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+  EXPECT_EQ(get_cause(), "no_progress");
+}
+
+TEST_F(TranscodeTest, OverloadPausesTopRenditionFirst) {
+  start_stream(2.5, 0.1);
+  EXPECT_TRUE(get_live_edge(kHighLog).paused());
+  EXPECT_FALSE(get_live_edge(kMiddleLog).paused());
+}
+
+TEST_F(TranscodeTest, OverloadNeverPausesLowestRendition) {
+  start_stream(0.5, 0.1);
+  EXPECT_TRUE(get_live_edge(kMiddleLog).paused());
+  EXPECT_FALSE(get_live_edge(kLowLog).paused());
+}
+
+TEST_F(TranscodeTest, PausedRenditionIsHandedOverToStandbyWithSpareCores) {
+  start_stream(2.5);
+  send_frames(60);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+  EXPECT_EQ(get_cause(), "cpu_overload");
+  EXPECT_EQ(get_holder(kMiddleLog), "x");
+}
+
+TEST_F(TranscodeTest, ShortPauseIsBackfilled) {
+  take_over_paused_rendition(20);
+  send_frames(20);
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+  EXPECT_EQ(get_live_edge(kHighLog).generation(), 0);
+  expect_complete_first_segment();
+}
+
+TEST_F(TranscodeTest, LongPauseStartsNewGenerationAtSegmentBoundary) {
+  take_over_paused_rendition(110);
+  send_frames(45);
+  EXPECT_EQ(get_live_edge(kHighLog).generation(), 1);
+  EXPECT_EQ(get_live_edge(kHighLog).first_sequence(), 7);
+  EXPECT_EQ(get_live_edge(kHighLog).next_sequence(), get_live_edge(kSourceLog).next_sequence());
+}
+
+TEST_F(TranscodeTest, PausedPrimaryReleasesLeaseIfEncoderFailsDuringBackfill) {
+  take_over_paused_rendition(10);
+  nodes["y"].encoder_fails = true;
+  send_frames(60);
+  EXPECT_EQ(get_holder(kHighLog), "z");
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+}
+
+TEST_F(TranscodeTest, PausedPrimaryReleasesLeaseIfEncoderHangsDuringBackfill) {
+  take_over_paused_rendition(10);
+  nodes["y"].encoder_hangs = true;
+  send_frames(60);
+  EXPECT_EQ(get_holder(kHighLog), "z");
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+}
+
+TEST_F(TranscodeTest, FrameRecordWithoutFpsIsDiscarded) {
+  start_stream();
+  pb::Message message = create_message(kHighLog);
+  pb::Record& record = *message.mutable_log()->mutable_read_reply()->add_records();
+  record.set_index(get_log_status("a", kFrameLog).commit_index() + 1);
+  record.mutable_frame();
+  send_request("x", message);
+  send_frames(10);
+  expect_complete_first_segment();
+}
+
+}  // namespace
+}  // namespace vmesh::test
