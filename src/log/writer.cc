@@ -96,7 +96,10 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   }
   observe_promise(reply.promised_epoch());
   Replica& replica = replicas_.at(source);
-  replica.full = reply.result() == pb::AppendReply::RESULT_NO_SPACE;
+  // A full replica answers a probe with RESULT_MISSING_PREDECESSOR, which says nothing about space.
+  if (reply.result() != pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
+    replica.full = reply.result() == pb::AppendReply::RESULT_NO_SPACE;
+  }
   if (reply.result() == pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
     // Answers to messages sent before the last retransmission say nothing about it.
     replica.needs_retransmission |= reply.round() == replica.round;

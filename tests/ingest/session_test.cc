@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using testing::HasSubstr;
+
+class SessionTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void SetUp() override {
+    config.mutable_renditions(0)->add_candidates("x");
+    start_cluster();
+  }
+
+  void publish_frames(int frame_count) {
+    send_hello("d");
+    send_frames(frame_count);
+  }
+
+  // Sends a valid HELLO in which `replacement` stands for `text`. Returns the reply.
+  std::string send_modified_hello(const std::string& text, const std::string& replacement) {
+    std::string hello = create_hello(1, 1);
+    send_hello("d", hello.replace(hello.find(text), text.size(), replacement));
+    return describe_last_reply();
+  }
+
+  std::string get_first_segment() { return nodes["a"].segments.at({{kChannelId, 1}, 0})->body(); }
+};
+
+TEST_F(SessionTest, InvalidHelloFieldIsNamedInError) {
+  EXPECT_THAT(send_modified_hello("n\":1", "n\":2"), HasSubstr("version is 2"));
+  EXPECT_THAT(send_modified_hello(":10", ":0"), HasSubstr("fps is 0"));
+  EXPECT_THAT(send_modified_hello(":10", ":-1"), HasSubstr("fps is -1"));
+  EXPECT_THAT(send_modified_hello(":20", ":21"), HasSubstr("gop_frames is 21"));
+  EXPECT_THAT(send_modified_hello("attempt", "other"), HasSubstr("attempt is missing"));
+  EXPECT_THAT(send_modified_hello("\"live\"", "3"), HasSubstr("channel is number"));
+  EXPECT_THAT(send_modified_hello("{", "["), HasSubstr("not a JSON object"));
+}
+
+TEST_F(SessionTest, WrongStreamKeyIsUnauthorized) {
+  EXPECT_THAT(send_modified_hello("\"key\"", "\"other\""), HasSubstr("unauthorized"));
+}
+
+TEST_F(SessionTest, FrameIndexGapIsRefused) {
+  publish_frames(2);
+  send_ingest(ingest::kFrame, ingest::encode_frame_index(3));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("frame_index=3, expected 2"));
+}
+
+TEST_F(SessionTest, FrameIsAcknowledgedOnlyAfterTwoSyncs) {
+  send_hello("d");
+  nodes["b"].syncs_automatically = nodes["c"].syncs_automatically = false;
+  send_frames(1);
+  EXPECT_EQ(describe_last_reply(), "READY 0");
+  sync_wal("b");
+  EXPECT_EQ(describe_last_reply(), "ACK 1");
+}
+
+TEST_F(SessionTest, HigherAttemptResumesAndFencesOldConnection) {
+  publish_frames(3);
+  send_hello("y", create_hello(1, 2));
+  EXPECT_EQ(describe_last_reply(), "READY 3");
+  advance_time(100ms);
+  EXPECT_THAT(nodes["d"].ingest_replies[1].back().body, HasSubstr("fenced"));
+}
+
+TEST_F(SessionTest, RepeatedAttemptDoesNotPreempt) {
+  publish_frames(3);
+  send_hello("y", create_hello(1, 1));
+  advance_time(2s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("STALE_CLAIM"));
+  EXPECT_EQ(nodes["d"].ingest_replies[1].back().type, ingest::kAck);
+}
+
+TEST_F(SessionTest, SecondPublisherClosesFirstSession) {
+  publish_frames(3);
+  send_hello("y", create_hello(2, 1));
+  EXPECT_EQ(describe_last_reply(), "READY 0");
+  send_hello("d", create_hello(1, 2));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("\"next_frame_index\":3"));
+}
+
+TEST_F(SessionTest, EndSavesPartialSegment) {
+  publish_frames(3);
+  send_ingest(ingest::kEnd);
+  EXPECT_EQ(describe_last_reply(), "END");
+  EXPECT_EQ(get_first_segment(), "0,1,2,");
+}
+
+TEST_F(SessionTest, IdleConnectionIsClosedAfterSessionTimeout) {
+  publish_frames(3);
+  advance_time(9500ms);
+  EXPECT_EQ(describe_last_reply(), "ACK 3");
+  advance_time(1s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
+}
+
+TEST_F(SessionTest, ReplicaFinalizesSessionOfCrashedIngestNode) {
+  publish_frames(3);
+  nodes["d"].core.reset();
+  advance_time(9s);
+  EXPECT_TRUE(nodes["a"].segments.empty());
+  advance_time(2s);
+  EXPECT_EQ(get_first_segment(), "0,1,2,");
+}
+
+TEST_F(SessionTest, LostQuorumIsUnavailable) {
+  publish_frames(1);
+  isolated_nodes = {"b", "c"};
+  advance_time(1s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("unavailable"));
+}
+
+TEST_F(SessionTest, FullDisksRefuseFrames) {
+  publish_frames(1);
+  for (const char* node_id : {"a", "b"}) deliver_input(node_id, ResourceSample{1000});
+  send_frames(25);
+  EXPECT_EQ(get_ingest_replies().size(), 3);  // READY, one ACK and ERROR.
+  EXPECT_THAT(describe_last_reply(), HasSubstr("overloaded"));
+}
+
+TEST_F(SessionTest, ChannelDeletionEndsSessionAndDeletesSegments) {
+  publish_frames(25);
+  ASSERT_FALSE(nodes["a"].segments.empty());
+  config.set_deleted(true);
+  publish_config();
+  send_frames(10);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("unknown_channel"));
+  EXPECT_TRUE(nodes["a"].segments.empty());
+}
+
+}  // namespace
+}  // namespace vmesh::test
