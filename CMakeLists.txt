@@ -13,6 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(VMESH_TESTS "Build the unit tests and the simulator" ON)
 option(VMESH_TEST_HOOKS "Compile the deliberate defects of src/core/defects.h" OFF)
+option(VMESH_FUZZ "Build the libFuzzer executable of tests/fuzz; requires clang" OFF)
 set(VMESH_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
@@ -21,6 +22,9 @@ add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-tsan>")
 if(VMESH_TEST_HOOKS)
   add_compile_definitions(VMESH_TEST_HOOKS)
+endif()
+if(VMESH_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 if(VMESH_SANITIZE)
   add_compile_options(-O1 -fsanitize=${VMESH_SANITIZE} -fno-sanitize-recover=all

@@ -1,0 +1,139 @@
+#include "fuzz/targets.h"
+
+#include "core/digest.h"
+#include "http/request.h"
+#include "net/ingest_framing.h"
+#include "net/peer_framing.h"
+#include "storage/file_format.h"
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using Seeds = std::vector<std::string>;
+
+// Node a is a replica, the ingest node and the primary.
+void start_stream(ScriptedCluster& cluster, int frame_count) {
+  for (const char* node_id : {"d", "x", "y", "z"}) cluster.nodes.erase(node_id);
+  cluster.config.mutable_renditions(0)->add_candidates("a");
+  cluster.start_cluster();
+  cluster.send_hello("a");
+  cluster.send_frames(frame_count);
+}
+
+void run_ingest(std::string_view input) {
+  ScriptedCluster cluster;
+  start_stream(cluster, 0);
+  net::IngestParser parser(ingest::kMaxHelloSize);
+  while (auto message = parser.parse_message(input)) {
+    cluster.deliver_input("b", IngestMessage{1, message->type, std::move(message->body)});
+  }
+  cluster.advance_time(50ms);
+}
+
+Seeds create_ingest_seeds() {
+  return {net::encode_ingest_message(ingest::kHello, create_hello(2, 1)) +
+          net::encode_ingest_message(ingest::kFrame, ingest::encode_frame_index(0) + "payload") +
+          net::encode_ingest_message(ingest::kEnd, "")};
+}
+
+void run_peer_framing(std::string_view input) {
+  try {
+    net::StreamDecoder("a").decode_bytes(input, {[](const auto&) {}, [](const auto&) {}});
+  } catch (const Error&) {
+    std::ignore = net::parse_datagram(input, "a");
+  }
+}
+
+Seeds create_peer_framing_seeds() {
+  return {net::encode_datagram("b", "a", ScriptedCluster().create_message())};
+}
+
+void run_peer_message(std::string_view input) {
+  pb::Message message;
+  if (!message.ParseFromString(std::string(input))) throw Error("bad_message", "not a Message");
+  ScriptedCluster cluster;
+  start_stream(cluster, 2);
+  cluster.deliver_input("a", PeerMessage{"b", message});
+  cluster.send_frames(2);
+}
+
+// Returns the last message of each kind in a run with a restart.
+Seeds create_peer_message_seeds() {
+  std::map<std::pair<int, LogNumber>, std::string> messages;
+  ScriptedCluster cluster;
+  cluster.drop_filter = [&](const NodeId&, const SendMessage& send) {
+    messages[{send.message.log().body_case(), send.message.log_number()}] =
+        send.message.SerializeAsString();
+    return false;
+  };
+  start_stream(cluster, 3);
+  cluster.nodes["c"].wal_entries.clear();
+  cluster.start_node("c");
+  cluster.advance_time(200ms);
+  Seeds seeds;
+  for (const auto& [kind, bytes] : messages) seeds.push_back(bytes);
+  return seeds;
+}
+
+void run_http(std::string_view input) {
+  while (const auto request = http::parse_request(input)) {
+    std::ignore = http::parse_resource(request->target);
+    input.remove_prefix(request->size);
+  }
+}
+
+Seeds create_http_seeds() {
+  return {"GET /live/a/720p/12.seg HTTP/1.1\r\nHost: a\r\nRange: bytes=1-2\r\n\r\n",
+          "HEAD /live/a/index.m3u8 HTTP/1.0\r\nIf-None-Match: \"a\"\r\n\r\n"};
+}
+
+void run_file(std::string_view input) {
+  if (input.starts_with(storage::kWalMagic)) {
+    std::ignore = storage::decode_wal_file(input);
+  } else if (input.starts_with(storage::kSegmentMagic)) {
+    std::ignore = storage::decode_segment_file({}, std::string(input));
+  } else {
+    std::ignore = storage::decode_file_header(storage::kDirectoryMagic, input);
+  }
+}
+
+Seeds create_file_seeds() {
+  std::string batch;
+  storage::append_wal_entry(batch, "entry");
+  pb::SegmentInfo info;
+  info.set_digest(compute_digest(""));
+  return {storage::encode_wal_header({}) +
+              storage::encode_wal_batch_header(0, storage::kWalHeaderSize, batch) + batch,
+          storage::encode_segment_header({}, info),
+          storage::encode_file_header(storage::kDirectoryMagic, "snapshot")};
+}
+
+// Replays `input` as the last entry of a write-ahead log, past the file's checksums.
+void run_replay(std::string_view input) {
+  if (!pb::WalEntry().ParseFromString(std::string(input))) throw Error("corrupt_file", "no entry");
+  ScriptedCluster cluster;
+  start_stream(cluster, 2);
+  cluster.nodes["a"].wal_entries.emplace_back(input);
+  cluster.start_node("a");
+  cluster.advance_time(200ms);
+}
+
+Seeds create_replay_seeds() {
+  ScriptedCluster cluster;
+  start_stream(cluster, 3);
+  return cluster.nodes["a"].wal_entries;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_fuzz_targets() {
+  return {{"ingest", run_ingest, create_ingest_seeds},
+          {"peer_framing", run_peer_framing, create_peer_framing_seeds},
+          {"peer_message", run_peer_message, create_peer_message_seeds},
+          {"http", run_http, create_http_seeds},
+          {"file", run_file, create_file_seeds},
+          {"replay", run_replay, create_replay_seeds}};
+}
+
+}  // namespace vmesh::test
