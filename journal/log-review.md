@@ -46,3 +46,7 @@ Peers remain trusted: a member's well-formed but false status or record is belie
 `./run fuzz [SECONDS]` runs the six targets of `tests/fuzz/targets.cc`. Random bytes do not pass the checksums of the peer
 and file formats, so `peer_message` and `replay` start behind them, in a running three-node cluster. Seeds are that cluster's
 own messages and log entries. `fuzz_test` applies 200 seeded one-byte mutations to each target in every build.
+
+The first run, of 60 s per target on an overloaded machine, found no crash, but is weak evidence. Only the targets and
+14 source files had coverage instrumentation and sanitizers. Inputs executed: `file` 169,514, `http` 125,606,
+`peer_framing` 112,821, `replay` 4,088, `peer_message` 3,651, `ingest` 160.
