@@ -1,6 +1,7 @@
 #include "log/segment_archive.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "core/defects.h"
 
@@ -125,7 +126,7 @@ void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
   pb::SequenceRange* range = nullptr;
   for (const Sequence sequence : sequences_) {
-    if (range == nullptr || range->end() != sequence) {
+    if (range == nullptr || range.end() != sequence) {
       range = status.add_stored_segments();
       range->set_begin(sequence);
     }
@@ -135,9 +136,8 @@ void SegmentArchive::fill_status(pb::LogStatus& status) const {
 
 std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
                                                      Sequence limit) const {
-  for (auto range = peer.stored_segments().rbegin(); range != peer.stored_segments().rend();
-       ++range) {
-    const Sequence begin = std::max(range->begin(), retention_floor_);
+  for (const auto& range : boost::adaptors::reverse(peer.stored_segments())) {
+    const Sequence begin = std::max(range.begin(), retention_floor_);
     Sequence end = std::min(range->end(), limit);
     auto held = std::make_reverse_iterator(sequences_.lower_bound(end));
     for (; end > begin; --end, ++held) {

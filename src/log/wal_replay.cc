@@ -5,7 +5,7 @@
 namespace vmesh::log {
 namespace {
 
-void replay_record(StoredLog& log, pb::Record record) {
+void replay_record(StoredLog& log, pb::Record&& record) {
   // A repeated record was rewritten into a newer file. Another epoch means a truncation.
   const auto existing = log.records.find(record.index());
   if (existing != log.records.end() && existing->second.epoch() != record.epoch()) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cerrno>
 #include <iterator>
 #include <random>
@@ -28,30 +29,30 @@ std::vector<std::string> WalFiles::recover_entries(const std::function<void(Even
 std::vector<std::string> WalFiles::read_chain(const std::vector<std::uint64_t>& file_numbers,
                                               const std::function<void(Event)>& on_event) {
   std::vector<WalContent> chain;  // Newest first.
-  for (auto number = file_numbers.rbegin(); number != file_numbers.rend(); ++number) {
+  for (const auto number : boost::adaptors::reverse(file_numbers)) {
     if (chain.empty()) {
-      auto content = read_content(*number, std::string::npos);
+      auto content = read_content(number, std::string::npos);
       if (!content) continue;
-      end_ = {*number, content->valid_size};
-      if (const auto size = File(get_path(*number), O_RDONLY).get_size(); size > end_.size) {
+      end_ = {number, content->valid_size};
+      if (const auto size = File(get_path(number), O_RDONLY).get_size(); size > end_.size) {
         on_event({.name = "wal_torn_write",
                   .detail = fmt::format("dropped {} bytes at offset {} of {}", size - end_.size,
-                                        end_.size, get_path(*number).string())});
+                                        end_.size, get_path(number).string())});
       }
       chain.push_back(std::move(*content));
     } else if (const WalPosition expected = chain.back().header.previous;
-               *number == expected.file_number) {
-      auto content = read_content(*number, expected.size);
+               number == expected.file_number) {
+      auto content = read_content(number, expected.size);
       if (!content || content->valid_size != expected.size) {
-        throw Error("corrupt_file", "{}: valid_size={}, expected {}", get_path(*number).string(),
+        throw Error("corrupt_file", "{}: valid_size={}, expected {}", get_path(number).string(),
                     content ? content->valid_size : 0, expected.size);
       }
       chain.push_back(std::move(*content));
     }
   }
   std::vector<std::string> entries;
-  for (auto content = chain.rbegin(); content != chain.rend(); ++content) {
-    std::move(content->entries.begin(), content->entries.end(), std::back_inserter(entries));
+  for (WalContent& content : boost::adaptors::reverse(chain)) {
+    std::move(content.entries.begin(), content.entries.end(), std::back_inserter(entries));
   }
   return entries;
 }
@@ -123,7 +124,7 @@ std::vector<std::uint64_t> WalFiles::list_file_numbers() const {
   std::vector<std::uint64_t> file_numbers;
   for (const std::filesystem::path& path : list_directory(directory_)) {
     if (const auto number = parse_wal_file_name(path.filename().string())) {
-      file_numbers.push_back(*number);
+      file_numbers.push_back(number);
     }
   }
   return file_numbers;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <tuple>
 
 #include "core/channel.h"
@@ -146,13 +147,13 @@ void CpuGovernor::shed_load() {
 
 void CpuGovernor::restore_load() {
   const std::vector<LogId> log_ids = rank_primaries();
-  for (auto log_id = log_ids.rbegin(); log_id != log_ids.rend(); ++log_id) {
-    Transcoder& transcoder = transcoders_.at(*log_id);
+  for (const LogId& log_id : boost::adaptors::reverse(log_ids)) {
+    Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     // The first heartbeat replies tell a new primary its backlog.
     const Duration tenure = context_.get_time() - transcoder.get_acquisition_time();
     if (primary.is_running() || primary.has_failed() || tenure < kSampleInterval) continue;
-    if (!is_pausable(*log_id) ||
+    if (!is_pausable(log_id) ||
         get_load() + primary.get_required_cores() <= kResumeUtilization * get_capacity()) {
       primary.resume();
     } else {
