@@ -126,7 +126,7 @@ void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
   pb::SequenceRange* range = nullptr;
   for (const Sequence sequence : sequences_) {
-    if (range == nullptr || range.end() != sequence) {
+    if (range == nullptr || range->end() != sequence) {
       range = status.add_stored_segments();
       range->set_begin(sequence);
     }
@@ -138,7 +138,7 @@ std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
                                                      Sequence limit) const {
   for (const auto& range : boost::adaptors::reverse(peer.stored_segments())) {
     const Sequence begin = std::max(range.begin(), retention_floor_);
-    Sequence end = std::min(range->end(), limit);
+    Sequence end = std::min(range.end(), limit);
     auto held = std::make_reverse_iterator(sequences_.lower_bound(end));
     for (; end > begin; --end, ++held) {
       if (held == sequences_.rend() || *held != end - 1) return end - 1;

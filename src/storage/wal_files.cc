@@ -124,7 +124,7 @@ std::vector<std::uint64_t> WalFiles::list_file_numbers() const {
   std::vector<std::uint64_t> file_numbers;
   for (const std::filesystem::path& path : list_directory(directory_)) {
     if (const auto number = parse_wal_file_name(path.filename().string())) {
-      file_numbers.push_back(number);
+      file_numbers.push_back(*number);
     }
   }
   return file_numbers;
