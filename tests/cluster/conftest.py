@@ -1,6 +1,7 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -25,6 +26,15 @@ def network_namespace():
         cause = os.strerror(ctypes.get_errno())
         pytest.fail(f"cannot create a network namespace: {cause}; run pytest under `unshare -r`")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Deleted unless the test fails: etcd preallocates 128 MB for each member of each cluster."""
+    failure_count = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
