@@ -70,3 +70,13 @@ Each of these makes a check or a client more lenient, so each needs a second rea
 Its precondition is that the overload changed the shedder's state at least once. It only guards against a vacuous pass,
 and all 20 cases still assert full service after 15 s, also those that end during a probe. That is strict enough.
 The file has one commit before this review, so the earlier precondition could not be compared.
+
+## A report of wrong bytes that was none
+
+One run of the outside conformance client, on a saturated machine, ended with `gamma/360p: segment 3 differs from the
+reference encoder's`. Only its last lines were kept.
+
+Four runs that froze nine random nodes of twelve for 13 s did not reproduce it. Freezing the *client's* publisher for 12 s, between
+sending a frame and reading its acknowledgement, gave the same line. The session had timed out with 200 frames saved and 199
+acknowledged, which P7 allows, and `session_closed` said so. That client builds its reference from the acknowledged frames alone. Built
+from the 200 frames sent, it matched all four renditions byte for byte. The original run cannot be shown to be this case.

@@ -17,10 +17,7 @@ Wrong guess: two ingest tests failed with `bad_message`. The harness kept sendin
 | Defect | Found by | Fix |
 | --- | --- | --- |
 | A resuming rendition stays marked as paused until it has caught up, and replicas exempt a paused rendition from `progress_timeout`. An encoder that hung or failed during the backfill kept the lease forever. | Reading | The primary applies the timeout itself, and releases the lease. Clearing the mark instead would offer viewers a rendition that has no new segments. |
-| A primary that took over a paused rendition assumed 30 fps, and reads no frame while paused. At 10 fps it computed three times the real cost, and never resumed. | The backfill test, unexpectedly | The frame rate is derived from the checkpoint's frame count and duration. |
-
-Open: a checkpoint exactly at a segment boundary has no duration, so the 30 fps assumption remains there. A frame rate
-field in `Checkpoint` would remove it.
+| A primary that took over a paused rendition assumed 30 fps, and reads no frame while paused. At 10 fps it computed three times the real cost, and never resumed. | The backfill test, unexpectedly | The checkpoint carries the frame rate. Deriving it from the frame count and duration came first, but failed exactly at a segment boundary, where both are 0. |
 
 ## Wrong error code
 

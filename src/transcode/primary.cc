@@ -60,13 +60,6 @@ codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
   return job;
 }
 
-// A paused primary reads no frame, but the governor needs its frame rate to resume it.
-std::uint32_t derive_fps(const pb::Checkpoint& checkpoint) {
-  if (checkpoint.segment_duration_us() == 0) return kAssumedFps;
-  return std::max<std::uint32_t>(1, checkpoint.segment_frame_count() * kMicrosecondsPerSecond /
-                                        checkpoint.segment_duration_us());
-}
-
 }  // namespace
 
 Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
@@ -76,7 +69,7 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
       frame_source_(grant.tail_source),
       submitted_(writer_.get_state().checkpoint()),
       encoded_(submitted_),
-      fps_(derive_fps(encoded_)) {
+      fps_(encoded_.fps() != 0 ? encoded_.fps() : kAssumedFps) {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   if (contains_node(config.membership().replicas(), context_.get_node_id())) {
     frame_source_ = context_.get_node_id();
@@ -195,6 +188,7 @@ void Primary::submit_job(pb::Record record) {
   if (record.has_frame()) {
     submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
     submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
+    submitted_.set_fps(input.fps());
   }
   if (record.has_frame() || (input.has_media() && submitted_.segment_frame_count() > 0)) {
     submitted_.set_segment_duration_us(
@@ -359,6 +353,7 @@ void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
   checkpoint.set_input_index(input_index);
   checkpoint.set_keyframe_index(skipped_keyframe_index_);
   checkpoint.set_next_sequence(next_sequence);
+  checkpoint.set_fps(fps_);
   submitted_ = encoded_ = checkpoint;
   append_chunk();
   context_.report({.name = "rendition_resumed",

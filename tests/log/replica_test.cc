@@ -145,6 +145,21 @@ TEST_F(ReplicaTest, AcknowledgementOfOldIncarnationIsDiscarded) {
   EXPECT_EQ(describe_last_reply(), "READY 0");
 }
 
+TEST_F(ReplicaTest, VoteOfOldIncarnationIsDiscarded) {
+  NodeId voter = "a";
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    return send.message.log().lease_request().epoch() != 0 && send.destination != voter;
+  };
+  send_hello("y");
+  ASSERT_EQ(get_log_status("a", kFrameLog).fence().holder(), "y");
+  restart_with_empty_disk("a");
+  nodes["a"].core.reset();
+  voter = "b";
+  advance_time(200ms);
+  ASSERT_EQ(get_log_status("b", kFrameLog).fence().holder(), "y");
+  EXPECT_EQ(get_log_status("b", kFrameLog).tail().index(), 0);
+}
+
 TEST_F(ReplicaTest, JointPhaseNeedsMajorityOfBothSets) {
   start_stream(1);
   begin_joint_phase();
