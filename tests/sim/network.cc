@@ -44,6 +44,7 @@ void Network::send_packet(Address source, Address destination, Task deliver) {
 
 void Network::send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver) {
   if (stream->is_broken) return;
+  if (!stream->reconnects) client_streams_.insert(stream);
   const Duration delay = draw_delay() + std::exchange(stream->initial_delay, {});
   stream->queue.emplace_back(environment_.get_time() + delay, std::move(deliver));
   if (stream->queue.size() == 1) {

@@ -53,6 +53,10 @@ class Network {
  public:
   Network(Environment& environment, const Scenario& scenario)
       : environment_(environment), scenario_(scenario) {}
+  // A queued message of a client owns its connection, which owns the queue.
+  ~Network() {
+    for (const auto& stream : client_streams_) stream->queue.clear();
+  }
 
   void send_to_peer(Address source, Address destination, Lane lane, Task deliver);
   // Delivers at most once, without noise.
@@ -75,6 +79,7 @@ class Network {
   std::map<std::uint64_t, Partition> partitions_;
   std::uint64_t partition_count_ = 0;
   std::map<std::tuple<Address, Address, Lane>, std::shared_ptr<Stream>> peer_streams_;
+  std::set<std::shared_ptr<Stream>> client_streams_;
 };
 
 }  // namespace vmesh::sim
