@@ -2,7 +2,8 @@
 // but not the atomic reference counts that order them.
 #ifdef __SANITIZE_THREAD__
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:libavutil.so\n"
+  return "race:libavcodec.so\n"
+         "race:libavutil.so\n"
          "race:libsrt-gnutls.so\n";
 }
 #endif
