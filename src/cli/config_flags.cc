@@ -22,6 +22,7 @@ std::function<TomlTable()> add_config_flags(CLI::App& command,
                                 {"peer_port", "TCP and UDP port for peers"},
                                 {"admin_port", "Port for the admin API and metrics"},
                                 {"data_directory", "Directory for its persistent state"},
+                                {"credentials_directory", "Output of `vmesh credentials issue`"},
                                 {"log_file", "File for its log, instead of standard error"},
                                 {"log_level", "debug, info or warning"}};
   flags.insert(flags.end(), extra_flags.begin(), extra_flags.end());

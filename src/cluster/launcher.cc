@@ -97,15 +97,24 @@ Manifest load_cluster(const fs::path& directory,
   return manifest;
 }
 
+std::vector<fs::path> list_created_directories(const fs::path& directory,
+                                               const Manifest& manifest) {
+  if (manifest.processes.empty()) return {};  // Planning failed, so nothing there is the cluster's.
+  std::vector<fs::path> paths{get_authority_directory(directory),
+                              get_admin_credentials_directory(directory)};
+  for (const Process& process : manifest.processes) paths.push_back(process.get_directory());
+  return paths;
+}
+
 Manifest plan_new_cluster(const fs::path& directory,
                           const std::function<void(ClusterSpec&)>& apply_options) {
   ClusterSpec spec;
   apply_options(spec);
   Manifest manifest = plan_cluster(directory, spec);
-  for (const Process& process : manifest.processes) {
-    if (fs::exists(process.get_directory())) {
-      throw Error("directory_in_use", "{} exists, but {} does not",
-                  process.get_directory().string(), get_manifest_path(directory).string());
+  for (const fs::path& path : list_created_directories(directory, manifest)) {
+    if (fs::exists(path)) {
+      throw Error("directory_in_use", "{} exists, but {} does not", path.string(),
+                  get_manifest_path(directory).string());
     }
   }
   return manifest;
@@ -167,7 +176,9 @@ Manifest start_cluster(const fs::path& directory,
   } catch (...) {
     stop_processes(started, 0s);
     if (is_new) {
-      for (const Process& process : manifest.processes) fs::remove_all(process.get_directory());
+      for (const fs::path& path : list_created_directories(directory, manifest)) {
+        fs::remove_all(path);
+      }
       fs::remove(get_manifest_path(directory));
       fs::remove(get_authority_paths(directory).certificate_file);
       fs::remove(get_authority_paths(directory).private_key_file);

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "core/error.h"
+#include "security/cluster_credentials.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -117,6 +118,7 @@ void write_process_config(const Process& process, toml::table table,
   table.insert("cabinet", process.cabinet);
   table.insert("host", process.host);
   table.insert("data_directory", process.data_directory.string());
+  table.insert("credentials_directory", process.get_credentials_directory().string());
   table.insert("pid_file", (process.get_directory() / "pid").string());
   table.insert("log_file", (process.get_directory() / "log.jsonl").string());
   table.insert("allow_fault_injection", true);
@@ -124,6 +126,18 @@ void write_process_config(const Process& process, toml::table table,
   std::ostringstream text;
   text << table << '\n';
   write_text_file(get_config_path(process), text.str());
+}
+
+void write_cluster_credentials(const fs::path& directory, const Manifest& manifest) {
+  const fs::path authority_directory = get_authority_directory(directory);
+  security::create_cluster_authority(authority_directory);
+  security::issue_cluster_credentials(authority_directory, {{security::Role::kAdmin, "admin"}},
+                                      get_admin_credentials_directory(directory));
+  for (const Process& process : manifest.processes) {
+    const auto role = security::parse_role(process.role).value_or(security::Role::kNode);
+    security::issue_cluster_credentials(authority_directory, {{role, process.id}, {process.host}},
+                                        process.get_credentials_directory());
+  }
 }
 
 }  // namespace
@@ -167,6 +181,7 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
 }
 
 void write_configuration(const fs::path& directory, const Manifest& manifest) {
+  write_cluster_credentials(directory, manifest);
   const security::Credentials authority = security::create_authority("vmesh local cluster HTTPS");
   security::write_credentials(get_authority_paths(directory), authority);
   toml::array etcd_endpoints;

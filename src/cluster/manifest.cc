@@ -59,6 +59,14 @@ std::filesystem::path get_manifest_path(const std::filesystem::path& directory) 
   return directory / "cluster.json";
 }
 
+std::filesystem::path get_authority_directory(const std::filesystem::path& directory) {
+  return directory / "authority";
+}
+
+std::filesystem::path get_admin_credentials_directory(const std::filesystem::path& directory) {
+  return directory / "admin-credentials";
+}
+
 security::CredentialPaths get_authority_paths(const std::filesystem::path& directory) {
   return {directory / "https-ca.pem", directory / "https-ca.key"};
 }

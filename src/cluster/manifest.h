@@ -38,6 +38,9 @@ struct Process {
 
   // Holds the configuration, the logs and `data_directory`.
   [[nodiscard]] std::filesystem::path get_directory() const { return data_directory.parent_path(); }
+  [[nodiscard]] std::filesystem::path get_credentials_directory() const {
+    return get_directory() / "credentials";
+  }
 };
 
 struct ClusterSpec {
@@ -55,7 +58,12 @@ struct Manifest {
 
 [[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
 
-// The certificate authority that signs the nodes' certificates.
+// The authority that issues the credentials of the processes, and the administrator's credentials.
+[[nodiscard]] std::filesystem::path get_authority_directory(const std::filesystem::path& directory);
+[[nodiscard]] std::filesystem::path get_admin_credentials_directory(
+    const std::filesystem::path& directory);
+
+// The certificate authority that signs the certificates that nodes present to viewers.
 [[nodiscard]] security::CredentialPaths get_authority_paths(const std::filesystem::path& directory);
 
 // Throws Error "no_cluster" or "bad_manifest".

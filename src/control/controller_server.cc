@@ -33,11 +33,14 @@ std::uint64_t generate_seed() { return compute_hash(generate_secret()); }
 
 ControllerServer::ControllerServer(ControllerConfig config)
     : config_(std::move(config)),
+      credentials_(node::load_credentials(config_.process, security::Role::kController)),
       process_(config_.process),
       core_(config_.settings, generate_seed(), MonotonicClock::now()),
       transport_(
           process_.get_io_context(),
-          {.self = config_.process.self, .bind_host = config_.process.bind_host},
+          {.self = config_.process.self,
+           .bind_host = config_.process.bind_host,
+           .credentials = credentials_},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },

@@ -32,6 +32,7 @@ class ControllerServer {
   void report_store_result(const std::string& error);
 
   const ControllerConfig config_;
+  const security::MutualTlsPointer credentials_;
   node::Process process_;
   ControllerCore core_;
   net::PeerTransport transport_;

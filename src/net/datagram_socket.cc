@@ -42,7 +42,7 @@ void DatagramSocket::wait_for_input() {
 
 void DatagramSocket::read_datagrams() {
   constexpr int kMaxDatagramsPerWakeup = 256;
-  std::array<char, 2048> buffer{};  // A longer datagram is truncated, and fails its checksum.
+  std::array<char, 2048> buffer{};  // A longer datagram is truncated, and fails authentication.
   for (int index = 0; index < kMaxDatagramsPerWakeup; ++index) {
     Endpoint source;
     boost::system::error_code error;

@@ -12,7 +12,7 @@
 
 namespace vmesh::net {
 
-// An encoded datagram or frame.
+// A frame before its encryption. A datagram carries only the payload of the frame.
 struct Packet {
   NodeId destination;
   Lane lane = Lane::kStream;

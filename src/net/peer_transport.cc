@@ -10,6 +10,7 @@
 #include "net/inbound_streams.h"
 #include "net/link_emulator.h"
 #include "net/outbound_stream.h"
+#include "net/peer_authorization.h"
 #include "net/peer_framing.h"
 
 namespace vmesh::net {
@@ -28,6 +29,8 @@ struct Peer {
   bool is_learned = true;  // Known only from its own traffic, and forgotten when idle.
   MonotonicTime last_use_time = kDistantPast;
   std::array<std::shared_ptr<OutboundStream>, 2> streams;  // kStream and kBulk. Null until used.
+  security::Role role = security::Role::kNode;  // From the certificate of its last connection.
+  std::unique_ptr<DatagramOpener> opener;       // Null until it announces a key.
 
   void set_endpoint(const tcp::endpoint& new_endpoint) {
     if (std::exchange(endpoint, new_endpoint) != new_endpoint) streams = {};
@@ -54,7 +57,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                           std::bind_front(&Implementation::report_event, this)}),
         port_(inbound_streams_.get_port()),
         environment_{io_context, asio::ip::make_address(options_.bind_host), statistics_,
-                     std::bind_front(&Implementation::report_event, this)},
+                     std::bind_front(&Implementation::report_event, this), options_.credentials},
         datagram_socket_(io_context, {environment_.local_address, port_},
                          std::bind_front(&Implementation::handle_datagram, this)),
         emulator_(std::random_device()()),
@@ -91,10 +94,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                      fmt::format("peer={}, size={}, max_size={}", destination, size, max_size));
       return;
     }
-    Packet packet{destination, lane,
-                  lane == Lane::kDatagram
-                      ? encode_datagram(options_.self.id(), destination, message)
-                      : encode_frame(message)};
+    Packet packet{destination, lane, encode_frame(message)};
     const bool is_in_own_cabinet = entry->second.cabinet == options_.self.cabinet();
     const MonotonicTime now = MonotonicClock::now();
     const auto release_time = emulator_.get_next_release_time();
@@ -125,20 +125,29 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   void transmit_packet(Peer& peer, Packet packet, MonotonicTime now) {
     if (emulator_.get_faults().drops_outbound && !is_exempt(peer)) return;
     peer.last_use_time = now;
-    if (packet.lane != Lane::kDatagram) {
-      auto& stream = peer.streams.at(packet.lane == Lane::kBulk ? 1 : 0);
-      if (!stream) stream = create_stream(packet.destination, peer.endpoint, packet.lane);
-      stream->send_frame(std::move(packet.bytes), now);
-    } else if (datagram_socket_.send_datagram(packet.bytes,
-                                              {peer.endpoint.address(), peer.endpoint.port()})) {
-      statistics_.sent_bytes += packet.bytes.size();
+    OutboundStream& stream = get_stream(packet.destination, peer, packet.lane);
+    DatagramSealer* sealer = stream.find_datagram_sealer();
+    if (packet.lane != Lane::kDatagram || sealer == nullptr) {
+      return stream.send_frame(std::move(packet.bytes), now);
+    }
+    send_datagram(
+        sealer->seal_datagram(cipher_, std::string_view(packet.bytes).substr(kFrameHeaderSize)),
+        {peer.endpoint.address(), peer.endpoint.port()});
+    stream.keep_connected(now);
+  }
+
+  void send_datagram(std::string_view datagram, const DatagramSocket::Endpoint& destination) {
+    if (datagram_socket_.send_datagram(datagram, destination)) {
+      statistics_.sent_bytes += datagram.size();
     } else {
       ++statistics_.dropped_message_count;
     }
   }
 
-  std::shared_ptr<OutboundStream> create_stream(const NodeId& destination,
-                                                const tcp::endpoint& endpoint, Lane lane) {
+  // Datagrams belong to the stream lane, whose connections announce their key.
+  OutboundStream& get_stream(const NodeId& destination, Peer& peer, Lane lane) {
+    auto& stream = peer.streams.at(lane == Lane::kBulk ? 1 : 0);
+    if (stream) return *stream;
     pb::PeerHandshake handshake;
     handshake.set_version(kPeerProtocolVersion);
     handshake.set_source_id(options_.self.id());
@@ -147,9 +156,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     handshake.set_source_port(port_);
     handshake.set_destination_id(destination);
     handshake.set_bulk(lane == Lane::kBulk);
-    return std::make_shared<OutboundStream>(
-        environment_, endpoint, encode_frame(handshake),
-        fmt::format("peer={}, lane={}", destination, handshake.bulk() ? "bulk" : "stream"));
+    stream = std::make_shared<OutboundStream>(environment_, peer.endpoint, std::move(handshake));
+    return *stream;
   }
 
   void schedule_release() {
@@ -179,29 +187,59 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                 .first->second;
   }
 
-  void handle_handshake(const pb::PeerHandshake& handshake) {
+  void handle_handshake(const pb::PeerHandshake& handshake, security::Role role) {
     const tcp::endpoint endpoint(asio::ip::make_address(handshake.source_host()),
                                  static_cast<std::uint16_t>(handshake.source_port()));
     Peer* peer = find_or_learn_peer(handshake.source_id(), endpoint);
     if (peer == nullptr) return;
     if (peer->is_learned) peer->set_endpoint(endpoint);
     if (peer->cabinet.empty()) peer->cabinet = handshake.source_cabinet();
+    peer->role = role;
+    if (!handshake.has_datagram_key()) return;
+    if (!peer->opener) peer->opener = std::make_unique<DatagramOpener>();
+    peer->opener->set_key(handshake.datagram_key());
   }
 
-  void handle_datagram(std::string_view datagram, const DatagramSocket::Endpoint& source) {
-    statistics_.received_bytes += datagram.size();
-    PeerMessage input;
+  void handle_datagram(std::string_view bytes, const DatagramSocket::Endpoint& source) {
+    statistics_.received_bytes += bytes.size();
+    std::optional<PeerMessage> input;
     try {
-      input = parse_datagram(datagram, options_.self.id());
+      input = open_datagram(parse_datagram(bytes), source);
     } catch (const Error& error) {
       ++statistics_.rejected_input_count;
       report_warning("peer_datagram_rejected",
                      fmt::format("host={}, port={}: {}", source.address().to_string(),
                                  source.port(), error.what()));
-      return;
     }
-    find_or_learn_peer(input.source, {source.address(), source.port()});
-    handle_message(input.source, std::move(input.message));
+    if (!input) return;
+    get_stream(input->source, peers_.at(input->source), Lane::kStream)
+        .keep_connected(MonotonicClock::now());
+    handle_message(input->source, std::move(input->message));
+  }
+
+  // Returns nothing for a notice, and for a datagram that it answers with one. Throws Error.
+  std::optional<PeerMessage> open_datagram(const Datagram& datagram,
+                                           const DatagramSocket::Endpoint& source) {
+    if (datagram.is_unknown_key_notice) {
+      const auto entry = peers_.find(datagram.destination);
+      if (entry != peers_.end() && entry->second.streams[0]) {
+        entry->second.streams[0]->handle_unknown_key(datagram.key_id, MonotonicClock::now());
+      }
+      return std::nullopt;
+    }
+    if (datagram.destination != options_.self.id()) {
+      throw Error("wrong_destination", "destination_id={}, expected {}", datagram.destination,
+                  options_.self.id());
+    }
+    const auto entry = peers_.find(datagram.source);
+    DatagramOpener* opener = entry == peers_.end() ? nullptr : entry->second.opener.get();
+    if (opener != nullptr && opener->has_key(datagram.key_id)) {
+      return PeerMessage{entry->first, opener->open_datagram(cipher_, datagram)};
+    }
+    // This is normal after a restart. The notice is no longer than the datagram that causes it.
+    ++statistics_.rejected_input_count;
+    send_datagram(encode_unknown_key_notice(datagram), source);
+    return std::nullopt;
   }
 
   void handle_message(const NodeId& source, pb::Message message) {
@@ -209,6 +247,13 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     if (entry == peers_.end()) return;
     Peer& peer = entry->second;
     if (emulator_.get_faults().drops_inbound && !is_exempt(peer)) return;
+    if (!is_authorized(peer.role, message)) {
+      ++statistics_.rejected_input_count;
+      return report_warning(
+          "peer_message_unauthorized",
+          fmt::format("peer={}, control_field={}: expected a controller's certificate", source,
+                      static_cast<int>(message.control().body_case())));
+    }
     peer.last_use_time = MonotonicClock::now();
     for (const auto& stream : peer.streams) {
       if (stream && options_.redials_stalled_streams) {
@@ -224,7 +269,10 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   void remove_idle_state() {
     const MonotonicTime now = MonotonicClock::now();
-    inbound_streams_.close_idle_connections(now);
+    inbound_streams_.close_idle_connections(now, [&](const NodeId& id) {
+      const auto entry = peers_.find(id);
+      return entry != peers_.end() && now - entry->second.last_use_time < 2 * options_.idle_timeout;
+    });
     for (auto& [id, peer] : peers_) {
       for (auto& stream : peer.streams) {
         if (stream && stream->is_idle(now, options_.idle_timeout)) stream.reset();
@@ -260,9 +308,10 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   PeerStatistics statistics_;
   InboundStreams inbound_streams_;
   const std::uint16_t port_;
-  const StreamEnvironment environment_;
+  StreamEnvironment environment_;
+  security::DatagramCipher cipher_;
   DatagramSocket datagram_socket_;
-  std::map<NodeId, Peer> peers_;
+  std::map<NodeId, Peer, std::less<>> peers_;
   std::size_t learned_peer_count_ = 0;
   LinkEmulator emulator_;
   asio::steady_timer release_timer_;

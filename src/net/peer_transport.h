@@ -8,6 +8,7 @@
 
 #include "core/effects.h"
 #include "net/faults.h"
+#include "security/mutual_tls_context.h"
 
 namespace vmesh::net {
 
@@ -15,6 +16,7 @@ struct PeerTransportOptions {
   // Peers learn id, cabinet, host and peer_port from the handshake. Port 0 selects a free port.
   pb::NodeInfo self;
   std::string bind_host;  // The address to listen on and connect from. Empty selects self.host.
+  security::MutualTlsPointer credentials;  // Required. Of a node or a controller with self.id.
   Duration idle_timeout = 60s;
   // Replaces a connection in retransmission backoff as soon as its peer is heard again. Turned off
   // only to measure its effect: see journal/stream-redial.md.
@@ -25,15 +27,17 @@ struct PeerStatistics {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t dropped_message_count = 0;  // Unknown peer, oversized, full queue or stale.
-  std::uint64_t rejected_input_count = 0;   // Malformed datagrams and connections.
+  std::uint64_t rejected_input_count = 0;   // Malformed, unauthenticated or unauthorized.
   std::uint64_t redial_count = 0;
   std::uint64_t connection_count = 0;  // Open now, in both directions.
   std::uint64_t queued_bytes = 0;      // Waiting now.
 };
 
-// Carries messages between nodes and controllers. Any message may be lost, and none is duplicated
-// by a stream lane. Never blocks. Not thread-safe: every call and callback happens on the thread
-// that runs `io_context`. No callback runs inside a call of a method, or after destruction.
+// Carries messages between nodes and controllers, encrypted and mutually authenticated: the source
+// of a message is the id in its sender's certificate, and only controllers can send the messages of
+// controllers. Any message may be lost, and none is duplicated. Never blocks. Not thread-safe:
+// every call and callback happens on the thread that runs `io_context`. No callback runs inside a
+// call of a method, or after destruction.
 class PeerTransport {
  public:
   using MessageHandler = std::function<void(const NodeId& source, pb::Message message)>;
@@ -50,8 +54,8 @@ class PeerTransport {
   // recently is reachable without this.
   void update_peer(const pb::NodeInfo& node);
 
-  // Connects on demand. `destination` may be this process. A message that is too large for a
-  // datagram uses kStream. The limits of the stream lanes are in peer_framing.h.
+  // Connects on demand. `destination` may be this process. A datagram uses kStream if it is too
+  // large, or until the peer has its key. The limits of the stream lanes are in peer_framing.h.
   void send(const NodeId& destination, Lane lane, const pb::Message& message);
 
   // Replaces the emulated isolation, delay and loss.

@@ -39,7 +39,8 @@ std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(po
 }  // namespace
 
 NodeHost::NodeHost(const NodeConfig& config)
-    : process_(config.process),
+    : credentials_(load_credentials(config.process, security::Role::kNode)),
+      process_(config.process),
       disk_(config.process.data_directory, config.storage_limit_bytes),
       wal_(disk_, create_storage_handlers()),
       segment_store_(disk_, create_storage_handlers()),
@@ -47,7 +48,9 @@ NodeHost::NodeHost(const NodeConfig& config)
       core_(create_core(config.settings)),
       transport_(
           process_.get_io_context(),
-          {.self = config.settings.self, .bind_host = config.process.bind_host},
+          {.self = config.settings.self,
+           .bind_host = config.process.bind_host,
+           .credentials = credentials_},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },

@@ -45,6 +45,7 @@ class NodeHost {
   void execute_effect(Effect effect);
   void send_admin_response(AdminResponse response);
 
+  const security::MutualTlsPointer credentials_;
   Process process_;
   storage::Disk disk_;
   storage::WriteAheadLog wal_;

@@ -26,6 +26,10 @@ ProcessConfig read_process_config(TomlTable& table) {
   config.self.set_admin_port(table.get_port("admin_port", 9090));
   config.data_directory = table.get_path("data_directory");
   if (config.data_directory.empty()) table.reject_value("data_directory", "a path");
+  config.credentials_directory = table.get_path("credentials_directory");
+  if (config.credentials_directory.empty()) {
+    table.reject_value("credentials_directory", "a directory from `vmesh credentials issue`");
+  }
   config.pid_file = table.get_path("pid_file");
   config.log_file = table.get_path("log_file");
   const std::string log_level = table.get_choice("log_level", {"info", "debug", "warning"});
@@ -33,6 +37,12 @@ ProcessConfig read_process_config(TomlTable& table) {
   if (log_level == "warning") config.log_level = Severity::kWarning;
   config.allow_fault_injection = table.get_boolean("allow_fault_injection", false);
   return config;
+}
+
+security::MutualTlsPointer load_credentials(const ProcessConfig& config, security::Role role) {
+  auto credentials = std::make_shared<security::MutualTlsContext>(config.credentials_directory);
+  credentials->check_identity({role, config.self.id()});
+  return credentials;
 }
 
 }  // namespace vmesh::node

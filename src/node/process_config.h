@@ -6,6 +6,7 @@
 
 #include "core/effects.h"
 #include "core/toml_file.h"
+#include "security/mutual_tls_context.h"
 
 namespace vmesh::node {
 
@@ -14,6 +15,7 @@ struct ProcessConfig {
   pb::NodeInfo self;      // id, cabinet, host (the advertised one), peer_port and admin_port.
   std::string bind_host;  // The address to listen on and connect from.
   std::filesystem::path data_directory;
+  std::filesystem::path credentials_directory;
   std::filesystem::path pid_file;  // Empty: none.
   std::filesystem::path log_file;  // Empty: standard error.
   Severity log_level = Severity::kInfo;
@@ -24,8 +26,11 @@ struct ProcessConfig {
 [[nodiscard]] std::string read_ip_address(TomlTable& table, std::string_view key,
                                           std::optional<std::string> default_value = {});
 
-// Reads id, cabinet, host, advertise_host, peer_port, admin_port, data_directory, pid_file,
-// log_file, log_level and allow_fault_injection. Throws Error("bad_config").
+// Reads the keys of ProcessConfig. Throws Error("bad_config").
 [[nodiscard]] ProcessConfig read_process_config(TomlTable& table);
+
+// Throws Error("bad_credentials") unless they are those of `role` and config.self.id.
+[[nodiscard]] security::MutualTlsPointer load_credentials(const ProcessConfig& config,
+                                                          security::Role role);
 
 }  // namespace vmesh::node

@@ -39,6 +39,12 @@ OpenSslPointer<EVP_PKEY> generate_key() {
   return key;
 }
 
+bool add_subject_entry(X509* certificate, const char* field, const std::string& text) {
+  return X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(text.data()),
+                                    static_cast<int>(text.size()), -1, 0) == 1;
+}
+
 OpenSslPointer<X509> create_certificate(const std::string& common_name, EVP_PKEY* key,
                                         std::chrono::days validity) {
   OpenSslPointer<X509> certificate(X509_new());
@@ -51,10 +57,7 @@ OpenSslPointer<X509> create_certificate(const std::string& common_name, EVP_PKEY
           X509_time_adj_ex(X509_getm_notBefore(value), -1, 0, nullptr) != nullptr &&
           X509_time_adj_ex(X509_getm_notAfter(value), static_cast<int>(validity.count()), 0,
                            nullptr) != nullptr &&
-          X509_set_pubkey(value, key) == 1 &&
-          X509_NAME_add_entry_by_txt(X509_get_subject_name(value), "CN", MBSTRING_UTF8,
-                                     reinterpret_cast<const unsigned char*>(common_name.data()),
-                                     static_cast<int>(common_name.size()), -1, 0) == 1,
+          X509_set_pubkey(value, key) == 1 && add_subject_entry(value, "CN", common_name),
       fmt::format("create a certificate for common_name={}", common_name));
   return certificate;
 }
@@ -99,21 +102,21 @@ Credentials sign_certificate(X509* certificate, EVP_PKEY* key, X509* issuer, EVP
   return {get_text(certificate_text.get()), get_text(key_text.get())};
 }
 
-void replace_file(const fs::path& path, std::string_view content, fs::perms permissions) {
+}  // namespace
+
+void replace_file(const fs::path& path, std::string_view content, FileOptions options) {
   const fs::path temporary_path = path.string() + ".tmp";
   fs::remove(temporary_path);
   // Another user who opened the file before its mode is set could read the key later.
   const int descriptor = ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                                static_cast<mode_t>(permissions));
+                                options.is_private ? 0600 : 0644);
   if (descriptor < 0) storage::throw_file_error("create", temporary_path, errno);
   ::close(descriptor);
   const storage::File file(temporary_path, O_WRONLY);
   file.write_bytes({content});
-  file.sync();
+  if (options.is_synced) file.sync();
   fs::rename(temporary_path, path);
 }
-
-}  // namespace
 
 Credentials create_authority(const std::string& common_name) {
   const auto key = generate_key();
@@ -136,6 +139,8 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
   const auto key = generate_key();
   const auto certificate = create_certificate(request.common_name, key.get(), request.validity);
   X509* value = certificate.get();
+  const std::string& unit = request.organizational_unit;
+  check_result(unit.empty() || add_subject_entry(value, "OU", unit), "set the subject");
   add_extension(value, issuer.get(), NID_basic_constraints, "critical,CA:FALSE");
   add_extension(value, issuer.get(), NID_key_usage, "critical,digitalSignature");
   add_extension(value, issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth");
@@ -146,10 +151,8 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
 }
 
 void write_credentials(const CredentialPaths& paths, const Credentials& credentials) {
-  constexpr fs::perms kPrivate = fs::perms::owner_read | fs::perms::owner_write;
-  replace_file(paths.private_key_file, credentials.private_key_pem, kPrivate);
-  replace_file(paths.certificate_file, credentials.certificate_pem,
-               kPrivate | fs::perms::group_read | fs::perms::others_read);
+  replace_file(paths.private_key_file, credentials.private_key_pem, {.is_private = true});
+  replace_file(paths.certificate_file, credentials.certificate_pem, {});
 }
 
 Credentials read_credentials(const CredentialPaths& paths) {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace vmesh::security {
@@ -26,6 +27,7 @@ struct CertificateRequest {
   std::vector<std::string> dns_names;
   // From now. Validity starts one day in the past, which tolerates clock offsets.
   std::chrono::days validity{825};
+  std::string organizational_unit;  // Empty: none.
 };
 
 // Returns a self-signed certificate authority that is valid for ten years. Throws
@@ -36,6 +38,14 @@ struct CertificateRequest {
 // Error("bad_certificate").
 [[nodiscard]] Credentials issue_certificate(const Credentials& authority,
                                             const CertificateRequest& request);
+
+struct FileOptions {
+  bool is_private = false;  // Mode 0600 instead of 0644.
+  bool is_synced = true;
+};
+
+// Replaces the file atomically. Throws as storage::File does.
+void replace_file(const std::filesystem::path& path, std::string_view content, FileOptions options);
 
 // Replaces each file atomically, the key first and with mode 0600. Throws as storage::File does.
 void write_credentials(const CredentialPaths& paths, const Credentials& credentials);

@@ -20,6 +20,7 @@ struct OpenSslDeleter {
   void operator()(SSL_CTX* value) const { SSL_CTX_free(value); }
   void operator()(SSL_SESSION* value) const { SSL_SESSION_free(value); }
   void operator()(X509* value) const { X509_free(value); }
+  void operator()(X509_STORE_CTX* value) const { X509_STORE_CTX_free(value); }
   void operator()(X509_EXTENSION* value) const { X509_EXTENSION_free(value); }
 };
 

@@ -3,6 +3,7 @@
 #include "core/digest.h"
 #include "http/request.h"
 #include "net/ingest_framing.h"
+#include "net/peer_datagram.h"
 #include "net/peer_framing.h"
 #include "storage/file_format.h"
 #include "support/scripted_cluster.h"
@@ -39,14 +40,22 @@ Seeds create_ingest_seeds() {
 
 void run_peer_framing(std::string_view input) {
   try {
-    net::StreamDecoder("a").decode_bytes(input, {[](const auto&) {}, [](const auto&) {}});
+    net::StreamDecoder("b", "a").decode_bytes(input, {[](const auto&) {}, [](const auto&) {}});
   } catch (const Error&) {
-    std::ignore = net::parse_datagram(input, "a");
+    std::ignore = net::parse_datagram(input);
   }
 }
 
 Seeds create_peer_framing_seeds() {
-  return {net::encode_datagram("b", "a", ScriptedCluster().create_message())};
+  pb::PeerHandshake handshake;
+  handshake.set_version(net::kPeerProtocolVersion);
+  handshake.set_source_id("b");
+  handshake.set_source_host("127.0.0.1");
+  handshake.set_source_port(7100);
+  handshake.set_destination_id("a");
+  security::DatagramCipher cipher;
+  return {net::encode_frame(handshake) + net::encode_frame(ScriptedCluster().create_message()),
+          net::DatagramSealer("b", "a").seal_datagram(cipher, "")};
 }
 
 void run_peer_message(std::string_view input) {

@@ -31,7 +31,7 @@ std::vector<std::uint64_t> decode_numbers(StreamDecoder& decoder, std::string_vi
 }
 
 std::string get_stream_error(std::string_view bytes) {
-  StreamDecoder decoder("b");
+  StreamDecoder decoder("a", "b");
   return test::get_error_text([&] { return decode_numbers(decoder, bytes); });
 }
 
@@ -44,7 +44,7 @@ TEST(PeerFramingTest, DecodesSameMessagesForAnySplitOfTheStream) {
       stream += encode_frame(create_numbered_message(number, random() % 3 * (random() % 1000)));
       expected.push_back(number);
     }
-    StreamDecoder decoder("b");
+    StreamDecoder decoder("a", "b");
     std::vector<std::uint64_t> actual;
     for (std::size_t offset = 0; offset < stream.size();) {
       const std::string part = stream.substr(offset, random() % (2 + seed * 10));
@@ -55,15 +55,13 @@ TEST(PeerFramingTest, DecodesSameMessagesForAnySplitOfTheStream) {
   }
 }
 
-TEST(PeerFramingTest, RejectsEveryBitFlipInStream) {
-  const std::string stream =
-      encode_frame(create_handshake()) + encode_frame(create_numbered_message(1, 10));
-  ASSERT_EQ(get_stream_error(stream), "no error");
-  for (std::size_t index = 0; index < stream.size() * 8; ++index) {
-    std::string damaged = stream;
-    damaged[index / 8] = static_cast<char>(damaged[index / 8] ^ (1 << (index % 8)));
-    ASSERT_THAT(get_stream_error(damaged), StartsWith("bad_")) << "bit_index=" << index;
-  }
+TEST(PeerFramingTest, RejectsHandshakeWhoseIdsDifferFromTheCertificates) {
+  pb::PeerHandshake handshake = create_handshake();
+  handshake.set_destination_id("c");
+  EXPECT_THAT(get_stream_error(encode_frame(handshake)), StartsWith("wrong_destination"));
+  handshake.set_source_id("c");
+  EXPECT_EQ(get_stream_error(encode_frame(handshake)),
+            "wrong_identity: source_id=c, but the certificate has id=a");
 }
 
 TEST(PeerFramingTest, RejectsLargeFirstFrameFromItsHeaderAlone) {
@@ -75,21 +73,9 @@ TEST(PeerFramingTest, RejectsHandshakeWithOtherVersionOrInvalidAddress) {
   pb::PeerHandshake handshake = create_handshake();
   handshake.set_source_host("not an address");
   EXPECT_THAT(get_stream_error(encode_frame(handshake)), StartsWith("bad_handshake"));
-  handshake.set_version(2);
+  handshake.set_version(1);
   EXPECT_EQ(get_stream_error(encode_frame(handshake)),
-            "unsupported_version: version=2, expected 1");
-}
-
-TEST(PeerFramingTest, RejectsEveryBitFlipAndTruncationOfDatagram) {
-  const std::string datagram = encode_datagram("a", "b", create_numbered_message(7));
-  EXPECT_EQ(parse_datagram(datagram, "b").source, "a");
-  EXPECT_EQ(parse_datagram(datagram, "b").message.channel_id(), 7);
-  for (std::size_t index = 0; index < datagram.size() * 8; ++index) {
-    std::string damaged = datagram;
-    damaged[index / 8] = static_cast<char>(damaged[index / 8] ^ (1 << (index % 8)));
-    ASSERT_THROW(static_cast<void>(parse_datagram(damaged, "b")), Error);
-    ASSERT_THROW(static_cast<void>(parse_datagram(datagram.substr(0, index / 8), "b")), Error);
-  }
+            "unsupported_version: version=1, expected 2");
 }
 
 }  // namespace

@@ -52,7 +52,8 @@ class PeerTransportTest : public testing::Test {
         io_context, [] { return false; }, duration);
   }
   void restart_receiver(const std::function<void()>& during_outage) {
-    const PeerTransportOptions options{.self = receiver->info};
+    PeerTransportOptions options = create_peer_options("b", test::kLoopbackHost);
+    options.self = receiver->info;
     receiver.reset();
     during_outage();
     receiver = std::make_unique<TestPeer>(io_context, options);
@@ -166,6 +167,8 @@ TEST_F(PeerTransportTest, RetriesConnectUntilPeerRestartsAndDropsStaleMessages) 
 TEST_F(PeerTransportTest, RedialsStreamInBackoffWhenPeerIsHeardAgain) {
   send_number(Lane::kStream, 1);
   ASSERT_TRUE(wait_for_messages(*receiver, 1));
+  receiver->transport.send("a", Lane::kStream, create_numbered_message(0));
+  ASSERT_TRUE(wait_for_messages(sender, 1));
   set_port_blocked(receiver->transport.get_port(), true);
   send_number(Lane::kStream, 2);
   ASSERT_TRUE(run_until(io_context, [&] {
@@ -177,7 +180,7 @@ TEST_F(PeerTransportTest, RedialsStreamInBackoffWhenPeerIsHeardAgain) {
   send_number(Lane::kStream, 3);
   ASSERT_TRUE(wait_for_messages(*receiver, 2));
   EXPECT_THAT(receiver->numbers, ElementsAre(1, 3));
-  EXPECT_EQ(receiver->transport.get_statistics().connection_count, 1);
+  EXPECT_EQ(receiver->transport.get_statistics().connection_count, 2);
 }
 
 TEST_F(PeerTransportTest, KeepsStreamToPeerThatIsMerelySlowToRead) {
@@ -185,6 +188,18 @@ TEST_F(PeerTransportTest, KeepsStreamToPeerThatIsMerelySlowToRead) {
   TestPeer slow_peer(paused_context, create_peer_options("c", test::kLoopbackHost));
   sender.transport.update_peer(slow_peer.info);
   slow_peer.transport.update_peer(sender.info);
+  sender.transport.send("c", Lane::kStream, create_numbered_message(0));
+  slow_peer.transport.send("a", Lane::kStream, create_numbered_message(0));
+  ASSERT_TRUE(run_until(io_context, [&] {
+    paused_context.poll();
+    return !slow_peer.numbers.empty() && !sender.numbers.empty();
+  }));
+  ASSERT_TRUE(run_until(paused_context, [&] {  // Until the sender has acknowledged the key.
+    const auto sent_bytes = slow_peer.transport.get_statistics().sent_bytes;
+    slow_peer.transport.send("a", Lane::kDatagram, create_numbered_message(0));
+    return slow_peer.transport.get_statistics().sent_bytes > sent_bytes;
+  }));
+  slow_peer.numbers.clear();
   sender.transport.send("c", Lane::kStream, create_numbered_message(1, 16 << 20));
   for (int index = 0; index < 40; ++index) {
     slow_peer.transport.send("a", Lane::kDatagram, create_numbered_message(0));
@@ -215,26 +230,27 @@ TEST_F(PeerTransportTest, MalformedInputClosesOnlyItsConnection) {
   ASSERT_TRUE(wait_for_messages(*receiver, 1));
   test::TcpClient client(receiver->transport.get_port());
   client.send_bytes("GET / HTTP/1.1\r\n\r\n");
-  ASSERT_TRUE(wait_for_event(*receiver, "bad_frame"));
+  ASSERT_TRUE(wait_for_event(*receiver, "tls_failed"));
   EXPECT_EQ(client.read_until_closed(), "");
   send_number(Lane::kStream, 2);
   EXPECT_TRUE(wait_for_messages(*receiver, 2));
   EXPECT_THAT(sender.event_text, IsEmpty());
 }
 
-TEST_F(PeerTransportTest, RejectsTrafficAddressedToAnotherProcess) {
+TEST_F(PeerTransportTest, SendsNothingToProcessWithAnotherId) {
   pb::NodeInfo misconfigured_peer = receiver->info;
   misconfigured_peer.set_id("c");
   sender.transport.update_peer(misconfigured_peer);
   sender.transport.send("c", Lane::kStream, create_numbered_message(1));
   sender.transport.send("c", Lane::kDatagram, create_numbered_message(2));
-  EXPECT_TRUE(wait_for_event(*receiver, "wrong_destination"));
-  EXPECT_TRUE(wait_for_event(*receiver, "peer_datagram_rejected"));
+  EXPECT_TRUE(wait_for_event(sender, "wrong_identity: the certificate has role=node, id=b"));
   EXPECT_THAT(receiver->numbers, IsEmpty());
 }
 
 TEST_F(PeerTransportTest, ReportsPortInUse) {
-  EXPECT_THAT(test::get_error_text([&] { TestPeer(io_context, {.self = receiver->info}); }),
+  PeerTransportOptions options = create_peer_options("b", test::kLoopbackHost);
+  options.self = receiver->info;
+  EXPECT_THAT(test::get_error_text([&] { TestPeer(io_context, options); }),
               testing::StartsWith("listen_failed"));
 }
 

@@ -7,6 +7,7 @@
 
 #include "core/inputs.h"
 #include "net/peer_transport.h"
+#include "support/test_authority.h"
 
 namespace vmesh::net {
 
@@ -20,11 +21,13 @@ inline pb::Message create_numbered_message(std::uint64_t number, std::size_t pad
   return message;
 }
 
-inline PeerTransportOptions create_peer_options(const NodeId& id, const std::string& host) {
+inline PeerTransportOptions create_peer_options(const NodeId& id, const std::string& host,
+                                                security::Role role = security::Role::kNode) {
   PeerTransportOptions options;
   options.self.set_id(id);
   options.self.set_cabinet("cabinet-" + id);
   options.self.set_host(host);
+  options.credentials = test::get_test_authority().issue_credentials(role, id);
   return options;
 }
 

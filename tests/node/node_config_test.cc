@@ -13,6 +13,7 @@ using testing::HasSubstr;
 constexpr std::string_view kMinimalConfig = R"(id = "c1-n1"
 cabinet = "c1"
 data_directory = "data"
+credentials_directory = "credentials"
 controllers = [{id = "c1-controller", host = "127.77.1.251"}]
 )";
 
@@ -54,7 +55,7 @@ TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
         {"log_level = 'all'", ": log_level is 'all', expected one of \"info\""},
         {"storage_limit_mib = 10", ": storage_limit_mib is 10, expected 0, or more than"},
         {"htp_port = 1", ": unknown key htp_port, expected one of"},
-        {"slot = ", ":5:"}}) {
+        {"slot = ", ":6:"}}) {
     EXPECT_THAT(test::get_error_text([text = line] { return parse_config(text); }),
                 HasSubstr(std::string("bad_config: /etc/vmesh/node.toml") + expected));
   }

@@ -1,0 +1,72 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "security/cluster_credentials.h"
+
+namespace vmesh::cli {
+namespace {
+
+void add_create_authority_command(CLI::App& parent) {
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command =
+      *parent.add_subcommand("create-authority", "Create the certificate authority of a cluster");
+  command.add_option("--authority", *directory, "Directory for its keys")->required();
+  command.callback([directory] {
+    security::create_cluster_authority(*directory);
+    fmt::print("Created the authority in {}. Keep it off the cluster's hosts.\n", *directory);
+  });
+}
+
+void add_issue_command(CLI::App& parent) {
+  struct Options {
+    std::string role;
+    std::string authority_directory;
+    std::string output_directory;
+    security::CredentialRequest request;
+    int day_count = static_cast<int>(request.validity.count());
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *parent.add_subcommand("issue", "Issue the credentials of a process or an administrator");
+  command.add_option("role", options->role, "What the holder may do")
+      ->check(CLI::IsMember({"node", "controller", "etcd", "admin"}))
+      ->required();
+  command.add_option("id", options->request.identity.id, "The process's id, or a person's name")
+      ->required();
+  command.add_option("--authority", options->authority_directory, "Directory of the authority")
+      ->required();
+  command.add_option("--out", options->output_directory, "Directory for the credentials")
+      ->required();
+  command
+      .add_option("--host", options->request.hosts,
+                  "IP addresses or DNS names of the holder; required for controller and etcd")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  command.add_option("--days", options->day_count, "Validity")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+  command.callback([options] {
+    security::CredentialRequest& request = options->request;
+    request.identity.role = security::parse_role(options->role).value_or(security::Role::kNode);
+    request.validity = std::chrono::days(options->day_count);
+    security::issue_cluster_credentials(options->authority_directory, request,
+                                        options->output_directory);
+    fmt::print("Issued credentials for {} in {}, valid for {} days.\n",
+               security::format_identity(request.identity), options->output_directory,
+               options->day_count);
+  });
+}
+
+}  // namespace
+
+void add_credentials_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("credentials", "Issue and revoke credentials");
+  command.require_subcommand(1);
+  add_create_authority_command(command);
+  add_issue_command(command);
+}
+
+}  // namespace vmesh::cli

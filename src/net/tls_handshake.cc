@@ -1,0 +1,109 @@
+#include "net/tls_handshake.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/write.hpp>
+
+namespace vmesh::net {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+using security::MutualTlsSession;
+
+class HandshakeThread : public asio::execution_context::service {
+ public:
+  static inline asio::execution_context::id id;
+
+  explicit HandshakeThread(asio::execution_context& context) : service(context) {}
+  [[nodiscard]] asio::thread_pool& get_pool() { return *pool_; }
+
+ private:
+  void shutdown() override { pool_.reset(); }
+
+  std::unique_ptr<asio::thread_pool> pool_ = std::make_unique<asio::thread_pool>(1);
+};
+
+// Its pending step owns it, so only one thread at a time has access.
+struct Handshake {
+  std::weak_ptr<tcp::socket> socket;
+  security::MutualTlsPointer context;
+  MutualTlsSession::Side side;
+  HandshakeHandler on_finished;
+  std::unique_ptr<MutualTlsSession> session;  // Null until the first step.
+  std::string bytes;                          // The input of a step, then its output.
+
+  [[nodiscard]] std::shared_ptr<tcp::socket> find_open_socket() const {
+    auto live_socket = socket.lock();
+    return live_socket && live_socket->is_open() ? live_socket : nullptr;
+  }
+};
+
+using HandshakePointer = std::unique_ptr<Handshake>;
+
+void wait_for_input(tcp::socket& socket, HandshakePointer handshake);
+
+void finish_step(HandshakePointer handshake) {
+  const auto socket = handshake->find_open_socket();
+  if (!socket) return;
+  error_code error;
+  // The send buffer of a new connection has room for a whole handshake.
+  asio::write(*socket, asio::buffer(handshake->bytes), error);
+  const std::string session_error = handshake->session->get_error();
+  if (error || !session_error.empty()) {
+    return handshake->on_finished(nullptr, session_error.empty() ? error.message() : session_error);
+  }
+  if (!handshake->session->is_established()) return wait_for_input(*socket, std::move(handshake));
+  handshake->on_finished(std::move(handshake->session), {});
+}
+
+void start_step(tcp::socket& socket, HandshakePointer handshake) {
+  auto& context = asio::query(socket.get_executor(), asio::execution::context);
+  auto run_step = [work = asio::make_work_guard(socket.get_executor()),
+                   state = std::move(handshake)]() mutable {
+    if (!state->socket.expired()) {
+      if (!state->session) {
+        state->session = std::make_unique<MutualTlsSession>(*state->context, state->side);
+      }
+      state->bytes = state->session->continue_handshake(state->bytes);
+    }
+    asio::post(work.get_executor(),
+               [result = std::move(state)]() mutable { finish_step(std::move(result)); });
+  };
+  asio::post(asio::use_service<HandshakeThread>(context).get_pool(), std::move(run_step));
+}
+
+void read_input(HandshakePointer handshake) {
+  const auto socket = handshake->find_open_socket();
+  if (!socket) return;
+  error_code error;
+  std::string& bytes = handshake->bytes;
+  bytes.resize(MutualTlsSession::kMaxHandshakeInputSize);
+  bytes.resize(socket->read_some(asio::buffer(bytes), error));
+  if (error == asio::error::would_block) return wait_for_input(*socket, std::move(handshake));
+  if (error) return handshake->on_finished(nullptr, error.message());
+  start_step(*socket, std::move(handshake));
+}
+
+void wait_for_input(tcp::socket& socket, HandshakePointer handshake) {
+  socket.async_wait(tcp::socket::wait_read, [state = std::move(handshake)](error_code) mutable {
+    read_input(std::move(state));
+  });
+}
+
+}  // namespace
+
+void start_tls_handshake(const std::shared_ptr<tcp::socket>& socket,
+                         security::MutualTlsPointer context, MutualTlsSession::Side side,
+                         HandshakeHandler on_finished) {
+  error_code ignored_error;
+  socket->non_blocking(true, ignored_error);
+  auto handshake = std::make_unique<Handshake>(
+      Handshake{socket, std::move(context), side, std::move(on_finished)});
+  (side == MutualTlsSession::Side::kClient ? start_step : wait_for_input)(*socket,
+                                                                          std::move(handshake));
+}
+
+}  // namespace vmesh::net

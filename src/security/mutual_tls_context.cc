@@ -1,0 +1,123 @@
+#include "security/mutual_tls_context.h"
+
+#include <openssl/err.h>
+
+#include <array>
+#include <ctime>
+
+#include "core/channel.h"
+#include "core/error.h"
+#include "security/aes_gcm_provider.h"
+
+namespace vmesh::security {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string read_subject_entry(const X509* certificate, int identifier) {
+  std::array<char, 128> text{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), identifier,
+                                             text.data(), text.size());
+  return {text.data(), static_cast<std::size_t>(std::max(size, 0))};
+}
+
+// A clock that is behind, as after a power loss, must not keep a node out of the cluster.
+int ignore_start_of_validity(int is_valid, X509_STORE_CTX* context) {
+  if (X509_STORE_CTX_get_error(context) != X509_V_ERR_CERT_NOT_YET_VALID) return is_valid;
+  X509_STORE_CTX_set_error(context, X509_V_OK);
+  return 1;
+}
+
+OpenSslPointer<SSL_CTX> create_context() {
+  const CryptoLibrary library = get_accelerated_library();
+  OpenSslPointer<SSL_CTX> context(
+      SSL_CTX_new_ex(library.context, library.properties, TLS_method()));
+  SSL_CTX* value = context.get();
+  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(value, "TLS_AES_128_GCM_SHA256") != 1) {
+    throw Error("bad_credentials", "cannot configure TLS 1.3: {}", take_openssl_error());
+  }
+  SSL_CTX_set_verify(value, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     ignore_start_of_validity);
+  // The peer has the authority's certificate, and parsing a copy would lengthen each handshake.
+  SSL_CTX_set_mode(value, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(value, 0);
+  // The default callback prompts on the terminal for the passphrase of an encrypted key.
+  SSL_CTX_set_default_passwd_cb(value, [](char*, int, int, void*) { return -1; });
+  return context;
+}
+
+}  // namespace
+
+std::optional<Identity> read_identity(const X509* certificate) {
+  if (certificate == nullptr) return std::nullopt;
+  const auto role = parse_role(read_subject_entry(certificate, NID_organizationalUnitName));
+  std::string id = read_subject_entry(certificate, NID_commonName);
+  if (!role || !is_valid_name(id)) return std::nullopt;
+  return Identity{*role, std::move(id)};
+}
+
+MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustDomain domain)
+    : files_(get_credential_files(credentials_directory, domain)), context_(create_context()) {
+  load_files();
+  verify_certificate();
+  const auto identity = read_identity(SSL_CTX_get0_certificate(context_.get()));
+  if (!identity) {
+    throw Error("bad_credentials", "the subject in {} lacks a role (OU) or an id (CN)",
+                files_.identity_file.string());
+  }
+  identity_ = *identity;
+}
+
+void MutualTlsContext::load_files() {
+  const char* identity_file = files_.identity_file.c_str();
+  if (SSL_CTX_use_certificate_chain_file(context_.get(), identity_file) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context_.get(), identity_file, SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context_.get()) != 1) {
+    throw Error("bad_credentials", "cannot load {}: {}; `vmesh credentials issue` creates it",
+                identity_file, take_openssl_error());
+  }
+  if ((fs::status(files_.identity_file).permissions() & fs::perms::others_all) != fs::perms::none) {
+    throw Error("bad_credentials", "every user can access the key in {}, expected mode 0600",
+                identity_file);
+  }
+  if (SSL_CTX_load_verify_file(context_.get(), files_.authority_file.c_str()) != 1) {
+    throw Error("bad_credentials", "cannot load {}: {}", files_.authority_file.string(),
+                take_openssl_error());
+  }
+}
+
+void MutualTlsContext::verify_certificate() const {
+  const CryptoLibrary library = get_accelerated_library();
+  const OpenSslPointer<X509_STORE_CTX> verifier(
+      X509_STORE_CTX_new_ex(library.context, library.properties));
+  if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context_.get()),
+                                       SSL_CTX_get0_certificate(context_.get()), nullptr) != 1) {
+    throw std::bad_alloc();
+  }
+  X509_STORE_CTX_set_verify_cb(verifier.get(), ignore_start_of_validity);
+  if (X509_verify_cert(verifier.get()) == 1) return;
+  ERR_clear_error();
+  throw Error("bad_credentials", "cannot verify {} with {}: {}", files_.identity_file.string(),
+              files_.authority_file.string(),
+              X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+}
+
+void MutualTlsContext::check_identity(const Identity& expected) const {
+  if (identity_ == expected) return;
+  throw Error("bad_credentials", "{} has {}, expected {}", files_.identity_file.string(),
+              format_identity(identity_), format_identity(expected));
+}
+
+std::chrono::sys_seconds MutualTlsContext::get_expiry_time() const {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+}
+
+OpenSslPointer<SSL> MutualTlsContext::create_session() const {
+  return OpenSslPointer<SSL>(SSL_new(context_.get()));
+}
+
+}  // namespace vmesh::security

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "security/cluster_credentials.h"
+#include "security/openssl.h"
+
+namespace vmesh::security {
+
+// Returns nothing if the subject of `certificate` lacks a valid role or id.
+[[nodiscard]] std::optional<Identity> read_identity(const X509* certificate);
+
+// One holder's credentials, as the configuration of TLS 1.3 clients and servers that require a
+// certificate of a trusted authority from each other. Thread-safe.
+class MutualTlsContext {
+ public:
+  // Throws Error("bad_credentials") if a file is missing or invalid, if other users can read the
+  // key, or if the certificate has expired or is not from a trusted authority.
+  explicit MutualTlsContext(const std::filesystem::path& credentials_directory,
+                            TrustDomain domain = TrustDomain::kMesh);
+
+  // Throws Error("bad_credentials") unless the certificate is that of `expected`.
+  void check_identity(const Identity& expected) const;
+
+  [[nodiscard]] const Identity& get_identity() const { return identity_; }
+  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
+  [[nodiscard]] OpenSslPointer<SSL> create_session() const;
+
+ private:
+  void load_files();
+  void verify_certificate() const;
+
+  CredentialFiles files_;
+  OpenSslPointer<SSL_CTX> context_;
+  Identity identity_;
+};
+
+using MutualTlsPointer = std::shared_ptr<const MutualTlsContext>;
+
+}  // namespace vmesh::security

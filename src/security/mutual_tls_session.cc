@@ -1,0 +1,102 @@
+#include "security/mutual_tls_session.h"
+
+#include <openssl/err.h>
+
+#include <utility>
+
+namespace vmesh::security {
+namespace {
+
+MutualTlsSession& get_session(BIO* bio) {
+  return *static_cast<MutualTlsSession*>(BIO_get_data(bio));
+}
+
+}  // namespace
+
+// Unlike a memory BIO, this one copies nothing and does not keep the capacity of its largest input.
+const BIO_METHOD* MutualTlsSession::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* value = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "vmesh mutual");
+    BIO_meth_set_write(value, [](BIO* bio, const char* data, int size) {
+      get_session(bio).output_.append(data, static_cast<std::size_t>(size));
+      return size;
+    });
+    BIO_meth_set_read(value, [](BIO* bio, char* data, int capacity) {
+      std::string_view& input = get_session(bio).input_;
+      const std::size_t size = input.copy(data, static_cast<std::size_t>(capacity));
+      input.remove_prefix(size);
+      BIO_clear_retry_flags(bio);
+      if (size > 0) return static_cast<int>(size);
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    BIO_meth_set_ctrl(value, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return value;
+  }();
+  return method;
+}
+
+MutualTlsSession::MutualTlsSession(const MutualTlsContext& context, Side side)
+    : session_(context.create_session()) {
+  BIO* bio = session_ ? BIO_new(get_bio_method()) : nullptr;
+  if (bio == nullptr) throw std::bad_alloc();
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
+}
+
+std::string MutualTlsSession::continue_handshake(std::string_view input) {
+  input_ = input;
+  const int result = SSL_do_handshake(session_.get());
+  held_input_ = std::exchange(input_, {});
+  if (result != 1) {
+    handle_failure(result);
+  } else if (auto identity = read_identity(SSL_get0_peer_certificate(session_.get()))) {
+    peer_identity_ = std::move(*identity);
+  } else {
+    error_ = "the peer's certificate lacks a role or an id";
+  }
+  return std::exchange(output_, {});
+}
+
+void MutualTlsSession::encrypt_bytes(std::string_view plaintext, std::string& records) {
+  if (plaintext.empty() || !error_.empty()) return;
+  records += output_;
+  std::string().swap(output_);
+  output_.swap(records);
+  std::size_t size = 0;
+  const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
+  output_.swap(records);
+  if (result != 1) handle_failure(result);
+}
+
+std::string_view MutualTlsSession::decrypt_bytes(std::string_view records, std::span<char> buffer) {
+  std::string joined_input = std::exchange(held_input_, {});
+  input_ = joined_input.empty() ? records : joined_input.append(records);
+  std::size_t total_size = 0;
+  while (!input_.empty() && error_.empty()) {
+    std::size_t size = 0;
+    const int result =
+        SSL_read_ex(session_.get(), buffer.data() + total_size, buffer.size() - total_size, &size);
+    total_size += size;
+    if (result != 1) handle_failure(result);
+  }
+  input_ = {};
+  return {buffer.data(), total_size};
+}
+
+// Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
+void MutualTlsSession::handle_failure(int result) {
+  const int cause = SSL_get_error(session_.get(), result);
+  if (cause == SSL_ERROR_WANT_READ) return;
+  error_ = cause == SSL_ERROR_ZERO_RETURN ? "the peer closed the session" : take_openssl_error();
+  ERR_clear_error();
+  if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
+    error_ += std::string(": ") + X509_verify_cert_error_string(verdict);
+  }
+}
+
+}  // namespace vmesh::security
