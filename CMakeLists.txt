@@ -46,6 +46,7 @@ pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
                   libavcodec libavformat libavutil libswscale srt x264)
 
 add_subdirectory(proto)
+add_subdirectory(web)
 add_subdirectory(src)
 if(VMESH_TESTS)
   enable_testing()

@@ -4,7 +4,7 @@ list(FILTER sources EXCLUDE REGEX "/src/(cli/main\\.cc|media/[^/]*)$")
 add_library(vmesh_library STATIC ${sources})
 target_include_directories(vmesh_library PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(vmesh_library PUBLIC
-  vmesh_proto Boost::headers CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL
+  vmesh_proto vmesh_web Boost::headers CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json OpenSSL::SSL
   PkgConfig::PACKAGES spdlog::spdlog Threads::Threads)
 
 add_executable(vmesh cli/main.cc)

@@ -13,7 +13,7 @@ namespace vmesh {
 
 // Each request gets exactly one ViewerResponse, within 7 s.
 struct ViewerRequest {
-  enum class Kind : std::uint8_t { kJoin, kPlaylist, kSegment, kInitialization };
+  enum class Kind : std::uint8_t { kJoin, kPlaylist, kSegment, kInitialization, kSteering };
 
   RequestId request_id = 0;
   Kind kind = Kind::kJoin;
@@ -21,7 +21,7 @@ struct ViewerRequest {
   std::string rendition;             // As in the URL, such as "720p.2". Empty for kJoin.
   std::optional<Sequence> sequence;  // kSegment: the segment. kPlaylist: _HLS_msn.
   bool secure = false;               // The request arrived over HTTPS.
-  std::string query;  // kJoin: the query string, without "?". kInitialization: the file name.
+  std::string query;  // kJoin, kSteering: the query, without "?". kInitialization: the file name.
   bool fragmented_mp4 = false;  // kSegment: the URL ends in .m4s, not .seg.
 };
 

@@ -6,6 +6,7 @@
 #include "core/digest.h"
 #include "delivery/messages.h"
 #include "delivery/responses.h"
+#include "delivery/steering.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -120,6 +121,10 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
   admission_.register_ladder(config);
   if (request.kind == ViewerRequest::Kind::kInitialization) {
     context_.emit(create_initialization_response(request, config));
+    return;
+  }
+  if (request.kind == ViewerRequest::Kind::kSteering) {
+    context_.emit(create_steering_response(context_, request));
     return;
   }
   if (request.kind == ViewerRequest::Kind::kJoin) {

@@ -1,14 +1,13 @@
 #include "delivery/join_router.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <cmath>
-#include <iterator>
 
 #include "core/channel.h"
 #include "delivery/messages.h"
+#include "delivery/node_draw.h"
 #include "delivery/responses.h"
+#include "delivery/steering.h"
 #include "delivery/variants.h"
 
 namespace vmesh::delivery {
@@ -23,21 +22,7 @@ constexpr Duration kSilenceLifetime = 3s;
 constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
-constexpr int kDrawCount = 8;
 constexpr int kRetryAfterSpreadS = 3;
-
-template <typename Container>
-const auto& draw_element(Context& context, const Container& container) {
-  const std::uint64_t index = (context.generate_token() >> 1U) % container.size();
-  return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
-}
-
-std::string format_channel_url(const pb::NodeInfo& node, const ViewerRequest& request) {
-  const bool is_ipv6 = node.host().find(':') != std::string::npos;
-  return fmt::format("{}://{}:{}/live/{}/", request.secure ? "https" : "http",
-                     is_ipv6 ? "[" + node.host() + "]" : node.host(),
-                     request.secure ? node.https_port() : node.http_port(), request.channel);
-}
 
 }  // namespace
 
@@ -166,8 +151,8 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_SPILL});
   const pb::NodeInfo* node = nullptr;
   for (int index = 0; index < 2 * kSpillCandidateCount; ++index) {
-    node =
-        index < kSpillCandidateCount ? draw_node(self.cabinet()) : draw_remote_node(self.cabinet());
+    node = index < kSpillCandidateCount ? draw_node(context_, self.cabinet())
+                                        : draw_remote_node(context_, self.cabinet());
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
   }
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_CAPACITY});
@@ -181,36 +166,12 @@ bool JoinRouter::has_refused(const Candidate& candidate) const {
          context_.get_time() < entry->second.expiry_time;
 }
 
-const pb::NodeInfo* JoinRouter::draw_node(const std::string& cabinet) {
-  const Directory& directory = context_.get_directory();
-  const auto entry = directory.get_cabinets().find(cabinet);
-  if (entry == directory.get_cabinets().end()) return nullptr;
-  for (int draw = 0; draw < kDrawCount; ++draw) {
-    const pb::NodeInfo* node = directory.find_node(draw_element(context_, entry->second));
-    if (!node->suppressed() && node->id() != context_.get_node_id()) return node;
-  }
-  return nullptr;
-}
-
-const pb::NodeInfo* JoinRouter::draw_remote_node(const std::string& excluded_cabinet) {
-  const Directory::CabinetMap& cabinets = context_.get_directory().get_cabinets();
-  if (cabinets.empty()) return nullptr;
-  auto entry = cabinets.find(draw_element(context_, cabinets).first);
-  for (std::size_t count = 0; count < cabinets.size(); ++count) {
-    if (entry->first != excluded_cabinet) {
-      if (const pb::NodeInfo* node = draw_node(entry->first)) return node;
-    }
-    if (++entry == cabinets.end()) entry = cabinets.begin();
-  }
-  return nullptr;
-}
-
 const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
                                               const pb::NodeInfo& target) {
   const pb::NodeInfo& self = context_.get_settings().self;
   if (target.cabinet() != self.cabinet()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
-  const pb::NodeInfo* node = draw_remote_node(target.cabinet());
+  const pb::NodeInfo* node = draw_remote_node(context_, target.cabinet());
   const auto rate = join_rates_.find(config.id());
   if (node == nullptr || (rate != join_rates_.end() && rate->second.count > kHotJoinCount)) {
     return node;
@@ -259,11 +220,14 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
     refuse_join(request, "overloaded", "every rendition is shed");
     return;
   }
-  std::vector<std::string> urls = {format_channel_url(target, request)};
+  std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
+  std::string steering_url;
   if (const pb::NodeInfo* backup = select_backup(config, target)) {
-    urls.push_back(format_channel_url(*backup, request));
+    pathways.push_back({backup->id(), format_channel_url(*backup, request)});
+    steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }
-  context_.emit(create_text_response(request, format_multivariant_playlist(variants, urls)));
+  context_.emit(create_text_response(
+      request, format_multivariant_playlist(variants, pathways, steering_url)));
 }
 
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,

@@ -60,9 +60,6 @@ class JoinRouter {
   [[nodiscard]] bool count_join(ChannelId channel_id);
   [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config);
   [[nodiscard]] bool has_refused(const Candidate& candidate) const;
-  // Each returns null if its random draws find no usable node.
-  [[nodiscard]] const pb::NodeInfo* draw_node(const std::string& cabinet);
-  [[nodiscard]] const pb::NodeInfo* draw_remote_node(const std::string& excluded_cabinet);
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
                                                   const pb::NodeInfo& target);
   [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,

@@ -52,12 +52,19 @@ std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_s
 }
 
 std::string format_multivariant_playlist(const std::vector<Variant>& variants,
-                                         const std::vector<std::string>& channel_urls) {
-  std::string text = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n";
-  for (const std::string& channel_url : channel_urls) {
+                                         const std::vector<Pathway>& pathways,
+                                         std::string_view steering_url) {
+  std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
+  if (!steering_url.empty()) {
+    text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}\",PATHWAY-ID=\"{}\"\n",
+                        steering_url, pathways.front().node_id);
+  }
+  for (const Pathway& pathway : pathways) {
     for (const Variant& variant : variants) {
-      text += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}{}\n{}{}/playlist.m3u8\n",
-                          variant.bandwidth_bps, variant.attributes, channel_url, variant.name);
+      text +=
+          fmt::format("#EXT-X-STREAM-INF:PATHWAY-ID=\"{}\",BANDWIDTH={}{}\n{}{}/playlist.m3u8\n",
+                      pathway.node_id, variant.bandwidth_bps, variant.attributes,
+                      pathway.channel_url, variant.name);
     }
   }
   return text;

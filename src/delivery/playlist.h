@@ -27,9 +27,15 @@ struct Variant {
   std::string attributes;  // Further ones of EXT-X-STREAM-INF, each after a comma.
 };
 
-// Lists `variants` under each of `channel_urls` in turn. Players treat the entries under later URLs
-// as fallbacks. Each URL ends with "/".
-[[nodiscard]] std::string format_multivariant_playlist(
-    const std::vector<Variant>& variants, const std::vector<std::string>& channel_urls);
+struct Pathway {
+  NodeId node_id;
+  std::string channel_url;  // Ends with "/".
+};
+
+// Lists `variants` under each of `pathways` in turn. Players start on the first pathway, and those
+// without content steering treat the later entries as fallbacks. `steering_url` may be empty.
+[[nodiscard]] std::string format_multivariant_playlist(const std::vector<Variant>& variants,
+                                                       const std::vector<Pathway>& pathways,
+                                                       std::string_view steering_url);
 
 }  // namespace vmesh::delivery

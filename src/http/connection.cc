@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "http/player_page.h"
+
 namespace vmesh::http {
 namespace {
 
@@ -119,6 +121,7 @@ void Connection::handle_request(Request request) {
   state_ = State::kAwaitingResponse;
   deadline_ = MonotonicTime::max();  // The coalescer enforces response_timeout.
   if (request_options_.method == Method::kOptions) return set_response(render_preflight_response());
+  if (auto page = find_player_response(request.target)) return set_response(std::move(page));
   try {
     Resource resource = parse_resource(request.target);
     resource.secure = tls_ != nullptr;

@@ -131,6 +131,7 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
   const std::string_view channel = take_token(path, '/');
   if (!is_valid_name(channel)) return std::nullopt;
   if (path == "index.m3u8") return Resource{Kind::kJoin, channel, {}, std::nullopt, query};
+  if (path == "steering.json") return Resource{Kind::kSteering, channel, {}, std::nullopt, query};
   const std::string_view rendition = take_token(path, '/');
   if (!is_valid_rendition(rendition)) return std::nullopt;
   if (path == "playlist.m3u8") {
@@ -173,7 +174,7 @@ Resource parse_resource(std::string_view target) {
   if (const auto resource = match_path(path, target)) return *resource;
   throw RequestError(
       404, {"not_found",
-            "path={}, expected /live/CHANNEL/index.m3u8, "
+            "path={}, expected /play/CHANNEL, /live/CHANNEL/index.m3u8, "
             "/live/CHANNEL/RENDITION/playlist.m3u8 or /live/CHANNEL/RENDITION/N.seg (or N.m4s)",
             path.substr(0, kMaxQuotedSize)});
 }

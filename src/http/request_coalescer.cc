@@ -10,8 +10,12 @@ Resource get_resource(const ViewerRequest& request) {
           request.sequence, request.query,   request.fragmented_mp4};
 }
 
+// The response to a join or a steering request is a decision for one viewer.
+bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
+
 ContentKind get_content_kind(const Resource& resource) {
   if (resource.kind == Kind::kJoin) return ContentKind::kJoin;
+  if (resource.kind == Kind::kSteering) return ContentKind::kSteering;
   if (resource.kind == Kind::kInitialization || resource.fragmented_mp4) return ContentKind::kMp4;
   if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
   return resource.sequence ? ContentKind::kBlockingPlaylist : ContentKind::kPlaylist;
@@ -77,7 +81,7 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   const ResponsePointer rendered = render_response(response, kind);
   if (rendered->status == 200 && kind == ContentKind::kPlaylist) {
     store_cached(resource, render_response(response, ContentKind::kBlockingPlaylist), now);
-  } else if (rendered->status == 200 && kind != ContentKind::kJoin) {
+  } else if (rendered->status == 200 && is_shareable(resource.kind)) {
     store_cached(resource, rendered, now);
   }
   deliver_response(rendered, std::move(pending.waiters));
@@ -156,7 +160,7 @@ RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest re
   PendingRequest& pending = pending_[request.request_id];
   pending.request = std::move(request);
   pending.start_time = now;
-  if (pending.request.kind != Kind::kJoin) {
+  if (is_shareable(pending.request.kind)) {
     pending_by_key_.emplace(format_key(get_resource(pending.request)), &pending);
   }
   return pending;

@@ -30,7 +30,7 @@ struct CoalescerOptions {
 //
 // Each resource has at most one core request in flight. A viewer that arrives after the request was
 // issued is a late waiter. It shares the response only if the response cannot be stale; otherwise
-// all late waiters share the next core request. Joins are never shared.
+// all late waiters share the next core request. Joins and steering requests are never shared.
 class RequestCoalescer {
  public:
   struct Delivery {

@@ -35,6 +35,8 @@ std::string_view get_content_fields(ContentKind kind) {
              "X-Content-Type-Options: nosniff\r\n"
              "Cache-Control: public, max-age=31536000, immutable\r\n"
              "Accept-Ranges: bytes\r\n";
+    case ContentKind::kSteering:
+      return "Content-Type: application/json\r\nCache-Control: no-store\r\n";
     case ContentKind::kBlockingPlaylist:  // Six target durations. The URL states the floor.
       return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=12\r\n";
     default:  // A cached copy could be older than a playlist that the viewer has already seen.

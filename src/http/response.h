@@ -14,7 +14,14 @@
 namespace vmesh::http {
 
 // Decides the Content-Type and Cache-Control of a 200.
-enum class ContentKind : std::uint8_t { kJoin, kPlaylist, kBlockingPlaylist, kSegment, kMp4 };
+enum class ContentKind : std::uint8_t {
+  kJoin,
+  kPlaylist,
+  kBlockingPlaylist,
+  kSegment,
+  kMp4,
+  kSteering
+};
 
 // A response that any number of connections may send.
 struct SharedResponse {

@@ -9,6 +9,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support.browser import start_browser  # noqa: E402
 from support.cluster import Cluster, Vmesh  # noqa: E402
 from support.stream import Stream  # noqa: E402
 
@@ -52,6 +53,15 @@ def enable_defect(vmesh):
     if "VMESH_TEST_HOOKS:BOOL=ON" not in (vmesh.path.parent / "CMakeCache.txt").read_text():
         pytest.skip("needs a build with VMESH_TEST_HOOKS")
     return lambda name: vmesh.environment.update(VMESH_DEFECT=name)
+
+
+@pytest.fixture
+def browser(vmesh, tmp_path):
+    """Headless Chromium. It plays in real time, which a build with sanitizers cannot sustain."""
+    if "VMESH_SANITIZE:STRING=\n" not in (vmesh.path.parent / "CMakeCache.txt").read_text():
+        pytest.skip("needs a build without sanitizers")
+    with start_browser(tmp_path / "chromium") as instance:
+        yield instance
 
 
 @pytest.fixture

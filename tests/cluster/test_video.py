@@ -13,6 +13,7 @@ from support.ingest import IngestConnection, MessageType, create_frame, create_h
 from support.video import (
     RENDITIONS,
     Publisher,
+    check_content,
     create_frames,
     create_video_channel,
     decode_indexes,
@@ -61,25 +62,6 @@ def show_rendition(cluster, name):
 
 def fetch_index(cluster):
     return fetch_body(cluster.nodes[0], "final/index.m3u8").decode()
-
-
-def check_content(clip, segments):
-    """Each picture and audio packet is present once, at its time relative to the first picture."""
-
-    def describe(streams):
-        video_times = sorted(packet["time"] for packet in streams["video"]["packets"])
-        audio = streams["audio"]["packets"]
-        return (
-            [time - video_times[0] for time in video_times],
-            [packet["data"] for packet in audio],
-            [float(packet["time"] - video_times[0]) for packet in audio],
-        )
-
-    data = join_segments(segments)
-    actual, expected = describe(probe_media(data)), describe(clip)
-    assert decode_indexes(data) == list(range(len(expected[0])))
-    assert actual[:2] == expected[:2]
-    assert actual[2] == pytest.approx(expected[2], abs=1e-4)
 
 
 @pytest.mark.parametrize(

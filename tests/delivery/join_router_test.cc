@@ -17,7 +17,7 @@ NodeId get_host(const TimedResponse& response, std::size_t position) {
 }
 
 NodeId get_target(const TimedResponse& response) {
-  return get_host(response, response.body->find("http://"));
+  return get_host(response, response.body->find("\nhttp://") + 1);
 }
 
 NodeId get_backup(const TimedResponse& response) {
@@ -41,6 +41,14 @@ TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
   EXPECT_THAT(*response.body,
               HasSubstr("BANDWIDTH=3000000\nhttp://c3-n0:8080/live/final/720p/playlist.m3u8\n"));
   EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
+}
+
+TEST_F(JoinRouterTest, MakesBackupTheSteeringServer) {
+  const TimedResponse response = network.join_channel(kEdge);
+  const NodeId backup = get_backup(response);
+  EXPECT_THAT(*response.body, HasSubstr("SERVER-URI=\"http://" + backup +
+                                        ":8080/live/final/steering.json?listed=c3-n0." + backup +
+                                        "\",PATHWAY-ID=\"c3-n0\"\n"));
 }
 
 TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {

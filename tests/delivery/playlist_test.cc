@@ -46,17 +46,18 @@ TEST(PlaylistTest, StartsAtNextSequenceWhenWindowIsEmpty) {
 
 TEST(PlaylistTest, ListsBackupVariantsAfterPrimaryVariants) {
   EXPECT_EQ(format_multivariant_playlist({{"720p.2", 3000}, {"360p", 750}},
-                                         {"http://a/live/x/", "http://b/live/x/"}),
+                                         {{"n1", "http://a/live/x/"}, {"n2", "http://b/live/x/"}},
+                                         "http://b/live/x/steering.json?listed=n1.n2"),
             R"(#EXTM3U
-#EXT-X-VERSION:3
 #EXT-X-INDEPENDENT-SEGMENTS
-#EXT-X-STREAM-INF:BANDWIDTH=3000
+#EXT-X-CONTENT-STEERING:SERVER-URI="http://b/live/x/steering.json?listed=n1.n2",PATHWAY-ID="n1"
+#EXT-X-STREAM-INF:PATHWAY-ID="n1",BANDWIDTH=3000
 http://a/live/x/720p.2/playlist.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=750
+#EXT-X-STREAM-INF:PATHWAY-ID="n1",BANDWIDTH=750
 http://a/live/x/360p/playlist.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=3000
+#EXT-X-STREAM-INF:PATHWAY-ID="n2",BANDWIDTH=3000
 http://b/live/x/720p.2/playlist.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=750
+#EXT-X-STREAM-INF:PATHWAY-ID="n2",BANDWIDTH=750
 http://b/live/x/360p/playlist.m3u8
 )");
 }

@@ -81,6 +81,36 @@ TEST_F(ViewerServerTest, PermitsCachingOnlyOfBlockingPlaylists) {
   EXPECT_EQ(response.fields["Cache-Control"], "max-age=12");
 }
 
+TEST_F(ViewerServerTest, ServesPlayerPageWithSecurityPolicyAndRevalidation) {
+  TcpClient client(start_server());
+  auto page = client.fetch_target("/play/a?x=1");
+  EXPECT_EQ(page.fields["Content-Type"], "text/html; charset=utf-8");
+  EXPECT_THAT(page.fields["Content-Security-Policy"], HasSubstr("script-src 'self';"));
+  EXPECT_EQ(client.fetch_target("/play/b").body, page.body);
+  auto script = client.fetch_target("/assets/hls.js");
+  EXPECT_THAT(script.body, HasSubstr("CONTENT-STEERING"));
+  const std::string condition = fmt::format("If-None-Match: {}\r\n", script.fields["ETag"]);
+  EXPECT_EQ(client.fetch_target("/assets/hls.js", condition).status, 304);
+  for (const char* target :
+       {"/play/", "/play/<b>", "/play/a/", "/assets/", "/assets/../run", "/assets/dashboard.js"}) {
+    EXPECT_EQ(client.fetch_target(target).status, 404) << target;
+  }
+}
+
+TEST_F(ViewerServerTest, SharesNoSteeringResponseBetweenViewers) {
+  const std::uint16_t port = start_server();
+  TcpClient first(port);
+  TcpClient second(port);
+  first.send_request("GET", "/live/held/steering.json?listed=a.b");
+  const ViewerRequest request = held_requests_.pop();
+  second.send_request("GET", "/live/held/steering.json?listed=c.d");
+  EXPECT_EQ(held_requests_.pop().query, "listed=c.d");
+  get_server().execute({.request_id = request.request_id, .status = 200});
+  auto response = first.read_response();
+  EXPECT_EQ(response.fields["Content-Type"], "application/json");
+  EXPECT_EQ(response.fields["Cache-Control"], "no-store");
+}
+
 TEST_F(ViewerServerTest, AnswersHeadAndOptionsWithoutBody) {
   TcpClient client(start_server());
   client.send_request("HEAD", kSegment);

@@ -7,6 +7,8 @@ import time
 from fractions import Fraction
 from typing import NamedTuple
 
+import pytest
+
 from support.cluster import Channel
 from support.ingest import IngestConnection, MessageType, create_frame, create_hello, frame_message
 from support.viewer import fetch_definitive
@@ -196,3 +198,30 @@ def decode_indexes(data, crop="iw"):
         sum((pixel > 128) << bit for bit, pixel in enumerate(pixels[start : start + BIT_COUNT]))
         for start in range(0, len(pixels), BIT_COUNT)
     ]
+
+
+def check_content(clip, segments, picture_count=None):
+    """Each picture and audio packet is present once, at its time relative to the first picture.
+
+    With `picture_count`, only that many pictures of `clip` were published.
+    """
+
+    def describe(streams):
+        video_times = sorted(packet["time"] for packet in streams["video"]["packets"])
+        audio = streams["audio"]["packets"]
+        return (
+            [time - video_times[0] for time in video_times],
+            [packet["data"] for packet in audio],
+            [float(packet["time"] - video_times[0]) for packet in audio],
+        )
+
+    data = join_segments(segments)
+    actual, expected = describe(probe_media(data)), describe(clip)
+    if picture_count:
+        # Audio accompanies the decoding times, which precede the pictures by a few frames.
+        audio_count = len(actual[1])
+        assert expected[2][audio_count] == pytest.approx(expected[0][picture_count], abs=0.3)
+        expected = expected[0][:picture_count], expected[1][:audio_count], expected[2][:audio_count]
+    assert decode_indexes(data) == list(range(len(expected[0])))
+    assert actual[:2] == expected[:2]
+    assert actual[2] == pytest.approx(expected[2], abs=1e-4)

@@ -1,0 +1,42 @@
+#include "delivery/node_draw.h"
+
+#include <iterator>
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr int kDrawCount = 8;
+
+template <typename Container>
+const auto& draw_element(Context& context, const Container& container) {
+  const std::uint64_t index = (context.generate_token() >> 1U) % container.size();
+  return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
+}
+
+}  // namespace
+
+const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
+  const Directory& directory = context.get_directory();
+  const auto entry = directory.get_cabinets().find(cabinet);
+  if (entry == directory.get_cabinets().end()) return nullptr;
+  for (int draw = 0; draw < kDrawCount; ++draw) {
+    const pb::NodeInfo* node = directory.find_node(draw_element(context, entry->second));
+    if (!node->suppressed() && node->id() != context.get_node_id()) return node;
+  }
+  return nullptr;
+}
+
+const pb::NodeInfo* draw_remote_node(Context& context, const std::string& excluded_cabinet) {
+  const Directory::CabinetMap& cabinets = context.get_directory().get_cabinets();
+  if (cabinets.empty()) return nullptr;
+  auto entry = cabinets.find(draw_element(context, cabinets).first);
+  for (std::size_t count = 0; count < cabinets.size(); ++count) {
+    if (entry->first != excluded_cabinet) {
+      if (const pb::NodeInfo* node = draw_node(context, entry->first)) return node;
+    }
+    if (++entry == cabinets.end()) entry = cabinets.begin();
+  }
+  return nullptr;
+}
+
+}  // namespace vmesh::delivery

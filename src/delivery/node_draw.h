@@ -1,0 +1,16 @@
+#pragma once
+
+// Random choices among the other nodes that are not suppressed. Each function returns null if its
+// draws find none.
+
+#include <string>
+
+#include "core/context.h"
+
+namespace vmesh::delivery {
+
+[[nodiscard]] const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet);
+[[nodiscard]] const pb::NodeInfo* draw_remote_node(Context& context,
+                                                   const std::string& excluded_cabinet);
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,114 @@
+#include "delivery/steering.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <nlohmann/json.hpp>
+
+#include "core/channel.h"
+#include "delivery/node_draw.h"
+#include "delivery/responses.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr int kReloadIntervalS = 5;
+constexpr std::size_t kPathwayCount = 2;  // The viewer's node, and its backup.
+
+struct SteeringQuery {
+  std::vector<NodeId> listed;
+  NodeId current;
+};
+
+std::vector<std::string> split_text(std::string_view text, const char* separator) {
+  std::vector<std::string> parts;
+  return boost::split(parts, text, boost::is_any_of(separator));
+}
+
+SteeringQuery parse_query(std::string_view text) {
+  SteeringQuery query;
+  for (const std::string& parameter : split_text(text, "&")) {
+    const std::string value = parameter.substr(parameter.find('=') + 1);
+    // Some players quote the pathway.
+    if (parameter.starts_with("_HLS_pathway=")) query.current = boost::erase_all_copy(value, "%22");
+    if (parameter.starts_with("listed=")) query.listed = split_text(value, ".");
+  }
+  if (query.current.empty() && !query.listed.empty()) query.current = query.listed.front();
+  return query;
+}
+
+std::string format_host(const pb::NodeInfo& node) {
+  return node.host().find(':') != std::string::npos ? "[" + node.host() + "]" : node.host();
+}
+
+std::uint32_t get_port(const pb::NodeInfo& node, const ViewerRequest& request) {
+  return request.secure ? node.https_port() : node.http_port();
+}
+
+bool contains_id(const std::vector<NodeId>& node_ids, const NodeId& node_id) {
+  return std::ranges::find(node_ids, node_id) != node_ids.end();
+}
+
+// Returns up to kPathwayCount nodes in distinct cabinets. A node that is not listed needs the port
+// of the last listed one, because a clone of that pathway can replace only the host name.
+std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequest& request,
+                                              const SteeringQuery& query) {
+  const pb::NodeInfo& self = context.get_settings().self;
+  const pb::NodeInfo* base = context.get_directory().find_node(query.listed.back());
+  const std::uint32_t clone_port = get_port(base != nullptr ? *base : self, request);
+  std::vector<const pb::NodeInfo*> nodes;
+  const auto add_node = [&](const pb::NodeInfo* node) {
+    if (node != nullptr && !node->suppressed() &&
+        (nodes.empty() || nodes.front()->cabinet() != node->cabinet()) &&
+        (contains_id(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
+      nodes.push_back(node);
+    }
+  };
+  add_node(context.get_directory().find_node(query.current));
+  add_node(context.get_directory().find_node(self.id()));
+  for (std::size_t count = nodes.size(); count < kPathwayCount; ++count) {
+    add_node(draw_remote_node(context, nodes.empty() ? self.cabinet() : nodes.front()->cabinet()));
+  }
+  return nodes;
+}
+
+}  // namespace
+
+std::string format_channel_url(const pb::NodeInfo& node, const ViewerRequest& request) {
+  return fmt::format("{}://{}:{}/live/{}/", request.secure ? "https" : "http", format_host(node),
+                     get_port(node, request), request.channel);
+}
+
+std::string format_steering_url(const pb::NodeInfo& server, const ViewerRequest& request,
+                                const std::vector<NodeId>& listed) {
+  return fmt::format("{}steering.json?listed={}", format_channel_url(server, request),
+                     fmt::join(listed, "."));
+}
+
+ViewerResponse create_steering_response(Context& context, const ViewerRequest& request) {
+  const SteeringQuery query = parse_query(request.query);
+  if (query.listed.size() != kPathwayCount || !std::ranges::all_of(query.listed, is_valid_name)) {
+    return create_error_response(request, kStatusBadRequest, "bad_request",
+                                 "expected the query listed=NODE.NODE of the SERVER-URI");
+  }
+  nlohmann::json manifest = {{"VERSION", 1}, {"TTL", kReloadIntervalS}};
+  std::vector<NodeId> priority;
+  for (const pb::NodeInfo* node : select_nodes(context, request, query)) {
+    priority.push_back(node->id());
+    manifest["RELOAD-URI"] = format_steering_url(*node, request, query.listed);
+    if (contains_id(query.listed, node->id())) continue;
+    manifest["PATHWAY-CLONES"].push_back({{"BASE-ID", query.listed.back()},
+                                          {"ID", node->id()},
+                                          {"URI-REPLACEMENT", {{"HOST", format_host(*node)}}}});
+  }
+  for (const NodeId& node_id : query.listed) {
+    if (!contains_id(priority, node_id)) priority.push_back(node_id);
+  }
+  manifest["PATHWAY-PRIORITY"] = priority;
+  return create_text_response(request, manifest.dump());
+}
+
+}  // namespace vmesh::delivery

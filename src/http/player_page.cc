@@ -1,0 +1,56 @@
+#include "http/player_page.h"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <string>
+
+#include "core/channel.h"
+#include "web/assets.h"
+
+namespace vmesh::http {
+namespace {
+
+constexpr std::string_view kPagePrefix = "/play/";
+constexpr std::string_view kAssetPrefix = "/assets/";
+// Playlists lead to other nodes, whose addresses the page cannot list in advance.
+constexpr std::string_view kSecurityPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
+    "connect-src http: https:; media-src blob: http: https:; base-uri 'none'; form-action 'none'";
+
+ResponsePointer render_asset(const web::Asset& asset) {
+  const std::string etag = fmt::format("\"{}\"", asset.digest);
+  return std::make_shared<const SharedResponse>(SharedResponse{
+      .status = 200,
+      .status_line = "HTTP/1.1 200 OK\r\n",
+      .fields =
+          fmt::format("Content-Type: {}\r\nX-Content-Type-Options: nosniff\r\n"
+                      "Content-Security-Policy: {}\r\nCache-Control: no-cache\r\nETag: {}\r\n",
+                      asset.content_type, kSecurityPolicy, etag),
+      .body = std::make_shared<const std::string>(asset.body),
+      .etag = etag});
+}
+
+ResponsePointer find_asset_response(std::string_view name) {
+  static const auto kResponses = [] {
+    std::map<std::string_view, ResponsePointer> responses;
+    for (const web::Asset& asset : web::get_assets()) {
+      if (!asset.name.starts_with("dashboard")) responses[asset.name] = render_asset(asset);
+    }
+    return responses;
+  }();
+  const auto entry = kResponses.find(name);
+  return entry != kResponses.end() ? entry->second : nullptr;
+}
+
+}  // namespace
+
+ResponsePointer find_player_response(std::string_view target) {
+  if (!target.starts_with(kPagePrefix) && !target.starts_with(kAssetPrefix)) return nullptr;
+  const std::string_view path = target.substr(0, target.find('?'));
+  if (path.starts_with(kAssetPrefix)) return find_asset_response(path.substr(kAssetPrefix.size()));
+  return is_valid_name(path.substr(kPagePrefix.size())) ? find_asset_response("player.html")
+                                                        : nullptr;
+}
+
+}  // namespace vmesh::http

@@ -1,0 +1,128 @@
+"""The player page in Chromium."""
+
+import itertools
+
+import pytest
+from selenium.webdriver.support.select import Select
+
+from support.video import (
+    BIT_COUNT,
+    RENDITIONS,
+    Publisher,
+    check_content,
+    create_frames,
+    create_video_channel,
+    fetch_body,
+    fetch_playlist,
+    generate_clip,
+)
+from support.waiting import wait_until
+
+FPS = 15
+GOP_FRAME_COUNT = 2 * FPS
+INITIAL_SEGMENT_COUNT = 4  # Published at once, so that the player starts with its full buffer.
+
+# Records, for each displayed picture, its stripes' index minus the index that its time implies.
+RECORD_OFFSETS = """
+const [bitCount, fps] = arguments;
+const video = document.querySelector("video");
+const context = new OffscreenCanvas(bitCount, 1).getContext("2d", { willReadFrequently: true });
+window.indexOffsets = new Set();
+video.requestVideoFrameCallback(function recordPicture() {
+  const frame = new VideoFrame(video);
+  context.drawImage(frame, 0, 0, bitCount, 1);
+  const pixels = context.getImageData(0, 0, bitCount, 1).data;
+  let index = 0;
+  for (let bit = 0; bit < bitCount; ++bit) index += (pixels[4 * bit] > 128) << bit;
+  window.indexOffsets.add(Math.round(index - (frame.timestamp * fps) / 1e6));
+  frame.close();
+  video.requestVideoFrameCallback(recordPicture);
+});
+"""
+
+
+class LivePublisher(Publisher):
+    """Publishes `clip` in real time after its first segments. Stops before a keyframe."""
+
+    def __init__(self, channel, node, clip):
+        frames = create_frames(clip)
+        super().__init__(channel, node, itertools.takewhile(self.should_send, (
+            frame._replace(time_s=frame.time_s - 2 * INITIAL_SEGMENT_COUNT) for frame in frames
+        )))
+
+    def should_send(self, _):
+        return self.sent_count % GOP_FRAME_COUNT != 0 or not self.stop_event.is_set()
+
+    def get_segment_count(self):
+        return self.sent_count // GOP_FRAME_COUNT
+
+
+@pytest.fixture
+def clip(tmp_path):
+    return generate_clip(tmp_path / "clip.mp4", 64, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
+
+
+def open_player(browser, node, channel_name="final"):
+    browser.driver.get(f"http://{node['host']}:{node['http_port']}/play/{channel_name}")
+
+
+def wait_for_segment(browser, sequence):
+    def has_started():
+        text = browser.get_texts("#segment")[0]
+        return text.isdigit() and int(text) >= sequence
+
+    wait_until(has_started, f"playback of segment {sequence}")
+
+
+def check_continuous_playback(browser):
+    assert browser.get_texts("#status, #stalls") == ["Live", "0"]
+    played_range_count = browser.driver.execute_script(
+        "return document.querySelector('video').played.length"
+    )
+    assert played_range_count == 1
+    assert len(browser.driver.execute_script("return [...window.indexOffsets]")) == 1
+    assert browser.list_script_errors() == []
+
+
+@pytest.mark.parametrize("lost_role", ["primary", "delivery"])
+def test_player_continues_without_stall_through_silent_cabinet_loss(
+    browser, cluster, clip, lost_role
+):
+    channel = create_video_channel(cluster)
+    primary = cluster.run_json_command("channel", "show", "final")["renditions"]["144p"]["primary"]
+    ingest, entry = [node for node in cluster.nodes if node["id"] != primary][:2]
+    publisher = LivePublisher(channel, ingest, clip).start()
+    segments = {
+        name: fetch_playlist(ingest, f"final/{name}", INITIAL_SEGMENT_COUNT - 1)[:1]
+        for name in RENDITIONS
+    }
+    open_player(browser, entry)
+    browser.wait_for_text("#status", "Live")
+    browser.driver.execute_script(RECORD_OFFSETS, BIT_COUNT, FPS)
+    Select(browser.find_element("#quality")).select_by_visible_text("144p")
+    browser.wait_for_text("#rendition", "144p")
+
+    lost_id = primary if lost_role == "primary" else browser.get_texts("#node")[0]
+    with cluster.inject_fault("partition", cluster.get_cabinet(lost_id)):
+        wait_for_segment(browser, publisher.get_segment_count() + 2)
+        check_continuous_playback(browser)
+        assert browser.get_texts("#node") != [lost_id]
+        publisher.stop_event.set()
+        publisher.join()
+        for name, (first,) in segments.items():
+            bodies = []
+            for sequence in range(publisher.get_segment_count()):
+                fetch_body(ingest, f"final/{name}/playlist.m3u8?_HLS_msn={sequence}")
+                bodies.append(fetch_body(ingest, f"final/{name}/{sequence}.m4s"))
+            check_content(clip, [first._replace(body=b"".join(bodies))], publisher.sent_count)
+
+
+def test_player_explains_why_a_channel_does_not_play(browser, cluster, stream):
+    stream.start_broadcaster()
+    open_player(browser, cluster.nodes[0], "missing")
+    browser.wait_for_text("#status", "No such channel")
+    create_video_channel(cluster, "missing")
+    browser.wait_for_text("#status", "Off air")
+    open_player(browser, cluster.nodes[0], stream.channel.name)
+    browser.wait_for_text("#status", "synthetic frames")
+    assert browser.list_script_errors() == []

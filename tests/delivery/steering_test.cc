@@ -1,0 +1,97 @@
+#include "delivery/steering.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "delivery/test_network.h"
+
+namespace vmesh::delivery {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::StartsWith;
+
+// The viewer's playlist lists c0-n0 and then c1-n0, which is the steering server.
+class SteeringTest : public testing::Test {
+ protected:
+  template <typename Change>
+  void change_node(const NodeId& node_id, Change change) {
+    pb::NodeInfo node = *context.get_directory().find_node(node_id);
+    change(node);
+    node.set_version(node.version() + 1);
+    context.get_directory().update_node(node);
+  }
+
+  void suppress_node(const NodeId& node_id) {
+    change_node(node_id, [](pb::NodeInfo& node) { node.set_suppressed(true); });
+  }
+
+  ViewerResponse request_steering(const std::string& query) {
+    return create_steering_response(context, {.channel = "final", .query = query});
+  }
+
+  Json get_manifest(const std::string& pathway) {
+    return Json::parse(*request_steering("listed=c0-n0.c1-n0&_HLS_pathway=" + pathway).body);
+  }
+
+  TestNetwork network{3, 1};
+  Context& context = network.get_node("c1-n0").context;
+};
+
+TEST_F(SteeringTest, KeepsViewerOnHealthyNode) {
+  const Json expected = {
+      {"VERSION", 1},
+      {"TTL", 5},
+      {"RELOAD-URI", "http://c1-n0:8080/live/final/steering.json?listed=c0-n0.c1-n0"},
+      {"PATHWAY-PRIORITY", {"c0-n0", "c1-n0"}}};
+  EXPECT_EQ(get_manifest("c0-n0"), expected);
+  EXPECT_EQ(get_manifest("%22c0-n0%22&_HLS_throughput=5"), expected);
+  EXPECT_EQ(get_manifest(""), expected);
+}
+
+TEST_F(SteeringTest, MovesViewerOfSuppressedNodeAndClonesNewBackup) {
+  suppress_node("c0-n0");
+  const Json manifest = get_manifest("c0-n0");
+  EXPECT_THAT(manifest["PATHWAY-PRIORITY"], ElementsAre("c1-n0", "c2-n0", "c0-n0"));
+  EXPECT_EQ(manifest["PATHWAY-CLONES"].dump(),
+            R"([{"BASE-ID":"c1-n0","ID":"c2-n0","URI-REPLACEMENT":{"HOST":"c2-n0"}}])");
+  EXPECT_THAT(manifest["RELOAD-URI"], StartsWith("http://c2-n0:8080/"));
+}
+
+TEST_F(SteeringTest, NeverMovesViewerBackToRecoveredNode) {
+  const Json manifest = get_manifest("c1-n0");
+  EXPECT_EQ(manifest["PATHWAY-PRIORITY"][0], "c1-n0");
+  EXPECT_THAT(manifest["RELOAD-URI"], testing::Not(StartsWith("http://c1-n0")));
+}
+
+TEST_F(SteeringTest, SuppressedServerHandsOverToAnotherCabinet) {
+  suppress_node("c1-n0");
+  const Json manifest = get_manifest("c0-n0");
+  EXPECT_THAT(manifest["PATHWAY-PRIORITY"], ElementsAre("c0-n0", "c2-n0", "c1-n0"));
+  EXPECT_THAT(manifest["RELOAD-URI"], StartsWith("http://c2-n0:8080/"));
+}
+
+TEST_F(SteeringTest, RepeatsCloneThatViewerPlaysFrom) {
+  const Json manifest = get_manifest("c2-n0");
+  EXPECT_THAT(manifest["PATHWAY-PRIORITY"], ElementsAre("c2-n0", "c1-n0", "c0-n0"));
+  EXPECT_EQ(manifest["PATHWAY-CLONES"][0]["ID"], "c2-n0");
+}
+
+TEST_F(SteeringTest, ClonesNoNodeWithAnotherPort) {
+  suppress_node("c0-n0");
+  change_node("c2-n0", [](pb::NodeInfo& node) { node.set_http_port(81); });
+  const Json manifest = get_manifest("c0-n0");
+  EXPECT_THAT(manifest["PATHWAY-PRIORITY"], ElementsAre("c1-n0", "c0-n0"));
+  EXPECT_FALSE(manifest.contains("PATHWAY-CLONES"));
+}
+
+TEST_F(SteeringTest, RefusesMalformedQuery) {
+  for (const char* query : {"", "listed", "listed=a", "listed=a.b.c", "listed=a.\"", "&&=&"}) {
+    EXPECT_EQ(request_steering(query).status, 400) << query;
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::delivery

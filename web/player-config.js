@@ -1,0 +1,47 @@
+// The hls.js configuration for vmesh. journal/player-failover.md has the measurements.
+
+// NetworkErrorAction.SendAlternateToPenaltyBox and ErrorActionFlags.MoveAllAlternatesMatchingHost.
+// The script build of hls.js does not export these enumerations.
+const SWITCH_PATHWAY = { action: 2, flags: 1 };
+
+function isNodeFailure(error) {
+  const { LEVEL_LOAD_TIMEOUT, FRAG_LOAD_TIMEOUT } = Hls.ErrorDetails;
+  return (
+    [LEVEL_LOAD_TIMEOUT, FRAG_LOAD_TIMEOUT].includes(error.details) || error.response?.code === 0
+  );
+}
+
+// After a failed request, hls.js tries every other rendition of the same node before another node,
+// which costs a timeout each. This controller leaves a node that does not answer at once.
+class PathwayErrorController extends Hls.DefaultConfig.errorController {
+  constructor(hls) {
+    super(hls);
+    // Runs after the base class has chosen an action, and before the steering controller reads it.
+    hls.on(Hls.Events.ERROR, (_, error) => {
+      if (isNodeFailure(error) && error.errorAction?.action === SWITCH_PATHWAY.action) {
+        error.errorAction = { ...SWITCH_PATHWAY };
+      }
+    });
+  }
+}
+
+function createLoadPolicy(maxTimeToFirstByteMs, maxLoadTimeMs, timeoutRetryCount) {
+  const timeoutRetry = { maxNumRetry: timeoutRetryCount, retryDelayMs: 0, maxRetryDelayMs: 0 };
+  return { default: { maxTimeToFirstByteMs, maxLoadTimeMs, timeoutRetry, errorRetry: null } };
+}
+
+export const HLS_CONFIG = {
+  errorController: PathwayErrorController,
+  // Reload when the next segment is due, so that a healthy node answers at once.
+  lowLatencyMode: false,
+  // At least 6 s stay buffered. That covers a transcoder's failover and a change of node together.
+  liveSyncDurationCount: 4,
+  initialLiveManifestSize: 3,
+  backBufferLength: 30,
+  // fMP4 needs no transmuxing, and a worker would need blob: scripts in the security policy.
+  enableWorker: false,
+  manifestLoadPolicy: createLoadPolicy(2500, 5000, 0),
+  // The retry does not block, so it distinguishes a late segment from a silent node.
+  playlistLoadPolicy: createLoadPolicy(1250, 2500, 1),
+  fragLoadPolicy: createLoadPolicy(1500, 4000, 0),
+};
