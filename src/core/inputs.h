@@ -71,6 +71,7 @@ struct ResourceSample {
   std::uint64_t viewer_bytes_total = 0;  // Bytes of responses to viewers, counted when queued.
   std::uint64_t peer_bytes_total = 0;    // Bytes sent to peers.
   std::uint64_t viewer_connection_count = 0;
+  Duration viewer_queue_delay{};  // How long the oldest response has waited for the uplink.
 };
 
 using Input = std::variant<Tick, PeerMessage, WalSynced, WalFailed, SegmentStored, SegmentLoaded,

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kMaxStepsPerTurn = 16;
 constexpr Duration kDrainTimeout = 2s;
+// Playlists, errors and segments up to this size, such as initialization segments, never wait.
+constexpr std::size_t kMaxUnpacedSegmentSize = 2048;
 
 // Unlike clear(), also frees the memory of an emptied buffer.
 void assign_buffer(std::string& buffer, std::string_view content) {
@@ -149,16 +151,23 @@ bool Connection::start_response() {
   if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
     body_file_ = context_.shared->body_files.locate_body(response_->body, context_.now);
   }
+  is_paced_ = response_->accepts_ranges && unsent_body_.size() > kMaxUnpacedSegmentSize;
   state_ = State::kWriting;
   deadline_ = context_.now + context_.options.write_timeout;
   return write_response(header);
 }
 
 bool Connection::write_response(std::string_view header) {
-  const std::size_t size = write_bytes(header);
+  const std::string_view body = select_body_part();
+  const bool is_queued = body.empty() && !unsent_body_.empty();
+  const std::size_t size = is_queued ? 0 : write_bytes(header, body);
   const std::size_t header_size = std::min(size, header.size());
   assign_buffer(unsent_header_, header.substr(header_size));
   unsent_body_.remove_prefix(size - header_size);
+  granted_size_ -= std::min(granted_size_, size - header_size);
+  if (size > 0) context_.scheduler.charge_write(size, context_.now);
+  // A full socket gives up its position, and asks again after its next event.
+  if (!is_queued && (size == 0 || unsent_body_.empty())) leave_scheduler();
   if (unsent_header_.empty() && unsent_body_.empty() && (!tls_ || tls_->is_flushed())) {
     finish_response();
     return true;
@@ -167,12 +176,25 @@ bool Connection::write_response(std::string_view header) {
   return size > 0;
 }
 
-std::size_t Connection::write_bytes(std::string_view header) {
-  if (tls_) return tls_->write_bytes(header, unsent_body_);
-  if (!body_file_.file) return socket_.write_bytes(header, unsent_body_);
-  const auto body_offset = static_cast<std::size_t>(unsent_body_.data() - response_->body->data());
+std::string_view Connection::select_body_part() {
+  if (!is_paced_ || unsent_body_.empty()) return unsent_body_;
+  if (granted_size_ == 0) {
+    granted_size_ = context_.scheduler.request_bytes(id_, response_->body->data(), context_.now);
+  }
+  return unsent_body_.substr(0, granted_size_);
+}
+
+std::size_t Connection::write_bytes(std::string_view header, std::string_view body) {
+  if (tls_) return tls_->write_bytes(header, body);
+  if (!body_file_.file) return socket_.write_bytes(header, body);
+  const auto body_offset = static_cast<std::size_t>(body.data() - response_->body->data());
   return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset + body_offset,
-                            unsent_body_.size());
+                            body.size());
+}
+
+void Connection::leave_scheduler() {
+  granted_size_ = 0;
+  context_.scheduler.remove_waiter(id_);
 }
 
 void Connection::finish_response() {
@@ -189,6 +211,7 @@ void Connection::finish_response() {
 }
 
 void Connection::start_draining() {
+  leave_scheduler();
   tls_.reset();
   socket_.shut_down_output();
   state_ = State::kDraining;

@@ -10,6 +10,7 @@
 
 #include "http/body_file_store.h"
 #include "http/client_socket.h"
+#include "http/egress_scheduler.h"
 #include "http/request_coalescer.h"
 #include "http/tls_session.h"
 #include "http/viewer_server.h"
@@ -21,11 +22,15 @@ struct WorkerCounters {
   std::atomic<std::uint64_t> bytes_total = 0;
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> core_requests_total = 0;
+  std::atomic<Duration> queue_delay{};
   std::array<std::atomic<std::uint64_t>, 600> responses_total{};  // Indexed by status code.
 };
 
 // What the workers of one server share. Thread-safe.
 struct SharedServerState {
+  explicit SharedServerState(std::uint64_t uplink_bps) : pacer(uplink_bps) {}
+
+  UplinkPacer pacer;
   std::atomic<std::size_t> connection_count = 0;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
@@ -36,6 +41,7 @@ struct ConnectionContext {
   ViewerServerOptions options;
   std::shared_ptr<SharedServerState> shared;
   RequestCoalescer coalescer;
+  EgressScheduler scheduler{shared->pacer};
   WorkerCounters counters;
   MonotonicTime now;
   std::string date_field;
@@ -49,13 +55,14 @@ struct ConnectionContext {
 class Connection {
  public:
   enum class Progress : std::uint8_t {
-    kBlocked,   // Waits for a socket event, set_response or a timeout.
+    kBlocked,   // Waits for a socket event, set_response, grant_bytes or a timeout.
     kRunnable,  // Has more work: call advance again after other connections have had a turn.
     kFinished,  // Destroy the connection.
   };
 
   // A connection that is `secure` starts with a TLS handshake.
   Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor, bool secure);
+  ~Connection() { context_.scheduler.remove_waiter(id_); }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -66,6 +73,9 @@ class Connection {
 
   // Answers the current request. On a new connection, sends `response` and closes.
   void set_response(ResponsePointer response);
+
+  // Lets the next advance send `size` bytes of a body that waits in the scheduler.
+  void grant_bytes(std::size_t size) { granted_size_ = size; }
 
   // Does a bounded amount of work, and handles a timeout.
   [[nodiscard]] Progress advance();
@@ -87,7 +97,10 @@ class Connection {
   bool start_response();
   bool write_response(std::string_view header);
 
-  [[nodiscard]] std::size_t write_bytes(std::string_view header);
+  // Returns the part of unsent_body_ that may be sent now.
+  [[nodiscard]] std::string_view select_body_part();
+  [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+  void leave_scheduler();
   void handle_request(Request request);
   void reject_input(int status, const Error& error);
   void finish_response();
@@ -105,6 +118,8 @@ class Connection {
   std::string unsent_header_;
   std::string_view unsent_body_;  // Points into response_.
   FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
+  bool is_paced_ = false;
+  std::size_t granted_size_ = 0;
 };
 
 }  // namespace vmesh::http

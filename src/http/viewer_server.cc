@@ -48,24 +48,25 @@ Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
 
 ViewerServer::ViewerServer(const ViewerServerOptions& options,
                            const RequestHandler& request_handler)
-    : port_(options.port), https_port_(options.https_port) {
+    : port_(options.port),
+      https_port_(options.https_port),
+      shared_(std::make_shared<SharedServerState>(options.uplink_bps)) {
   if (options.thread_count == 0) throw Error("bad_config", "thread_count=0, expected at least 1");
   ViewerServerOptions worker_options = options;
   worker_options.max_connection_count =
       std::min(options.max_connection_count, get_connection_capacity());
 
-  const auto shared = std::make_shared<SharedServerState>();
   if (!options.tls.paths.certificate_file.empty()) {
-    shared->tls_context = std::make_unique<TlsContext>(options.tls);
+    shared_->tls_context = std::make_unique<TlsContext>(options.tls);
   }
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     std::vector<Listener> listeners;
     listeners.push_back(open_listener(options, port_, index, /*secure=*/false));
-    if (shared->tls_context) {
+    if (shared_->tls_context) {
       listeners.push_back(open_listener(options, https_port_, index, /*secure=*/true));
     }
-    workers_.push_back(std::make_unique<Worker>(worker_options, index, std::move(listeners), shared,
-                                                request_handler));
+    workers_.push_back(std::make_unique<Worker>(worker_options, index, std::move(listeners),
+                                                shared_, request_handler));
   }
   set_frozen(false);  // Only now, because the handler may call execute, which reads workers_.
 }
@@ -79,6 +80,10 @@ void ViewerServer::execute(ViewerResponse response) {
   worker.post_response(std::move(response));
 }
 
+void ViewerServer::charge_peer_bytes(std::size_t size) {
+  shared_->pacer.charge_peer_bytes(size, MonotonicClock::now());
+}
+
 void ViewerServer::set_frozen(bool frozen) {
   for (const auto& worker : workers_) worker->set_frozen(frozen);
 }
@@ -89,6 +94,7 @@ ViewerStatistics ViewerServer::get_statistics() const {
     const WorkerCounters& counters = worker->get_counters();
     statistics.bytes_total += counters.bytes_total;
     statistics.connection_count += counters.connection_count;
+    statistics.queue_delay = std::max(statistics.queue_delay, counters.queue_delay.load());
     statistics.core_requests_total += counters.core_requests_total;
     for (int status = 0; status < std::ssize(counters.responses_total); ++status) {
       if (const std::uint64_t count = counters.responses_total.at(status); count > 0) {

@@ -21,6 +21,7 @@ struct ViewerServerOptions {
   TlsOptions tls;  // Without a certificate file, the server does not listen on https_port.
   std::string congestion_control;  // Empty for the system's default.
   std::size_t thread_count = 1;
+  std::uint64_t uplink_bps = 0;  // Segments are paced to stay below it. 0 is unlimited.
   // Of all threads, and lowered to fit RLIMIT_NOFILE. Further connections get 503.
   std::size_t max_connection_count = 500'000;
   Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
@@ -33,10 +34,12 @@ struct ViewerServerOptions {
 struct ViewerStatistics {
   std::uint64_t bytes_total = 0;  // Bytes of responses, counted when queued.
   std::uint64_t connection_count = 0;
-  std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
+  Duration queue_delay{};                 // How long the oldest paced response has been waiting.
+  std::uint64_t core_requests_total = 0;  // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
 };
 
+struct SharedServerState;
 class Worker;
 
 // The HTTP/1.1 server for viewers, on threads of its own. Each thread coalesces requests, so the
@@ -56,6 +59,9 @@ class ViewerServer {
   // Ignores an unknown request_id.
   void execute(ViewerResponse response);
 
+  // Records `size` bytes that the node has sent to peers, so that viewers leave room for them.
+  void charge_peer_bytes(std::size_t size);
+
   // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
   void set_frozen(bool frozen);
 
@@ -66,6 +72,7 @@ class ViewerServer {
  private:
   std::uint16_t port_ = 0;
   std::uint16_t https_port_ = 0;
+  std::shared_ptr<SharedServerState> shared_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -115,6 +115,7 @@ void Worker::run_loop() {
     for (Listener& listener : listeners_) accept_connections(listener);
     distribute_responses();
     run_connections();
+    run_granted_connections();
     send_requests();
   }
 }
@@ -125,7 +126,9 @@ int Worker::get_wait_timeout_ms() const {
       !has_listener(Listener::State::kFailed)) {
     return -1;
   }
-  const Duration remaining = std::max(next_tick_time_ - context_.now, Duration::zero());
+  const MonotonicTime wake_time =
+      std::min(next_tick_time_, context_.scheduler.get_next_grant_time());
+  const Duration remaining = std::max(wake_time - context_.now, Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
 }
 
@@ -207,6 +210,7 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
   }
   free_indexes_.pop_back();
   ++context_.counters.connection_count;
+  context_.scheduler.charge_write(0, context_.now);  // The packets that open and close it.
   const WaiterId id = WaiterId{++accept_count_} << 32 | index;
   Connection& connection =
       slots_[index].connection.emplace(context_, id, std::move(descriptor), secure);
@@ -238,16 +242,32 @@ void Worker::run_connections() {
     const std::uint32_t index = run_queue_.front();
     run_queue_.pop_front();
     slots_[index].queued = false;
-    std::optional<Connection>& connection = slots_[index].connection;
-    if (!connection) continue;
-    const Connection::Progress progress = connection->advance();
-    if (progress == Connection::Progress::kRunnable) schedule_slot(index);
-    if (progress == Connection::Progress::kFinished) {
-      --context_.shared->connection_count;
-      --context_.counters.connection_count;
-      connection.reset();
-      free_indexes_.push_back(index);
-    }
+    run_connection(index);
+  }
+}
+
+void Worker::run_granted_connections() {
+  for (std::size_t count = 0; count < kMaxRunCount; ++count) {
+    const auto grant = context_.scheduler.take_grant(context_.now);
+    if (!grant) break;
+    const auto index = static_cast<std::uint32_t>(grant->waiter_id);
+    if (auto& connection = slots_[index].connection) connection->grant_bytes(grant->size);
+    run_connection(index);
+  }
+  context_.counters.queue_delay.store(context_.scheduler.get_queue_delay(context_.now),
+                                      std::memory_order_relaxed);
+}
+
+void Worker::run_connection(std::uint32_t index) {
+  std::optional<Connection>& connection = slots_[index].connection;
+  if (!connection) return;
+  const Connection::Progress progress = connection->advance();
+  if (progress == Connection::Progress::kRunnable) schedule_slot(index);
+  if (progress == Connection::Progress::kFinished) {
+    --context_.shared->connection_count;
+    --context_.counters.connection_count;
+    connection.reset();
+    free_indexes_.push_back(index);
   }
 }
 

@@ -64,6 +64,8 @@ class Worker {
   void distribute_responses();
   void schedule_slot(std::uint32_t index);
   void run_connections();
+  void run_granted_connections();
+  void run_connection(std::uint32_t index);
   void send_requests();
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;

@@ -73,7 +73,8 @@ NodeHost::NodeHost(const NodeConfig& config)
                    .reload_handler =
                        [this](const std::string& error) { report_certificate_reload(error); }},
            .congestion_control = config.congestion_control,
-           .thread_count = config.http_thread_count},
+           .thread_count = config.http_thread_count,
+           .uplink_bps = config.settings.self.uplink_bps()},
           [this](ViewerRequest request) { post_input(std::move(request)); }),
       admin_server_(
           process_.get_io_context(),
@@ -173,6 +174,9 @@ void NodeHost::add_metrics() {
                     [this] { return viewer_server_.get_statistics().connection_count; });
   metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
                       [this] { return viewer_server_.get_statistics().bytes_total; });
+  metrics.add_gauge("vmesh_viewer_queue_delay_seconds",
+                    "Wait of the oldest response for the uplink.",
+                    [this] { return to_seconds(viewer_server_.get_statistics().queue_delay); });
 }
 
 // Thread-safe.
@@ -199,7 +203,8 @@ void NodeHost::sample_resources() {
   handle_input(ResourceSample{.disk_free_bytes = disk_.get_free_bytes(),
                               .viewer_bytes_total = viewers.bytes_total,
                               .peer_bytes_total = transport_.get_statistics().sent_bytes,
-                              .viewer_connection_count = viewers.connection_count});
+                              .viewer_connection_count = viewers.connection_count,
+                              .viewer_queue_delay = viewers.queue_delay});
   sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
                                                            : kIdleSampleInterval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
@@ -220,7 +225,14 @@ void NodeHost::handle_input(Input input) {
     execute_effect(std::move(effect));
   }
   wal_.submit_commands(std::exchange(wal_commands_, {}));
+  charge_peer_traffic();
   process_.schedule_tick(core_.get_next_tick_time());
+}
+
+void NodeHost::charge_peer_traffic() {
+  const std::uint64_t total = transport_.get_statistics().sent_bytes;
+  const std::uint64_t size = total - std::exchange(charged_peer_bytes_, total);
+  if (size > 0) viewer_server_.charge_peer_bytes(size);
 }
 
 void NodeHost::execute_effect(Effect effect) {

@@ -39,6 +39,7 @@ class NodeHost {
   void report_certificate_reload(const std::string& error);
   void set_faults(const net::EmulatedFaults& faults);
   void sample_resources();
+  void charge_peer_traffic();
 
   void post_input(Input input);  // Thread-safe.
   void handle_input(Input input);
@@ -58,6 +59,7 @@ class NodeHost {
   net::IngestServer rtmp_server_;
   SrtLauncher srt_launcher_;
   http::ViewerServer viewer_server_;
+  std::uint64_t charged_peer_bytes_ = 0;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;
 

@@ -1,0 +1,80 @@
+#include "http/egress_scheduler.h"
+
+#include <algorithm>
+
+namespace vmesh::http {
+namespace {
+
+// The headers of a short packet, and of the acknowledgement of a request.
+constexpr std::size_t kWriteOverheadSize = 132;
+
+}  // namespace
+
+std::size_t EgressScheduler::request_bytes(WaiterId waiter_id, FlowKey flow_key,
+                                           MonotonicTime now) {
+  if (positions_.empty() && acquire_credit(now)) return quantum_size_;
+  if (positions_.contains(waiter_id)) return 0;
+  const auto [entry, is_new_flow] = flows_by_key_.try_emplace(flow_key);
+  if (is_new_flow) entry->second = flows_.insert(flows_.end(), {flow_key});
+  std::list<WaiterId>& waiter_ids = entry->second->waiter_ids;
+  positions_[waiter_id] = {entry->second, waiter_ids.insert(waiter_ids.end(), waiter_id),
+                           arrivals_.insert(arrivals_.end(), {waiter_id, now}),
+                           grants_.insert(grants_.end(), {waiter_id, now})};
+  return 0;
+}
+
+void EgressScheduler::remove_waiter(WaiterId waiter_id) {
+  if (positions_.empty()) return;
+  const auto entry = positions_.extract(waiter_id);
+  if (!entry) return;
+  const Positions& positions = entry.mapped();
+  arrivals_.erase(positions.in_arrivals);
+  grants_.erase(positions.in_grants);
+  positions.flow->waiter_ids.erase(positions.in_flow);
+  if (!positions.flow->waiter_ids.empty()) return;
+  flows_by_key_.erase(positions.flow->key);
+  flows_.erase(positions.flow);
+}
+
+std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime now) {
+  if (positions_.empty()) return std::nullopt;
+  if (now - grants_.front().time >= kProgressInterval) {
+    return create_grant(grants_.front().id, kProgressSize, now);
+  }
+  if (!acquire_credit(now)) return std::nullopt;
+  flows_.splice(flows_.end(), flows_, flows_.begin());
+  return create_grant(flows_.back().waiter_ids.front(), quantum_size_, now);
+}
+
+void EgressScheduler::charge_write(std::size_t size, MonotonicTime now) {
+  credit_size_ -= static_cast<std::int64_t>(size + kWriteOverheadSize);
+  static_cast<void>(acquire_credit(now));  // Otherwise small responses would accumulate a debt.
+}
+
+MonotonicTime EgressScheduler::get_next_grant_time() const {
+  if (positions_.empty()) return MonotonicTime::max();
+  return std::min(credit_time_, grants_.front().time + kProgressInterval);
+}
+
+Duration EgressScheduler::get_queue_delay(MonotonicTime now) const {
+  return arrivals_.empty() ? Duration::zero() : now - arrivals_.front().time;
+}
+
+bool EgressScheduler::acquire_credit(MonotonicTime now) {
+  if (credit_size_ <= 0 && now >= credit_time_) {
+    credit_time_ =
+        pacer_.reserve_bytes(quantum_size_ + static_cast<std::size_t>(-credit_size_), now);
+    credit_size_ = static_cast<std::int64_t>(quantum_size_);
+  }
+  return now >= credit_time_;
+}
+
+EgressScheduler::Grant EgressScheduler::create_grant(WaiterId waiter_id, std::size_t size,
+                                                     MonotonicTime now) {
+  const auto position = positions_.at(waiter_id).in_grants;
+  position->time = now;
+  grants_.splice(grants_.end(), grants_, position);
+  return {waiter_id, size};
+}
+
+}  // namespace vmesh::http

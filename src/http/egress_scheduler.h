@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <unordered_map>
+
+#include "core/time.h"
+#include "http/request_coalescer.h"
+#include "http/uplink_pacer.h"
+
+namespace vmesh::http {
+
+// Decides which of one worker's connections sends segment bytes next, and when. Performs no I/O.
+// Not thread-safe.
+//
+// Connections that send the same segment form a flow, and are served in order of arrival. Flows
+// take turns, so the many viewers of one live edge delay neither another channel nor a viewer that
+// is behind, and so has less buffer. Every waiter also gets a few bytes per kProgressInterval, so
+// that its player does not time out.
+class EgressScheduler {
+ public:
+  using FlowKey = const void*;
+  struct Grant {
+    WaiterId waiter_id = 0;
+    std::size_t size = 0;
+  };
+
+  static constexpr Duration kProgressInterval = 400ms;
+  static constexpr std::size_t kProgressSize = 256;
+
+  // `pacer` outlives the scheduler.
+  explicit EgressScheduler(UplinkPacer& pacer)
+      : pacer_(pacer), quantum_size_(pacer.get_quantum_size()) {}
+
+  // Returns how many bytes `waiter_id` may send at once. After 0, it is queued until remove_waiter.
+  [[nodiscard]] std::size_t request_bytes(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now);
+  // Ignores an id that is not queued.
+  void remove_waiter(WaiterId waiter_id);
+  // The caller sends and charges each grant before it takes the next.
+  [[nodiscard]] std::optional<Grant> take_grant(MonotonicTime now);
+  // Records one write of `size` bytes, including a write that needed no grant.
+  void charge_write(std::size_t size, MonotonicTime now);
+
+  // When take_grant next succeeds. MonotonicTime::max() without waiters.
+  [[nodiscard]] MonotonicTime get_next_grant_time() const;
+  // How long the oldest waiter has been queued.
+  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const;
+
+ private:
+  struct Flow {
+    FlowKey key = nullptr;
+    std::list<WaiterId> waiter_ids;
+  };
+  struct TimedWaiter {
+    WaiterId id = 0;
+    MonotonicTime time;
+  };
+  struct Positions {
+    std::list<Flow>::iterator flow;
+    std::list<WaiterId>::iterator in_flow;
+    std::list<TimedWaiter>::iterator in_arrivals;
+    std::list<TimedWaiter>::iterator in_grants;
+  };
+
+  [[nodiscard]] bool acquire_credit(MonotonicTime now);
+  [[nodiscard]] Grant create_grant(WaiterId waiter_id, std::size_t size, MonotonicTime now);
+
+  UplinkPacer& pacer_;
+  const std::size_t quantum_size_;
+  std::int64_t credit_size_ = 0;  // Reserved and unsent bytes. Negative after a larger write.
+  MonotonicTime credit_time_ = kDistantPast;  // When the reservation starts.
+  std::list<Flow> flows_;                     // In order of their turns.
+  std::list<TimedWaiter> arrivals_;           // Oldest first.
+  std::list<TimedWaiter> grants_;             // Each waiter's last grant or arrival, oldest first.
+  std::unordered_map<FlowKey, std::list<Flow>::iterator> flows_by_key_;
+  std::unordered_map<WaiterId, Positions> positions_;
+};
+
+}  // namespace vmesh::http
