@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/effects.h"
+#include "core/time.h"
 
 namespace vmesh {
 

@@ -12,13 +12,17 @@ namespace {
 
 constexpr double kPackUtilization = 0.50;
 constexpr double kSpillUtilization = 0.70;
-constexpr double kRefusalUtilization = 0.90;
+constexpr double kRefusalUtilization = 0.85;
 // Each withdrawal takes seconds, so admission runs ahead by no more than one of them can free.
 constexpr double kSheddableUtilization = 1.25;
 // A new viewer first fills its buffer, at a multiple of its bitrate.
 constexpr double kStartupFactor = 2;
 // Time constant of a reservation: about the delay until a new viewer shows in the meter.
 constexpr Duration kReservationLifetime = 2500ms;
+// Pacing keeps the meter below 100%, so only the queue shows more demand. Viewers of one live edge
+// fetch together, and the last one waits this long if their segments take all of the paced rate.
+constexpr Duration kSaturatedQueueDelay = 2s;
+constexpr Duration kSaturationLifetime = 1s;
 
 }  // namespace
 
@@ -26,7 +30,12 @@ void Admission::handle_resource_sample(const ResourceSample& sample) {
   viewer_connection_count_ = sample.viewer_connection_count;
   meter_.add_sample(context_.get_time(), sample.viewer_bytes_total + sample.peer_bytes_total);
   const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
-  const double utilization = compute_utilization(0);
+  if (sample.viewer_queue_delay >= kSaturatedQueueDelay) saturation_time_ = context_.get_time();
+  decay_rates();
+  // Refused joins count as demand, so that renditions are withdrawn to make room for them.
+  const double utilization =
+      std::max(compute_utilization(0),
+               is_saturated() ? 1 : std::min(compute_utilization(refused_bps_), 1.0));
   shedder_.update(context_.get_time(), utilization, max_withdrawn_count_);
   if (previous_state == std::pair{is_refusing_rewind(), get_withdrawn_count()}) return;
   context_.report(
@@ -43,19 +52,20 @@ void Admission::register_ladder(const pb::ChannelConfig& config) {
 }
 
 pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
-  const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
-  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kReservationLifetime));
-  reserved_bps_ *= decay;
-
+  decay_rates();
   pb::AdmitReply reply;
   reply.set_token(request.token());
   reply.set_admitted(has_room(request));
   reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
-  if (reply.admitted()) {
-    // Each withdrawal about halves the mean bitrate.
-    reserved_bps_ += std::max(static_cast<double>(request.lowest_bitrate_bps()),
-                              static_cast<double>(request.mean_bitrate_bps()) /
-                                  std::exp2(static_cast<double>(get_withdrawn_count())));
+  // Each withdrawal about halves the mean bitrate.
+  const double bitrate_bps = std::max(static_cast<double>(request.lowest_bitrate_bps()),
+                                      static_cast<double>(request.mean_bitrate_bps()) /
+                                          std::exp2(static_cast<double>(get_withdrawn_count())));
+  if (!reply.admitted()) {
+    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refused_bps_ += bitrate_bps;
+  } else if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
+    // With every candidate busy, as many admitted viewers leave this node as arrive.
+    reserved_bps_ += bitrate_bps;
   }
   return reply;
 }
@@ -65,12 +75,25 @@ void Admission::fill_report(pb::NodeReport& report) const {
   report.set_viewer_connection_count(viewer_connection_count_);
 }
 
+void Admission::decay_rates() {
+  const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
+  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kReservationLifetime));
+  reserved_bps_ *= decay;
+  refused_bps_ *= decay;
+}
+
+bool Admission::is_saturated() const {
+  return context_.get_time() - saturation_time_ < kSaturationLifetime;
+}
+
 double Admission::compute_utilization(double extra_bps) const {
   const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
   return uplink_bps == 0 ? 0 : (meter_.get_rate_bps() + extra_bps) / uplink_bps;
 }
 
 bool Admission::has_room(const pb::AdmitRequest& request) const {
+  if (request.bound() == pb::AdmitRequest::BOUND_NONE) return true;
+  if (is_saturated()) return false;
   if (request.bound() != pb::AdmitRequest::BOUND_CAPACITY) {
     const bool is_packing = request.bound() == pb::AdmitRequest::BOUND_PACK;
     return get_withdrawn_count() == 0 &&

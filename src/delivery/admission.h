@@ -26,6 +26,8 @@ class Admission {
   void fill_report(pb::NodeReport& report) const;
 
  private:
+  void decay_rates();
+  [[nodiscard]] bool is_saturated() const;
   [[nodiscard]] double compute_utilization(double extra_bps) const;
   [[nodiscard]] bool has_room(const pb::AdmitRequest& request) const;
 
@@ -36,7 +38,9 @@ class Admission {
   std::uint64_t viewer_connection_count_ = 0;
   // Bitrates of recent joins, which decay as the meter starts to include them.
   double reserved_bps_ = 0;
+  double refused_bps_ = 0;  // Likewise, of joins that were refused at BOUND_CAPACITY.
   MonotonicTime decay_time_ = kDistantPast;
+  MonotonicTime saturation_time_ = kDistantPast;  // When responses last waited too long.
 };
 
 // True if a node that withdraws `withdrawn_count` top renditions does not offer log `number`. Never

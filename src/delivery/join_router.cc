@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/channel.h"
+#include "delivery/admission_token.h"
 #include "delivery/messages.h"
 #include "delivery/node_draw.h"
 #include "delivery/responses.h"
@@ -35,7 +36,8 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     streams_.get_stream(config, number).demand_notices();
   }
   const std::uint64_t token = context_.generate_token();
-  joins_[token] = {request, config.id(), context_.get_time(), select_candidates(config)};
+  joins_[token] = {request, config.id(), context_.get_time(),
+                   select_candidates(config, has_admission_token(request.query, config))};
   if (has_live_edges(config)) {
     advance_join(token);
   } else {
@@ -139,7 +141,8 @@ bool JoinRouter::count_join(ChannelId channel_id) {
   return rate.count > kHotJoinCount;
 }
 
-std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::ChannelConfig& config) {
+std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::ChannelConfig& config,
+                                                                bool is_admitted) {
   const pb::NodeInfo& self = context_.get_settings().self;
   std::deque<Candidate> candidates;
   if (!count_join(config.id())) {
@@ -154,6 +157,10 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
     node = index < kSpillCandidateCount ? draw_node(context_, self.cabinet())
                                         : draw_remote_node(context_, self.cabinet());
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
+  }
+  if (is_admitted) {
+    candidates.push_back({self.id(), pb::AdmitRequest::BOUND_NONE});
+    return candidates;
   }
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_CAPACITY});
   if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_CAPACITY});
@@ -226,8 +233,9 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
     pathways.push_back({backup->id(), format_channel_url(*backup, request)});
     steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }
-  context_.emit(create_text_response(
-      request, format_multivariant_playlist(variants, pathways, steering_url)));
+  context_.emit(
+      create_text_response(request, format_multivariant_playlist(variants, pathways, steering_url,
+                                                                 format_admission_token(config))));
 }
 
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,

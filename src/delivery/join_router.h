@@ -58,7 +58,8 @@ class JoinRouter {
   [[nodiscard]] bool has_live_edges(const pb::ChannelConfig& config);
   // Counts one join. Returns true if the channel is hot at this node.
   [[nodiscard]] bool count_join(ChannelId channel_id);
-  [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config);
+  [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
+                                                        bool is_admitted);
   [[nodiscard]] bool has_refused(const Candidate& candidate) const;
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
                                                   const pb::NodeInfo& target);

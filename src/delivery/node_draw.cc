@@ -13,6 +13,25 @@ const auto& draw_element(Context& context, const Container& container) {
   return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
 }
 
+// Draws in proportion to the number of nodes, so that every node is equally likely. `cabinets` is
+// not empty. Returns `excluded_cabinet` only if no other has a node.
+Directory::CabinetMap::const_iterator draw_cabinet(Context& context,
+                                                   const Directory::CabinetMap& cabinets,
+                                                   const std::string& excluded_cabinet) {
+  const auto get_weight = [&](const auto& entry) -> std::size_t {
+    return entry.first == excluded_cabinet ? 0 : entry.second.size();
+  };
+  std::size_t node_count = 0;
+  for (const auto& entry : cabinets) node_count += get_weight(entry);
+  auto entry = cabinets.begin();
+  if (node_count == 0) return entry;
+  for (std::size_t index = (context.generate_token() >> 1U) % node_count;
+       index >= get_weight(*entry); ++entry) {
+    index -= get_weight(*entry);
+  }
+  return entry;
+}
+
 }  // namespace
 
 const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
@@ -29,7 +48,7 @@ const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
 const pb::NodeInfo* draw_remote_node(Context& context, const std::string& excluded_cabinet) {
   const Directory::CabinetMap& cabinets = context.get_directory().get_cabinets();
   if (cabinets.empty()) return nullptr;
-  auto entry = cabinets.find(draw_element(context, cabinets).first);
+  auto entry = draw_cabinet(context, cabinets, excluded_cabinet);
   for (std::size_t count = 0; count < cabinets.size(); ++count) {
     if (entry->first != excluded_cabinet) {
       if (const pb::NodeInfo* node = draw_node(context, entry->first)) return node;

@@ -53,7 +53,7 @@ std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_s
 
 std::string format_multivariant_playlist(const std::vector<Variant>& variants,
                                          const std::vector<Pathway>& pathways,
-                                         std::string_view steering_url) {
+                                         std::string_view steering_url, std::string_view query) {
   std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
   if (!steering_url.empty()) {
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}\",PATHWAY-ID=\"{}\"\n",
@@ -62,9 +62,9 @@ std::string format_multivariant_playlist(const std::vector<Variant>& variants,
   for (const Pathway& pathway : pathways) {
     for (const Variant& variant : variants) {
       text +=
-          fmt::format("#EXT-X-STREAM-INF:PATHWAY-ID=\"{}\",BANDWIDTH={}{}\n{}{}/playlist.m3u8\n",
+          fmt::format("#EXT-X-STREAM-INF:PATHWAY-ID=\"{}\",BANDWIDTH={}{}\n{}{}/playlist.m3u8?{}\n",
                       pathway.node_id, variant.bandwidth_bps, variant.attributes,
-                      pathway.channel_url, variant.name);
+                      pathway.channel_url, variant.name, query);
     }
   }
   return text;

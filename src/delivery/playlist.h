@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "core/ids.h"
@@ -36,6 +37,7 @@ struct Pathway {
 // without content steering treat the later entries as fallbacks. `steering_url` may be empty.
 [[nodiscard]] std::string format_multivariant_playlist(const std::vector<Variant>& variants,
                                                        const std::vector<Pathway>& pathways,
-                                                       std::string_view steering_url);
+                                                       std::string_view steering_url,
+                                                       std::string_view query);
 
 }  // namespace vmesh::delivery

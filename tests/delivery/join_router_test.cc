@@ -38,8 +38,9 @@ class JoinRouterTest : public testing::Test {
 
 TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
   const TimedResponse response = network.join_channel(kEdge);
-  EXPECT_THAT(*response.body,
-              HasSubstr("BANDWIDTH=3000000\nhttp://c3-n0:8080/live/final/720p/playlist.m3u8\n"));
+  EXPECT_THAT(
+      *response.body,
+      HasSubstr("BANDWIDTH=3000000\nhttp://c3-n0:8080/live/final/720p/playlist.m3u8?admitted="));
   EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
 }
 

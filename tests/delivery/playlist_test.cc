@@ -45,20 +45,21 @@ TEST(PlaylistTest, StartsAtNextSequenceWhenWindowIsEmpty) {
 }
 
 TEST(PlaylistTest, ListsBackupVariantsAfterPrimaryVariants) {
-  EXPECT_EQ(format_multivariant_playlist({{"720p.2", 3000}, {"360p", 750}},
-                                         {{"n1", "http://a/live/x/"}, {"n2", "http://b/live/x/"}},
-                                         "http://b/live/x/steering.json?listed=n1.n2"),
-            R"(#EXTM3U
+  EXPECT_EQ(
+      format_multivariant_playlist({{"720p.2", 3000}, {"360p", 750}},
+                                   {{"n1", "http://a/live/x/"}, {"n2", "http://b/live/x/"}},
+                                   "http://b/live/x/steering.json?listed=n1.n2", "admitted=1"),
+      R"(#EXTM3U
 #EXT-X-INDEPENDENT-SEGMENTS
 #EXT-X-CONTENT-STEERING:SERVER-URI="http://b/live/x/steering.json?listed=n1.n2",PATHWAY-ID="n1"
 #EXT-X-STREAM-INF:PATHWAY-ID="n1",BANDWIDTH=3000
-http://a/live/x/720p.2/playlist.m3u8
+http://a/live/x/720p.2/playlist.m3u8?admitted=1
 #EXT-X-STREAM-INF:PATHWAY-ID="n1",BANDWIDTH=750
-http://a/live/x/360p/playlist.m3u8
+http://a/live/x/360p/playlist.m3u8?admitted=1
 #EXT-X-STREAM-INF:PATHWAY-ID="n2",BANDWIDTH=3000
-http://b/live/x/720p.2/playlist.m3u8
+http://b/live/x/720p.2/playlist.m3u8?admitted=1
 #EXT-X-STREAM-INF:PATHWAY-ID="n2",BANDWIDTH=750
-http://b/live/x/360p/playlist.m3u8
+http://b/live/x/360p/playlist.m3u8?admitted=1
 )");
 }
 

@@ -1,0 +1,156 @@
+#include "http/egress_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+namespace vmesh::http {
+namespace {
+
+constexpr std::uint64_t kUplinkBps = 80'000'000;
+constexpr std::size_t kBytesPerSecond = kUplinkBps / 8;
+constexpr std::size_t kSegmentSize = 100'000;
+constexpr int kHotSegment = 0;
+constexpr int kColdSegment = 0;
+
+// One worker, whose sockets accept every write.
+class TestWorker {
+ public:
+  explicit TestWorker(UplinkPacer& pacer) : scheduler(pacer) {}
+
+  void start_response(WaiterId waiter_id, const int& segment, MonotonicTime now) {
+    unsent_sizes[waiter_id] = kSegmentSize;
+    progress_times_[waiter_id] = now;
+    while (unsent_sizes.contains(waiter_id)) {
+      const std::size_t size = scheduler.request_bytes(waiter_id, &segment, now);
+      if (size == 0) break;
+      send_bytes(waiter_id, size, now);
+    }
+  }
+
+  void send_grants(MonotonicTime now) {
+    while (const auto grant = scheduler.take_grant(now)) {
+      send_bytes(grant->waiter_id, grant->size, now);
+    }
+  }
+
+  EgressScheduler scheduler;
+  std::map<WaiterId, std::size_t> unsent_sizes;
+  std::size_t sent_size = 0;
+  Duration longest_pause{};
+
+ private:
+  void send_bytes(WaiterId waiter_id, std::size_t size, MonotonicTime now) {
+    std::size_t& unsent_size = unsent_sizes.at(waiter_id);
+    size = std::min(size, unsent_size);
+    unsent_size -= size;
+    sent_size += size;
+    scheduler.charge_write(size, now);
+    longest_pause = std::max(longest_pause, now - std::exchange(progress_times_[waiter_id], now));
+    if (unsent_size > 0) return;
+    unsent_sizes.erase(waiter_id);
+    scheduler.remove_waiter(waiter_id);
+  }
+
+  std::map<WaiterId, MonotonicTime> progress_times_;
+};
+
+class EgressSchedulerTest : public testing::Test {
+ protected:
+  void start_hot_responses(TestWorker& target, WaiterId count) const {
+    for (WaiterId id = 0; id < count; ++id) target.start_response(id, kHotSegment, now);
+  }
+
+  // `peer_share` is the part of the uplink's rate that the node offers to peers.
+  void run_for(Duration duration, double peer_share = 0) {
+    for (const MonotonicTime end_time = now + duration; now < end_time; now += 1ms) {
+      pacer.charge_peer_bytes(static_cast<std::size_t>(peer_share * kBytesPerSecond / 1000), now);
+      worker.send_grants(now);
+      other_worker.send_grants(now);
+    }
+  }
+
+  static double get_share(const TestWorker& source, Duration duration) {
+    return static_cast<double>(source.sent_size) / kBytesPerSecond / to_seconds(duration);
+  }
+
+  UplinkPacer pacer{kUplinkBps};
+  TestWorker worker{pacer};
+  TestWorker other_worker{pacer};
+  MonotonicTime now;
+};
+
+TEST_F(EgressSchedulerTest, QueuesNothingOnAnUnlimitedUplink) {
+  UplinkPacer unlimited_pacer(0);
+  TestWorker unlimited_worker(unlimited_pacer);
+  start_hot_responses(unlimited_worker, 10'000);
+  EXPECT_TRUE(unlimited_worker.unsent_sizes.empty());
+}
+
+TEST_F(EgressSchedulerTest, QueuesNothingForEvenlySpacedRequestsAtHalfTheRate) {
+  for (WaiterId id = 0; id < 500; ++id) {
+    worker.start_response(id, kHotSegment, now);
+    ASSERT_TRUE(worker.unsent_sizes.empty()) << id;
+    run_for(20ms);
+  }
+}
+
+TEST_F(EgressSchedulerTest, SendsABacklogJustBelowTheUplinkRate) {
+  start_hot_responses(worker, 500);
+  run_for(4s);
+  EXPECT_NEAR(get_share(worker, 4s), 0.92, 0.03);
+  EXPECT_EQ(worker.scheduler.get_queue_delay(now), 4s);
+  run_for(2s);
+  EXPECT_EQ(worker.sent_size, 500 * kSegmentSize);
+  EXPECT_EQ(worker.scheduler.get_queue_delay(now), 0s);
+  EXPECT_EQ(worker.scheduler.get_next_grant_time(), MonotonicTime::max());
+}
+
+TEST_F(EgressSchedulerTest, FinishesTheViewersOfOneSegmentInOrderOfArrival) {
+  start_hot_responses(worker, 200);
+  run_for(1s);
+  EXPECT_GE(worker.unsent_sizes.begin()->first, 90U);
+}
+
+TEST_F(EgressSchedulerTest, SendsAnotherSegmentAheadOfAHotOne) {
+  start_hot_responses(worker, 500);
+  worker.start_response(500, kColdSegment, now);
+  run_for(30ms);
+  EXPECT_FALSE(worker.unsent_sizes.contains(500));
+}
+
+TEST_F(EgressSchedulerTest, GivesEveryWaiterProgressWithinTheInterval) {
+  start_hot_responses(worker, 500);
+  run_for(6s);
+  EXPECT_EQ(worker.longest_pause, EgressScheduler::kProgressInterval);
+}
+
+TEST_F(EgressSchedulerTest, SharesTheRateBetweenWorkers) {
+  start_hot_responses(worker, 500);
+  start_hot_responses(other_worker, 500);
+  run_for(4s);
+  EXPECT_NEAR(get_share(worker, 4s), 0.46, 0.03);
+  EXPECT_NEAR(get_share(other_worker, 4s), 0.46, 0.03);
+}
+
+TEST_F(EgressSchedulerTest, LeavesRoomForPeerTraffic) {
+  start_hot_responses(worker, 500);
+  run_for(4s, 0.4);
+  EXPECT_NEAR(get_share(worker, 4s), 0.53, 0.03);
+}
+
+TEST_F(EgressSchedulerTest, KeepsAQuarterForViewersWhenPeersOfferMoreThanTheUplink) {
+  start_hot_responses(worker, 500);
+  run_for(4s, 3);
+  EXPECT_NEAR(get_share(worker, 4s), 0.23, 0.04);
+}
+
+TEST_F(EgressSchedulerTest, GrantsNothingToARemovedWaiter) {
+  start_hot_responses(worker, 20);
+  for (WaiterId id = 0; id < 20; ++id) worker.scheduler.remove_waiter(id);
+  EXPECT_FALSE(worker.scheduler.take_grant(now + 1s));
+}
+
+}  // namespace
+}  // namespace vmesh::http
