@@ -19,9 +19,12 @@ constexpr double kSheddableUtilization = 1.25;
 constexpr double kStartupFactor = 2;
 // Time constant of a reservation: about the delay until a new viewer shows in the meter.
 constexpr Duration kReservationLifetime = 2500ms;
-// Pacing keeps the meter below 100%, so only the queue shows more demand. Viewers of one live edge
-// fetch together, and the last one waits this long if their segments take all of the paced rate.
-constexpr Duration kSaturatedQueueDelay = 2s;
+// Pacing keeps the meter below 100%, so only the queue shows more demand. A live edge whose viewers
+// need all of the paced rate queues for one segment duration; a failover adds about 1 s, once.
+constexpr Duration kSaturatedQueueDelay = 3s;
+// Recent refused joins that would take a fifth of the uplink count as a full uplink.
+constexpr double kRefusalWeight = 5;
+constexpr double kShedRewindShare = 0.03;
 constexpr Duration kSaturationLifetime = 1s;
 
 }  // namespace
@@ -32,10 +35,7 @@ void Admission::handle_resource_sample(const ResourceSample& sample) {
   const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
   if (sample.viewer_queue_delay >= kSaturatedQueueDelay) saturation_time_ = context_.get_time();
   decay_rates();
-  // Refused joins count as demand, so that renditions are withdrawn to make room for them.
-  const double utilization =
-      std::max(compute_utilization(0),
-               is_saturated() ? 1 : std::min(compute_utilization(refused_bps_), 1.0));
+  const double utilization = estimate_demand();
   shedder_.update(context_.get_time(), utilization, max_withdrawn_count_);
   if (previous_state == std::pair{is_refusing_rewind(), get_withdrawn_count()}) return;
   context_.report(
@@ -62,12 +62,24 @@ pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
                                       static_cast<double>(request.mean_bitrate_bps()) /
                                           std::exp2(static_cast<double>(get_withdrawn_count())));
   if (!reply.admitted()) {
-    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refused_bps_ += bitrate_bps;
+    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) {
+      refused_utilization_ =
+          std::min(refused_utilization_ + kRefusalWeight * compute_utilization(bitrate_bps), 1.0);
+    }
   } else if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
     // With every candidate busy, as many admitted viewers leave this node as arrive.
     reserved_bps_ += bitrate_bps;
   }
   return reply;
+}
+
+bool Admission::admit_rewind(std::uint64_t size) {
+  if (!is_refusing_rewind()) return true;
+  if (context_.get_time() < next_rewind_time_) return false;
+  next_rewind_time_ =
+      context_.get_time() +
+      from_seconds(compute_utilization(8 * static_cast<double>(size)) / kShedRewindShare);
+  return true;
 }
 
 void Admission::fill_report(pb::NodeReport& report) const {
@@ -79,29 +91,38 @@ void Admission::decay_rates() {
   const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
   const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kReservationLifetime));
   reserved_bps_ *= decay;
-  refused_bps_ *= decay;
+  refused_utilization_ *= decay;
 }
 
 bool Admission::is_saturated() const {
   return context_.get_time() - saturation_time_ < kSaturationLifetime;
 }
 
-double Admission::compute_utilization(double extra_bps) const {
+double Admission::compute_utilization(double rate_bps) const {
   const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
-  return uplink_bps == 0 ? 0 : (meter_.get_rate_bps() + extra_bps) / uplink_bps;
+  return uplink_bps == 0 ? 0 : rate_bps / uplink_bps;
+}
+
+// The queue absorbs a short peak, such as viewers that refill their buffers after a failover.
+// Refused joins count, so that renditions are withdrawn to make room for them.
+double Admission::estimate_demand() const {
+  const double utilization = compute_utilization(meter_.get_sustained_rate_bps());
+  return std::max(utilization,
+                  is_saturated() ? 1 : std::min(utilization + refused_utilization_, 1.0));
 }
 
 bool Admission::has_room(const pb::AdmitRequest& request) const {
   if (request.bound() == pb::AdmitRequest::BOUND_NONE) return true;
   if (is_saturated()) return false;
+  const double rate_bps = meter_.get_rate_bps();
   if (request.bound() != pb::AdmitRequest::BOUND_CAPACITY) {
     const bool is_packing = request.bound() == pb::AdmitRequest::BOUND_PACK;
-    return get_withdrawn_count() == 0 &&
-           compute_utilization(reserved_bps_) < (is_packing ? kPackUtilization : kSpillUtilization);
+    return get_withdrawn_count() == 0 && compute_utilization(rate_bps + reserved_bps_) <
+                                             (is_packing ? kPackUtilization : kSpillUtilization);
   }
-  const double peak_utilization = compute_utilization(kStartupFactor * reserved_bps_);
-  if (get_withdrawn_count() >= max_withdrawn_count_) return peak_utilization < kRefusalUtilization;
-  return compute_utilization(0) < 1 && peak_utilization < kSheddableUtilization;
+  const bool can_withdraw = get_withdrawn_count() < max_withdrawn_count_;
+  return compute_utilization(rate_bps + kStartupFactor * reserved_bps_) <
+         (can_withdraw ? kSheddableUtilization : kRefusalUtilization);
 }
 
 bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number, std::size_t withdrawn_count) {

@@ -21,14 +21,19 @@ class Admission {
   // Reserves bandwidth for the viewer if it is admitted.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
 
-  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
+  // Returns whether a segment of `size` bytes that has left its playlist may be served. While
+  // rewind is shed, a small share of the uplink remains for it.
+  [[nodiscard]] bool admit_rewind(std::uint64_t size);
+
   [[nodiscard]] std::size_t get_withdrawn_count() const { return shedder_.get_withdrawn_count(); }
   void fill_report(pb::NodeReport& report) const;
 
  private:
+  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
   void decay_rates();
   [[nodiscard]] bool is_saturated() const;
-  [[nodiscard]] double compute_utilization(double extra_bps) const;
+  [[nodiscard]] double compute_utilization(double rate_bps) const;
+  [[nodiscard]] double estimate_demand() const;
   [[nodiscard]] bool has_room(const pb::AdmitRequest& request) const;
 
   Context& context_;
@@ -38,9 +43,11 @@ class Admission {
   std::uint64_t viewer_connection_count_ = 0;
   // Bitrates of recent joins, which decay as the meter starts to include them.
   double reserved_bps_ = 0;
-  double refused_bps_ = 0;  // Likewise, of joins that were refused at BOUND_CAPACITY.
+  // Weighted share of the uplink of the joins refused at BOUND_CAPACITY. Decays likewise.
+  double refused_utilization_ = 0;
   MonotonicTime decay_time_ = kDistantPast;
   MonotonicTime saturation_time_ = kDistantPast;  // When responses last waited too long.
+  MonotonicTime next_rewind_time_ = kDistantPast;
 };
 
 // True if a node that withdraws `withdrawn_count` top renditions does not offer log `number`. Never

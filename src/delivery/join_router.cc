@@ -19,6 +19,9 @@ constexpr Duration kLiveEdgeTimeout = 400ms;
 constexpr Duration kAskTimeout = 150ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
 constexpr Duration kRefusalLifetime = 500ms;
+// Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
+// viewers.
+constexpr Duration kRefusalDelay = 600ms;
 constexpr Duration kSilenceLifetime = 3s;
 constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
@@ -87,6 +90,9 @@ void JoinRouter::handle_tick() {
     return true;
   });
   for (const std::uint64_t token : due_tokens) advance_join(token);
+  while (!held_refusals_.empty() && held_refusals_.begin()->first <= now) {
+    context_.emit(std::move(held_refusals_.extract(held_refusals_.begin()).mapped()));
+  }
 }
 
 void JoinRouter::remove_expired() {
@@ -121,7 +127,8 @@ void JoinRouter::advance_join(std::uint64_t token) {
   if (config == nullptr) {
     refuse_join(join.request, "unavailable", "the channel was deleted during the request");
   } else {
-    refuse_join(join.request, "overloaded", "no node has uplink capacity for another viewer");
+    refuse_join(join.request, "overloaded", "no node has uplink capacity for another viewer",
+                join.start_time + kRefusalDelay);
   }
   joins_.erase(token);
 }
@@ -239,11 +246,15 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
 }
 
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,
-                             std::string_view reason) {
+                             std::string_view reason, MonotonicTime send_time) {
   ViewerResponse response = create_error_response(request, kStatusUnavailable, code, reason);
   // Jitter keeps refused viewers from returning together.
   response.retry_after_s += static_cast<int>(context_.generate_token() % kRetryAfterSpreadS);
-  context_.emit(std::move(response));
+  if (send_time > context_.get_time() && held_refusals_.size() < kMaxJoinCount) {
+    held_refusals_.emplace(send_time, std::move(response));
+  } else {
+    context_.emit(std::move(response));
+  }
 }
 
 }  // namespace vmesh::delivery

@@ -30,7 +30,7 @@ class JoinRouter {
   void handle_tick();
   void remove_expired();
 
-  [[nodiscard]] bool is_busy() const { return !joins_.empty(); }
+  [[nodiscard]] bool is_busy() const { return !joins_.empty() || !held_refusals_.empty(); }
 
  private:
   using Bound = pb::AdmitRequest::Bound;
@@ -69,7 +69,9 @@ class JoinRouter {
                                                       std::uint64_t token, Bound bound);
   void accept_join(std::uint64_t token, const pb::ChannelConfig& config, const pb::NodeInfo& target,
                    std::size_t withdrawn_count);
-  void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason);
+  // Sends the 503 no earlier than `send_time`.
+  void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason,
+                   MonotonicTime send_time = kDistantPast);
 
   Context& context_;
   StreamTable& streams_;
@@ -78,6 +80,7 @@ class JoinRouter {
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;
   std::map<ChannelId, JoinRate> join_rates_;
   std::map<NodeId, Refusal> refusals_;
+  std::multimap<MonotonicTime, ViewerResponse> held_refusals_;  // By the time to send them.
 };
 
 }  // namespace vmesh::delivery

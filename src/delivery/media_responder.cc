@@ -72,6 +72,14 @@ bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
   return sequence < live_edge.next_sequence() - static_cast<Sequence>(live_edge.window_size());
 }
 
+std::uint64_t estimate_segment_size(const pb::RenditionConfig& rendition,
+                                    const pb::LiveEdge& live_edge) {
+  std::uint64_t size = rendition.bitrate_bps() / 8 * kTargetDuration.count();
+  for (const pb::SegmentInfo& info : live_edge.window())
+    size = std::max<std::uint64_t>(size, info.size());
+  return size;
+}
+
 // True if the committed log proves that `generation` never includes `sequence`.
 bool is_outside_generation(const pb::LiveEdge& live_edge, std::uint32_t generation,
                            Sequence sequence) {
@@ -205,9 +213,13 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
   }
-  if (live_edge != nullptr && !held.fetching && admission_.is_refusing_rewind() &&
+  if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
       is_before_window(*live_edge, sequence)) {
-    return create_unavailable(request, "overloaded", "the node's uplink is too full for rewind");
+    const pb::RenditionConfig& rendition = get_rendition(config, stream.get_log_id().number);
+    held.is_rewind_admitted = admission_.admit_rewind(estimate_segment_size(rendition, *live_edge));
+    if (!held.is_rewind_admitted) {
+      return create_unavailable(request, "overloaded", "the node's uplink is too full for rewind");
+    }
   }
   for (const FetchResult& result : results) {
     if (result.sequence != sequence) continue;

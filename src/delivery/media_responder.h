@@ -32,6 +32,7 @@ class MediaResponder {
     std::uint32_t channel_generation = 0;
     std::uint32_t generation = 0;  // Of the rendition's name.
     std::optional<ReadBarrier::Ticket> ticket;
+    bool is_rewind_admitted = false;
     bool fetching = false;
     bool was_known_saved = false;  // When the fetch started.
   };

@@ -138,16 +138,69 @@ TEST_F(JoinRouterTest, RefusesNothingBelowSeventyPercent) {
   }
 }
 
+TEST_F(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
+  network.save_segments(20);
+  set_utilization(0.69);
+  network.run_for(10s);
+  set_utilization(1);
+  network.queue_delay = 2500ms;
+  network.run_for(3s);
+  EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/source/"));
+  for (const Sequence sequence : {0, 1})
+    EXPECT_EQ(network.get_segment(kEdge, sequence).status, 200);
+}
+
+TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
+  const std::string playlist = *network.join_channel(kEdge).body;
+  const std::size_t token_index = playlist.rfind('?') + 1;
+  const std::string token = playlist.substr(token_index, playlist.size() - token_index - 1);
+  network.queue_delay = 3s;
+  network.run_for(1s);
+  for (const std::string& query : {std::string(), token + "0", "x" + token}) {
+    network.query = query;
+    const TimedResponse refusal = network.join_channel("c1-n2");
+    EXPECT_EQ(refusal.status, 503) << query;
+    EXPECT_GE(refusal.latency, 500ms);
+    EXPECT_LT(refusal.latency, 1s);
+  }
+  network.query = "player=1&" + token;
+  EXPECT_EQ(network.join_channel("c1-n2").status, 200);
+}
+
+TEST_F(JoinRouterTest, WithdrawsARenditionToMakeRoomForRefusedJoins) {
+  set_utilization(0.8);
+  network.run_for(10s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+  for (int index = 0; index < 3000; ++index) {
+    network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+  }
+  network.run_for(3s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+}
+
+TEST_F(JoinRouterTest, DrawsBackupsEvenlyOverTheNodesOfUnevenCabinets) {
+  for (const char* node_id : {"c1-n1", "c1-n2"}) {
+    network.get_node(kEdge).context.get_directory().remove_node(node_id);
+  }
+  int small_cabinet_count = 0;
+  for (int index = 0; index < 700; ++index) {
+    small_cabinet_count += static_cast<int>(get_backup(network.join_channel(kEdge)) == "c1-n0");
+    network.run_for(250ms);
+  }
+  EXPECT_NEAR(small_cabinet_count, 100, 35);
+}
+
 TEST_F(JoinRouterTest, ShedsRewindThenTopRenditionsThenJoinsAndRecovers) {
   network.save_segments(20);
   for (const NodeId& node_id : network.get_node_ids()) network.join_channel(node_id);
   set_utilization(0.88);
-  network.run_for(5s);
+  network.run_for(10s);
+  EXPECT_EQ(network.get_segment(kEdge, 1).status, 200);  // Takes rewind's share for 2 s.
   EXPECT_EQ(network.get_segment(kEdge, 0).status, 503);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
 
   set_utilization(0.95);
-  network.run_for(3s);
+  network.run_for(6s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
   EXPECT_THAT(*network.join_channel(kEdge).body,
               testing::AllOf(Not(HasSubstr("/source/")), HasSubstr("/720p/")));

@@ -149,7 +149,8 @@ RequestId TestNetwork::start_request(const NodeId& node_id, ViewerRequest::Kind 
                                      const std::string& channel) {
   const RequestId request_id = request_times_.size() + 1;
   request_times_[request_id] = now_;
-  get_node(node_id).service.handle_request({request_id, kind, channel, rendition, sequence});
+  get_node(node_id).service.handle_request(
+      {request_id, kind, channel, rendition, sequence, false, query});
   execute_effects(node_id);
   return request_id;
 }
@@ -249,7 +250,8 @@ void TestNetwork::run_step() {
     if (is_sample_due) {
       sent_bytes_[node_id] += egress_bps[node_id] * to_seconds(kSampleInterval) / 8;
       node->service.handle_resource_sample(
-          {.viewer_bytes_total = static_cast<std::uint64_t>(sent_bytes_[node_id])});
+          {.viewer_bytes_total = static_cast<std::uint64_t>(sent_bytes_[node_id]),
+           .viewer_queue_delay = queue_delay});
     }
     if (now_ - node->tick_time >= (node->service.is_busy() ? 10ms : 250ms)) {
       node->tick_time = now_;

@@ -60,7 +60,7 @@ class TlsClient {
 
 class HttpsServerTest : public testing::Test {
  protected:
-  void start_server(Duration handshake_timeout = 10s) {
+  void start_server(Duration handshake_timeout = 10s, std::uint64_t uplink_bps = 0) {
     std::mt19937 random(1);
     for (char& byte : *segment_) byte = static_cast<char>(random());
     security::write_credentials({authority_file_, directory_.get_path() / "ca.key"}, authority_);
@@ -69,6 +69,7 @@ class HttpsServerTest : public testing::Test {
         ViewerServerOptions{
             .host = test::kLoopbackHost,
             .tls = {paths_, 10ms, [this](const std::string& error) { reload_errors_.push(error); }},
+            .uplink_bps = uplink_bps,
             .handshake_timeout = handshake_timeout},
         [this](const ViewerRequest& request) {
           const bool is_join = request.kind == ViewerRequest::Kind::kJoin;
@@ -124,6 +125,17 @@ TEST_F(HttpsServerTest, AnswersPipelinedRangesThroughPartialWrites) {
     offset += get_size(index);
   }
   EXPECT_THAT(responses.substr(offset), EndsWith("\r\n\r\nsecure"));
+}
+
+TEST_F(HttpsServerTest, SendsPacedSegmentIntactOverTlsAndFromFile) {
+  start_server(10s, 50'000'000);
+  EXPECT_TRUE(connect_client()
+                  ->exchange_bytes(format_request("Connection: close\r\n"))
+                  .ends_with(*segment_));
+  TcpClient client(server_->get_port());
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_TRUE(client.fetch_target("/live/a/720p/5.seg").body == *segment_) << index;
+  }
 }
 
 TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {

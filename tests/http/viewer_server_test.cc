@@ -254,6 +254,18 @@ TEST_F(ViewerServerTest, ServesOthersWhileSlowClientReceivesLargeBody) {
   EXPECT_TRUE(slow_client.read_response().body == *body);
 }
 
+TEST_F(ViewerServerTest, AnswersPlaylistWhileSegmentWaitsForTheUplink) {
+  const std::uint16_t port = start_server({.uplink_bps = 100'000});
+  TcpClient waiting_client(port);
+  waiting_client.send_request("GET", kHeldSegment);
+  answer_held_request({.status = 200, .body = create_large_body()});
+  EXPECT_TRUE(test::wait_until([&] { return get_server().get_statistics().queue_delay > 0s; }));
+  EXPECT_EQ(TcpClient(port).fetch_target(kPlaylist).status, 200);
+  EXPECT_EQ(waiting_client.read_response_header().status, 200);
+  waiting_client.reset_connection();
+  EXPECT_TRUE(test::wait_until([&] { return get_server().get_statistics().queue_delay == 0s; }));
+}
+
 TEST_F(ViewerServerTest, ClosesStalledClientAndReleasesBody) {
   TcpClient client(start_server({.write_timeout = 50ms}));
   const auto body = create_large_body();
