@@ -19,9 +19,11 @@ constexpr double kSheddableUtilization = 1.25;
 constexpr double kStartupFactor = 2;
 // Time constant of a reservation: about the delay until a new viewer shows in the meter.
 constexpr Duration kReservationLifetime = 2500ms;
-// Pacing keeps the meter below 100%, so only the queue shows more demand. A live edge whose viewers
-// need all of the paced rate queues for one segment duration; a failover adds about 1 s, once.
-constexpr Duration kSaturatedQueueDelay = 3s;
+// Pacing keeps the meter below 100%, so only the queue shows more demand: by its length, or by
+// never draining. Viewers that refill their buffers after a cabinet loss stay below both limits.
+constexpr Duration kSaturatedQueueDelay = 4s;
+constexpr Duration kSaturatedBusyDuration = 8s;
+constexpr Duration kDrainedQueueDelay = 250ms;
 // Recent refused joins that would take a fifth of the uplink count as a full uplink.
 constexpr double kRefusalWeight = 5;
 constexpr double kShedRewindShare = 0.03;
@@ -33,7 +35,12 @@ void Admission::handle_resource_sample(const ResourceSample& sample) {
   viewer_connection_count_ = sample.viewer_connection_count;
   meter_.add_sample(context_.get_time(), sample.viewer_bytes_total + sample.peer_bytes_total);
   const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
-  if (sample.viewer_queue_delay >= kSaturatedQueueDelay) saturation_time_ = context_.get_time();
+  const MonotonicTime now = context_.get_time();
+  if (sample.viewer_queue_delay < kDrainedQueueDelay) drained_time_ = now;
+  if (sample.viewer_queue_delay >= kSaturatedQueueDelay ||
+      now - drained_time_ >= kSaturatedBusyDuration) {
+    saturation_time_ = now;
+  }
   decay_rates();
   const double utilization = estimate_demand();
   shedder_.update(context_.get_time(), utilization, max_withdrawn_count_);

@@ -46,7 +46,8 @@ class Admission {
   // Weighted share of the uplink of the joins refused at BOUND_CAPACITY. Decays likewise.
   double refused_utilization_ = 0;
   MonotonicTime decay_time_ = kDistantPast;
-  MonotonicTime saturation_time_ = kDistantPast;  // When responses last waited too long.
+  MonotonicTime drained_time_ = context_.get_time();  // When responses last had almost no queue.
+  MonotonicTime saturation_time_ = kDistantPast;      // When responses last waited too long.
   MonotonicTime next_rewind_time_ = kDistantPast;
 };
 

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxHeldCount = 65536;
 constexpr Duration kBlockingTimeout = 3 * kTargetDuration;
 constexpr Duration kSegmentTimeout = 4s;
+// A polling player that gets an empty playlist waits a whole target duration for the next one.
+constexpr Duration kFirstSegmentTimeout = 400ms;
 constexpr std::string_view kUnconfirmedReason = "no quorum of replicas confirmed the live edge";
 // No live edge reaches this generation, so a request for it ends in 404 after a barrier.
 constexpr std::uint32_t kUnknownGeneration = std::numeric_limits<std::uint32_t>::max();
@@ -191,6 +193,10 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   if (request.sequence && *request.sequence >= next_sequence) {
     return check_timeout(held, kBlockingTimeout, "no such segment within 3 target durations");
+  }
+  if (live_edge->window().empty() &&
+      context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
+    return std::nullopt;
   }
   ViewerResponse response = create_text_response(
       request, format_media_playlist(*live_edge, next_sequence, config.codec()));

@@ -82,6 +82,17 @@ void read_durations(TomlTable& table, Settings& settings) {
   }
 }
 
+// Lowers the defaults that would take most of a small disk or uplink.
+void scale_defaults(std::uint64_t storage_limit_bytes, Settings& settings) {
+  const auto lower_value = [](std::uint64_t& byte_count, std::uint64_t limit) {
+    byte_count = std::min(byte_count, std::max<std::uint64_t>(limit, 1 << 20));
+  };
+  lower_value(settings.repair_bytes_per_second, settings.self.uplink_bps() / 8 / 4);
+  if (storage_limit_bytes == 0) return;
+  lower_value(settings.disk_reserve_bytes, storage_limit_bytes / 8);
+  lower_value(settings.wal_file_bytes, storage_limit_bytes / 16);
+}
+
 }  // namespace
 
 NodeConfig read_node_config(TomlTable table) {
@@ -91,6 +102,8 @@ NodeConfig read_node_config(TomlTable table) {
   read_node_info(table, settings.self);
   settings.controllers = read_controllers(table);
   read_durations(table, settings);
+  config.storage_limit_bytes = read_mebibytes(table, "storage_limit_mib", 0, 0);
+  scale_defaults(config.storage_limit_bytes, settings);
   settings.cache_bytes = read_mebibytes(table, "cache_mib", settings.cache_bytes, 1);
   settings.wal_file_bytes = read_mebibytes(table, "wal_file_mib", settings.wal_file_bytes, 1);
   settings.disk_reserve_bytes =
@@ -103,7 +116,6 @@ NodeConfig read_node_config(TomlTable table) {
       table.get_integer("http_threads", std::min(core_count, kMaxThreadCount), 1, kMaxThreadCount));
   config.https_paths = read_https_paths(table);
   config.congestion_control = table.get_string("congestion_control", "");
-  config.storage_limit_bytes = read_mebibytes(table, "storage_limit_mib", 0, 0);
   if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
     config.encoder_cost_mode = codec::CostMode::kTimer;
   }

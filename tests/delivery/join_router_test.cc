@@ -143,18 +143,25 @@ TEST_F(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
   set_utilization(0.69);
   network.run_for(10s);
   set_utilization(1);
-  network.queue_delay = 2500ms;
+  network.queue_delay = 3500ms;
   network.run_for(3s);
   EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/source/"));
   for (const Sequence sequence : {0, 1})
     EXPECT_EQ(network.get_segment(kEdge, sequence).status, 200);
 }
 
+TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+  network.queue_delay = 1s;
+  network.run_for(10s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+}
+
 TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
   const std::string playlist = *network.join_channel(kEdge).body;
   const std::size_t token_index = playlist.rfind('?') + 1;
   const std::string token = playlist.substr(token_index, playlist.size() - token_index - 1);
-  network.queue_delay = 3s;
+  network.queue_delay = 4s;
   network.run_for(1s);
   for (const std::string& query : {std::string(), token + "0", "x" + token}) {
     network.query = query;

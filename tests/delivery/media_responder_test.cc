@@ -61,6 +61,16 @@ TEST_F(MediaResponderTest, LimitsBlockingReloadInTimeAndDistance) {
   EXPECT_GE(response.latency, 6s);
 }
 
+TEST_F(MediaResponderTest, HoldsAnEmptyPlaylistBrieflyForTheFirstSegment) {
+  const TimedResponse empty_response = network.get_playlist(kEdge);
+  EXPECT_EQ(empty_response.status, 200);
+  EXPECT_LT(empty_response.latency, 1s);
+  const RequestId request_id = network.start_request(kEdge, ViewerRequest::Kind::kPlaylist);
+  network.run_for(200ms);
+  network.save_segments();
+  EXPECT_EQ(network.wait_for_response(request_id).next_sequence, 1U);
+}
+
 TEST_F(MediaResponderTest, Answers410ForExpiredSegment) {
   network.save_segments(20);
   for (const NodeId& node_id : network.config.membership().replicas()) {

@@ -65,6 +65,7 @@ TEST(ReadBarrierTest, RequiresBothMajoritiesInJointPhase) {
 
 TEST(ReadBarrierTest, SharesBarriersAmongConcurrentRequests) {
   TestNetwork network(4, 3);
+  network.save_segments();
   int barrier_count = 0;
   network.filter = [&](const NodeId& source, const SendMessage& send) {
     if (source == "c3-n2" && send.destination == "c3-n0") {

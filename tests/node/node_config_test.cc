@@ -43,6 +43,13 @@ TEST(NodeConfigTest, FlagsOverrideTheFile) {
   EXPECT_EQ(config.process.data_directory, "other");
 }
 
+TEST(NodeConfigTest, DefaultsShrinkWithASmallDiskAndUplink) {
+  const NodeConfig config = parse_config("storage_limit_mib = 64\nuplink_mbps = 100");
+  EXPECT_EQ(config.settings.disk_reserve_bytes, 8 << 20);
+  EXPECT_EQ(config.settings.wal_file_bytes, 4 << 20);
+  EXPECT_EQ(config.settings.repair_bytes_per_second, 2 << 20);
+}
+
 TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
   for (const auto& [line, expected] :
        {std::pair{"http_port = 70000", ": http_port is 70000, expected an integer from 1 to 65535"},
@@ -53,7 +60,7 @@ TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
         {"host = '0.0.0.0'", ": advertise_host is missing, expected the address"},
         {"host = 'edge-7'", ": host is 'edge-7', expected an IP address"},
         {"log_level = 'all'", ": log_level is 'all', expected one of \"info\""},
-        {"storage_limit_mib = 10", ": storage_limit_mib is 10, expected 0, or more than"},
+        {"storage_limit_mib = 1", ": storage_limit_mib is 1, expected 0, or more than"},
         {"htp_port = 1", ": unknown key htp_port, expected one of"},
         {"slot = ", ":6:"}}) {
     EXPECT_THAT(test::get_error_text([text = line] { return parse_config(text); }),

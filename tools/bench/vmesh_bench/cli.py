@@ -26,7 +26,7 @@ def create_parser() -> argparse.ArgumentParser:
     run = commands.add_parser("run", help="run a scenario, and write its history and report")
     run.add_argument("scenario", type=Path)
     run.add_argument("--out", type=Path, required=True, help="output directory")
-    run.add_argument("--fifo-uplinks", action="store_true", help="capped uplinks ignore the DSCP")
+    run.add_argument("--dscp-uplinks", action="store_true", help="capped uplinks honor the DSCP")
     hosts = run.add_argument_group("platform multi_host")
     hosts.add_argument("--cluster", type=Path, help="cluster.json of the existing cluster")
     hosts.add_argument("--shard-index", type=int, default=0, help="this generator host's number")
@@ -77,7 +77,7 @@ def create_run_options(arguments: argparse.Namespace, scenario: Json) -> RunOpti
         arguments.cluster,
         shard,
         arguments.start_time,
-        arguments.fifo_uplinks,
+        not arguments.dscp_uplinks,
     )
 
 

@@ -30,7 +30,7 @@ def create_node_options(scenario: Json, recorder: Recorder) -> Json:
     options = {
         "log_level": "debug",
         "cores": float(topology["node_cores"] or machine_cores),
-        "uplink_mbps": round(topology["node_uplink_mbps"] or UNLIMITED_UPLINK_MBPS) or 1,
+        "uplink_mbps": max(topology["node_uplink_mbps"] or UNLIMITED_UPLINK_MBPS, 0.1),
     }
     if topology["node_storage_mib"]:
         options["storage_limit_mib"] = topology["node_storage_mib"]

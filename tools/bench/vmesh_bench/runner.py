@@ -39,7 +39,7 @@ class RunOptions:
     manifest_path: Path | None = None  # multi_host only, as are the next two.
     shard: Shard = Shard()
     start_unix_s: float | None = None
-    has_fifo_uplinks: bool = False  # single_machine only.
+    has_fifo_uplinks: bool = True  # single_machine only.
 
 
 def describe_hardware() -> Json:
