@@ -10,8 +10,9 @@ namespace {
 
 constexpr int kMaxStepsPerTurn = 16;
 constexpr Duration kDrainTimeout = 2s;
-// Playlists, errors and segments up to this size, such as initialization segments, never wait.
+// Bodies up to these sizes never wait: initialization segments, and playlists and errors.
 constexpr std::size_t kMaxUnpacedSegmentSize = 2048;
+constexpr std::size_t kMaxUnpacedTextSize = 16384;
 
 // Unlike clear(), also frees the memory of an emptied buffer.
 void assign_buffer(std::string& buffer, std::string_view content) {
@@ -151,7 +152,8 @@ bool Connection::start_response() {
   if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
     body_file_ = context_.shared->body_files.locate_body(response_->body, context_.now);
   }
-  is_paced_ = response_->accepts_ranges && unsent_body_.size() > kMaxUnpacedSegmentSize;
+  is_paced_ = unsent_body_.size() >
+              (response_->accepts_ranges ? kMaxUnpacedSegmentSize : kMaxUnpacedTextSize);
   state_ = State::kWriting;
   deadline_ = context_.now + context_.options.write_timeout;
   return write_response(header);
