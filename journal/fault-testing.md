@@ -19,7 +19,9 @@ over a second. Later runs kept their data on tmpfs, so they say nothing about re
 | A dip to 69% in a deep overload restored three renditions at once | The logs of `uplink_overload` | A withdrawal that left the uplink full counts as a factor of 2 |
 | Admission counted joins at the lowest bitrate, 12 s before they could be at it | `uplink_overload` | Count twice the offered bitrate, up to 125% |
 
-## Uplinks: improved, and still failing
+## Uplinks before pacing
+
+[egress-pacing.md](egress-pacing.md) resolves what this section leaves open, and the startup times below.
 
 Blocked viewers fetch together, and the node writes every response at once. The uplink's queue then holds up to a
 whole segment period. The rows are cumulative, one run each, with a player timeout of 1 s.
@@ -33,7 +35,7 @@ whole segment period. The rows are cumulative, one run each, with a player timeo
 | Joins count twice, up to 125% | 3 violations; 0.1% refused | Not run |
 
 The DSCP row changes the test's environment as well as the product. The kernel's default queue honors the mark, and
-this kernel has no `fq_codel` to compare with. `--fifo-uplinks` keeps the old environment.
+this kernel has no `fq_codel` to compare with. The single queue has since become the default again.
 
 With a player timeout of 3 s, the last version has 969 violations in the overload, mostly joins answered after over 2 s,
 and 11% rebuffering. (A timeout of 1 s hides those joins from P10.) Giving small packets priority, to imitate fair

@@ -17,6 +17,8 @@ one node spread over all 12 nodes, and none admits more than its uplink carries 
 On real processes, refusing by the lowest bitrate admitted far more than shedding could absorb in time, and one
 reservation replaced the two ([fault-testing.md](fault-testing.md)).
 
+Later changes, with pacing and the token for admitted viewers, are in [egress-pacing.md](egress-pacing.md).
+
 ## Measuring egress
 
 Blocked viewers all fetch at the same instant, so a 250 ms sample reads 8 times the mean or zero. The

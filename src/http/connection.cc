@@ -181,7 +181,8 @@ bool Connection::write_response(std::string_view header) {
 std::string_view Connection::select_body_part() {
   if (!is_paced_ || unsent_body_.empty()) return unsent_body_;
   if (granted_size_ == 0) {
-    granted_size_ = context_.scheduler.request_bytes(id_, response_->body->data(), context_.now);
+    granted_size_ = context_.scheduler.request_bytes(
+        id_, {response_->body->data(), !has_sent_segment_}, context_.now);
   }
   return unsent_body_.substr(0, granted_size_);
 }
@@ -200,6 +201,7 @@ void Connection::leave_scheduler() {
 }
 
 void Connection::finish_response() {
+  has_sent_segment_ = has_sent_segment_ || (is_paced_ && response_->accepts_ranges);
   response_.reset();
   body_file_ = {};
   if (request_options_.keep_alive) {

@@ -14,8 +14,9 @@ std::size_t EgressScheduler::request_bytes(WaiterId waiter_id, FlowKey flow_key,
                                            MonotonicTime now) {
   if (positions_.empty() && acquire_credit(now)) return quantum_size_;
   if (positions_.contains(waiter_id)) return 0;
-  const auto [entry, is_new_flow] = flows_by_key_.try_emplace(flow_key);
-  if (is_new_flow) entry->second = flows_.insert(flows_.end(), {flow_key});
+  FlowQueue& queue = get_queue(flow_key.is_urgent);
+  const auto [entry, is_new_flow] = queue.flows_by_body.try_emplace(flow_key.body);
+  if (is_new_flow) entry->second = queue.flows.insert(queue.flows.end(), {flow_key});
   std::list<WaiterId>& waiter_ids = entry->second->waiter_ids;
   positions_[waiter_id] = {entry->second, waiter_ids.insert(waiter_ids.end(), waiter_id),
                            arrivals_.insert(arrivals_.end(), {waiter_id, now}),
@@ -32,8 +33,9 @@ void EgressScheduler::remove_waiter(WaiterId waiter_id) {
   grants_.erase(positions.in_grants);
   positions.flow->waiter_ids.erase(positions.in_flow);
   if (!positions.flow->waiter_ids.empty()) return;
-  flows_by_key_.erase(positions.flow->key);
-  flows_.erase(positions.flow);
+  FlowQueue& queue = get_queue(positions.flow->key.is_urgent);
+  queue.flows_by_body.erase(positions.flow->key.body);
+  queue.flows.erase(positions.flow);
 }
 
 std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime now) {
@@ -42,8 +44,10 @@ std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime 
     return create_grant(grants_.front().id, kProgressSize, now);
   }
   if (!acquire_credit(now)) return std::nullopt;
-  flows_.splice(flows_.end(), flows_, flows_.begin());
-  return create_grant(flows_.back().waiter_ids.front(), quantum_size_, now);
+  if (!get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
+  std::list<Flow>& flows = get_queue(was_turn_urgent_).flows;
+  flows.splice(flows.end(), flows, flows.begin());
+  return create_grant(flows.back().waiter_ids.front(), quantum_size_, now);
 }
 
 void EgressScheduler::charge_write(std::size_t size, MonotonicTime now) {

@@ -17,11 +17,14 @@ namespace vmesh::http {
 //
 // Connections that send the same segment form a flow, and are served in order of arrival. Flows
 // take turns, so the many viewers of one live edge delay neither another channel nor a viewer that
-// is behind, and so has less buffer. Every waiter also gets a few bytes per kProgressInterval, so
-// that its player does not time out.
+// is behind, and so has less buffer. Urgent flows get every second turn. Every waiter also gets a
+// few bytes per kProgressInterval, so that its player does not time out.
 class EgressScheduler {
  public:
-  using FlowKey = const void*;
+  struct FlowKey {
+    const void* body = nullptr;
+    bool is_urgent = false;  // The viewer probably has nothing to play.
+  };
   struct Grant {
     WaiterId waiter_id = 0;
     std::size_t size = 0;
@@ -50,8 +53,12 @@ class EgressScheduler {
 
  private:
   struct Flow {
-    FlowKey key = nullptr;
+    FlowKey key;
     std::list<WaiterId> waiter_ids;
+  };
+  struct FlowQueue {
+    std::list<Flow> flows;  // In order of their turns.
+    std::unordered_map<const void*, std::list<Flow>::iterator> flows_by_body;
   };
   struct TimedWaiter {
     WaiterId id = 0;
@@ -64,6 +71,9 @@ class EgressScheduler {
     std::list<TimedWaiter>::iterator in_grants;
   };
 
+  [[nodiscard]] FlowQueue& get_queue(bool is_urgent) {
+    return is_urgent ? urgent_queue_ : normal_queue_;
+  }
   [[nodiscard]] bool acquire_credit(MonotonicTime now);
   [[nodiscard]] Grant create_grant(WaiterId waiter_id, std::size_t size, MonotonicTime now);
 
@@ -71,10 +81,11 @@ class EgressScheduler {
   const std::size_t quantum_size_;
   std::int64_t credit_size_ = 0;  // Reserved and unsent bytes. Negative after a larger write.
   MonotonicTime credit_time_ = kDistantPast;  // When the reservation starts.
-  std::list<Flow> flows_;                     // In order of their turns.
-  std::list<TimedWaiter> arrivals_;           // Oldest first.
-  std::list<TimedWaiter> grants_;             // Each waiter's last grant or arrival, oldest first.
-  std::unordered_map<FlowKey, std::list<Flow>::iterator> flows_by_key_;
+  FlowQueue urgent_queue_;
+  FlowQueue normal_queue_;
+  bool was_turn_urgent_ = false;
+  std::list<TimedWaiter> arrivals_;  // Oldest first.
+  std::list<TimedWaiter> grants_;    // Each waiter's last grant or arrival, oldest first.
   std::unordered_map<WaiterId, Positions> positions_;
 };
 

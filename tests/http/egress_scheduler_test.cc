@@ -19,11 +19,12 @@ class TestWorker {
  public:
   explicit TestWorker(UplinkPacer& pacer) : scheduler(pacer) {}
 
-  void start_response(WaiterId waiter_id, const int& segment, MonotonicTime now) {
+  void start_response(WaiterId waiter_id, const int& segment, MonotonicTime now,
+                      bool is_urgent = false) {
     unsent_sizes[waiter_id] = kSegmentSize;
     progress_times_[waiter_id] = now;
     while (unsent_sizes.contains(waiter_id)) {
-      const std::size_t size = scheduler.request_bytes(waiter_id, &segment, now);
+      const std::size_t size = scheduler.request_bytes(waiter_id, {&segment, is_urgent}, now);
       if (size == 0) break;
       send_bytes(waiter_id, size, now);
     }
@@ -118,6 +119,14 @@ TEST_F(EgressSchedulerTest, SendsAnotherSegmentAheadOfAHotOne) {
   worker.start_response(500, kColdSegment, now);
   run_for(30ms);
   EXPECT_FALSE(worker.unsent_sizes.contains(500));
+}
+
+TEST_F(EgressSchedulerTest, GivesUrgentViewersOfTheSameSegmentHalfOfTheRate) {
+  start_hot_responses(worker, 500);
+  for (WaiterId id = 500; id < 1000; ++id) worker.start_response(id, kHotSegment, now, true);
+  run_for(1s);
+  for (const WaiterId id : {40, 540}) EXPECT_FALSE(worker.unsent_sizes.contains(id)) << id;
+  for (const WaiterId id : {55, 555}) EXPECT_TRUE(worker.unsent_sizes.contains(id)) << id;
 }
 
 TEST_F(EgressSchedulerTest, GivesEveryWaiterProgressWithinTheInterval) {
