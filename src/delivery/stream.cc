@@ -40,6 +40,7 @@ Stream::Stream(Context& context, SegmentCache& cache, LogId log_id, const Route&
       fetcher_(context, upstream_),
       subscribers_(context, log_id) {
   set_route(route);
+  context_.report({.severity = Severity::kDebug, .name = "stream_opened", .log_id = log_id_});
 }
 
 void Stream::set_route(const Route& route) {
@@ -50,6 +51,7 @@ void Stream::set_route(const Route& route) {
 void Stream::close() {
   upstream_.set_route({});
   cache_.remove_log(log_id_);
+  context_.report({.severity = Severity::kDebug, .name = "stream_closed", .log_id = log_id_});
 }
 
 void Stream::demand_notices() {
@@ -214,6 +216,13 @@ bool Stream::accept_segment(const NodeId& source, pb::Segment segment) {
       compute_digest(segment.body()) != info.digest()) {
     report_rejection("digest_mismatch", source, info.epoch(), key.sequence);
     return false;
+  }
+  const pb::NodeInfo* sender = context_.get_directory().find_node(source);
+  if (sender != nullptr && sender->cabinet() != context_.get_settings().self.cabinet()) {
+    context_.report({.severity = Severity::kDebug,
+                     .name = "segment_crossed_uplink",
+                     .log_id = log_id_,
+                     .sequence = key.sequence});
   }
   const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
   cache_.insert_segment(key, pointer, context_.get_time());

@@ -74,6 +74,7 @@ TEST(RelayTreeTest, CoalescesConcurrentMissesOfOneCabinet) {
     EXPECT_EQ(*network.wait_for_response(request_id).body, "body 3");
   }
   EXPECT_EQ(network.inbound_segment_counts["c3"], 1);
+  EXPECT_EQ(network.event_counts["segment_crossed_uplink"], 1);
   EXPECT_EQ(network.received_segment_counts["c3-n2"], 1);
 }
 
@@ -162,6 +163,8 @@ TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
   network.save_segments();
   network.run_for(2s);
   EXPECT_EQ(network.message_count, 0);
+  EXPECT_GE(network.event_counts["stream_opened"], 36);
+  EXPECT_EQ(network.event_counts["stream_closed"], network.event_counts["stream_opened"]);
   for (const NodeId& node_id : network.get_node_ids()) {
     EXPECT_EQ(network.get_node(node_id).service.get_cache_size_bytes(), 0U);
     EXPECT_FALSE(network.get_node(node_id).service.is_busy());

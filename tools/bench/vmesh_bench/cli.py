@@ -7,6 +7,7 @@ from pathlib import Path
 
 from .commands import run_command
 from .common import BenchError, Json
+from .history import load_history
 from .plan import Shard
 from .report import format_summary, write_report
 from .runner import Runner, RunOptions, print_progress
@@ -87,6 +88,15 @@ def check_directories(directories: list[Path]) -> int:
     return 0 if report["passed"] else 1
 
 
+def report_shard(directory: Path) -> int:
+    """One shard lacks the probes of the others' channels, so it cannot be checked alone."""
+    reasons = [item["reason"] for item in load_history([directory])["invalid"]]
+    for reason in reasons:
+        print(f"invalid: {reason}")
+    print_progress(f"recorded {directory}; pass every shard's to `vmesh-bench check`")
+    return 1 if reasons else 0
+
+
 def run_scenario(arguments: argparse.Namespace) -> int:
     scenario = load_scenario(arguments.scenario)
     options = create_run_options(arguments, scenario)
@@ -95,6 +105,8 @@ def run_scenario(arguments: argparse.Namespace) -> int:
     for name in ("report.json", "timeline.png", "onsets.json"):
         (options.output_directory / name).unlink(missing_ok=True)
     Runner(scenario, options).run()
+    if options.shard.count > 1:
+        return report_shard(options.output_directory)
     print_progress(f"checking the history in {options.output_directory}")
     return check_directories([options.output_directory])
 

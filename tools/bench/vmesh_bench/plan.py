@@ -21,6 +21,8 @@ CLIENT_ADDRESSES = "127.200.0.0/14"
 
 # Low enough that a process stays punctual when a segment wakes all its viewers at once.
 MAX_VIEWERS_PER_PROCESS = 9000
+# A generator host runs no node, so it spreads a smaller load over its cores too.
+MIN_VIEWERS_PER_PROCESS = 1000
 MAX_VIEWER_BPS_PER_PROCESS = 500e6
 MAX_CHANNELS_PER_PROCESS = 25
 MAX_CHANNEL_BPS_PER_PROCESS = 200e6
@@ -150,8 +152,10 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
         for item in audiences
     )
     useful_count = (os.cpu_count() or 1) * shard.count
-    throughput_load = min(useful_count, total_bps / MAX_VIEWER_BPS_PER_PROCESS)
-    load: float = max(viewer_count / max_viewer_count, throughput_load)
+    preferred_count = total_bps / MAX_VIEWER_BPS_PER_PROCESS
+    if scenario["platform"] == "multi_host":
+        preferred_count = max(preferred_count, viewer_count / MIN_VIEWERS_PER_PROCESS)
+    load: float = max(viewer_count / max_viewer_count, min(useful_count, preferred_count))
     return math.ceil(load / shard.count)
 
 
