@@ -45,12 +45,13 @@ const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
   return nullptr;
 }
 
-const pb::NodeInfo* draw_remote_node(Context& context, const std::string& excluded_cabinet) {
+const pb::NodeInfo* draw_remote_node(Context& context, const std::string& excluded_cabinet,
+                                     const std::string& second_excluded_cabinet) {
   const Directory::CabinetMap& cabinets = context.get_directory().get_cabinets();
   if (cabinets.empty()) return nullptr;
   auto entry = draw_cabinet(context, cabinets, excluded_cabinet);
   for (std::size_t count = 0; count < cabinets.size(); ++count) {
-    if (entry->first != excluded_cabinet) {
+    if (entry->first != excluded_cabinet && entry->first != second_excluded_cabinet) {
       if (const pb::NodeInfo* node = draw_node(context, entry->first)) return node;
     }
     if (++entry == cabinets.end()) entry = cabinets.begin();

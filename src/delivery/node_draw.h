@@ -11,6 +11,7 @@ namespace vmesh::delivery {
 
 [[nodiscard]] const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet);
 [[nodiscard]] const pb::NodeInfo* draw_remote_node(Context& context,
-                                                   const std::string& excluded_cabinet);
+                                                   const std::string& excluded_cabinet,
+                                                   const std::string& second_excluded_cabinet = {});
 
 }  // namespace vmesh::delivery

@@ -21,6 +21,7 @@ constexpr std::size_t kPathwayCount = 2;  // The viewer's node, and its backup.
 struct SteeringQuery {
   std::vector<NodeId> listed;
   NodeId current;
+  NodeId previous;  // The first pathway of the viewer's last manifest.
 };
 
 std::vector<std::string> split_text(std::string_view text, const char* separator) {
@@ -35,8 +36,10 @@ SteeringQuery parse_query(std::string_view text) {
     // Some players quote the pathway.
     if (parameter.starts_with("_HLS_pathway=")) query.current = boost::erase_all_copy(value, "%22");
     if (parameter.starts_with("listed=")) query.listed = split_text(value, ".");
+    if (parameter.starts_with("previous=")) query.previous = value;
   }
-  if (query.current.empty() && !query.listed.empty()) query.current = query.listed.front();
+  if (query.previous.empty() && !query.listed.empty()) query.previous = query.listed.front();
+  if (query.current.empty()) query.current = query.previous;
   return query;
 }
 
@@ -69,8 +72,13 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
   };
   add_node(context.get_directory().find_node(query.current));
   add_node(context.get_directory().find_node(self.id()));
+  // The viewer notices that its node has failed before the controllers suppress it.
+  const pb::NodeInfo* previous = context.get_directory().find_node(query.previous);
   for (std::size_t count = nodes.size(); count < kPathwayCount; ++count) {
-    add_node(draw_remote_node(context, nodes.empty() ? self.cabinet() : nodes.front()->cabinet()));
+    const std::string& cabinet = nodes.empty() ? self.cabinet() : nodes.front()->cabinet();
+    const pb::NodeInfo* node =
+        draw_remote_node(context, cabinet, previous != nullptr ? previous->cabinet() : "");
+    add_node(node != nullptr ? node : draw_remote_node(context, cabinet));
   }
   return nodes;
 }
@@ -98,7 +106,8 @@ ViewerResponse create_steering_response(Context& context, const ViewerRequest& r
   std::vector<NodeId> priority;
   for (const pb::NodeInfo* node : select_nodes(context, request, query)) {
     priority.push_back(node->id());
-    manifest["RELOAD-URI"] = format_steering_url(*node, request, query.listed);
+    manifest["RELOAD-URI"] =
+        format_steering_url(*node, request, query.listed) + "&previous=" + priority.front();
     if (contains_id(query.listed, node->id())) continue;
     manifest["PATHWAY-CLONES"].push_back({{"BASE-ID", query.listed.back()},
                                           {"ID", node->id()},

@@ -44,7 +44,8 @@ TEST_F(SteeringTest, KeepsViewerOnHealthyNode) {
   const Json expected = {
       {"VERSION", 1},
       {"TTL", 5},
-      {"RELOAD-URI", "http://c1-n0:8080/live/final/steering.json?listed=c0-n0.c1-n0"},
+      {"RELOAD-URI",
+       "http://c1-n0:8080/live/final/steering.json?listed=c0-n0.c1-n0&previous=c0-n0"},
       {"PATHWAY-PRIORITY", {"c0-n0", "c1-n0"}}};
   EXPECT_EQ(get_manifest("c0-n0"), expected);
   EXPECT_EQ(get_manifest("%22c0-n0%22&_HLS_throughput=5"), expected);
@@ -60,10 +61,14 @@ TEST_F(SteeringTest, MovesViewerOfSuppressedNodeAndClonesNewBackup) {
   EXPECT_THAT(manifest["RELOAD-URI"], StartsWith("http://c2-n0:8080/"));
 }
 
-TEST_F(SteeringTest, NeverMovesViewerBackToRecoveredNode) {
-  const Json manifest = get_manifest("c1-n0");
-  EXPECT_EQ(manifest["PATHWAY-PRIORITY"][0], "c1-n0");
-  EXPECT_THAT(manifest["RELOAD-URI"], testing::Not(StartsWith("http://c1-n0")));
+TEST_F(SteeringTest, AvoidsCabinetThatViewerLeftUnlessItIsTheOnlyBackup) {
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_THAT(get_manifest("c1-n0")["PATHWAY-PRIORITY"], ElementsAre("c1-n0", "c2-n0", "c0-n0"));
+    EXPECT_THAT(get_manifest("c1-n0&previous=c2-n0")["PATHWAY-PRIORITY"],
+                ElementsAre("c1-n0", "c0-n0"));
+  }
+  suppress_node("c2-n0");
+  EXPECT_THAT(get_manifest("c1-n0")["RELOAD-URI"], StartsWith("http://c0-n0:8080/"));
 }
 
 TEST_F(SteeringTest, SuppressedServerHandsOverToAnotherCabinet) {
