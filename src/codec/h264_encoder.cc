@@ -33,6 +33,14 @@ void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
   table.add_durations(duration);
 }
 
+// hls.js continues at the first decoding time after a discontinuity, so the reorder delay of
+// B-frames would become a hole in its buffer.
+void remove_reorder_delay(pb::VideoPacket& packet) {
+  if (packet.composition_offset() <= 0) return;
+  packet.set_dts(packet.dts() + packet.composition_offset());
+  packet.set_composition_offset(0);
+}
+
 class H264Encoder final : public Encoder {
  public:
   explicit H264Encoder(const EncoderParameters& parameters) : parameters_(parameters) {
@@ -49,9 +57,12 @@ class H264Encoder final : public Encoder {
     if (job.frame && !frame.ParseFromString(job.frame->payload)) {
       throw Error("bad_frame", "frame_index={} is not a MediaFrame", job.frame->frame_index);
     }
+    const bool is_discontinuity =
+        job.frame && job.frame->discontinuity_sequence != state_.discontinuity_sequence();
     if (job.frame && !job.replay) begin_frame(job, frame, output);
     if (frame.has_video()) frame.mutable_video()->set_dts(job.media.frame_time());
     if (is_source()) {
+      if (frame.has_video() && is_discontinuity) remove_reorder_delay(*frame.mutable_video());
       if (frame.has_video()) add_video(frame.video(), output);
     } else if (frame.has_video() || state_.transcode().segment_frame_count() > 0 ||
                !state_.transcode().pending_times().empty()) {
@@ -88,8 +99,10 @@ class H264Encoder final : public Encoder {
   void add_video(const pb::VideoPacket& packet, EncoderOutput& output) {
     pb::SampleTable& table = *state_.mutable_video();
     if (packet.keyframe()) table.add_keyframe_indexes(table.sizes_size());
-    table.add_composition_offsets(packet.composition_offset());
     add_sample(table, packet.dts(), packet.data().size(), 0);
+    // add_sample raises a decoding time that does not exceed the previous one.
+    table.add_composition_offsets(
+        static_cast<std::int32_t>(packet.dts() + packet.composition_offset() - table.last_time()));
     output.payload += packet.data();
   }
 

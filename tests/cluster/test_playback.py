@@ -1,6 +1,7 @@
 """The player page in Chromium."""
 
 import itertools
+from urllib.parse import urlsplit
 
 import pytest
 from selenium.webdriver.support.select import Select
@@ -12,10 +13,13 @@ from support.video import (
     check_content,
     create_frames,
     create_video_channel,
+    decode_indexes,
     fetch_body,
     fetch_playlist,
     generate_clip,
+    run_program,
 )
+from support.viewer import get_live_url
 from support.waiting import wait_until
 
 FPS = 15
@@ -74,6 +78,13 @@ def wait_for_segment(browser, sequence):
     wait_until(has_started, f"playback of segment {sequence}")
 
 
+def list_steering_hosts(browser):
+    urls = browser.driver.execute_script(
+        "return performance.getEntriesByType('resource').map((entry) => entry.name)"
+    )
+    return {urlsplit(url).hostname for url in urls if "/steering.json" in url}
+
+
 def check_continuous_playback(browser):
     assert browser.get_texts("#status, #stalls") == ["Live", "0"]
     played_range_count = browser.driver.execute_script(
@@ -107,6 +118,8 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
         wait_for_segment(browser, publisher.get_segment_count() + 2)
         check_continuous_playback(browser)
         assert browser.get_texts("#node") != [lost_id]
+        if lost_role == "delivery":
+            wait_until(lambda: len(list_steering_hosts(browser)) > 1, "a new steering server")
         publisher.stop_event.set()
         publisher.join()
         for name, (first,) in segments.items():
@@ -115,6 +128,39 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
                 fetch_body(ingest, f"final/{name}/playlist.m3u8?_HLS_msn={sequence}")
                 bodies.append(fetch_body(ingest, f"final/{name}/{sequence}.m4s"))
             check_content(clip, [first._replace(body=b"".join(bodies))], publisher.sent_count)
+
+
+def test_player_and_ffmpeg_cross_a_discontinuity_of_a_source_with_b_frames(
+    browser, cluster, tmp_path
+):
+    channel = create_video_channel(cluster)
+    node = cluster.nodes[0]
+    frames = create_frames(generate_clip(tmp_path / "clip.mp4", 6))
+    Publisher(channel, node, frames, speed=4).run()
+    fetch_playlist(node, "final/source", 2)
+    open_player(browser, node)
+    browser.wait_for_text("#status", "Live")
+    browser.driver.execute_script("document.querySelector('video').pause()")
+    Select(browser.find_element("#quality")).select_by_visible_text("source")
+    browser.wait_for_text("#rendition", "source")
+    Publisher(channel, node, frames, speed=4, session_id=2).run()
+
+    def list_buffered_ends():
+        return browser.driver.execute_script(
+            "const { buffered } = document.querySelector('video');"
+            "return Array.from(buffered, (_, index) => buffered.end(index));"
+        )
+
+    wait_until(lambda: list_buffered_ends()[-1] > 11, "both sessions in the buffer")
+    assert len(list_buffered_ends()) == 1
+
+    fetch_playlist(node, "final/source", 5)
+    copy = run_program(
+        *"ffmpeg -v error -http_persistent 0 -live_start_index 0 -i".split(),
+        get_live_url(node, "final/index.m3u8"),
+        *"-map 0:v:0 -c copy -frames:v 360 -f nut -".split(),
+    )
+    assert decode_indexes(copy) == 2 * list(range(180))
 
 
 def test_player_explains_why_a_channel_does_not_play(browser, cluster, stream):
