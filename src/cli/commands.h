@@ -17,6 +17,7 @@ void add_publish_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_fault_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
+void add_dashboard_command(CLI::App& app);
 void add_demo_command(CLI::App& app);
 
 }  // namespace vmesh::cli

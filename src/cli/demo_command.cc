@@ -12,6 +12,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/video_demo.h"
 #include "client/broadcaster.h"
 #include "client/ladder.h"
 #include "client/viewer.h"
@@ -207,25 +208,34 @@ class Demo {
   std::vector<std::future<void>> clients_;  // Last, so that its threads end first.
 };
 
-void run_demo(const std::string& subnet) {
+struct DemoOptions {
+  std::string subnet = "127.78";
+  bool has_video = false;
+};
+
+void run_demo(const DemoOptions& options) {
   cluster::catch_interrupts();
   const TemporaryCluster temporary;
   fmt::print("Starting 12 nodes in 6 cabinets, with controllers and etcd, in {}\n",
              temporary.get_directory().string());
   cluster::start_cluster(temporary.get_directory(),
-                         [&](cluster::ClusterSpec& spec) { spec.subnet = subnet; });
+                         [&](cluster::ClusterSpec& spec) { spec.subnet = options.subnet; });
+  if (options.has_video) return run_video_demo(temporary.get_directory());
   Demo(temporary.get_directory()).run();
 }
 
 }  // namespace
 
 void add_demo_command(CLI::App& app) {
-  const auto subnet = std::make_shared<std::string>("127.78");
+  const auto options = std::make_shared<DemoOptions>();
   CLI::App& command = *app.add_subcommand(
       "demo", "Publish and verify a channel on a temporary cluster, through a cabinet loss");
-  command.add_option("--subnet", *subnet, "First two octets of the loopback addresses")
+  command.add_option("--subnet", options->subnet, "First two octets of the loopback addresses")
       ->capture_default_str();
-  command.callback([subnet] { run_demo(*subnet); });
+  command.add_flag(
+      "--video", options->has_video,
+      "Publish real video until Ctrl-C, and print the URLs of the player and the dashboard");
+  command.callback([options] { run_demo(*options); });
 }
 
 }  // namespace vmesh::cli

@@ -59,8 +59,12 @@ Json AdminClient::create_channel(const Json& request) const {
 }
 
 Json AdminClient::get_channel(const std::string& name) const {
-  return parse_response(
-      net::send_hedged_request(list_node_addresses(), {.target = "/v1/channels/" + name}));
+  return get_channel(name, list_node_addresses());
+}
+
+Json AdminClient::get_channel(const std::string& name,
+                              const std::vector<net::HttpAddress>& nodes) const {
+  return parse_response(net::send_hedged_request(nodes, {.target = "/v1/channels/" + name}));
 }
 
 Json AdminClient::list_channels() const {
@@ -77,6 +81,11 @@ void AdminClient::recover_channel(const std::string& name) const {
 
 Json AdminClient::get_overview() const {
   return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
+}
+
+Json AdminClient::list_primaries(const net::HttpAddress& controller) const {
+  return parse_response(
+      net::send_request(controller, {.target = "/v1/primaries", .timeout = 800ms}));
 }
 
 std::vector<Process> AdminClient::list_processes() const {

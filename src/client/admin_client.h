@@ -28,12 +28,17 @@ class AdminClient {
   // `request` is the body of POST /v1/channels. Returns {"channel", "stream_key"}.
   [[nodiscard]] Json create_channel(const Json& request) const;
   [[nodiscard]] Json get_channel(const std::string& name) const;
+  // Asks `nodes`, which are admin addresses.
+  [[nodiscard]] Json get_channel(const std::string& name,
+                                 const std::vector<net::HttpAddress>& nodes) const;
   [[nodiscard]] Json list_channels() const;
   void delete_channel(const std::string& name) const;
   void recover_channel(const std::string& name) const;
 
   // Returns the body of GET /v1/cluster.
   [[nodiscard]] Json get_overview() const;
+  // Returns the body of GET /v1/primaries at `controller`, or fails within a second.
+  [[nodiscard]] Json list_primaries(const net::HttpAddress& controller) const;
   // Needs no controller in a local cluster.
   [[nodiscard]] std::vector<cluster::Process> list_processes() const;
   // Returns the nodes in a random order that cycles through the cabinets.

@@ -59,6 +59,7 @@ Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
                {"rtmp_port", info.rtmp_port()},
                {"srt_port", info.srt_port()},
                {"cores", info.cores()},
+               {"uplink_bps", info.uplink_bps()},
                {"suppressed", info.suppressed()},
                {"encoder_cores", summary.encoder_cores()},
                {"primary_count", summary.primary_count()},
@@ -101,6 +102,29 @@ std::string format_cluster(const ClusterState& state) {
                     {"controllers", std::move(controllers)},
                     {"store_available", state.get_mirror().is_fresh()},
                     {"store_revision", state.get_mirror().get_revision()}});
+}
+
+std::string format_primaries(const ClusterState& state, MonotonicTime now) {
+  Json primaries = Json::array();
+  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+      const auto* primary = state.get_reports().find_primary({config.id(), number});
+      if (primary == nullptr) continue;
+      const auto age = std::chrono::floor<std::chrono::milliseconds>(now - primary->time);
+      primaries.push_back({{"channel", name},
+                           {"generation", config.generation()},
+                           {"rendition", get_rendition(config, number).name()},
+                           {"node", primary->node_id},
+                           {"epoch", primary->report.epoch()},
+                           {"cause", primary->report.cause()},
+                           {"next_sequence", primary->report.next_sequence()},
+                           {"paused", primary->report.paused()},
+                           {"on_air", primary->report.on_air()},
+                           {"age_ms", age.count()}});
+    }
+  }
+  return dump_json({{"primaries", std::move(primaries)}});
 }
 
 }  // namespace vmesh::control

@@ -108,6 +108,9 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
       (is_current || age >= kStatusBarrierTimeout)) {
     return Reply{200, format_cluster(state_)};
   }
+  if (request.kind == Kind::kListPrimaries) {
+    return Reply{200, format_primaries(state_, context_.get_time())};
+  }
   if (!is_current) {
     if (age < kBarrierTimeout) return std::nullopt;
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",

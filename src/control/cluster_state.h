@@ -24,6 +24,7 @@ class ClusterState {
   [[nodiscard]] FleetMonitor& get_monitor() { return monitor_; }
   [[nodiscard]] const FleetMonitor& get_monitor() const { return monitor_; }
   [[nodiscard]] ChannelReports& get_reports() { return reports_; }
+  [[nodiscard]] const ChannelReports& get_reports() const { return reports_; }
   // Returns the model with current node health. It includes this controller's pending writes.
   [[nodiscard]] LoadModel& get_load_model();
 

@@ -30,6 +30,7 @@ struct ControlRequest {
     kDeleteChannel,
     kRecoverChannel,
     kGetCluster,
+    kListPrimaries,
   };
 
   RequestId request_id = 0;  // Not 0.

@@ -1,33 +1,23 @@
 #include "control/controller_server.h"
 
 #include <fmt/core.h>
-#include <openssl/rand.h>
 
-#include <stdexcept>
 #include <utility>
 
 #include "core/digest.h"
 #include "core/overloaded.h"
 #include "node/process_routes.h"
+#include "security/secret.h"
 
 namespace vmesh::control {
 namespace {
 
 using Kind = ControlRequest::Kind;
 
-constexpr int kStreamKeyBytes = 16;
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
 constexpr Duration kStoreWarningInterval = 10s;
 
-std::string generate_secret() {
-  std::string bytes(kStreamKeyBytes, '\0');
-  if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), kStreamKeyBytes) != 1) {
-    throw std::runtime_error("RAND_bytes failed");
-  }
-  return encode_hex(bytes);
-}
-
-std::uint64_t generate_seed() { return compute_hash(generate_secret()); }
+std::uint64_t generate_seed() { return compute_hash(security::generate_secret()); }
 
 }  // namespace
 
@@ -78,13 +68,15 @@ void ControllerServer::add_routes() {
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
+  add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
 }
 
 void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
   admin_server_.add_route(
       std::move(method), std::move(path),
       [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
-        std::string stream_key = kind == Kind::kCreateChannel ? generate_secret() : std::string();
+        std::string stream_key =
+            kind == Kind::kCreateChannel ? security::generate_secret() : std::string();
         responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
           if (kind == Kind::kGetCluster && reply.status == 200) {
             nlohmann::json body = nlohmann::json::parse(reply.body);

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "media/clip_generator.h"
 #include "media/demuxer.h"
 #include "media/srt_gateway.h"
 #include "media/video_transcoder.h"
@@ -16,6 +17,8 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.add_subcommand("transcode", "Transcode one rendition for the node on standard input")
       ->callback(vmesh::media::run_transcode_worker);
+  app.add_subcommand("generate", "Write endless test video as FLV to standard output")
+      ->callback(vmesh::media::run_clip_generator);
 
   vmesh::media::DemuxOptions demux_options;
   CLI::App& demux = *app.add_subcommand("demux", "Convert a file or pipe to ingest frames");

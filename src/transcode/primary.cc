@@ -388,8 +388,12 @@ std::uint64_t Primary::get_audience() const {
   return audience;
 }
 
+bool Primary::is_on_air() const {
+  return context_.get_time() - frame_commit_time_ <= kOffAirTimeout;
+}
+
 double Primary::get_required_cores() const {
-  if (!has_video_ || context_.get_time() - frame_commit_time_ > kOffAirTimeout) return 0;
+  if (!has_video_ || !is_on_air()) return 0;
   return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
 }
 

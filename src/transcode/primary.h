@@ -40,6 +40,8 @@ class Primary {
   [[nodiscard]] bool has_failed() const { return failed_; }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;
+  // True if a frame was committed recently.
+  [[nodiscard]] bool is_on_air() const;
   // Cores that encoding in real time takes. 0 while no frames arrive.
   [[nodiscard]] double get_required_cores() const;
   // Estimated viewers, as the current replicas last reported them.

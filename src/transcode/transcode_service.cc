@@ -82,6 +82,11 @@ void TranscodeService::fill_report(pb::NodeReport& report) const {
     entry.set_channel_id(log_id.channel_id);
     entry.set_log_number(log_id.number);
     entry.set_epoch(primary->get_writer().get_epoch());
+    if (const pb::LogState* state = primary->get_writer().find_committed_state()) {
+      entry.set_next_sequence(state->checkpoint().next_sequence());
+    }
+    entry.set_on_air(primary->is_on_air());
+    entry.set_cause(transcoder.get_acquisition_cause());
     entry.set_paused(!primary->is_running());
     entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
   }

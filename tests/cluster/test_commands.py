@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from support.cluster import LADDER
+from support.viewer import fetch_url
 from support.waiting import wait_until
 
 
@@ -143,3 +144,13 @@ def test_demo_cleans_up_when_interrupted_during_the_partition(vmesh, demo_direct
     assert any("Cutting off" in line for line in demo.stdout)
     demo.send_signal(signal.SIGINT)
     assert "interrupted" in vmesh.wait_for_command(demo, expected_status=1)
+
+
+def test_video_demo_prints_a_player_url_and_publishes_until_interrupted(vmesh, demo_directory):
+    demo = vmesh.start_command("demo", "--video")
+    player_url = next(line for line in demo.stdout if line.startswith("Player:")).split()[1]
+    assert b"<video" in fetch_url(player_url).body
+    segment_url = player_url.replace("/play/", "/live/") + "/source/0.m4s"
+    wait_until(lambda: fetch_url(segment_url).status == 200, "the first segment")
+    demo.send_signal(signal.SIGINT)
+    vmesh.wait_for_command(demo)

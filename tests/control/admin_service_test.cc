@@ -135,6 +135,25 @@ TEST_F(AdminServiceTest, RefusesCreationButDescribesClusterWhileStoreIsDown) {
   for (const nlohmann::json& node : reply.body["nodes"]) EXPECT_EQ(node["up"], true);
 }
 
+TEST_F(AdminServiceTest, ControllersTogetherListEveryPrimaryWhileStoreIsDown) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(3s);
+  cluster.set_store_available(false);
+  cluster.run_for(5s);
+  std::map<std::string, NodeId> primaries;
+  for (const char* controller : {"c1-controller", "c2-controller", "c3-controller"}) {
+    const RequestId request_id = cluster.start_request(controller, {.kind = Kind::kListPrimaries});
+    const TestCluster::Reply reply = cluster.wait_for_reply(request_id);
+    for (const auto& primary : reply.body.at("primaries")) {
+      primaries[primary["rendition"]] = primary["node"];
+    }
+  }
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    EXPECT_EQ(primaries[rendition.name()], rendition.candidates(0));
+  }
+}
+
 TEST_F(AdminServiceTest, RefusesCreationWithTwoCabinets) {
   for (const char* cabinet : {"c3", "c4", "c5", "c6"}) cluster.set_cabinet_isolated(cabinet, true);
   cluster.run_for(5s);

@@ -1,0 +1,59 @@
+import json
+
+import pytest
+
+from support.viewer import fetch_url
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def dashboard_url(vmesh, cluster):
+    command = vmesh.start_command("dashboard", "--json", "--dir", cluster.directory)
+    yield json.loads(command.stdout.readline())["url"]
+    command.terminate()
+    vmesh.wait_for_command(command)
+
+
+def test_dashboard_gives_cluster_data_only_to_requests_with_its_token(cluster, dashboard_url):
+    origin, token = dashboard_url.split("/#")
+    cluster.create_channel("final")
+    for path in ("snapshot", "channels/final"):
+        for query in ("", "?token=", f"?token={token[:-1]}"):
+            assert fetch_url(f"{origin}/api/{path}{query}").status == 403
+
+    def has_idle_channel():
+        snapshot = json.loads(fetch_url(f"{origin}/api/snapshot?token={token}").body)
+        renditions = [entry["renditions"] for entry in snapshot.get("channels", [])]
+        return [entry["state"] for entry in sum(renditions, [])] == ["off_air"] * 3
+
+    wait_until(has_idle_channel, "three primaries in the snapshot")
+    wait_until(
+        lambda: b'"replicas"' in fetch_url(f"{origin}/api/channels/final?token={token}").body,
+        "the details of the channel",
+    )
+
+
+def test_dashboard_shows_cabinet_loss_and_failover(browser, cluster, stream, dashboard_url):
+    stream.start_broadcaster()
+    cluster.create_channel("idle")
+    primary = cluster.get_process(cluster.get_role_holder(stream.channel, "primary"))
+    browser.driver.get(dashboard_url)
+    browser.wait_for_text("#channels tr", "final\tlive")
+    browser.wait_for_text("#channels tr", "idle\toff air")
+    browser.find_element("#filter").send_keys("fin")
+    browser.wait_for_text("#channels .primary", f"720p {primary['id']}")
+    assert browser.get_texts("#channels button") == ["final"]
+
+    with cluster.inject_fault("partition", cluster.get_cabinet(primary["id"])):
+        browser.wait_for_text(".cabinet.error", primary["cabinet"])
+        failover = browser.wait_for_text("#failovers li", "final / 720p")
+        assert f"{primary['id']} →" in failover
+        successor = cluster.get_role_holder(stream.channel, "primary")
+        browser.wait_for_text("#channels .primary", f"720p {successor}")
+        (live_edge,) = browser.get_texts("#channels td:nth-child(3)")
+        wait_until(
+            lambda: browser.get_texts("#channels td:nth-child(3)") != [live_edge], "a new segment"
+        )
+        browser.find_element("#channels button").click()
+        browser.wait_for_text("#detail tr", f"720p\tlive\t{successor}")
+    assert browser.list_script_errors() == []

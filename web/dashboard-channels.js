@@ -1,0 +1,108 @@
+// The channel table, the failover log, and the details of one channel.
+
+import {
+  createElement,
+  createRow,
+  createStateBadge,
+  formatCode,
+  formatLiveEdge,
+  formatTime,
+} from "./dashboard-elements.js";
+
+const STATES_BY_URGENCY = ["no_primary", "stalled", "paused", "live", "off_air"];
+const RECENT_FAILOVER_MS = 30_000;
+
+function isRecent(failover) {
+  return Date.now() - failover.unix_time_ms < RECENT_FAILOVER_MS;
+}
+
+function getUrgencyRank({ renditions }) {
+  return Math.min(...renditions.map(({ state }) => STATES_BY_URGENCY.indexOf(state)));
+}
+
+// Returns the channels that match `filter`, the most urgent first.
+export function selectChannels({ channels, nodes }, filter) {
+  const nodeIds = new Set(
+    nodes.filter(({ id, cabinet }) => id === filter || cabinet === filter).map(({ id }) => id),
+  );
+  const isMatch = ({ name, renditions }) =>
+    name.includes(filter) || renditions.some(({ primary }) => nodeIds.has(primary));
+  return channels.filter(isMatch).sort((a, b) => getUrgencyRank(a) - getUrgencyRank(b));
+}
+
+function createPrimaryLabel({ name, primary, epoch, state }, hasMoved) {
+  const label = createElement("span", hasMoved ? "primary recent" : "primary");
+  label.title = `epoch ${epoch}`;
+  const isHealthy = state === "live" || state === "off_air";
+  label.append(createElement("span", "secondary", name), ` ${primary} `);
+  if (!isHealthy) label.append(createStateBadge(state));
+  return label;
+}
+
+export function createChannelRows(channels, failovers) {
+  const moved = new Set(failovers.filter(isRecent).map((f) => `${f.channel}/${f.rendition}`));
+  return channels.map((channel) =>
+    createRow([
+      createElement("button", "", channel.name),
+      createStateBadge(STATES_BY_URGENCY[getUrgencyRank(channel)]),
+      formatLiveEdge(Math.max(...channel.renditions.map((rendition) => rendition.next_sequence))),
+      channel.renditions.map((rendition) =>
+        createPrimaryLabel(rendition, moved.has(`${channel.name}/${rendition.name}`)),
+      ),
+    ]),
+  );
+}
+
+export function createFailoverItem(failover) {
+  return createElement(
+    "li",
+    isRecent(failover) ? "recent" : "",
+    createElement("span", "secondary", formatTime(failover.unix_time_ms)),
+    createElement("b", "", `${failover.channel} / ${failover.rendition}`),
+    createElement("span", "secondary", `epoch ${failover.epoch}`),
+    createElement("span", "", `${failover.previous_primary} → ${failover.primary}`),
+    createElement("span", "secondary", formatCode(failover.cause)),
+  );
+}
+
+function createTable(headings, rows) {
+  return createElement(
+    "table",
+    "",
+    createRow(headings, "th"),
+    ...rows.map((row) => createRow(row)),
+  );
+}
+
+// `channel` is the output of `vmesh channel show --json`.
+export function createChannelDetails(channel) {
+  const replicas = Object.entries(channel.replica_states).map(
+    ([id, { state }]) => `${id} (${state})`,
+  );
+  const renditions = Object.entries(channel.renditions).map(([name, rendition]) => [
+    name,
+    createStateBadge(rendition.state),
+    rendition.primary,
+    rendition.standbys.join(", "),
+    String(rendition.epoch),
+    formatLiveEdge(rendition.next_sequence),
+  ]);
+  const changes = (channel.epoch_changes ?? []).map((change) => [
+    change.unix_time_ms > 0 ? formatTime(change.unix_time_ms) : "–",
+    change.rendition ?? "ingest",
+    String(change.epoch),
+    `${change.previous_holder ?? "–"} → ${change.holder}`,
+    formatCode(change.cause),
+  ]);
+  return [
+    ...(channel.problems ?? []).map((problem) => createElement("p", "warning", problem.message)),
+    createTable(
+      ["Codec", "Ingest", "Replicas"],
+      [[channel.codec, channel.ingest ?? "off air", replicas.join(", ")]],
+    ),
+    createTable(["Rendition", "State", "Primary", "Standbys", "Epoch", "Live edge"], renditions),
+    ...(changes.length > 0
+      ? [createTable(["Time", "Log", "Epoch", "Holder", "Cause"], changes)]
+      : []),
+  ];
+}
