@@ -14,6 +14,7 @@ const quality = document.getElementById("quality");
 // The nodes that can answer a join, in the order in which to try them.
 const origins = [location.origin];
 let hls = null;
+let admissionQuery = ""; // Of the variant URLs. With it, an overloaded node admits a new join.
 let stallCount = 0;
 let isPlaying = false;
 
@@ -85,6 +86,7 @@ function joinChannel() {
   hls.on(Hls.Events.ERROR, handleError);
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
     for (const level of levels) addOrigin(level.url);
+    admissionQuery = new URL(levels[0].url).search;
   });
   hls.on(Hls.Events.MANIFEST_PARSED, handleLevels);
   hls.on(Hls.Events.LEVEL_UPDATED, handlePlaylist);
@@ -95,7 +97,7 @@ function joinChannel() {
     setText("rendition", getRenditionName(level));
   });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => setText("segment", frag.sn));
-  hls.loadSource(`${origins[0]}/live/${channel}/index.m3u8`);
+  hls.loadSource(`${origins[0]}/live/${channel}/index.m3u8${admissionQuery}`);
   hls.attachMedia(video);
 }
 
