@@ -37,19 +37,29 @@ bytes per 400 ms.
 one, and a trace showed first segments taking up to 7 s. The urgent queue fixes that, and costs 0.5% of rebuffering, probably because those viewers now
 start and then wait for their second segment. It also serves a probe's hedged request early, so the probes' delay understates that of the last viewer.
 
+**Cost on an unlimited uplink.** `tools/delivery_benchmark.py http https playlist --runs 1 --seconds 2`, three alternating runs, as a ratio to
+nginx in the same run. The machine was busy, and no difference exceeds the noise.
+
+| | HTTP | HTTPS | Playlists |
+| --- | --- | --- | --- |
+| Before | 0.98, 1.07, 1.02 | 2.99, 1.93, 2.17 | 1.37, 1.31, 1.14 |
+| After | 0.95, 0.98, 1.01 | 2.92, 2.08, 2.05 | 1.41, 1.14, 1.39 |
+
 ## Admission with a paced uplink
 
 - **The meter cannot show overload any more**, since pacing caps it near the threshold. Queue delay alone is no substitute: each
   viewer has one request outstanding, so a demand of 135% gives a steady 2.7 s, which is also what a harmless failover reaches once. The
   second signal is a queue that never drains.
 - **Strict admission would stop shedding.** A node that refuses before it is full never withdraws a rendition, and serves about 1,000
-  viewers instead of 2,400. Refused joins therefore count as demand. Uncapped, that term took about 8 s to decay and broke P15's 15 s.
+  viewers instead of 2,400. Refused joins therefore count as demand. Uncapped, that term needs about 8 s to decay, which broke P15's 15 s.
 - **Wrong guess: P15 failed at 60% because viewers spread unevenly.** The timeline showed shedding 7 s after the loss. That is when the
   lost node's blocking reloads time out, and their viewers fetch 3 or 4 segments each. The peak is real but finite, so shedding now follows an 8 s
   average. Backups were also drawn per cabinet, which overloads small cabinets; they are now drawn per node.
 - **Refusals are traffic.** Clients that retry every 200 ms drew 13,000 refusals a second, and video fell from 135 to 90 Mbit/s.
   Holding each for 600 ms, which is below a player's timeout, gives 3,200 a second and 128 Mbit/s.
 - **Rewind was all or nothing.** A client retried through 3.9 s of 503 and then drew a dead node, which P3 counts. Shed rewind now keeps 3%.
+- **Rewind returned last.** In `full_bitrate_overload` it stayed refused for 12 s at a third of the uplink. Its viewers then all refilled 30 s of buffer, one
+  node shed again, and P15 failed. Rewind is now refused only while the uplink is above 70%.
 
 ## The token
 

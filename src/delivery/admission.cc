@@ -81,7 +81,10 @@ pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
 }
 
 bool Admission::admit_rewind(std::uint64_t size) {
-  if (!is_refusing_rewind()) return true;
+  // Renditions return in steps of several seconds. Rewind need not wait for the last of them.
+  const bool is_busy =
+      is_saturated() || compute_utilization(meter_.get_rate_bps()) >= kSpillUtilization;
+  if (!is_refusing_rewind() || !is_busy) return true;
   if (context_.get_time() < next_rewind_time_) return false;
   next_rewind_time_ =
       context_.get_time() +

@@ -222,7 +222,10 @@ TEST_F(JoinRouterTest, ShedsRewindThenTopRenditionsThenJoinsAndRecovers) {
   EXPECT_EQ(network.get_playlist(kEdge, {}, "360p").status, 200);
 
   set_utilization(0.5);
-  network.run_for(15s);
+  network.run_for(3s);
+  for (const Sequence sequence : {2, 3})
+    EXPECT_EQ(network.get_segment(kEdge, sequence).status, 200);
+  network.run_for(12s);
   EXPECT_THAT(*network.join_channel(kEdge).body, HasSubstr("/source/"));
   EXPECT_EQ(network.get_segment(kEdge, 0).status, 200);
 }
