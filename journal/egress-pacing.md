@@ -15,6 +15,8 @@ at a load average of 50 to 150. Each cell is one run. Rows are cumulative.
 | 8 s average, delayed refusals, 3% for rewind | 0, 0.10%, 5.2 s | 0, 0.34% | 0 | 5 (P15, P14) |
 | Saturation at 4 s of delay or 8 s without draining | 0, 0.03%, 5.8 s; again 0, 0.11%, 5.8 s | | | 1 (P14) |
 | A connection's first segment is urgent | 0, 0.58%, 1.7 s | 0, 0.56% | | 0 |
+| Rewind returns early | 0, 0.84%, 1.9 s | 1 (P10, see below), 0.81% | | |
+| The first two segments are urgent | 0, 0.04%, 3.4 s | 0, 0.24% | | |
 
 The changes within a row were not measured separately.
 
@@ -34,8 +36,8 @@ A player gives up after about 1 s without a byte, and at 60% the last viewer wai
 bytes per 400 ms.
 
 **Wrong guess:** joining viewers would be served quickly, because they ask for an older segment. In a surge they all ask for the same
-one, and a trace showed first segments taking up to 7 s. The urgent queue fixes that, and costs 0.5% of rebuffering, probably because those viewers now
-start and then wait for their second segment. It also serves a probe's hedged request early, so the probes' delay understates that of the last viewer.
+one, and a trace showed first segments taking up to 7 s. An urgent queue for first segments fixed that, but those viewers then started and
+stalled on their second. Two urgent segments trade 1.5 s of startup at p99 for almost no rebuffering. The queue also serves a probe's hedged request early, so the probes' delay understates that of the last viewer.
 
 **Cost on an unlimited uplink.** `tools/delivery_benchmark.py http https playlist --runs 1 --seconds 2`, three alternating runs, as a ratio to
 nginx in the same run. The machine was busy, and no difference exceeds the noise.
@@ -81,6 +83,8 @@ A temporary trace in the load generator printed the requests of every start over
 ## Other findings
 
 - A node with `storage_limit_mib` of 64 or less refused to start, since the default reserve was 64 MiB. `small_disks` found it. The defaults now scale.
+- **Unexplained:** in one run of `overload_cabinet_loss`, one of about 130,000 joins saw its new connection closed after 0.4 ms. The node was far
+  from its connection limit, and logged nothing. The client does not record whether it was a reset.
 - **Not reproduced:** acknowledgements that stalled for 3.2 s with one full replica disk. 31 such faults caused no violation: on every node in
   turn, for 1.5 to 25 s, at 6 Mbit/s, and once on a real disk. In the four runs examined, no acknowledgement took over 76 ms. With one replica full, each commit waits
   for the slower of the other two disks, so one slow sync on a shared disk would explain it.

@@ -182,7 +182,7 @@ std::string_view Connection::select_body_part() {
   if (!is_paced_ || unsent_body_.empty()) return unsent_body_;
   if (granted_size_ == 0) {
     granted_size_ = context_.scheduler.request_bytes(
-        id_, {response_->body->data(), !has_sent_segment_}, context_.now);
+        id_, {response_->body->data(), remaining_urgent_count_ > 0}, context_.now);
   }
   return unsent_body_.substr(0, granted_size_);
 }
@@ -201,7 +201,9 @@ void Connection::leave_scheduler() {
 }
 
 void Connection::finish_response() {
-  has_sent_segment_ = has_sent_segment_ || (is_paced_ && response_->accepts_ranges);
+  if (is_paced_ && response_->accepts_ranges && remaining_urgent_count_ > 0) {
+    --remaining_urgent_count_;
+  }
   response_.reset();
   body_file_ = {};
   if (request_options_.keep_alive) {

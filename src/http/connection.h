@@ -119,8 +119,8 @@ class Connection {
   std::string_view unsent_body_;  // Points into response_.
   FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
   bool is_paced_ = false;
-  // A viewer that has just joined or changed node waits for its first segment with an empty buffer.
-  bool has_sent_segment_ = false;
+  // A viewer that has just joined or changed node has little to play until it has these segments.
+  int remaining_urgent_count_ = 2;
   std::size_t granted_size_ = 0;
 };
 
