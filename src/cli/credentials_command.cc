@@ -4,6 +4,9 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/options.h"
+#include "core/channel.h"
+#include "core/error.h"
 #include "security/cluster_credentials.h"
 
 namespace vmesh::cli {
@@ -60,6 +63,45 @@ void add_issue_command(CLI::App& parent) {
   });
 }
 
+struct RevokeOptions : ClusterOptions {
+  std::string id;
+  bool is_unregistered = false;
+};
+
+void run_revoke(const RevokeOptions& options) {
+  const client::AdminClient admin = options.create_client();
+  if (!is_valid_name(options.id)) {
+    throw Error("bad_name", "id=\"{}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", options.id);
+  }
+  if (options.id == admin.get_identity().id) {
+    throw Error("bad_option", "id={} is that of the credentials in use; issue others and use those",
+                options.id);
+  }
+  if (!options.is_unregistered &&
+      get_process(admin.list_processes(), options.id).role == cluster::kEtcdRole) {
+    throw Error("bad_option",
+                "id={} is an etcd member, and etcd does not read revocations; see docs/security.md",
+                options.id);
+  }
+  const std::size_t controller_count = admin.revoke_credentials(options.id).size();
+  if (options.prints_json)
+    return print_json({{"id", options.id}, {"controller_count", controller_count}});
+  fmt::print("Revoked {}. {} controllers have stored that, and pass it on.\n", options.id,
+             controller_count);
+}
+
+void add_revoke_command(CLI::App& parent) {
+  const auto options = std::make_shared<RevokeOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("revoke", "Permanently refuse every certificate with an id");
+  command.add_option("id", options->id, "The id of a node, controller or administrator")
+      ->required();
+  command.add_flag("--unregistered", options->is_unregistered,
+                   "Accept an id that is no process of the cluster, such as an administrator's");
+  add_cluster_options(command, *options);
+  command.callback([options] { run_revoke(*options); });
+}
+
 }  // namespace
 
 void add_credentials_command(CLI::App& app) {
@@ -67,6 +109,7 @@ void add_credentials_command(CLI::App& app) {
   command.require_subcommand(1);
   add_create_authority_command(command);
   add_issue_command(command);
+  add_revoke_command(command);
 }
 
 }  // namespace vmesh::cli

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "core/channel.h"
+#include "core/error.h"
 #include "core/toml_file.h"
 
 namespace vmesh::cli {
@@ -12,8 +13,16 @@ namespace vmesh::cli {
 using client::Json;
 
 client::AdminClient ClusterOptions::create_client() const {
-  if (addresses.empty()) return client::AdminClient(std::filesystem::path(directory));
-  return client::AdminClient(parse_addresses(addresses));
+  if (addresses.empty())
+    return client::AdminClient(std::filesystem::path(directory), credentials_directory);
+  const char* default_path = std::getenv("VMESH_CREDENTIALS");
+  if (credentials_directory.empty() && default_path == nullptr) {
+    throw Error("bad_option",
+                "--address needs --credentials or VMESH_CREDENTIALS: the directory from `vmesh "
+                "credentials issue admin`");
+  }
+  return {parse_addresses(addresses),
+          credentials_directory.empty() ? default_path : credentials_directory};
 }
 
 std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& texts) {
@@ -25,6 +34,9 @@ std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& te
 
 CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_flag("--json", options.prints_json, "Print JSON");
+  command.add_option("--credentials", options.credentials_directory,
+                     "Directory of an administrator's credentials (default: those in --dir, or "
+                     "$VMESH_CREDENTIALS with --address)");
   CLI::App* group = command.add_option_group("Cluster");
   group->add_option("--dir", options.directory, "Directory of a local cluster");
   group->add_option("--address", options.addresses, "Admin addresses of controllers")

@@ -19,12 +19,14 @@ namespace vmesh::cli {
 struct ClusterOptions {
   std::string directory;
   std::vector<std::string> addresses;
+  std::string credentials_directory;
   bool prints_json = false;
 
   [[nodiscard]] client::AdminClient create_client() const;
 };
 
-// Adds --json, and requires exactly one of --dir and --address. Returns the group of those two.
+// Adds --json and --credentials, and requires exactly one of --dir and --address. Returns the group
+// of those two.
 CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options);
 
 CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std::string& name);

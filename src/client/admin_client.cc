@@ -44,15 +44,24 @@ Json parse_response(const net::ClientResponse& response) {
               net::format_http_address(response.address), response.status, response.body);
 }
 
-AdminClient::AdminClient(const std::filesystem::path& directory)
-    : local_processes_(cluster::read_manifest(directory).processes) {
+AdminClient::AdminClient(const std::filesystem::path& directory,
+                         const std::filesystem::path& credentials_directory)
+    : local_processes_(cluster::read_manifest(directory).processes),
+      credentials_(std::make_shared<security::MutualTlsContext>(
+          credentials_directory.empty() ? cluster::get_admin_credentials_directory(directory)
+                                        : credentials_directory)) {
+  local_processes_ = attach_credentials(std::move(local_processes_), credentials_);
   for (const Process& process : filter_by_role(local_processes_, cluster::kControllerRole)) {
-    controllers_.push_back({process.host, process.admin_port});
+    controllers_.push_back(process.get_admin_address());
   }
 }
 
-AdminClient::AdminClient(std::vector<net::HttpAddress> addresses)
-    : controllers_(std::move(addresses)) {}
+AdminClient::AdminClient(std::vector<net::HttpAddress> addresses,
+                         const std::filesystem::path& credentials_directory)
+    : credentials_(std::make_shared<security::MutualTlsContext>(credentials_directory)),
+      controllers_(std::move(addresses)) {
+  for (net::HttpAddress& address : controllers_) address.credentials = credentials_;
+}
 
 Json AdminClient::create_channel(const Json& request) const {
   return send_mutation({.method = "POST", .target = "/v1/channels", .body = request.dump()});
@@ -64,7 +73,9 @@ Json AdminClient::get_channel(const std::string& name) const {
 
 Json AdminClient::get_channel(const std::string& name,
                               const std::vector<net::HttpAddress>& nodes) const {
-  return parse_response(net::send_hedged_request(nodes, {.target = "/v1/channels/" + name}));
+  std::vector<net::HttpAddress> addresses = nodes;
+  for (net::HttpAddress& address : addresses) address.credentials = credentials_;
+  return parse_response(net::send_hedged_request(addresses, {.target = "/v1/channels/" + name}));
 }
 
 Json AdminClient::list_channels() const {
@@ -79,13 +90,33 @@ void AdminClient::recover_channel(const std::string& name) const {
   send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/recover"});
 }
 
+std::vector<net::HttpAddress> AdminClient::revoke_credentials(const std::string& id) const {
+  std::vector<net::HttpAddress> addresses = controllers_;
+  for (const Process& process : filter_by_role(list_processes(), cluster::kControllerRole)) {
+    const net::HttpAddress address = process.get_admin_address();
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  std::vector<net::HttpAddress> stored_addresses;
+  const net::ClientResponse failure =
+      net::send_hedged_request(addresses,
+                               {.method = "PUT",
+                                .target = "/v1/revocations/" + id,
+                                .server_role = security::Role::kController},
+                               0s, [&](const net::ClientResponse& response) {
+                                 if (is_ok(response)) stored_addresses.push_back(response.address);
+                                 return false;  // Waits for the others too.
+                               });
+  if (stored_addresses.empty()) parse_response(failure);
+  return stored_addresses;
+}
+
 Json AdminClient::get_overview() const {
   return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
 }
 
 Json AdminClient::list_primaries(const net::HttpAddress& controller) const {
-  return parse_response(
-      net::send_request(controller, {.target = "/v1/primaries", .timeout = 800ms}));
+  return parse_response(net::send_request({controller.host, controller.port, credentials_},
+                                          {.target = "/v1/primaries", .timeout = 800ms}));
 }
 
 std::vector<Process> AdminClient::list_processes() const {
@@ -95,7 +126,7 @@ std::vector<Process> AdminClient::list_processes() const {
   append_processes(overview.at("etcd"), cluster::kEtcdRole, processes);
   append_processes(overview.at("controllers"), cluster::kControllerRole, processes);
   append_processes(overview.at("nodes"), cluster::kNodeRole, processes);
-  return processes;
+  return attach_credentials(std::move(processes), credentials_);
 }
 
 std::vector<Process> AdminClient::list_shuffled_nodes() const {
@@ -127,6 +158,7 @@ Json AdminClient::send_mutation(net::ClientRequest request) const {
       net::send_hedged_request(controllers_, {.target = "/readyz"}, kHedgeDelay, is_ok);
   if (probe.status == 0) throw Error("unavailable", "no controller answered: {}", probe.error);
   request.timeout = kMutationTimeout;
+  request.server_role = security::Role::kController;  // A stolen node must not answer in its place.
   const net::ClientResponse response = net::send_request(probe.address, request);
   if (response.status == 0) {
     throw Error("unknown_outcome", "{} {} may or may not have taken effect: {}", request.method,
@@ -142,7 +174,7 @@ std::vector<net::HttpAddress> AdminClient::list_node_addresses() const {
   }
   std::vector<net::HttpAddress> addresses;
   for (const Process& node : list_shuffled_nodes()) {
-    if (addresses.size() < kMaxQueriedNodeCount) addresses.push_back({node.host, node.admin_port});
+    if (addresses.size() < kMaxQueriedNodeCount) addresses.push_back(node.get_admin_address());
   }
   return addresses;
 }

@@ -17,13 +17,17 @@ using Json = nlohmann::json;
 Json parse_response(const net::ClientResponse& response);
 
 // Calls the admin API of a cluster. Requests are hedged across cabinets, so a silent cabinet costs
-// 100 ms. Each method blocks, and throws Error.
+// 100 ms. Each method blocks, and throws Error. Process::get_admin_address of each listed process
+// carries the administrator's credentials.
 class AdminClient {
  public:
   // Reads the addresses from cluster.json in `directory`.
-  explicit AdminClient(const std::filesystem::path& directory);
+  // An empty `credentials_directory` selects the administrator's credentials in `directory`.
+  explicit AdminClient(const std::filesystem::path& directory,
+                       const std::filesystem::path& credentials_directory = {});
   // `addresses` are admin addresses of controllers. For get_channel, they may be those of nodes.
-  explicit AdminClient(std::vector<net::HttpAddress> addresses);
+  AdminClient(std::vector<net::HttpAddress> addresses,
+              const std::filesystem::path& credentials_directory);
 
   // `request` is the body of POST /v1/channels. Returns {"channel", "stream_key"}.
   [[nodiscard]] Json create_channel(const Json& request) const;
@@ -34,6 +38,13 @@ class AdminClient {
   [[nodiscard]] Json list_channels() const;
   void delete_channel(const std::string& name) const;
   void recover_channel(const std::string& name) const;
+
+  // Sends the revocation to every controller, and returns those that stored it. They pass it on to
+  // all other processes.
+  [[nodiscard]] std::vector<net::HttpAddress> revoke_credentials(const std::string& id) const;
+  [[nodiscard]] const security::Identity& get_identity() const {
+    return credentials_->get_identity();
+  }
 
   // Returns the body of GET /v1/cluster.
   [[nodiscard]] Json get_overview() const;
@@ -51,6 +62,7 @@ class AdminClient {
   [[nodiscard]] std::vector<net::HttpAddress> list_node_addresses() const;
 
   std::vector<cluster::Process> local_processes_;  // Empty for a remote cluster.
+  security::MutualTlsPointer credentials_;
   std::vector<net::HttpAddress> controllers_;
 };
 

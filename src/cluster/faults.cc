@@ -25,7 +25,7 @@ void post_faults(const std::vector<Process>& targets, const nlohmann::json& faul
       continue;
     }
     ++pending_count;
-    client.send_request({target.host, target.admin_port},
+    client.send_request(target.get_admin_address(),
                         {.method = "POST", .target = "/v1/faults", .body = faults.dump()},
                         [&](const net::ClientResponse& response) {
                           --pending_count;

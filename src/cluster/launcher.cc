@@ -151,7 +151,9 @@ void start_processes(const fs::path& directory, Manifest& manifest, bool is_new,
   spawn_missing(directory, manifest, is_node, started);
   std::vector<Process> required = started;
   std::erase_if(required, [](const Process& process) { return process.role == kEtcdRole; });
-  wait_for_cluster(manifest.processes, required, deadline);
+  const auto credentials =
+      std::make_shared<security::MutualTlsContext>(get_admin_credentials_directory(directory));
+  wait_for_cluster(attach_credentials(manifest.processes, credentials), required, deadline);
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ fs::path get_config_path(const Process& process) {
 }
 
 std::string format_url(const Process& process, int port) {
-  return fmt::format("http://{}:{}", process.host, port);
+  return fmt::format("https://{}:{}", process.host, port);
 }
 
 std::vector<std::string> create_etcd_argv(const Process& member,
@@ -78,19 +78,23 @@ std::vector<std::string> create_etcd_argv(const Process& member,
   for (const Process& peer : members) {
     peers.push_back(peer.id + "=" + format_url(peer, kEtcdPeerPort));
   }
-  return {find_etcd(),
-          "--data-dir",
-          member.data_directory,
-          "--name=" + member.id,
-          "--listen-client-urls=" + format_url(member, kEtcdClientPort),
-          "--advertise-client-urls=" + format_url(member, kEtcdClientPort),
-          "--listen-peer-urls=" + format_url(member, kEtcdPeerPort),
-          "--initial-advertise-peer-urls=" + format_url(member, kEtcdPeerPort),
-          fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-          "--pre-vote",
-          "--auto-compaction-retention=1h",
-          "--logger=zap",
-          "--log-outputs=" + (member.get_directory() / "log.jsonl").string()};
+  std::vector<std::string> argv{
+      find_etcd(),
+      "--data-dir",
+      member.data_directory,
+      "--name=" + member.id,
+      "--listen-client-urls=" + format_url(member, kEtcdClientPort),
+      "--advertise-client-urls=" + format_url(member, kEtcdClientPort),
+      "--listen-peer-urls=" + format_url(member, kEtcdPeerPort),
+      "--initial-advertise-peer-urls=" + format_url(member, kEtcdPeerPort),
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+      "--pre-vote",
+      "--auto-compaction-retention=1h",
+      "--logger=zap",
+      "--log-outputs=" + (member.get_directory() / "log.jsonl").string()};
+  std::ranges::copy(security::create_etcd_tls_flags(member.get_credentials_directory()),
+                    std::back_inserter(argv));
+  return argv;
 }
 
 // A value that is not TOML, such as 700ms, is a string.

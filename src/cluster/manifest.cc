@@ -127,6 +127,12 @@ std::vector<Process> filter_by_role(std::vector<Process> processes, std::string_
   return processes;
 }
 
+std::vector<Process> attach_credentials(std::vector<Process> processes,
+                                        const security::MutualTlsPointer& admin_credentials) {
+  for (Process& process : processes) process.admin_credentials = admin_credentials;
+  return processes;
+}
+
 const Process& get_process(const std::vector<Process>& processes, std::string_view process_id) {
   const auto found = std::find_if(processes.begin(), processes.end(),
                                   [&](const Process& process) { return process.id == process_id; });

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "net/http_client.h"
 #include "security/certificates.h"
 
 namespace vmesh::cluster {
@@ -35,7 +36,11 @@ struct Process {
   std::uint16_t rtmp_port = 1935;
   std::uint16_t srt_port = 9000;
   std::uint16_t admin_port = kAdminPort;
+  security::MutualTlsPointer admin_credentials;  // Of the caller. Not part of cluster.json.
 
+  [[nodiscard]] net::HttpAddress get_admin_address() const {
+    return {host, admin_port, admin_credentials};
+  }
   // Holds the configuration, the logs and `data_directory`.
   [[nodiscard]] std::filesystem::path get_directory() const { return data_directory.parent_path(); }
   [[nodiscard]] std::filesystem::path get_credentials_directory() const {
@@ -77,6 +82,10 @@ void write_text_file(const std::filesystem::path& path, std::string_view text);
 
 [[nodiscard]] std::vector<Process> filter_by_role(std::vector<Process> processes,
                                                   std::string_view role);
+
+// Returns `processes` with admin_credentials set.
+[[nodiscard]] std::vector<Process> attach_credentials(
+    std::vector<Process> processes, const security::MutualTlsPointer& admin_credentials);
 
 // Throws Error "unknown_process".
 [[nodiscard]] const Process& get_process(const std::vector<Process>& processes,

@@ -40,8 +40,15 @@ std::string quote_output(const Process& process) {
 }
 
 net::ClientResponse send_probe(const Process& process, const std::string& target) {
-  const std::uint16_t port = process.role == kEtcdRole ? kEtcdClientPort : process.admin_port;
-  return net::send_request({process.host, port}, {.target = target, .timeout = kProbeTimeout});
+  net::HttpAddress address = process.get_admin_address();
+  if (process.role == kEtcdRole) {
+    address = {process.host, kEtcdClientPort,
+               std::make_shared<security::MutualTlsContext>(process.get_credentials_directory(),
+                                                            security::TrustDomain::kEtcd)};
+  } else if (target == "/readyz") {
+    address.credentials.reset();  // The route is public, which saves a handshake per node.
+  }
+  return net::send_request(address, {.target = target, .timeout = kProbeTimeout});
 }
 
 std::string describe_failure(const net::ClientResponse& response) {

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "core/error.h"
+#include "control/etcd_client.h"
 
 namespace vmesh::control {
 namespace {
@@ -12,14 +12,12 @@ constexpr Duration kMinNodeTimeout = 3s;
 constexpr Duration kMinEtcdMemberTimeout = 10s;
 
 EtcdConfig read_etcd_config(TomlTable& table) {
-  constexpr std::string_view kExpectedEndpoints = "one or more URLs such as \"http://HOST:2379\"";
+  constexpr std::string_view kExpectedEndpoints = "one or more URLs such as \"https://HOST:2379\"";
   EtcdConfig config;
   for (const std::string& endpoint : table.get_strings("etcd_endpoints")) {
-    try {
-      config.endpoints.push_back(net::parse_http_address(endpoint));
-    } catch (const Error&) {
-      table.reject_value("etcd_endpoints", kExpectedEndpoints);
-    }
+    const std::optional<net::HttpAddress> address = parse_etcd_url(endpoint);
+    if (!address) table.reject_value("etcd_endpoints", kExpectedEndpoints);
+    config.endpoints.push_back(*address);
   }
   if (config.endpoints.empty()) table.reject_value("etcd_endpoints", kExpectedEndpoints);
   config.command = table.get_path("etcd_command");

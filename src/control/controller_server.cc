@@ -30,7 +30,8 @@ ControllerServer::ControllerServer(ControllerConfig config)
           process_.get_io_context(),
           {.self = config_.process.self,
            .bind_host = config_.process.bind_host,
-           .credentials = credentials_},
+           .credentials = credentials_,
+           .revocations = &process_.get_revocations().get_list()},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },
@@ -38,8 +39,12 @@ ControllerServer::ControllerServer(ControllerConfig config)
       admin_server_(process_.get_io_context(),
                     {.host = config_.process.bind_host,
                      .port = static_cast<std::uint16_t>(config_.process.self.admin_port()),
-                     .max_connection_count = kMaxAdminConnectionCount}),
-      etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints),
+                     .max_connection_count = kMaxAdminConnectionCount,
+                     .credentials = credentials_,
+                     .revocations = &process_.get_revocations().get_list()}),
+      etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints,
+            std::make_shared<security::MutualTlsContext>(config_.process.credentials_directory,
+                                                         security::TrustDomain::kEtcd)),
       etcd_members_(config_, etcd_, generate_seed(),
                     [this](const Event& event) { process_.report_event(event); }) {
   add_routes();

@@ -64,6 +64,16 @@ StoreReadResult parse_range(RequestId request_id, const EtcdClient::Response& re
 
 }  // namespace
 
+std::optional<net::HttpAddress> parse_etcd_url(std::string_view url) {
+  constexpr std::string_view kScheme = "https://";
+  if (!url.starts_with(kScheme)) return std::nullopt;
+  try {
+    return net::parse_http_address(url.substr(kScheme.size()));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 std::uint64_t get_etcd_integer(const Json& object, const char* key) {
   std::uint64_t value = 0;
   if (object.contains(key) && object[key].is_string()) {
@@ -74,8 +84,10 @@ std::uint64_t get_etcd_integer(const Json& object, const char* key) {
 }
 
 EtcdClient::EtcdClient(boost::asio::io_context& io_context, const std::string& source_host,
-                       std::vector<net::HttpAddress> endpoints)
+                       std::vector<net::HttpAddress> endpoints,
+                       security::MutualTlsPointer credentials)
     : io_context_(io_context),
+      credentials_(std::move(credentials)),
       http_(io_context, source_host),
       endpoints_(std::move(endpoints)),
       selected_endpoint_(endpoints_.at(0)) {}
@@ -91,7 +103,8 @@ void EtcdClient::call_method(const net::HttpAddress& endpoint, std::string_view 
     return;
   }
   http_.send_request(
-      endpoint, {"POST", fmt::format("/v3/{}", method), body.dump(), timeout},
+      {endpoint.host, endpoint.port, credentials_},
+      {"POST", fmt::format("/v3/{}", method), body.dump(), timeout},
       [callback = std::move(callback)](const net::ClientResponse& http_response) {
         Response response{http_response.error, Json::parse(http_response.body, nullptr, false),
                           http_response.address};

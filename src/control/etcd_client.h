@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,9 @@ namespace vmesh::control {
 
 // Precedes every key in etcd. The number is the version of the keys' and values' format.
 inline constexpr std::string_view kEtcdKeyPrefix = "/vmesh/v1/";
+
+// Returns nothing unless `url` is "https://HOST:PORT".
+[[nodiscard]] std::optional<net::HttpAddress> parse_etcd_url(std::string_view url);
 
 // Returns a 64-bit field of a gateway response, which omits 0 and encodes the rest as strings.
 [[nodiscard]] std::uint64_t get_etcd_integer(const nlohmann::json& object, const char* key);
@@ -31,9 +35,9 @@ class EtcdClient {
   };
   using Callback = std::function<void(const Response&)>;
 
-  // `endpoints` is not empty.
+  // `endpoints` is not empty. `credentials` are of TrustDomain::kEtcd.
   EtcdClient(boost::asio::io_context& io_context, const std::string& source_host,
-             std::vector<net::HttpAddress> endpoints);
+             std::vector<net::HttpAddress> endpoints, security::MutualTlsPointer credentials);
 
   void read_entries(const StoreRead& read, std::function<void(StoreReadResult)> callback);
   // Also compacts etcd's history every few thousand revisions.
@@ -55,6 +59,7 @@ class EtcdClient {
   void select_endpoint();
 
   boost::asio::io_context& io_context_;
+  const security::MutualTlsPointer credentials_;
   net::HttpClient http_;
   std::vector<net::HttpAddress> endpoints_;
   net::HttpAddress selected_endpoint_;

@@ -7,7 +7,6 @@
 #include <sstream>
 #include <utility>
 
-#include "core/error.h"
 #include "storage/disk.h"
 #include "storage/file_format.h"
 
@@ -32,14 +31,6 @@ Duration add_jitter(Duration timeout, std::uint64_t seed) {
 std::string get_first_url(const Json& member, const char* key) {
   const auto urls = member.value(key, std::vector<std::string>());
   return urls.empty() ? std::string() : urls.front();
-}
-
-std::optional<net::HttpAddress> try_parse_url(const std::string& url) {
-  try {
-    return net::parse_http_address(url);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
 }
 
 std::vector<EtcdMember> parse_members(const Json& body) {
@@ -116,7 +107,7 @@ void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
     finish_poll(endpoint);
   };
   for (EtcdMember& member : poll->members) {
-    const std::optional<net::HttpAddress> address = try_parse_url(member.client_url);
+    const std::optional<net::HttpAddress> address = parse_etcd_url(member.client_url);
     if (!address) {
       finish_probe();
       continue;
@@ -192,7 +183,7 @@ void EtcdMemberManager::apply_endpoints(const std::string& urls) {
   std::vector<net::HttpAddress> endpoints = config_.etcd.endpoints;
   std::istringstream lines(urls);
   for (std::string url; std::getline(lines, url);) {
-    const std::optional<net::HttpAddress> address = try_parse_url(url);
+    const std::optional<net::HttpAddress> address = parse_etcd_url(url);
     if (address && std::ranges::count(endpoints, *address) == 0) endpoints.push_back(*address);
   }
   client_.set_endpoints(std::move(endpoints));
@@ -212,7 +203,7 @@ Json EtcdMemberManager::format_members() const {
   for (const EtcdMember& member : members_) {
     members.push_back({{"id", member.name.empty() ? fmt::format("{:x}", member.id) : member.name},
                        {"cabinet", get_etcd_cabinet(member.name)},
-                       {"host", try_parse_url(member.peer_url).value_or(net::HttpAddress()).host},
+                       {"host", parse_etcd_url(member.peer_url).value_or(net::HttpAddress()).host},
                        {"up", member.is_healthy},
                        {"leader", member.is_leader},
                        {"learner", member.is_learner}});

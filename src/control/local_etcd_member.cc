@@ -16,7 +16,7 @@ constexpr std::string_view kDirectoryPrefix = "etcd-member-";
 constexpr int kAbsenceCountForDeletion = 3;
 
 std::string format_url(const std::string& host, std::uint16_t port) {
-  return "http://" + net::format_http_address({host, port});
+  return "https://" + net::format_http_address({host, port});
 }
 
 }  // namespace
@@ -75,8 +75,9 @@ void LocalEtcdMember::start_process(const std::vector<EtcdMember>& members) {
     if (member.id != member_id_)
       peers.push_back(fmt::format("{:x}={}", member.id, member.peer_url));
   }
-  const ChildProcess& process = process_.emplace(std::vector<std::string>{
-      config_.etcd.command.string(), "--name=" + get_name(),
+  std::vector<std::string> argv{
+      config_.etcd.command.string(),
+      "--name=" + get_name(),
       "--data-dir=" + get_directory().string(),
       "--listen-client-urls=" + format_url(bind_host, config_.etcd.client_port),
       "--advertise-client-urls=" +
@@ -84,7 +85,13 @@ void LocalEtcdMember::start_process(const std::vector<EtcdMember>& members) {
       "--listen-peer-urls=" + format_url(bind_host, config_.etcd.peer_port),
       "--initial-advertise-peer-urls=" + get_peer_url(),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      "--initial-cluster-state=existing", "--pre-vote", "--logger=zap", "--log-level=error"});
+      "--initial-cluster-state=existing",
+      "--pre-vote",
+      "--logger=zap",
+      "--log-level=error"};
+  std::ranges::copy(security::create_etcd_tls_flags(config_.process.credentials_directory),
+                    std::back_inserter(argv));
+  const ChildProcess& process = process_.emplace(argv);
   report_event_({.name = "etcd_member_started",
                  .detail = fmt::format("id={:x}, pid={}", member_id_, process.get_pid())});
 }

@@ -38,7 +38,7 @@ class Server::Implementation {
   Implementation(client::AdminClient admin, std::uint16_t port)
       : admin_(std::move(admin)), server_(io_context_, {.host = kHost, .port = port}) {
     for (const web::Asset& asset : web::get_assets()) {
-      server_.add_route(
+      server_.add_public_route(
           "GET", asset.name == "dashboard.html" ? "/" : fmt::format("/assets/{}", asset.name),
           [&asset](const net::AdminRequest&, const net::AdminResponder& respond) {
             respond(
@@ -62,7 +62,7 @@ class Server::Implementation {
   using Handler = void (Implementation::*)(const net::AdminRequest&, const net::AdminResponder&);
 
   void add_protected_route(std::string path, Handler handler) {
-    server_.add_route(
+    server_.add_public_route(
         "GET", std::move(path),
         [this, handler](const net::AdminRequest& request, const net::AdminResponder& respond) {
           // Comparing digests takes a time that says nothing about the token.

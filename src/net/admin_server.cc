@@ -15,6 +15,7 @@
 
 #include "core/error.h"
 #include "net/error_json.h"
+#include "net/http_stream.h"
 #include "net/tcp_listener.h"
 
 namespace vmesh::net {
@@ -35,6 +36,7 @@ struct Route {
   std::string method;
   std::string path;
   AdminHandler handler;
+  bool is_public = false;
 };
 
 // Returns the segment that "*" matches, which is empty if `pattern` has none.
@@ -57,10 +59,16 @@ class Session : public std::enable_shared_from_this<Session> {
  public:
   // `options` and `routes` must stay valid until close().
   Session(tcp::socket socket, const AdminServerOptions& options, const std::vector<Route>& routes)
-      : socket_(std::move(socket)),
+      : stream_(std::move(socket)),
         timer_(socket_.get_executor()),
         options_(options),
         routes_(routes) {}
+
+  void detect_protocol() {
+    set_timeout(options_.idle_timeout);
+    socket_.async_receive(asio::buffer(&first_byte_, 1), tcp::socket::message_peek,
+                          continue_with(&Session::handle_first_byte));
+  }
 
   void read_header() {
     is_head_ = false;
@@ -69,7 +77,7 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_->header_limit(options_.max_header_size);
     parser_->body_limit(options_.max_body_size);
     set_timeout(options_.idle_timeout);
-    beast_http::async_read_header(socket_, buffer_, *parser_,
+    beast_http::async_read_header(stream_, buffer_, *parser_,
                                   continue_with(&Session::handle_header));
   }
 
@@ -82,7 +90,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (reply.status != 204) response_.content_length(reply.body.size());
     if (reply.status != 204 && !is_head_) response_.body() = std::move(reply.body);
     set_timeout(options_.idle_timeout);
-    beast_http::async_write(socket_, response_, continue_with(&Session::handle_reply_sent));
+    beast_http::async_write(stream_, response_, continue_with(&Session::handle_reply_sent));
   }
 
   void close() {
@@ -133,15 +141,42 @@ class Session : public std::enable_shared_from_this<Session> {
     }
   }
 
+  void handle_first_byte() {
+    if (first_byte_ != SSL3_RT_HANDSHAKE || !options_.credentials) return read_header();
+    stream_.start_tls(options_.credentials, security::MutualTlsSession::Side::kServer,
+                      [self = shared_from_this()](const std::string& error) {
+                        error.empty() ? self->read_header() : self->close();
+                      });
+  }
+
+  // Runs for each request, so a revocation also applies to open connections.
+  [[nodiscard]] std::optional<AdminReply> find_refusal() const {
+    const security::Identity* identity = stream_.find_peer_identity();
+    if (identity == nullptr) {
+      return create_error_reply(
+          401, "unauthenticated",
+          "this path requires HTTPS with the client certificate of an administrator");
+    }
+    if (identity->role != security::Role::kAdmin) {
+      return create_error_reply(
+          403, "forbidden",
+          fmt::format("the certificate has {}, expected role=admin", format_identity(*identity)));
+    }
+    if (options_.revocations != nullptr && options_.revocations->contains(identity->id)) {
+      return create_error_reply(403, "revoked", fmt::format("id={} is revoked", identity->id));
+    }
+    return std::nullopt;
+  }
+
   void handle_header() {
     if (!boost::beast::iequals(parser_->get()[beast_http::field::expect], "100-continue")) {
       return read_body();
     }
-    asio::async_write(socket_, asio::buffer(kContinueResponse), continue_with(&Session::read_body));
+    asio::async_write(stream_, asio::buffer(kContinueResponse), continue_with(&Session::read_body));
   }
 
   void read_body() {
-    beast_http::async_read(socket_, buffer_, *parser_, continue_with(&Session::handle_request));
+    beast_http::async_read(stream_, buffer_, *parser_, continue_with(&Session::handle_request));
   }
 
   void handle_request() {
@@ -165,6 +200,9 @@ class Session : public std::enable_shared_from_this<Session> {
       const auto parameter = match_path(route.path, request.path);
       if (!parameter) continue;
       if (route.method == request.method) {
+        if (auto refusal = route.is_public ? std::nullopt : find_refusal()) {
+          return send_reply(std::move(*refusal));
+        }
         request.parameter = *parameter;
         return call_handler(route.handler, request);
       }
@@ -218,10 +256,11 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void discard_input() {
     buffer_.clear();
-    socket_.async_read_some(buffer_.prepare(kReadSize), continue_with(&Session::discard_input));
+    stream_.async_read_some(buffer_.prepare(kReadSize), continue_with(&Session::discard_input));
   }
 
-  tcp::socket socket_;
+  HttpStream stream_;
+  tcp::socket& socket_ = stream_.get_socket();
   asio::steady_timer timer_;
   const AdminServerOptions& options_;
   const std::vector<Route>& routes_;
@@ -229,6 +268,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Parser> parser_;
   beast_http::response<beast_http::string_body> response_;
   std::uint64_t request_number_ = 0;
+  std::uint8_t first_byte_ = 0;
   bool awaiting_reply_ = false;
   bool is_head_ = false;
   bool keep_alive_ = false;
@@ -261,7 +301,7 @@ class AdminServer::Implementation {
     if (sessions_.size() >= options_.max_connection_count + kMaxRefusedCount) return;
     const auto session = std::make_shared<Session>(std::move(socket), options_, routes_);
     sessions_.push_back(session);
-    if (sessions_.size() <= options_.max_connection_count) return session->read_header();
+    if (sessions_.size() <= options_.max_connection_count) return session->detect_protocol();
     session->send_reply(
         create_error_reply(503, "overloaded",
                            fmt::format("admin port has reached its limit of {} connections",
@@ -285,6 +325,10 @@ AdminServer::~AdminServer() { implementation_->close_sessions(); }
 
 void AdminServer::add_route(std::string method, std::string path, AdminHandler handler) {
   implementation_->add_route({std::move(method), std::move(path), std::move(handler)});
+}
+
+void AdminServer::add_public_route(std::string method, std::string path, AdminHandler handler) {
+  implementation_->add_route({std::move(method), std::move(path), std::move(handler), true});
 }
 
 std::uint16_t AdminServer::get_port() const { return implementation_->get_port(); }

@@ -9,6 +9,8 @@
 #include <string_view>
 
 #include "core/time.h"
+#include "security/mutual_tls_context.h"
+#include "security/revocation_list.h"
 
 namespace vmesh::net {
 
@@ -47,10 +49,13 @@ struct AdminServerOptions {
   std::size_t max_body_size = std::size_t{1} << 20;
   Duration idle_timeout = 30s;     // To receive one request, or to send one reply.
   Duration handler_timeout = 60s;  // The reply is 504 if the handler has not answered by then.
+  security::MutualTlsPointer credentials;  // Without them, only public routes are reachable.
+  const security::RevocationList* revocations = nullptr;  // Outlives the server.
 };
 
-// An HTTP/1.1 server for the admin port. Runs on the caller's io_context, which has one thread.
-// Not thread-safe. The destructor closes every connection.
+// An HTTP/1.1 server for the admin port, which accepts both mutual TLS and plain HTTP. Runs on the
+// caller's io_context, which has one thread. Not thread-safe. The destructor closes every
+// connection.
 class AdminServer {
  public:
   // Starts listening. Throws Error("listen_failed").
@@ -61,7 +66,11 @@ class AdminServer {
 
   // `path` may contain one "*", which matches one non-empty segment: "/v1/channels/*/recover".
   // A GET route also answers HEAD. Other requests get 404 or 405.
+  // The route requires an administrator's certificate: it answers 401 without TLS, and 403 to
+  // another role or a revoked id.
   void add_route(std::string method, std::string path, AdminHandler handler);
+  // The route answers everyone, so it must change nothing and reveal nothing confidential.
+  void add_public_route(std::string method, std::string path, AdminHandler handler);
 
   [[nodiscard]] std::uint16_t get_port() const;
 

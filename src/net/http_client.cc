@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "core/error.h"
+#include "net/http_stream.h"
 
 namespace vmesh::net {
 namespace {
@@ -56,7 +57,8 @@ std::string format_http_address(const HttpAddress& address) {
 struct HttpClient::Pool {
   asio::io_context* io_context = nullptr;
   std::optional<asio::ip::address> source_address;
-  std::map<std::string, std::vector<tcp::socket>> idle_connections;
+  using Key = std::pair<std::string, security::MutualTlsPointer>;
+  std::map<Key, std::vector<std::unique_ptr<HttpStream>>> idle_connections;
   bool closed = false;
 };
 
@@ -68,7 +70,6 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         address_(std::move(address)),
         authority_(format_http_address(address_)),
         callback_(std::move(callback)),
-        socket_(*pool_->io_context),
         resolver_(*pool_->io_context),
         timer_(*pool_->io_context) {}
 
@@ -79,20 +80,23 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (!request.body.empty()) request_.set(http::field::content_type, "application/json");
     request_.body() = request.body;
     request_.prepare_payload();
+    server_role_ = request.server_role;
 
     timer_.expires_after(request.timeout);
     timer_.async_wait([self = shared_from_this(), timeout = request.timeout](ErrorCode error) {
       if (!error) self->fail(fmt::format("no response within {:g} s", to_seconds(timeout)));
     });
-    std::vector<tcp::socket>& idle = pool_->idle_connections[authority_];
+    auto& idle = pool_->idle_connections[get_pool_key()];
     reused_ = !idle.empty();
     if (!reused_) return resolve_host();
-    socket_ = std::move(idle.back());
+    stream_ = std::move(idle.back());
     idle.pop_back();
-    write_request();
+    asio::post(*pool_->io_context, [self = shared_from_this()] { self->write_request(); });
   }
 
  private:
+  [[nodiscard]] Pool::Key get_pool_key() const { return {authority_, address_.credentials}; }
+
   void resolve_host() {
     ErrorCode parse_error;
     const asio::ip::address literal = asio::ip::make_address(address_.host, parse_error);
@@ -111,43 +115,59 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void connect_endpoint(std::size_t index) {
     ErrorCode setup_error;
-    socket_ = tcp::socket(*pool_->io_context);
-    socket_.open(endpoints_[index].protocol(), setup_error);
-    if (!setup_error) socket_.set_option(tcp::no_delay(true), setup_error);
+    stream_ = std::make_unique<HttpStream>(tcp::socket(*pool_->io_context));
+    tcp::socket& socket = stream_->get_socket();
+    socket.open(endpoints_[index].protocol(), setup_error);
+    if (!setup_error) socket.set_option(tcp::no_delay(true), setup_error);
     const std::optional<asio::ip::address>& source = pool_->source_address;
-    if (!setup_error && source) socket_.bind({*source, 0}, setup_error);
+    if (!setup_error && source) socket.bind({*source, 0}, setup_error);
     auto handler = [self = shared_from_this(), index](ErrorCode error) {
       if (!self->callback_) return;
-      if (!error) return self->write_request();
+      if (!error) return self->start_tls();
       if (index + 1 < self->endpoints_.size()) return self->connect_endpoint(index + 1);
       self->fail(error.message());
     };
-    if (!setup_error) return socket_.async_connect(endpoints_[index], std::move(handler));
+    if (!setup_error) return socket.async_connect(endpoints_[index], std::move(handler));
     asio::post(*pool_->io_context, [handler, setup_error] { handler(setup_error); });
   }
 
+  void start_tls() {
+    if (!address_.credentials) return write_request();
+    stream_->start_tls(address_.credentials, security::MutualTlsSession::Side::kClient,
+                       [self = shared_from_this()](const std::string& error) {
+                         error.empty() ? self->write_request() : self->fail("TLS failed: " + error);
+                       });
+  }
+
   void write_request() {
+    if (!callback_) return;
+    const security::Identity* server = stream_->find_peer_identity();
+    if (server_role_ && (server == nullptr || server->role != *server_role_)) {
+      return fail(
+          fmt::format("the server has no certificate with role={}", format_role(*server_role_)));
+    }
     parser_ = std::make_unique<http::response_parser<http::string_body>>();
     parser_->body_limit(kMaxResponseBytes);
     parser_->skip(request_.method() == http::verb::head);
     buffer_.reserve(kReadBufferBytes);
-    http::async_write(socket_, request_, [self = shared_from_this()](ErrorCode error, std::size_t) {
-      if (error) return self->handle_completion(error);
-      http::async_read(
-          self->socket_, self->buffer_, *self->parser_,
-          [self](ErrorCode read_error, std::size_t) { self->handle_completion(read_error); });
-    });
+    http::async_write(
+        *stream_, request_, [self = shared_from_this()](ErrorCode error, std::size_t) {
+          if (error) return self->handle_completion(error);
+          http::async_read(
+              *self->stream_, self->buffer_, *self->parser_,
+              [self](ErrorCode read_error, std::size_t) { self->handle_completion(read_error); });
+        });
   }
 
   void handle_completion(ErrorCode error) {
     if (!callback_) return;
     if (error) {
       if (std::exchange(reused_, false) && !parser_->got_some()) return resolve_host();
-      return fail(error.message());
+      return fail(stream_->describe_error(error));
     }
-    std::vector<tcp::socket>& idle = pool_->idle_connections[authority_];
+    auto& idle = pool_->idle_connections[get_pool_key()];
     if (parser_->keep_alive() && idle.size() < kMaxIdleConnectionsPerAddress) {
-      idle.push_back(std::move(socket_));
+      idle.push_back(std::move(stream_));
     }
     finish({.status = static_cast<int>(parser_->get().result_int()),
             .body = std::move(parser_->get().body())});
@@ -156,9 +176,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void fail(const std::string& reason) {
     if (!callback_) return;
     // The pooled connections to this address are probably unusable too.
-    pool_->idle_connections.erase(authority_);
+    pool_->idle_connections.erase(get_pool_key());
     ErrorCode ignored;
-    socket_.close(ignored);
+    if (stream_) stream_->get_socket().close(ignored);
     resolver_.cancel();
     finish({.error = fmt::format("{}: {}", authority_, reason)});
   }
@@ -174,7 +194,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   HttpAddress address_;
   std::string authority_;
   Callback callback_;  // Empty once the exchange has finished.
-  tcp::socket socket_;
+  std::optional<security::Role> server_role_;
+  std::unique_ptr<HttpStream> stream_;
   tcp::resolver resolver_;
   asio::steady_timer timer_;
   std::vector<tcp::endpoint> endpoints_;

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/time.h"
+#include "security/mutual_tls_context.h"
 
 namespace boost::asio {
 class io_context;
@@ -18,7 +20,12 @@ namespace vmesh::net {
 struct HttpAddress {
   std::string host;  // An IP address or a DNS name.
   std::uint16_t port = 0;
-  bool operator==(const HttpAddress&) const = default;
+  // If set, requests use mutual TLS, and the server needs a certificate of the same authority.
+  security::MutualTlsPointer credentials;
+
+  bool operator==(const HttpAddress& other) const {
+    return host == other.host && port == other.port;
+  }
 };
 
 // Parses "HOST:PORT" or "http://HOST:PORT". Throws Error "bad_address".
@@ -29,8 +36,9 @@ struct HttpAddress {
 struct ClientRequest {
   std::string method = "GET";
   std::string target = "/";
-  std::string body;       // Sent as application/json.
-  Duration timeout = 5s;  // For connecting, sending and receiving together.
+  std::string body;                           // Sent as application/json.
+  Duration timeout = 5s;                      // For connecting, sending and receiving together.
+  std::optional<security::Role> server_role;  // If set, a server with another role is sent nothing.
 };
 
 struct ClientResponse {

@@ -29,6 +29,7 @@ InboundStreams::InboundStreams(asio::io_context& io_context, const PeerTransport
                                PeerStatistics& statistics, Handlers handlers)
     : own_id_(options.self.id()),
       credentials_(options.credentials),
+      revocations_(*options.revocations),
       // The sender closes an idle connection first, because only it knows that nothing is in
       // flight.
       idle_timeout_(2 * options.idle_timeout),
@@ -63,6 +64,7 @@ void InboundStreams::close_idle_connections(MonotonicTime now,
   });
   std::erase_if(connections_, [&](const auto& entry) {
     const Connection& connection = *entry.second;
+    if (revocations_.contains(connection.session->get_peer_identity().id)) return true;
     const auto& handshake = connection.decoder.get_handshake();
     return is_expired(connection.socket, connection.deadline) &&
            !(handshake && is_active(handshake->source_id()));
@@ -98,6 +100,9 @@ void InboundStreams::adopt_session(std::uint64_t number, std::unique_ptr<MutualT
   const PendingConnection pending = std::move(pending_connections_.extract(number).mapped());
   if (!session) return report_rejection(pending.remote_endpoint, "tls_failed: " + error);
   const security::Identity identity = session->get_peer_identity();
+  if (revocations_.contains(identity.id)) {
+    return report_rejection(pending.remote_endpoint, "revoked: " + format_identity(identity));
+  }
   if (!is_peer_role(identity.role)) {
     return report_rejection(
         pending.remote_endpoint,

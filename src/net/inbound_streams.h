@@ -42,7 +42,8 @@ class InboundStreams {
     return pending_connections_.size() + connections_.size();
   }
   [[nodiscard]] bool has_connection(const NodeId& source) const;
-  // An idle connection stays open while its source `is_active`, such as with datagrams.
+  // Also closes those of revoked ids. An idle connection stays open while its source `is_active`,
+  // such as with datagrams.
   void close_idle_connections(MonotonicTime now,
                               const std::function<bool(const NodeId&)>& is_active);
 
@@ -64,6 +65,7 @@ class InboundStreams {
 
   const NodeId own_id_;
   const security::MutualTlsPointer credentials_;
+  const security::RevocationList& revocations_;
   const Duration idle_timeout_;
   PeerStatistics& statistics_;
   const Handlers handlers_;

@@ -13,7 +13,8 @@ namespace vmesh::net {
 
 // A kind of control message is reserved for controllers unless it is listed here.
 [[nodiscard]] inline bool is_authorized(security::Role source_role, const pb::Message& message) {
-  if (source_role == security::Role::kController || !message.has_control()) return true;
+  if (source_role == security::Role::kController) return true;
+  if (!message.has_control()) return !message.has_revocations();
   const pb::ControlMessage& control = message.control();
   return control.has_report_request() || control.has_probe() || control.has_lookup_request();
 }

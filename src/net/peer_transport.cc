@@ -22,6 +22,7 @@ using asio::ip::tcp;
 constexpr std::size_t kMaxLearnedPeerCount = 8192;
 constexpr Duration kMaxSweepInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
+constexpr Duration kRevocationInterval = 500ms;
 
 struct Peer {
   tcp::endpoint endpoint;
@@ -31,13 +32,16 @@ struct Peer {
   std::array<std::shared_ptr<OutboundStream>, 2> streams;  // kStream and kBulk. Null until used.
   security::Role role = security::Role::kNode;  // From the certificate of its last connection.
   std::unique_ptr<DatagramOpener> opener;       // Null until it announces a key.
+  Throttle revocation_throttle;
 
   void set_endpoint(const tcp::endpoint& new_endpoint) {
     if (std::exchange(endpoint, new_endpoint) != new_endpoint) streams = {};
   }
 };
 
-PeerTransportOptions apply_defaults(PeerTransportOptions options) {
+PeerTransportOptions apply_defaults(PeerTransportOptions options,
+                                    security::RevocationList& default_revocations) {
+  if (options.revocations == nullptr) options.revocations = &default_revocations;
   if (options.bind_host.empty()) options.bind_host = options.self.host();
   return options;
 }
@@ -48,7 +52,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
  public:
   Implementation(asio::io_context& io_context, PeerTransportOptions options,
                  MessageHandler on_message, EventHandler on_event)
-      : options_(apply_defaults(std::move(options))),
+      : options_(apply_defaults(std::move(options), default_revocations_)),
         on_message_(std::move(on_message)),
         on_event_(std::move(on_event)),
         inbound_streams_(io_context, options_, statistics_,
@@ -84,6 +88,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       post_action([this, message] { on_message_(options_.self.id(), message); });
       return;
     }
+    if (is_revoked(destination)) return;
     const std::size_t size = message.ByteSizeLong();
     if (lane == Lane::kDatagram && size > kMaxDatagramMessageSize) lane = Lane::kStream;
     const std::size_t max_size = lane == Lane::kBulk ? kMaxBulkMessageSize : kMaxStreamMessageSize;
@@ -94,7 +99,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                      fmt::format("peer={}, size={}, max_size={}", destination, size, max_size));
       return;
     }
-    Packet packet{destination, lane, encode_frame(message)};
+    Packet packet{destination, lane, encode_message(message)};
     const bool is_in_own_cabinet = entry->second.cabinet == options_.self.cabinet();
     const MonotonicTime now = MonotonicClock::now();
     const auto release_time = emulator_.get_next_release_time();
@@ -107,6 +112,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   void set_faults(const EmulatedFaults& faults) { emulator_.set_faults(faults); }
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
+  [[nodiscard]] const PeerTransportOptions& get_options() const { return options_; }
 
   [[nodiscard]] PeerStatistics get_statistics() const {
     PeerStatistics statistics = statistics_;
@@ -122,6 +128,39 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   }
 
  private:
+  [[nodiscard]] bool is_revoked(std::string_view id) const {
+    return options_.revocations->contains(id);
+  }
+
+  [[nodiscard]] std::string encode_message(const pb::Message& message) const {
+    const std::uint64_t digest = options_.revocations->get_digest();
+    if (digest == 0 || !message.has_control()) return encode_frame(message);
+    pb::Message stamped_message = message;
+    stamped_message.set_revocation_digest(digest);
+    return encode_frame(stamped_message);
+  }
+
+  // Nodes report and controllers exchange summaries every second, so a lost list is sent again.
+  void send_missing_revocations(const NodeId& destination, Peer& peer, std::uint64_t peer_digest) {
+    const security::RevocationList& revocations = *options_.revocations;
+    if (peer_digest == revocations.get_digest() || revocations.get_ids().empty() ||
+        options_.credentials->get_identity().role != security::Role::kController ||
+        !peer.revocation_throttle.try_acquire(peer.last_use_time, kRevocationInterval)) {
+      return;
+    }
+    pb::Message message;
+    for (const std::string& id : revocations.get_ids()) message.mutable_revocations()->add_ids(id);
+    send(destination, Lane::kStream, message);
+  }
+
+  void merge_revocations(const pb::Revocations& revocations) {
+    try {
+      for (const std::string& id : revocations.ids()) options_.revocations->add_id(id);
+    } catch (const Error& error) {
+      report_warning("revocations_rejected", error.what());
+    }
+  }
+
   void transmit_packet(Peer& peer, Packet packet, MonotonicTime now) {
     if (emulator_.get_faults().drops_outbound && !is_exempt(peer)) return;
     peer.last_use_time = now;
@@ -211,7 +250,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                      fmt::format("host={}, port={}: {}", source.address().to_string(),
                                  source.port(), error.what()));
     }
-    if (!input) return;
+    if (!input || is_revoked(input->source)) return;
     get_stream(input->source, peers_.at(input->source), Lane::kStream)
         .keep_connected(MonotonicClock::now());
     handle_message(input->source, std::move(input->message));
@@ -244,7 +283,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   void handle_message(const NodeId& source, pb::Message message) {
     const auto entry = peers_.find(source);
-    if (entry == peers_.end()) return;
+    if (entry == peers_.end() || is_revoked(source)) return;
     Peer& peer = entry->second;
     if (emulator_.get_faults().drops_inbound && !is_exempt(peer)) return;
     if (!is_authorized(peer.role, message)) {
@@ -260,6 +299,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
         stream->handle_peer_activity(peer.last_use_time);
       }
     }
+    if (message.has_revocations()) return merge_revocations(message.revocations());
+    if (message.has_control()) send_missing_revocations(source, peer, message.revocation_digest());
     on_message_(source, std::move(message));
   }
 
@@ -275,7 +316,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     });
     for (auto& [id, peer] : peers_) {
       for (auto& stream : peer.streams) {
-        if (stream && stream->is_idle(now, options_.idle_timeout)) stream.reset();
+        if (stream && (stream->is_idle(now, options_.idle_timeout) || is_revoked(id))) {
+          stream.reset();
+        }
       }
     }
     learned_peer_count_ -= std::erase_if(peers_, [&](const auto& entry) {
@@ -302,6 +345,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     report_event({.severity = Severity::kWarning, .name = name, .detail = std::move(detail)});
   }
 
+  security::RevocationList default_revocations_;
   const PeerTransportOptions options_;
   const MessageHandler on_message_;
   const EventHandler on_event_;
@@ -339,6 +383,10 @@ void PeerTransport::set_faults(const EmulatedFaults& faults) {
 }
 
 std::uint16_t PeerTransport::get_port() const { return implementation_->get_port(); }
+
+const security::MutualTlsContext& PeerTransport::get_credentials() const {
+  return *implementation_->get_options().credentials;
+}
 
 PeerStatistics PeerTransport::get_statistics() const { return implementation_->get_statistics(); }
 

@@ -9,6 +9,7 @@
 #include "core/effects.h"
 #include "net/faults.h"
 #include "security/mutual_tls_context.h"
+#include "security/revocation_list.h"
 
 namespace vmesh::net {
 
@@ -17,6 +18,9 @@ struct PeerTransportOptions {
   pb::NodeInfo self;
   std::string bind_host;  // The address to listen on and connect from. Empty selects self.host.
   security::MutualTlsPointer credentials;  // Required. Of a node or a controller with self.id.
+  // No traffic is exchanged with these ids. The transport adds those that controllers send it, and
+  // on a controller sends them to each peer that has others. Outlives the transport. May be null.
+  security::RevocationList* revocations = nullptr;
   Duration idle_timeout = 60s;
   // Replaces a connection in retransmission backoff as soon as its peer is heard again. Turned off
   // only to measure its effect: see journal/stream-redial.md.
@@ -62,6 +66,7 @@ class PeerTransport {
   void set_faults(const EmulatedFaults& faults);
 
   [[nodiscard]] std::uint16_t get_port() const;
+  [[nodiscard]] const security::MutualTlsContext& get_credentials() const;
   [[nodiscard]] PeerStatistics get_statistics() const;
 
  private:

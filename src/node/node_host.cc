@@ -50,7 +50,8 @@ NodeHost::NodeHost(const NodeConfig& config)
           process_.get_io_context(),
           {.self = config.settings.self,
            .bind_host = config.process.bind_host,
-           .credentials = credentials_},
+           .credentials = credentials_,
+           .revocations = &process_.get_revocations().get_list()},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },
@@ -76,9 +77,11 @@ NodeHost::NodeHost(const NodeConfig& config)
            .thread_count = config.http_thread_count,
            .uplink_bps = config.settings.self.uplink_bps()},
           [this](ViewerRequest request) { post_input(std::move(request)); }),
-      admin_server_(
-          process_.get_io_context(),
-          {.host = config.process.bind_host, .port = to_port(config.settings.self.admin_port())}),
+      admin_server_(process_.get_io_context(),
+                    {.host = config.process.bind_host,
+                     .port = to_port(config.settings.self.admin_port()),
+                     .credentials = credentials_,
+                     .revocations = &process_.get_revocations().get_list()}),
       sample_timer_(process_.get_io_context()) {
   for (const pb::NodeInfo& controller : config.settings.controllers) {
     transport_.update_peer(controller);

@@ -67,6 +67,8 @@ Process::Process(const ProcessConfig& config)
     : pid_file_(create_pid_file(config.pid_file)),
       data_directory_lock_(lock_data_directory(config.data_directory)),
       event_log_(config.self.id(), config.log_file, config.log_level),
+      revocations_(io_context_, config.data_directory,
+                   std::bind_front(&Process::report_event, this)),
       signals_(io_context_, SIGINT, SIGTERM),
       tick_timer_(io_context_) {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
@@ -100,10 +102,17 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                        create_reader(&Statistics::received_bytes));
   metrics_.add_counter("vmesh_peer_dropped_messages_total", "Messages dropped before sending.",
                        create_reader(&Statistics::dropped_message_count));
-  metrics_.add_counter("vmesh_peer_rejected_inputs_total", "Malformed datagrams and connections.",
+  metrics_.add_counter("vmesh_peer_rejected_inputs_total", "Malformed or unauthenticated input.",
                        create_reader(&Statistics::rejected_input_count));
   metrics_.add_counter("vmesh_peer_redials_total", "Stalled connections that were replaced.",
                        create_reader(&Statistics::redial_count));
+  metrics_.add_gauge("vmesh_revoked_ids", "Ids whose credentials this process refuses.",
+                     [this] { return revocations_.get_list().get_ids().size(); });
+  metrics_.add_gauge("vmesh_credentials_expiry_time_seconds",
+                     "Unix time at which the certificate expires.",
+                     [expiry_time = transport.get_credentials().get_expiry_time()] {
+                       return expiry_time.time_since_epoch().count();
+                     });
   metrics_.add_gauge("vmesh_peer_connections", "Open peer connections.",
                      create_reader(&Statistics::connection_count));
   metrics_.add_gauge("vmesh_peer_queued_bytes", "Bytes that wait to be sent to peers.",

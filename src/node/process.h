@@ -9,6 +9,7 @@
 #include "node/event_log.h"
 #include "node/metrics.h"
 #include "node/process_config.h"
+#include "node/revocation_store.h"
 #include "storage/file.h"
 
 namespace vmesh::net {
@@ -28,6 +29,7 @@ class Process {
 
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
   [[nodiscard]] Metrics& get_metrics() { return metrics_; }
+  [[nodiscard]] RevocationStore& get_revocations() { return revocations_; }
 
   // Logs `event`, and counts it in vmesh_events_total.
   void report_event(const Event& event);
@@ -51,6 +53,7 @@ class Process {
   EventLog event_log_;
   Metrics metrics_;
   boost::asio::io_context io_context_{1};
+  RevocationStore revocations_;
   boost::asio::signal_set signals_;
   boost::asio::steady_timer tick_timer_;
   std::optional<MonotonicTime> tick_time_;

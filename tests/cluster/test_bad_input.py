@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from support.ingest import IngestConnection, MessageType, create_frame, create_hello, frame_message
-from support.viewer import fetch_definitive, fetch_url
+from support.viewer import fetch_definitive
 
 MAX_PAYLOAD_SIZE = 4 << 20
 
@@ -84,13 +84,13 @@ def test_bad_viewer_request_is_refused(live_stream):
 
 
 def test_bad_channel_request_is_refused(cluster):
-    url = f"http://{cluster.get_process('c1-controller')['host']}:9090/v1/channels"
+    controller = cluster.get_process("c1-controller")
     for body, expected_text in [
         ("{", "JSON"),
         ('{"channel": "Bad Name"}', "Bad Name"),
         ('{"channel": "other", "ladder": [{"name": "720p", "bitrate_bps": -1}]}', "bitrate_bps"),
     ]:
-        response = fetch_url(url, "POST", body)
+        response = cluster.fetch_admin(controller, "/v1/channels", "POST", body)
         assert response.status == 400, body
         assert expected_text in json.loads(response.body)["message"]
     assert "final" in cluster.run_command("channel", "create", "final", expected_status=1)

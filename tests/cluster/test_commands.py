@@ -90,7 +90,8 @@ def test_down_stops_paused_and_hand_started_processes_and_ignores_stale_pids(uns
 
 
 def test_remote_commands_work_while_the_first_address_is_silent(vmesh, cluster):
-    remote = ["--json", "--address", "127.77.6.251:9090,127.77.5.251:9090"]
+    options = ["--json", "--credentials", cluster.directory / "admin-credentials"]
+    remote = [*options, "--address", "127.77.6.251:9090,127.77.5.251:9090"]
 
     def list_failed_nodes():
         status = json.loads(vmesh.run_command("cluster", "status", *remote))
@@ -99,7 +100,7 @@ def test_remote_commands_work_while_the_first_address_is_silent(vmesh, cluster):
     with cluster.inject_fault("pause", cluster.get_cabinet("c6-n1")):
         wait_until(lambda: list_failed_nodes() == ["c6-n1"], "detection of the failure of c6-n1")
         vmesh.run_command("channel", "create", "final", "--ladder", LADDER, *remote)
-        for addresses in (remote, ["--json", "--address", "127.77.6.1:9090,127.77.1.1:9090"]):
+        for addresses in (remote, [*options, "--address", "127.77.6.1:9090,127.77.1.1:9090"]):
             state = json.loads(vmesh.run_command("channel", "show", "final", *addresses))
             assert len(state["replicas"]) == 3
 

@@ -12,6 +12,7 @@
 
 #include "control/child_process.h"
 #include "support/memory_store.h"
+#include "support/test_authority.h"
 
 namespace vmesh::control {
 namespace {
@@ -36,22 +37,34 @@ class EtcdClientTest : public testing::Test {
       }
     }
     const auto format_url = [&](std::size_t index) {
-      return fmt::format("http://127.0.0.1:{}", ports[index]);
+      return fmt::format("https://127.0.0.1:{}", ports[index]);
     };
     const std::string peers =
         fmt::format("0={},1={},2={}", format_url(3), format_url(4), format_url(5));
     for (std::size_t index = 0; index < kMemberCount; ++index) {
-      endpoints.push_back(net::parse_http_address(format_url(index)));
-      members[index] = std::make_unique<ChildProcess>(std::vector<std::string>{
-          "/usr/bin/etcd", fmt::format("--name={}", index),
+      endpoints.push_back({"127.0.0.1", ports[index]});
+      std::vector<std::string> argv{
+          "/usr/bin/etcd",
+          fmt::format("--name={}", index),
           fmt::format("--data-dir={}/{}", directory.string(), index),
           "--listen-client-urls=" + format_url(index),
           "--advertise-client-urls=" + format_url(index),
           "--listen-peer-urls=" + format_url(kMemberCount + index),
           "--initial-advertise-peer-urls=" + format_url(kMemberCount + index),
-          "--initial-cluster=" + peers, "--pre-vote", "--logger=zap", "--log-outputs=/dev/null"});
+          "--initial-cluster=" + peers,
+          "--pre-vote",
+          "--logger=zap",
+          "--log-outputs=/dev/null"};
+      std::ranges::copy(security::create_etcd_tls_flags(
+                            test::get_test_authority().issue_files(security::Role::kEtcd, "etcd")),
+                        std::back_inserter(argv));
+      members[index] = std::make_unique<ChildProcess>(argv);
     }
-    client = std::make_unique<EtcdClient>(io_context, "127.0.0.1", endpoints);
+    client = std::make_unique<EtcdClient>(
+        io_context, "127.0.0.1", endpoints,
+        std::make_shared<security::MutualTlsContext>(
+            test::get_test_authority().issue_files(security::Role::kController, "controller"),
+            security::TrustDomain::kEtcd));
     ASSERT_EQ(read_until_success().revision, 1);
   }
   void TearDown() override {

@@ -30,15 +30,17 @@ class AdminServerTest : public testing::Test {
         respond({.body = fmt::format("{}|{}|{}|{}", request.parameter, request.query,
                                      request.authorization, request.body)});
       };
-      server_->add_route("GET", "/echo", echo);
-      server_->add_route("POST", "/items/*/echo", echo);
-      server_->add_route("GET", "/deferred", [this](const AdminRequest&, AdminResponder respond) {
-        responders_.push(std::move(respond));
-      });
-      server_->add_route("GET", "/throw", [](const AdminRequest& request, const AdminResponder&) {
-        if (request.query.empty()) throw std::runtime_error("unexpected");
-        throw Error("bad_name", "name={}", request.query);
-      });
+      server_->add_public_route("GET", "/echo", echo);
+      server_->add_public_route("POST", "/items/*/echo", echo);
+      server_->add_public_route("GET", "/deferred",
+                                [this](const AdminRequest&, AdminResponder respond) {
+                                  responders_.push(std::move(respond));
+                                });
+      server_->add_public_route("GET", "/throw",
+                                [](const AdminRequest& request, const AdminResponder&) {
+                                  if (request.query.empty()) throw std::runtime_error("unexpected");
+                                  throw Error("bad_name", "name={}", request.query);
+                                });
       return server_->get_port();
     });
   }

@@ -25,7 +25,7 @@ class HttpClientTest : public testing::Test {
     return thread.run_function([&] {
       servers.push_back(std::make_unique<AdminServer>(
           thread.get_io_context(), AdminServerOptions{.host = "127.0.0.1", .port = port}));
-      servers.back()->add_route(
+      servers.back()->add_public_route(
           "POST", "/", [status](const AdminRequest& received, const AdminResponder& respond) {
             respond({status, received.body});
           });

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "net/http_client.h"
 #include "net/test_peer.h"
 #include "node/process_routes.h"
 #include "support/error_text.h"
@@ -70,7 +71,10 @@ TEST_F(ProcessTest, HandlesReadableSocketsBeforeLateTick) {
 
 TEST_F(ProcessTest, AdminRoutesReportStateAndRefuseFaultsByDefault) {
   Process process(config);
-  net::AdminServer server(process.get_io_context(), {.host = test::kLoopbackHost});
+  net::AdminServer server(
+      process.get_io_context(),
+      {.host = test::kLoopbackHost,
+       .credentials = test::get_test_authority().issue_credentials(security::Role::kNode, "a")});
   add_process_routes(
       server, process, config, [] { return false; },
       [](const net::EmulatedFaults&) { ADD_FAILURE() << "faults were set"; });
@@ -85,7 +89,12 @@ TEST_F(ProcessTest, AdminRoutesReportStateAndRefuseFaultsByDefault) {
   EXPECT_THAT(client.fetch_target("/metrics").body,
               HasSubstr(R"(vmesh_events_total{event="unlogged"} 1)"));
   client.send_request("POST", "/v1/faults", "Content-Length: 0\r\n");
-  EXPECT_EQ(client.read_response().status, 403);
+  EXPECT_EQ(client.read_response().status, 401);
+  const net::HttpAddress address{
+      test::kLoopbackHost, server.get_port(),
+      test::get_test_authority().issue_credentials(security::Role::kAdmin, "alice")};
+  EXPECT_THAT(net::send_request(address, {.method = "POST", .target = "/v1/faults"}).body,
+              HasSubstr("fault_injection_disabled"));
 }
 
 TEST_F(ProcessTest, LogDropsLinesInsteadOfBlockingWhenOutputStalls) {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import ssl
 import subprocess
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,13 @@ COMMAND_TIMEOUT_S = 180
 class Channel(NamedTuple):
     name: str
     stream_key: str
+
+
+def create_tls_context(authority_file, identity_file=None):
+    context = ssl.create_default_context(cafile=authority_file)
+    if identity_file:
+        context.load_cert_chain(identity_file)
+    return context
 
 
 class Vmesh:
@@ -139,6 +147,13 @@ class Cluster:
         lines = (self.directory / process_id / "log.jsonl").read_text().split("\n")[:-1]
         return [entry for entry in map(json.loads, lines) if entry.get("event") == event]
 
+    def fetch_admin(self, process, path, method="GET", body=None, credentials="admin-credentials"):
+        """`credentials` is a directory, relative to that of the cluster."""
+        directory = self.directory / credentials
+        context = create_tls_context(directory / "ca.pem", directory / "identity.pem")
+        url = f"https://{process['host']}:{process.get('admin_port', 9090)}{path}"
+        return fetch_url(url, method, body, context=context)
+
     def get_event_count(self, node, event):
         """Return the value of vmesh_events_total for `event`."""
         response = fetch_url(f"http://{node['host']}:{node['admin_port']}/metrics")
@@ -152,8 +167,7 @@ class Cluster:
 
         def post_faults(body):
             for node in nodes:
-                url = f"http://{node['host']}:{node['admin_port']}/v1/faults"
-                assert fetch_url(url, "POST", json.dumps(body)).status == 200
+                assert self.fetch_admin(node, "/v1/faults", "POST", json.dumps(body)).status == 200
 
         post_faults(faults)
         yield

@@ -18,9 +18,11 @@ class Response(NamedTuple):
     body: bytes = b""
 
 
-def fetch_url(url, method="GET", body=None, timeout_s=5, redirect_limit=4):
+def fetch_url(url, method="GET", body=None, timeout_s=5, redirect_limit=4, context=None):
     parts = urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
+    if parts.scheme == "https":
+        connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=context)
     try:
         with contextlib.closing(connection):
             connection.request(method, url.split(parts.netloc, 1)[1], body)
@@ -30,7 +32,7 @@ def fetch_url(url, method="GET", body=None, timeout_s=5, redirect_limit=4):
         return Response(None)
     if "Location" in result.headers and redirect_limit:
         target = urljoin(url, result.headers["Location"])
-        return fetch_url(target, method, body, timeout_s, redirect_limit - 1)
+        return fetch_url(target, method, body, timeout_s, redirect_limit - 1, context)
     return result
 
 

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import random
+import ssl
 import time
 from pathlib import Path
 from typing import Any
@@ -15,8 +16,20 @@ DEFAULT_ADMIN_PORT = 9090
 CREATE_TIMEOUT_S = 60
 
 
+def load_credentials(directory: Path) -> ssl.SSLContext:
+    """Return a client context with the output of `vmesh credentials issue admin`."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False  # A process's certificate need not name its host.
+    try:
+        context.load_verify_locations(directory / "ca.pem")
+        context.load_cert_chain(directory / "identity.pem")
+    except OSError as error:
+        raise BenchError(f"{directory}: expected admin credentials: {error}") from error
+    return context
+
+
 class Cluster:
-    """Thread-safe."""
+    """Thread-safe. Uses the credentials in admin-credentials, beside the cluster.json."""
 
     def __init__(self, manifest_path: Path, source_address: str = "") -> None:
         manifest = read_json(manifest_path)
@@ -29,6 +42,7 @@ class Cluster:
         if not self.nodes or not self.list_processes("controller"):
             raise BenchError(f"{manifest_path}: processes lacks a node or a controller")
         self.source_address = source_address
+        self._tls_context = load_credentials(manifest_path.parent / "admin-credentials")
         # The targets of each active fault, whose view of the cluster may be stale.
         self.impaired: dict[str, list[str]] = {}
 
@@ -50,8 +64,12 @@ class Cluster:
         """A request with a `body` is a POST. Raises BenchError unless the status is 2xx."""
         process = self.processes[process_id]
         port = process.get("admin_port", DEFAULT_ADMIN_PORT)
-        connection = http.client.HTTPConnection(
-            process["host"], port, timeout_s, (self.source_address, 0)
+        connection = http.client.HTTPSConnection(
+            process["host"],
+            port,
+            timeout=timeout_s,
+            source_address=(self.source_address, 0),
+            context=self._tls_context,
         )
         try:
             if body is None:

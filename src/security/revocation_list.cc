@@ -1,0 +1,22 @@
+#include "security/revocation_list.h"
+
+#include "core/channel.h"
+#include "core/digest.h"
+#include "core/error.h"
+
+namespace vmesh::security {
+
+void RevocationList::add_id(const std::string& id) {
+  if (contains(id)) return;
+  if (!is_valid_name(id)) {
+    throw Error("bad_name", "id=\"{:.80}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", id);
+  }
+  if (ids_.size() >= kMaxIdCount) {
+    throw Error("too_many_revocations", "cannot add id={}: the limit is {}", id, kMaxIdCount);
+  }
+  ids_.insert(id);
+  digest_ += compute_hash(id);
+  if (on_added_) on_added_(id);
+}
+
+}  // namespace vmesh::security
