@@ -83,8 +83,9 @@ A temporary trace in the load generator printed the requests of every start over
 ## Other findings
 
 - A node with `storage_limit_mib` of 64 or less refused to start, since the default reserve was 64 MiB. `small_disks` found it. The defaults now scale.
-- **Unexplained:** in one run of `overload_cabinet_loss`, one of about 130,000 joins saw its new connection closed after 0.4 ms. The node was far
-  from its connection limit, and logged nothing. The client does not record whether it was a reset.
+- **A harness defect reset about 1 in 200,000 joins** (P10, in two runs of `overload_cabinet_loss`). The client saw `ECONNRESET`, but the kernel counted no
+  abort by the server. It did count reordering, and 444,784 passive opens for 429,172 active ones: any CPU may run the token bucket, so a handshake's last
+  packet and the request were received on two CPUs at once. With receive packet steering on the loopback interface, 470,000 connections had no reordering and no such reset.
 - **Not reproduced:** acknowledgements that stalled for 3.2 s with one full replica disk. 31 such faults caused no violation: on every node in
   turn, for 1.5 to 25 s, at 6 Mbit/s, and once on a real disk. In the four runs examined, no acknowledgement took over 76 ms. With one replica full, each commit waits
   for the slower of the other two disks, so one slow sync on a shared disk would explain it.

@@ -1,5 +1,6 @@
 """Drops and rate limits on the loopback interface of the run's own network namespace."""
 
+import os
 import threading
 from collections.abc import Iterable
 
@@ -20,6 +21,23 @@ def format_set(hosts: Iterable[str]) -> str:
 
 def format_loss(loss_pct: float) -> str:
     return f"numgen random mod 1000001 < {round(loss_pct * 1e4)} drop"
+
+
+def steer_flows_to_cpus() -> bool:
+    """Make one CPU receive all packets of a flow. Return False if the kernel does not allow it.
+
+    Any CPU may run the token bucket, which reorders packets. If the last packet of a handshake and
+    the request then arrive on two CPUs at once, the kernel can reset the connection.
+    """
+    mask = sum(1 << cpu for cpu in os.sched_getaffinity(0))
+    words = mask.to_bytes(4 * ((mask.bit_length() + 31) // 32), "big").hex(",", 4)
+    # Only a new mount of sysfs shows the interfaces of this network namespace.
+    script = f"mount -t sysfs sysfs /sys && echo {words} > /sys/class/net/lo/queues/rx-0/rps_cpus"
+    try:
+        run_command(["unshare", "--mount", "sh", "-c", script])
+    except BenchError:
+        return False
+    return True
 
 
 class Network:
@@ -92,6 +110,8 @@ class Network:
                 self._has_htb = True
                 queue = "one FIFO queue" if self._is_fifo else "priority for packets with a DSCP"
                 self._recorder.record_emulation(f"uplink rate: an HTB token bucket with {queue}")
+                if not steer_flows_to_cpus():
+                    self._recorder.record_emulation("uplink rate: packets can be reordered")
             except BenchError:
                 self._has_htb = False
                 self._recorder.record_emulation("uplink rate: an nftables policer, with no queue")
