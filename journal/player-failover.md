@@ -81,3 +81,9 @@ needs only 1. The deviations that remain are in `docs/playback.md`.
 
 On a minimal Debian 12, `npm` is 387 packages and 47 MB, and took 48 s of CPU to install. That is small beside compiling vmesh.
 The light build of hls.js has content steering, and is 389 kB against 625 kB. Debian's ESLint 6 predates optional chaining, so the linter is Biome, from the same lock file.
+
+## The browser test under starvation
+
+The first version published four segments at once to save time. It passed on a loaded 32-core machine, but failed with four tests pinned to two cores:
+the transcoded rendition never listed segment 0, most likely because a starved primary with 8 s of backlog was shed. The test now publishes in real time.
+The dashboard test failed there too, since 720p moved for lack of CPU before the cut; it now follows the source rendition.

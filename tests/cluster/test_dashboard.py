@@ -33,27 +33,32 @@ def test_dashboard_gives_cluster_data_only_to_requests_with_its_token(cluster, d
     )
 
 
+def get_source_primary(cluster):
+    """Unlike the other renditions, the source is neither shed nor moved for lack of CPU."""
+    return cluster.run_json_command("channel", "show", "final")["renditions"]["source"]["primary"]
+
+
 def test_dashboard_shows_cabinet_loss_and_failover(browser, cluster, stream, dashboard_url):
     stream.start_broadcaster()
     cluster.create_channel("idle")
-    primary = cluster.get_process(cluster.get_role_holder(stream.channel, "primary"))
     browser.driver.get(dashboard_url)
     browser.wait_for_text("#channels tr", "final\tlive")
     browser.wait_for_text("#channels tr", "idle\toff air")
+    primary = cluster.get_process(get_source_primary(cluster))
     browser.find_element("#filter").send_keys("fin")
-    browser.wait_for_text("#channels .primary", f"720p {primary['id']}")
+    browser.wait_for_text("#channels .primary", f"source {primary['id']}")
     assert browser.get_texts("#channels button") == ["final"]
 
     with cluster.inject_fault("partition", cluster.get_cabinet(primary["id"])):
         browser.wait_for_text(".cabinet.error", primary["cabinet"])
-        failover = browser.wait_for_text("#failovers li", "final / 720p")
-        assert f"{primary['id']} →" in failover
-        successor = cluster.get_role_holder(stream.channel, "primary")
-        browser.wait_for_text("#channels .primary", f"720p {successor}")
+        browser.wait_for_text("#failovers li", "final / source")
+        successor = get_source_primary(cluster)
+        browser.wait_for_text("#failovers li", f"{primary['id']} → {successor}")
+        browser.wait_for_text("#channels .primary", f"source {successor}")
         (live_edge,) = browser.get_texts("#channels td:nth-child(3)")
         wait_until(
             lambda: browser.get_texts("#channels td:nth-child(3)") != [live_edge], "a new segment"
         )
         browser.find_element("#channels button").click()
-        browser.wait_for_text("#detail tr", f"720p\tlive\t{successor}")
+        browser.wait_for_text("#detail tr", f"source\tlive\t{successor}")
     assert browser.list_script_errors() == []

@@ -24,7 +24,7 @@ from support.waiting import wait_until
 
 FPS = 15
 GOP_FRAME_COUNT = 2 * FPS
-INITIAL_SEGMENT_COUNT = 4  # Published at once, so that the player starts with its full buffer.
+INITIAL_SEGMENT_COUNT = 4  # With these, the player starts with its full buffer.
 
 # Records, for each displayed picture, its stripes' index minus the index that its time implies.
 RECORD_OFFSETS = """
@@ -46,13 +46,10 @@ video.requestVideoFrameCallback(function recordPicture() {
 
 
 class LivePublisher(Publisher):
-    """Publishes `clip` in real time after its first segments. Stops before a keyframe."""
+    """Publishes `clip` in real time. Stops before a keyframe."""
 
     def __init__(self, channel, node, clip):
-        frames = create_frames(clip)
-        super().__init__(channel, node, itertools.takewhile(self.should_send, (
-            frame._replace(time_s=frame.time_s - 2 * INITIAL_SEGMENT_COUNT) for frame in frames
-        )))
+        super().__init__(channel, node, itertools.takewhile(self.should_send, create_frames(clip)))
 
     def should_send(self, _):
         return self.sent_count % GOP_FRAME_COUNT != 0 or not self.stop_event.is_set()
@@ -136,14 +133,14 @@ def test_player_and_ffmpeg_cross_a_discontinuity_of_a_source_with_b_frames(
     channel = create_video_channel(cluster)
     node = cluster.nodes[0]
     frames = create_frames(generate_clip(tmp_path / "clip.mp4", 6))
-    Publisher(channel, node, frames, speed=4).run()
+    Publisher(channel, node, frames, speed=2).run()
     fetch_playlist(node, "final/source", 2)
     open_player(browser, node)
     browser.wait_for_text("#status", "Live")
     browser.driver.execute_script("document.querySelector('video').pause()")
     Select(browser.find_element("#quality")).select_by_visible_text("source")
     browser.wait_for_text("#rendition", "source")
-    Publisher(channel, node, frames, speed=4, session_id=2).run()
+    Publisher(channel, node, frames, speed=2, session_id=2).run()
 
     def list_buffered_ends():
         return browser.driver.execute_script(
