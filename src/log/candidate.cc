@@ -78,6 +78,10 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
     request_ = Request{highest_epoch_ + 1, context_.get_time(), kRefusalTimeout + jitter,
                        reply.vacancy_cause()};
     highest_epoch_ = request_->epoch;
+    context_.report({.severity = Severity::kDebug,
+                     .name = "lease_requested",
+                     .log_id = log_id_,
+                     .epoch = request_->epoch});
     replies_.clear();
     send_throttle_.reset();
     handle_tick();

@@ -301,6 +301,13 @@ void Primary::complete_job(codec::EncoderOutput output) {
 
 void Primary::append_chunk() {
   if (has_defect("zombie_primary")) offer_stale_segment(chunk_);
+  if (chunk_.ends_segment()) {
+    context_.report({.severity = Severity::kDebug,
+                     .name = "segment_appended",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .sequence = encoded_.next_sequence() - 1});
+  }
   pb::Record record;
   *record.mutable_state()->mutable_checkpoint() = encoded_;
   *record.mutable_chunk() = std::exchange(chunk_, {});

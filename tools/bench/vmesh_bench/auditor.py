@@ -13,7 +13,13 @@ from .recorder import Recorder
 
 MIN_POLL_INTERVAL_S = 1.0
 MAX_CHANNEL_QUERIES_PER_S = 250
-AUDITED_EVENTS = ("lease_acquired", "segment_synced", "checkpoint_received")
+AUDITED_EVENTS = (
+    "lease_requested",
+    "lease_acquired",
+    "segment_appended",
+    "segment_synced",
+    "checkpoint_received",
+)
 
 
 def list_incomplete_replicas(channel: Json) -> list[str]:
@@ -83,9 +89,9 @@ def record_log_events(local: LocalCluster, recorder: Recorder) -> None:
                     continue
                 with contextlib.suppress(ValueError):  # SIGKILL can truncate a line.
                     event = json.loads(line)
-                    if event["event"] in AUDITED_EVENTS and "rendition" in event:
+                    if event["event"] in AUDITED_EVENTS and "channel" in event:
                         recorder.write_record(
-                            event["event"],
+                            ("" if "rendition" in event else "frame_") + event["event"],
                             time_s=event["monotonic_ns"] / 1e9 - recorder.start_monotonic_s,
                             node=node["id"],
                             **{key: event.get(key) for key in ("channel", "rendition")},

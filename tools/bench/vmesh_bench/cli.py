@@ -28,6 +28,13 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("scenario", type=Path)
     run.add_argument("--out", type=Path, required=True, help="output directory")
     run.add_argument("--dscp-uplinks", action="store_true", help="capped uplinks honor the DSCP")
+    run.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="replace a value of the scenario, such as topology.rtt_ms=20",
+    )
     hosts = run.add_argument_group("platform multi_host")
     hosts.add_argument("--cluster", type=Path, help="cluster.json of the existing cluster")
     hosts.add_argument("--shard-index", type=int, default=0, help="this generator host's number")
@@ -98,7 +105,7 @@ def report_shard(directory: Path) -> int:
 
 
 def run_scenario(arguments: argparse.Namespace) -> int:
-    scenario = load_scenario(arguments.scenario)
+    scenario = load_scenario(arguments.scenario, arguments.set)
     options = create_run_options(arguments, scenario)
     if scenario["platform"] == "single_machine":
         enter_network_namespace()

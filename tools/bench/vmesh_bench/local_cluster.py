@@ -43,6 +43,8 @@ def create_node_options(scenario: Json, recorder: Recorder) -> Json:
             f"encode_cores: timers on modelled cores (encoder_cost_mode=timer), because the "
             f"channels need {cores:.1f} cores and the machine has {machine_cores}"
         )
+    for option in topology["node_options"]:
+        key, _, options[key] = option.partition("=")
     return options
 
 

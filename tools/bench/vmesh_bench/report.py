@@ -7,6 +7,7 @@ from typing import Any
 
 from . import audit_checks, liveness_checks, safety_checks
 from .common import RETENTION_S, Json, write_json
+from .failover_stages import describe_failovers, format_failovers
 from .history import History, load_history
 from .measures import (
     Measures,
@@ -149,6 +150,7 @@ def create_report(timeline: Timeline) -> Json:
             "violations": examples,
             "faults": faults,
             **details,
+            "failovers": describe_failovers(timeline),
             "load": summarize_load(history),
             "emulations": list_notes(history),
             "hardware": [
@@ -181,6 +183,7 @@ def format_summary(report: Json) -> str:
         limit = report["limits"][key]
         text = "-" if value is None else f"{value:g}"
         lines.append(f"{key:26}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
+    lines += format_failovers(report)
     for item in report["violations"][:10]:
         lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
     lines += [f"invalid: {reason}" for reason in report["invalid_reasons"]]

@@ -1,6 +1,8 @@
 """Reads and validates a scenario file. docs/scenarios.md describes the format."""
 
+import json
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +61,7 @@ TOPOLOGY = {
     "rtt_ms": allow_missing(NUMBER, 0),
     "jitter_ms": allow_missing(NUMBER, 0),
     "loss_pct": allow_missing(PERCENT, 0),
+    "node_options": allow_missing(expect_list(expect_text(r"\w+=.+", "KEY=VALUE")), []),
     "load_generator_vms": allow_missing(expect_integer(), 0),
 }
 CHURN = {
@@ -170,10 +173,28 @@ SCENARIO = {
 }
 
 
-def load_scenario(path: Path) -> Json:
+def apply_override(document: Any, override: str) -> None:
+    """Apply an `override` such as topology.rtt_ms=20 or viewers.0.reload=poll."""
+    key, separator, text = override.partition("=")
+    try:
+        value = json.loads(text)
+    except ValueError:
+        value = text
+    try:
+        names = key.split(".") if separator else []
+        for name in names[:-1]:
+            document = document[int(name)] if isinstance(document, list) else document[name]
+        document[int(names[-1]) if isinstance(document, list) else names[-1]] = value
+    except (LookupError, TypeError, ValueError):
+        raise create_error("--set", override, "KEY=VALUE, with a KEY whose parent exists") from None
+
+
+def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Json:
     """Return the scenario with every key present. Errors name the file and the key."""
     document = read_json(path)
     try:
+        for override in overrides:
+            apply_override(document, override)
         return validate_scenario(document)
     except BenchError as error:
         raise BenchError(f"{path}: {error}") from None

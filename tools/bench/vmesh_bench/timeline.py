@@ -45,6 +45,7 @@ class ExpectedSegment:
     is_abandoned: bool  # The partial last GOP of a session that ended without END.
     arrival_s: float = math.inf
     host: str = ""
+    sequence: int | None = None  # Known once it has arrived.
     # The wait for it began at the previous arrival, or one segment before it was due.
     wait_start_s: float = 0
 
@@ -210,6 +211,7 @@ class Timeline:
                     key = name, session["session_id"], item.first_frame_index
                     if key in arrivals:
                         item.arrival_s, item.host = arrivals[key]["time_s"], arrivals[key]["host"]
+                        item.sequence = arrivals[key]["sequence"]
                     item.wait_start_s = item.due_s - SEGMENT_S
                     if items and items[-1].arrival_s < math.inf:
                         item.wait_start_s = max(item.wait_start_s, items[-1].arrival_s)
