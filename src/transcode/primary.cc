@@ -9,6 +9,7 @@
 #include "core/defects.h"
 #include "core/digest.h"
 #include "delivery/push_message.h"
+#include "ingest/protocol.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -292,11 +293,19 @@ void Primary::complete_job(codec::EncoderOutput output) {
     chunk_.set_segment_duration_us(*job.segment_duration_us);
     if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
   }
-  if (chunk_.ends_segment() ||
-      chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
-      chunk_frame_count_ * Duration(1s) >= fps_ * context_.get_settings().chunk_duration) {
-    append_chunk();
-  }
+  if (is_chunk_complete()) append_chunk();
+}
+
+// A chunk is no longer than the rest of its segment. A successor then replays it before the last
+// frame is due, so the replay delays no segment (journal/failover-delay.md).
+bool Primary::is_chunk_complete() const {
+  Duration limit = context_.get_settings().chunk_duration;
+  const Duration remaining = std::chrono::seconds(ingest::kSegmentSeconds) -
+                             std::chrono::microseconds(encoded_.segment_duration_us());
+  if (remaining > Duration::zero()) limit = std::min(limit, remaining);
+  return chunk_.ends_segment() ||
+         chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
+         chunk_frame_count_ * Duration(1s) >= fps_ * limit;
 }
 
 void Primary::append_chunk() {

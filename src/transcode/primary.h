@@ -73,6 +73,7 @@ class Primary {
   void stop_encoder();
   void record_error(std::string_view event_name, const std::string& error);
   void complete_job(codec::EncoderOutput output);
+  [[nodiscard]] bool is_chunk_complete() const;
   void append_chunk();
   void send_checkpoint();
   void offer_stale_segment(const pb::Chunk& chunk);
