@@ -15,6 +15,8 @@ constexpr Duration kRewindInterval = 50ms;
 // Doubles while no record arrives, so that a congested link does not get every record twice.
 constexpr Duration kMinSwitchTimeout = 80ms;
 constexpr Duration kMaxSwitchTimeout = 320ms;
+// Replaces a source that failed together with the ingest node before frames arrive again.
+constexpr Duration kSilenceTimeout = 200ms;
 
 }  // namespace
 
@@ -48,15 +50,29 @@ void FrameReader::handle_reply(pb::ReadReply reply) {
 }
 
 void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_index) {
-  if (commit_index < next_index_ || limit_index_ < next_index_) return;
+  if (commit_index == 0) return;  // The replica is not active.
   const MonotonicTime now = context_.get_time();
+  if (replica == source_) {
+    silent_since_.reset();
+  } else if (!silent_since_) {
+    silent_since_ = now;
+  } else if (now - *silent_since_ >= kSilenceTimeout) {
+    return switch_source(replica);
+  }
+  if (commit_index < next_index_ || limit_index_ < next_index_) return;
   if (!behind_since_) behind_since_ = now;
   // Another replica is tried first. The source itself may only have lost the subscription.
   if (now - *behind_since_ < (replica == source_ ? 2 : 1) * switch_timeout_) return;
-  if (replica != source_) unsubscribe();
-  source_ = replica;
+  switch_source(replica);
   behind_since_ = now;
   switch_timeout_ = std::min(2 * switch_timeout_, kMaxSwitchTimeout);
+}
+
+void FrameReader::switch_source(const NodeId& replica) {
+  if (replica != source_) unsubscribe();
+  source_ = replica;
+  silent_since_.reset();
+  behind_since_.reset();
   send_request(true);
 }
 

@@ -9,7 +9,7 @@ namespace vmesh::log {
 
 // Reads the committed records of a channel's frame log in order. One replica pushes them. All
 // replicas report their commit index in heartbeat replies, and the reader moves to another one when
-// its source falls behind those reports.
+// its source falls behind those reports, or alone stops reporting.
 class FrameReader {
  public:
   // `reader_log` is the rendition log that this node writes.
@@ -25,6 +25,7 @@ class FrameReader {
   [[nodiscard]] std::optional<LogIndex> get_restart_index() const { return restart_index_; }
 
  private:
+  void switch_source(const NodeId& replica);
   void send_request(bool rewind);
 
   Context& context_;
@@ -36,6 +37,7 @@ class FrameReader {
   std::size_t byte_count_ = 0;
   std::optional<LogIndex> restart_index_;
   std::optional<MonotonicTime> behind_since_;
+  std::optional<MonotonicTime> silent_since_;  // The first report since the source's last one.
   Duration switch_timeout_;
   MonotonicTime request_time_;
   Throttle rewind_throttle_;
