@@ -13,7 +13,7 @@ struct Settings {
   pb::NodeInfo self;
   std::vector<pb::NodeInfo> controllers;  // Only id, host and peer_port are set.
 
-  Duration lease_duration = 700ms;
+  Duration lease_duration = 660ms;
   Duration heartbeat_interval = 50ms;
   // A primary that renews but appends nothing for this long, with frames available, is deposed.
   Duration progress_timeout = 1500ms;

@@ -9,8 +9,11 @@ namespace vmesh::log {
 // Collects the renewals of all of a node's leases into one datagram for each replica node.
 class HeartbeatBatch {
  public:
-  explicit HeartbeatBatch(Context& context) : context_(context) {}
+  // A batch that is not periodic is only for leases whose renewal is overdue.
+  HeartbeatBatch(Context& context, bool is_periodic)
+      : context_(context), is_periodic_(is_periodic) {}
 
+  [[nodiscard]] bool is_periodic() const { return is_periodic_; }
   void add(const NodeId& replica, const pb::Heartbeat::Lease& lease);
   void send_all();
 
@@ -18,6 +21,7 @@ class HeartbeatBatch {
   void send(const NodeId& replica, pb::Heartbeat heartbeat);
 
   Context& context_;
+  bool is_periodic_;
   std::map<NodeId, pb::Heartbeat> heartbeats_;
 };
 

@@ -210,7 +210,10 @@ void Writer::retransmit(const NodeId& node_id, Replica& replica) {
 }
 
 void Writer::add_heartbeats(HeartbeatBatch& batch) const {
-  if (final_status_) return;
+  // An overdue lease is renewed at every tick, so that a short outage costs it no further interval.
+  const bool is_overdue =
+      context_.get_time() - renewal_time_ >= context_.get_settings().lease_duration / 2;
+  if (final_status_ || (!batch.is_periodic() && !is_overdue)) return;
   pb::Heartbeat::Lease lease;
   lease.set_channel_id(log_id_.channel_id);
   lease.set_log_number(log_id_.number);

@@ -169,9 +169,9 @@ class NodeCore::Services {
     delivery_.handle_tick();
     channel_status_.handle_tick();
     // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
-    if (now + kBusyTickInterval / 2 < next_heartbeat_time_) return;
-    next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
-    log::HeartbeatBatch batch(context_);
+    const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
+    if (is_periodic) next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
+    log::HeartbeatBatch batch(context_, is_periodic);
     transcoders_.add_heartbeats(batch);
     ingest_.add_heartbeats(batch);
     batch.send_all();

@@ -27,7 +27,7 @@ TEST(NodeConfigTest, DefaultsToLoopbackWithoutFaultInjection) {
   EXPECT_EQ(config.process.bind_host, "127.0.0.1");
   EXPECT_FALSE(config.process.allow_fault_injection);
   EXPECT_EQ(config.process.data_directory, "/etc/vmesh/data");
-  EXPECT_EQ(config.settings.lease_duration, 700ms);
+  EXPECT_EQ(config.settings.lease_duration, 660ms);
   EXPECT_EQ(config.settings.self.uplink_bps(), 10'000'000'000);
   EXPECT_EQ(config.settings.controllers.at(0).peer_port(), 7100);
 }
