@@ -7,6 +7,7 @@
 
 #include "core/digest.h"
 #include "delivery/messages.h"
+#include "delivery/playlist.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -15,6 +16,10 @@ constexpr Duration kDemandDuration = 10s;
 // Viewers do not announce that they leave, so a join counts for this long on average.
 constexpr Duration kMeanSessionDuration = 600s;
 constexpr std::size_t kMaxBarrierWaiterCount = 8192;
+// A late segment suggests a lost cabinet, which may also have held the source that pushes. Probing
+// that source replaces it while the takeover runs.
+constexpr Duration kMinProbedLateness = 100ms;
+constexpr Duration kMaxProbedLateness = 600ms;
 
 bool contradicts_window(const pb::LiveEdge& live_edge, const pb::SegmentInfo& info) {
   const pb::SegmentInfo* entry = find_window_entry(live_edge, info.sequence());
@@ -100,6 +105,11 @@ void Stream::handle_message(const NodeId& source, pb::Message message) {
 
 std::vector<FetchResult> Stream::update() {
   upstream_.update(needs_segments());
+  if (is_segment_overdue()) {
+    for (const Upstream::Link& link : upstream_.get_links()) {
+      if (link.push_requested) upstream_.probe_link(link.token);
+    }
+  }
   barrier_.update();
   fetcher_.update();
   answer_barrier_waiters();
@@ -112,7 +122,14 @@ SegmentPointer Stream::find_segment(Sequence sequence) {
   return cache_.find_segment({log_id_, sequence}, context_.get_time());
 }
 
-bool Stream::is_busy() const { return !live_edge_ || barrier_.is_waiting() || !fetcher_.is_idle(); }
+bool Stream::is_busy() const {
+  return !live_edge_ || barrier_.is_waiting() || !fetcher_.is_idle() || is_segment_overdue();
+}
+
+bool Stream::is_segment_overdue() const {
+  const Duration lateness = context_.get_time() - advance_time_ - kTargetDuration;
+  return lateness >= kMinProbedLateness && lateness < kMaxProbedLateness;
+}
 
 bool Stream::has_demand() const {
   return context_.get_time() - notice_demand_time_ < kDemandDuration || !subscribers_.is_empty() ||
@@ -194,6 +211,7 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
   if (live_edge_ && live_edge.log_index() <= live_edge_->log_index()) return true;
 
   const Sequence first_new = (live_edge_ ? *live_edge_ : live_edge).next_sequence();
+  if (live_edge.next_sequence() > first_new) advance_time_ = context_.get_time();
   live_edge_ = live_edge;
   upstream_.set_next_log_index(get_next_log_index(&live_edge));
   subscribers_.publish_live_edge(live_edge);

@@ -79,6 +79,7 @@ class Stream {
   void answer_barrier_waiters();
   [[nodiscard]] bool is_upstream(const NodeId& source, std::uint64_t token) const;
   [[nodiscard]] bool needs_segments() const;
+  [[nodiscard]] bool is_segment_overdue() const;
   [[nodiscard]] double get_recent_join_count() const;
 
   Context& context_;
@@ -92,6 +93,7 @@ class Stream {
   std::optional<pb::LiveEdge> live_edge_;
   std::deque<BarrierWaiter> barrier_waiters_;  // Oldest first.
   std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
+  MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment.
   MonotonicTime notice_demand_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
   double join_count_ = 0;  // Decays from join_time_ on.
