@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <random>
 #include <string>
@@ -27,6 +28,11 @@ class Context {
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   void set_time(MonotonicTime now) { now_ = now; }
 
+  // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
+  void request_tick(MonotonicTime time) { tick_request_ = std::min(tick_request_, time); }
+  void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
+  [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
+
   // Returns a non-zero random number.
   [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
 
@@ -49,6 +55,7 @@ class Context {
   Directory directory_;
   std::mt19937_64 random_;
   MonotonicTime now_;
+  MonotonicTime tick_request_ = MonotonicTime::max();
   std::vector<Effect> effects_;
 };
 

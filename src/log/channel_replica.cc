@@ -216,6 +216,7 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   const MonotonicTime progress_time =
       std::max({progress.idle_time, log.get_append_time(), lease.get_grant_time()});
   lease.set_stalled(now - progress_time > context_.get_settings().progress_timeout);
+  if (lease.is_live()) context_.request_tick(lease.get_vacancy_time());
 
   for (const NodeId& standby : lease.take_due_standbys(get_rendition(config_, number))) {
     pb::Message message = context_.create_message(log.get_id());

@@ -14,6 +14,7 @@
 namespace vmesh::node {
 namespace {
 
+constexpr Duration kMinTickInterval = 1ms;
 constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kIdleTickInterval = 250ms;
 
@@ -60,7 +61,8 @@ class NodeCore::Services {
     const bool busy = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy() ||
                       delivery_.is_busy() || channel_status_.is_busy();
     return std::max(context_.get_time(),
-                    tick_time_ + (busy ? kBusyTickInterval : kIdleTickInterval));
+                    std::clamp(context_.get_tick_request(), tick_time_ + kMinTickInterval,
+                               tick_time_ + (busy ? kBusyTickInterval : kIdleTickInterval)));
   }
 
   [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
@@ -161,6 +163,7 @@ class NodeCore::Services {
 
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
+    context_.clear_tick_request();
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();
