@@ -109,7 +109,7 @@ class HistoryBuilder:
         key = {"channel": channel, "rendition": rendition, "sequence": sequence}
         time_s = ((sequence + 1) * GOP_FRAMES - 1) / FPS + DELAY_S
         for node in nodes[1:]:
-            self.add_record("segment_synced", time_s - 0.01, node=node, **key)
+            self.add_record("segment_synced", time_s - 0.01, node=node, epoch=1, **key)
             self.add_record(
                 "checkpoint_received", time_s, node=node, **key | {"sequence": sequence + 1}
             )

@@ -92,6 +92,11 @@ TEST(PlaylistTest, ResolvesAbsoluteAndRelativeVariants) {
   EXPECT_EQ(urls[1].add_blocking_sequence(3).query, "t=1&_HLS_msn=3");
 }
 
+TEST(PlaylistTest, HttpsVariantUsesTls) {
+  const Url url = Url{}.resolve_reference("https://edge/live/a/360p/playlist.m3u8");
+  EXPECT_EQ(url.resolve_reference("1.seg").endpoint, (Endpoint{"edge", 443, true}));
+}
+
 TEST(PlaybackTest, StallsOnlyAfterStartedBufferIsEmpty) {
   Experience experience;
   Playback playback(10, 1000);

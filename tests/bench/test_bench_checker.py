@@ -177,6 +177,29 @@ def test_missing_segments_have_infinite_delay(history):
     assert history.create_report()["measured"]["steady_delay_p99_ms"] == INFINITE
 
 
+def test_failover_delay_is_split_into_stages(history):
+    due_s = 12 - 1 / 30
+    history.add_fault(due_s - 0.1, None, kind="power_loss")
+    history.delay_arrivals(due_s, due_s + 0.75)
+    fields = {"channel": "a", "rendition": "720p", "epoch": 2, "sequence": 5}
+    history.add_record("lease_requested", due_s + 0.5, node="n2", **fields)
+    history.add_lease(due_s + 0.52, "n2", 2)
+    history.add_record("segment_appended", due_s + 0.6, node="n2", **fields)
+    for node, delay_s in (("n2", 0.61), ("n3", 0.63), ("n4", 0.7)):
+        history.add_record("segment_synced", due_s + delay_s, node=node, **fields)
+    expected = {"detection_ms": 500, "acquire_ms": 20, "replay_ms": 80, "commit_ms": 30}
+    expected |= {"delivery_ms": 120, "lost_roles": ["ingest", "replica", "primary"]}
+    worst = history.create_report()["failovers"]["worst"][0]
+    assert {key: worst[key] for key in expected} == expected
+
+
+def test_node_costs_are_rates_between_two_readings(history):
+    history.add_record("node_counters", 20, counters={"wal_syncs": 100, "written_bytes": 0})
+    history.add_record("node_counters", 30, counters={"wal_syncs": 600, "written_bytes": 150_000})
+    costs = history.create_report()["node_costs"]
+    assert (costs["wal_syncs_per_s"], costs["written_per_retained_byte"]) == (50, 2)
+
+
 def test_experience_measures_exclude_startup_within_limit(history):
     history.document["pass"] |= {"startup_p99_ms": 1000, "min_watch_pct": 95}
     counts = {"viewer_count": 4, "session_count": 4, "refused_session_count": 1}

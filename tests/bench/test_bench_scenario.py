@@ -30,6 +30,18 @@ def test_shipped_scenario_is_valid_and_normalizes_idempotently(path):
     assert validate_scenario(json.loads(json.dumps(scenario))) == scenario
 
 
+def test_overrides_replace_nested_values():
+    overrides = ["topology.rtt_ms=20", "viewers.0.reload=poll"]
+    scenario = load_scenario(SCENARIO_DIRECTORY / "failover.json", overrides)
+    assert (scenario["topology"]["rtt_ms"], scenario["viewers"][0]["reload"]) == (20, "poll")
+
+
+@pytest.mark.parametrize("override", ["seed", "viewers.9.abr=true", "viewers.x=1", "seed.a=1"])
+def test_override_without_parent_or_value_is_rejected(override):
+    with pytest.raises(BenchError, match="expected KEY=VALUE"):
+        load_scenario(SCENARIO_DIRECTORY / "failover.json", [override])
+
+
 def test_accepts_bom_crlf_and_null(tmp_path):
     path = tmp_path / "windows.json"
     text = json.dumps(create_document(faults=None), indent=1).replace("\n", "\r\n")

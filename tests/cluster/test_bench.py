@@ -22,11 +22,13 @@ def start_bench(vmesh, tmp_path, *arguments):
 
 def test_smoke_scenario_passes_and_is_checked_again_offline(vmesh, tmp_path):
     output = tmp_path / "output"
-    vmesh.wait_for_command(start_bench(vmesh, tmp_path, "run", SMOKE_SCENARIO, "--out", output))
+    arguments = [SMOKE_SCENARIO, "--out", output, "--set", "viewers.0.https=true"]
+    vmesh.wait_for_command(start_bench(vmesh, tmp_path, "run", *arguments))
     report = json.loads((output / "report.json").read_text())
     assert report["valid"] and report["passed"]
     assert report["faults"][0]["move_count"] > 0
     assert report["load"]["segment_response_count"] > report["load"]["recomputed_segment_count"] > 0
+    assert report["response_times"]["segment"]["count"] > 0
     assert (output / "timeline.png").exists()
     assert list((tmp_path / "temporary").iterdir()) == []
 

@@ -109,6 +109,21 @@ TEST(RelayTreeTest, PullsSegmentWhenRelayDiesBetweenNoticeAndPush) {
   EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
 }
 
+TEST(RelayTreeTest, ReplacesDeadPushSourceWhileSegmentIsOverdue) {
+  for (Duration phase{}; phase < 1s; phase += 100ms) {
+    TestNetwork network(4, 3);
+    network.get_playlist("c3-n0");
+    network.run_for(phase);
+    network.save_segments();
+    network.run_for(2s);
+    network.dead_nodes = {get_route(network, "c3-n0").sources.front().node_id};
+    network.run_for(660ms);
+    network.save_segments();
+    network.run_for(20ms);
+    EXPECT_EQ(network.received_segment_counts["c3-n0"], 2) << "phase_ms=" << phase / 1ms;
+  }
+}
+
 TEST(RelayTreeTest, ServesColdRequestsWhileAnyCabinetIsIsolated) {
   Duration worst_latency{};
   for (int index = 0; index < 12; ++index) {

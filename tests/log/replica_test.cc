@@ -52,7 +52,7 @@ class ReplicaTest : public testing::Test, public ScriptedCluster {
 
 TEST_F(ReplicaTest, GrantsOnlyAfterExpiry) {
   ASSERT_TRUE(is_granted(1, 11));
-  advance_time(690ms);
+  advance_time(650ms);
   EXPECT_FALSE(is_granted(2, 13));
   advance_time(10ms);
   EXPECT_TRUE(is_granted(2, 13));

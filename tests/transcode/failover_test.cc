@@ -76,6 +76,61 @@ TEST_F(TranscodeTest, TakeoverWithinSegmentContinuesFromLastChunk) {
   EXPECT_EQ(nodes["y"].encoded_frame_count, 3 * 10);
 }
 
+TEST_F(TranscodeTest, OutageOf590MillisecondsKeepsEpochAtEveryHeartbeatPhase) {
+  start_stream();
+  for (int index = 0; index < 10; ++index) {
+    isolated_nodes = {"x"};
+    advance_time(590ms);
+    isolated_nodes.clear();
+    send_frames(2);
+  }
+  EXPECT_EQ(get_log_status("a", kHighLog).fence().promised_epoch(), 1);
+}
+
+TEST_F(TranscodeTest, ChunksShrinkTowardsEndOfSegment) {
+  nodes["x"].settings.chunk_duration = 700ms;
+  std::vector<std::uint32_t> frame_counts;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.destination != "a" || send.message.log_number() != kHighLog) return false;
+    for (const pb::Record& record : send.message.log().append_request().records()) {
+      if (!record.has_chunk()) continue;
+      frame_counts.push_back(record.state().checkpoint().segment_frame_count());
+    }
+    return false;
+  };
+  start_stream();
+  send_frames(10);
+  EXPECT_EQ(frame_counts, (std::vector<std::uint32_t>{7, 14, 17, 19, 0}));
+}
+
+TEST_F(TranscodeTest, PrimaryReplacesSilentFrameSourceWhileNoFrameArrives) {
+  NodeId frame_source;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.message.log_number() == kHighLog &&
+        send.message.log().read_request().limit_index() != 0) {
+      frame_source = send.destination;
+    }
+    return false;
+  };
+  start_stream();
+  const NodeId lost_source = frame_source;
+  nodes.at(lost_source).core.reset();
+  advance_time(400ms);
+  EXPECT_NE(frame_source, lost_source);
+}
+
+TEST_F(TranscodeTest, ReplicaTicksWhenLeaseExpires) {
+  nodes["a"].settings.lease_duration = 663ms;
+  start_stream();
+  nodes["x"].core.reset();
+  int aligned_count = 0;
+  for (int index = 0; index < 66; ++index) {
+    advance_time(10ms);
+    aligned_count += nodes["a"].core->get_next_tick_time().time_since_epoch() % 10ms == 3ms ? 1 : 0;
+  }
+  EXPECT_EQ(aligned_count, 1);
+}
+
 TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {
   start_stream();
   nodes["x"].encoder_hangs = true;

@@ -4,7 +4,7 @@ list(FILTER load_sources EXCLUDE REGEX "/main\\.cc$")
 add_library(vmesh_load_library STATIC ${load_sources})
 target_include_directories(vmesh_load_library PUBLIC load)
 target_link_libraries(vmesh_load_library PUBLIC
-  Boost::headers fmt::fmt http_parser nlohmann_json::nlohmann_json OpenSSL::Crypto
+  Boost::headers fmt::fmt http_parser nlohmann_json::nlohmann_json OpenSSL::SSL
   Threads::Threads xxhash)
 
 add_executable(vmesh-load load/main.cc)

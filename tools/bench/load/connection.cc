@@ -78,6 +78,7 @@ void Connection::open(const Endpoint& endpoint) {
       errno == EADDRNOTAVAIL) {
     throw std::system_error(errno, std::system_category(), "connect to " + endpoint.host);
   }
+  if (endpoint.uses_tls) tls_.emplace();
   unanswered_host_ = endpoint.host;
   loop_.get_host_health().record_attempt(endpoint.host, loop_.get_time());
   update_events();
@@ -85,7 +86,11 @@ void Connection::open(const Endpoint& endpoint) {
 
 void Connection::send(std::string_view data) {
   const bool was_idle = unsent_.empty();
-  unsent_.append(data);
+  if (tls_) {
+    tls_->encrypt_bytes(data, unsent_);
+  } else {
+    unsent_.append(data);
+  }
   if (was_idle) flush();
 }
 
@@ -93,6 +98,7 @@ void Connection::close() {
   if (descriptor_ >= 0) ::close(descriptor_);
   descriptor_ = -1;
   events_ = 0;
+  tls_.reset();
   unsent_.clear();
   throttle_timer_.cancel();
 }
@@ -145,7 +151,18 @@ void Connection::receive() {
     throttle_timer_.schedule_after(static_cast<double>(size) / receive_bytes_per_second_);
     update_events();
   }
-  listener_.handle_data({buffer.data(), static_cast<std::size_t>(size)});
+  const std::string_view data(buffer.data(), static_cast<std::size_t>(size));
+  tls_ ? decrypt_data(data) : listener_.handle_data(data);
+}
+
+void Connection::decrypt_data(std::string_view ciphertext) {
+  const std::optional<std::string_view> plaintext = tls_->decrypt_bytes(ciphertext, unsent_);
+  if (!plaintext) {
+    close();
+    return listener_.handle_close();
+  }
+  if (!unsent_.empty()) flush();
+  if (!plaintext->empty()) listener_.handle_data(*plaintext);
 }
 
 void Connection::update_events() {

@@ -1,15 +1,18 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "event_loop.h"
+#include "tls_client.h"
 
 namespace vmesh::bench {
 
 struct Endpoint {
   std::string host;  // An IPv4 address or a host name.
   int port = 0;
+  bool uses_tls = false;
   bool operator==(const Endpoint&) const = default;
 };
 
@@ -40,12 +43,15 @@ class Connection : private EventHandler {
   void abandon();
 
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
-  [[nodiscard]] std::size_t get_unsent_size() const { return unsent_.size(); }
+  [[nodiscard]] std::size_t get_unsent_size() const {
+    return unsent_.size() + (tls_ ? tls_->get_held_size() : 0);
+  }
 
  private:
   void handle_ready() override;
   void flush();
   void receive();
+  void decrypt_data(std::string_view ciphertext);
   void update_events();
 
   EventLoop& loop_;
@@ -56,6 +62,7 @@ class Connection : private EventHandler {
   int descriptor_ = -1;
   int abandoned_descriptor_ = -1;
   std::uint32_t events_ = 0;
+  std::optional<TlsClient> tls_;
   std::string unsent_;
   std::string unanswered_host_;  // Empty once the peer has sent data.
 };

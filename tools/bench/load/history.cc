@@ -153,6 +153,10 @@ void History::finish() {
                              {"is_admitted", key.second},
                              {"histogram_us", histogram.get_buckets()}});
   }
+  for (const auto& [request, histogram] : response_times_) {
+    write_record("response_times",
+                 {{"request", request}, {"histogram_us", histogram.get_buckets()}});
+  }
   write_record("summary", {{"lateness_us", loop_.get_lateness().get_buckets()},
                            {"has_viewers", !plan_.audiences.empty()}});
   writer_.close();

@@ -16,9 +16,10 @@ inline constexpr Seconds kSegmentDuration = 2;
 struct NodePlan {
   std::string id, cabinet, host;
   int http_port = 0;
+  int https_port = 0;
   int ingest_port = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodePlan, id, cabinet, host, http_port, ingest_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodePlan, id, cabinet, host, http_port, https_port, ingest_port)
 
 struct BroadcastPlan {
   std::uint64_t session_id = 0;
@@ -49,6 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelPlan, name, stream_key, source_address
 struct ViewerGroupPlan {
   std::string group;
   bool is_blocking = false;
+  bool uses_https = false;
   bool abr = false;
   bool routes_per_request = false;
   bool obeys_retry_after = false;
@@ -59,9 +61,9 @@ struct ViewerGroupPlan {
   Seconds timeout_s = 0;
   Seconds retry_s = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewerGroupPlan, group, is_blocking, abr, routes_per_request,
-                                   obeys_retry_after, rendition_weights, behind_live_s,
-                                   mean_session_s, downlink_kbps, timeout_s, retry_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewerGroupPlan, group, is_blocking, uses_https, abr,
+                                   routes_per_request, obeys_retry_after, rendition_weights,
+                                   behind_live_s, mean_session_s, downlink_kbps, timeout_s, retry_s)
 
 // `count` viewers, whose join and leave times are uniform in the given ranges.
 struct AudiencePlan {

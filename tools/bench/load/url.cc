@@ -12,12 +12,15 @@ Url Url::resolve_reference(std::string_view reference) const {
     reference = reference.substr(0, mark);
   }
   if (const std::size_t scheme_end = reference.find("://"); scheme_end != std::string_view::npos) {
+    const bool uses_tls = reference.starts_with("https:");
+    const int default_port = uses_tls ? 443 : 80;
     reference.remove_prefix(scheme_end + 3);
     const std::string authority(reference.substr(0, reference.find('/')));
     reference.remove_prefix(authority.size());
     const std::size_t colon = authority.find(':');
     result.endpoint = {authority.substr(0, colon),
-                       colon == std::string::npos ? 80 : std::atoi(&authority[colon + 1])};
+                       colon == std::string::npos ? default_port : std::atoi(&authority[colon + 1]),
+                       uses_tls};
   }
   if (!reference.starts_with('/')) result.path = path.substr(0, path.rfind('/') + 1);
   result.path += reference;

@@ -145,12 +145,14 @@ void Viewer::request_join() {
   const NodePlan& node = context_.draw_node(failed_host_);
   join_time_ = context_.loop.get_time();
   if (attempt_time_ == kNever) attempt_time_ = join_time_;
-  client_.fetch(
-      {.url = create_channel_url(node, *channel_, "index.m3u8", query), .timeout = get_timeout()},
-      [this](HttpResponse& response) { handle_join(response); });
+  Url url = create_channel_url(node, *channel_, "index.m3u8", query);
+  if (group_.uses_https) url.endpoint = {node.host, node.https_port, true};
+  client_.fetch({.url = std::move(url), .timeout = get_timeout()},
+                [this](HttpResponse& response) { handle_join(response); });
 }
 
 void Viewer::handle_join(const HttpResponse& response) {
+  record_response_time("join", response.start_time);
   if (response.status != 200) return handle_failure("join", response);
   const std::vector<RenditionState> previous =
       std::exchange(renditions_, std::vector<RenditionState>(renditions_.size()));
@@ -175,12 +177,32 @@ void Viewer::handle_join(const HttpResponse& response) {
 void Viewer::request_playlist() {
   HttpRequest request{.url = select_variant().url, .timeout = get_timeout()};
   const auto& playlist = renditions_[rendition_index_].playlist;
+  std::int64_t sequence = -1;
   if (group_.is_blocking && (playlist || next_sequence_ >= 0)) {
-    const std::int64_t end_sequence = playlist ? playlist->get_end_sequence() : 0;
-    request.url = request.url.add_blocking_sequence(std::max(next_sequence_, end_sequence));
+    sequence = std::max(next_sequence_, playlist ? playlist->get_end_sequence() : 0);
+    request.url = request.url.add_blocking_sequence(sequence);
     request.blocking_wait = kMaxBlockingWait;
   }
-  client_.fetch(std::move(request), [this](HttpResponse& response) { handle_playlist(response); });
+  client_.fetch(std::move(request), [this, sequence](HttpResponse& response) {
+    record_reload_time(sequence, response.start_time);
+    handle_playlist(response);
+  });
+}
+
+// A blocking reload of `sequence` is timed from when that segment is due. Only the sequences of a
+// channel's first broadcast follow from the plan.
+void Viewer::record_reload_time(std::int64_t sequence, Seconds start_time) {
+  if (sequence < 0) return record_response_time("playlist", start_time);
+  const BroadcastPlan& broadcast = channel_->broadcasts.front();
+  const auto fps = static_cast<double>(channel_->fps);
+  const Seconds end_offset = static_cast<double>(sequence + 1) * kSegmentDuration;
+  if (end_offset * fps > static_cast<double>(broadcast.frame_count)) return;
+  record_response_time("blocking_reload",
+                       std::max(start_time, broadcast.start_s + end_offset - 1 / fps));
+}
+
+void Viewer::record_response_time(std::string_view request, Seconds start_time) {
+  context_.history.record_response_time(request, context_.loop.get_time() - start_time);
 }
 
 void Viewer::handle_playlist(const HttpResponse& response) {
@@ -216,6 +238,7 @@ void Viewer::request_segment() {
 }
 
 void Viewer::handle_segment(const HttpResponse& response) {
+  record_response_time("segment", response.start_time);
   if (response.status != 200) return handle_failure("segment", response);
   const Seconds now = context_.loop.get_time();
   const RenditionState& state = renditions_[rendition_index_];

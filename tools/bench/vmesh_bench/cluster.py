@@ -37,6 +37,8 @@ class Cluster:
             self.processes: dict[str, Json] = {item["id"]: item for item in manifest["processes"]}
             keys = ("id", "cabinet", "host", "http_port", "ingest_port")
             self.nodes = [{key: node[key] for key in keys} for node in self.list_processes("node")]
+            for node in self.nodes:
+                node["https_port"] = self.processes[node["id"]].get("https_port", 0)
         except (KeyError, TypeError) as error:
             raise BenchError(f"{manifest_path}: expected a cluster.json with {error}") from error
         if not self.nodes or not self.list_processes("controller"):

@@ -37,6 +37,18 @@ def merge_histograms_ms(histograms_us: Iterable[list[list[int]]]) -> Counter[flo
     return counts
 
 
+def summarize_response_times(history: History) -> Json:
+    summaries: Json = {}
+    ranks = {"p50_ms": 0.5, "p99_ms": 0.99, "p99.9_ms": 0.999, "max_ms": 1.0}
+    for request in sorted({item["request"] for item in history["response_times"]}):
+        counts = merge_histograms_ms(
+            item["histogram_us"] for item in history["response_times"] if item["request"] == request
+        )
+        percentiles = {name: compute_percentile(counts, rank) for name, rank in ranks.items()}
+        summaries[request] = {"count": counts.total(), **percentiles}
+    return summaries
+
+
 def compute_percentage(part: float, whole: float) -> float | None:
     return 100 * part / whole if whole > 0 else None
 

@@ -90,6 +90,7 @@ def create_viewer_group_plan(group: Json) -> Json:
     copied = ("group", "abr", "obeys_retry_after", "rendition_weights", "behind_live_s")
     return {key: group[key] for key in copied} | {
         "is_blocking": group["reload"] == "blocking",
+        "uses_https": group["https"],
         "routes_per_request": group["routing"] == "per_request",
         "mean_session_s": group["mean_session_s"] or 0,
         "downlink_kbps": group["downlink_kbps"] or 0,

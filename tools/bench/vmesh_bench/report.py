@@ -15,7 +15,9 @@ from .measures import (
     describe_fault,
     measure_run,
     merge_histograms_ms,
+    summarize_response_times,
 )
+from .node_costs import summarize_node_costs
 from .timeline import Timeline
 from .violations import Violation
 
@@ -151,6 +153,8 @@ def create_report(timeline: Timeline) -> Json:
             "faults": faults,
             **details,
             "failovers": describe_failovers(timeline),
+            "response_times": summarize_response_times(history),
+            "node_costs": summarize_node_costs(history),
             "load": summarize_load(history),
             "emulations": list_notes(history),
             "hardware": [

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from .common import BenchError, Json, write_json
 from .fault_runner import FaultRunner
 from .local_cluster import LocalCluster
 from .local_faults import LocalFaults
+from .node_costs import read_process_counters
 from .plan import Shard, create_plans
 from .recorder import Recorder
 from .schedule import Schedule, create_schedule
@@ -224,9 +226,21 @@ class Runner:
             stack.callback(thread.join)
             stack.callback(self._recorder.stop_event.set)
 
+    def _record_node_counters(self) -> None:
+        if self._local:
+            counters: Counter[str] = Counter()
+            for node in self._local.cluster.nodes:
+                counters.update(read_process_counters(self._local.get_pid(node["id"])))
+            self._recorder.write_record("node_counters", counters=counters)
+
     def _wait_for_generators(self, generators: list[subprocess.Popen[bytes]]) -> None:
-        end_s = self._scenario["duration_s"] + self._scenario["drain_s"]
+        duration_s = self._scenario["duration_s"]
+        end_s = duration_s + self._scenario["drain_s"]
+        counter_times_s = [duration_s / 2, duration_s - 0.3]
         while True:
+            if counter_times_s and self._recorder.get_time() >= counter_times_s[0]:
+                counter_times_s.pop(0)
+                self._record_node_counters()
             statuses = [generator.poll() for generator in generators]
             if any(statuses):
                 raise BenchError(f"vmesh-load exited with {next(filter(None, statuses))}")

@@ -90,6 +90,7 @@ VIEWER = {
     "count": allow_missing(expect_integer(), 0),
     "reload": allow_missing(expect_choice("poll", "blocking"), "poll"),
     "rendition_weights": allow_missing(expect_list(NUMBER, 1), [1, 1, 1, 1]),
+    "https": FLAG,
     "abr": FLAG,
     "mean_session_s": allow_missing(POSITIVE),
     "behind_live_s": allow_missing(expect_list(NUMBER, 2, 2), [0, 0]),
