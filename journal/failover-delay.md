@@ -1,0 +1,75 @@
+# Failover delay
+
+## Problem and roofline
+
+The delay of a segment in a failover is largest when the cabinet fails just before the segment's last frame. An outage
+of 500 ms must move nothing, so nobody can act before about 560 ms: the outage, the heartbeat before it and the one
+after it. A broadcaster whose ingest node is lost waits 600 ms by its protocol. One frame of 720p costs 16 ms. A takeover
+then needs four to five round trips (notice, request, frames, append, commit notice and push), and a new ingest node seven.
+The floor is about 0.62 s plus those round trips.
+
+## Measuring
+
+With random phases, only a few of 300 samples fall near the worst phase, so the p99 moves by more between seeds than
+any one change gains. `failover.json` has random phases and gives the headline. Changes were timed with
+`failover_worst_phase.json`, in which every channel's last frame is due 6 ms after each loss.
+
+Two debug events were added so that the checker can split each delay. The first run, at a 10 ms round trip, showed
+three patterns (milliseconds):
+
+| Lost | Delay | Detection | Acquire | Replay | Commit | Delivery |
+| --- | --- | --- | --- | --- | --- | --- |
+| The 720p primary | 835 | 693 | 11 | 108 | 6 | 17 |
+| Ingest node and the primary's frame source | 798 | 592 | 12 | 174 | 7 | 14 |
+| A primary and the replica that pushes to the relay (a later run) | 773 | 645 | 11 | 3 | 7 | 107 |
+
+The expectation was that acquisition and connection setup would matter. They do not: acquisition is one round trip, and
+standbys keep their connections. The second row was a surprise. No primary moves in it, and at a 50 ms round trip it was
+the worst of all, 1,109 ms.
+
+## Each change by itself
+
+Each row adds one change to the row above. Three runs of six losses each, at a 10 ms round trip, alternating in two groups
+of three rows, on tmpfs and on a machine whose load average was near 100. That load stretches the replay, and caused the
+maxima above 1 s, in which every stage was slow. Bold marks the column that the change aims at.
+
+| Change | Maximum of each run | 720p takeover, median | Its replay | Detection, mean | Ingest losses with over 120 ms of replay | Deliveries over 50 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 1023, 866, 892 | 852 | 127 | 680 | 5 of 83 | 5 of 209 |
+| Shrinking chunks | 828, 895, 828 | 783 | **66** | 677 | 12 of 75 | 4 of 193 |
+| Silent frame source | 806, 1222, 1049 | 796 | 80 | 678 | **0 of 82** | 10 of 192 |
+| 660 ms lease | 899, 794, 791 | 749 | 64 | **641** | 0 of 62 | 9 of 188 |
+| Probe when overdue | 795, 786, 811 | 744 | 66 | 638 | 0 of 61 | **3 of 177** |
+| Tick at expiry | 774, 809, 785 | 745 | 70 | **634** | 1 of 75 | 5 of 193 |
+
+- **Shrinking chunks.** A loss x before the due time delays the segment by the lease, less x, plus 0.48 times x and
+  the uncommitted media. Only chunks near the end of a segment therefore count. A chunk is now no longer than the rest of
+  its segment: 12 chunks instead of 10, where a uniform 67 ms would need 30. Three frames remain to replay, because the
+  second to last is still being encoded when the last is due.
+- **Silent frame source.** A reader left its source when other replicas reported newer frames. Without an ingest node
+  there are none, so the 80 ms timeout began only after the broadcaster had resumed. The reader now also leaves a source
+  that alone has answered no heartbeat for 200 ms.
+- **660 ms lease.** A replica saw a gap of up to 50 + 500 + 50 ms for an outage of 500 ms. A holder now sends at every
+  10 ms tick once half of its lease has passed unrenewed, so the gap is at most 560 ms and the margin is still 100 ms. A lost
+  heartbeat after the outage costs 10 ms of it instead of 50. The price: a *paused process* keeps its lease for 610 ms
+  instead of 650.
+- **Probe when overdue.** A relay renews its subscriptions once a second, so it often still waited for a dead replica's
+  push. It now probes that source while a segment is 100 to 600 ms late. The counts above are within the noise, since the
+  probe's second request hides most cases. In `ReplacesDeadPushSourceWhileSegmentIsOverdue` the segment arrives within 20 ms at
+  every phase; the old path waited 50 ms and a round trip before it fetched.
+- **Tick at expiry.** 4 ms of detection, and not visible in the total.
+
+## Rejected without building
+
+- **A 620 ms lease.** One lost heartbeat before an outage would use the whole margin.
+- **Heartbeats every 25 ms.** 25 ms less, for twice the datagrams of every node at all times.
+- **Frames with the grant.** It saves one round trip when the standby is not a replica, but puts 600 KB ahead of the grant
+  on a stream whose congestion window has decayed.
+- **Requests held at the replica until the expiry.** One round trip less. But a single replica that misses heartbeats would
+  raise its epoch against a healthy holder, which is what the probe prevents.
+- **No probe for a broadcaster's claim.** One round trip less on a path that is the shorter one up to about 20 ms.
+
+## What the emulation leaves out
+
+The round trip is added to messages inside the nodes. It does not apply to TCP or TLS handshakes, slow start, broadcasters or
+viewers. On a real network, a reconnecting broadcaster adds its own round trips, and a new ingest node may have to dial the replicas.
