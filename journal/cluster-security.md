@@ -60,6 +60,12 @@ load average near 110.
 | Of that, core threads | 13.3, 10.0, 10.7 | 14.9, 11.7, 12.3 |
 | Idle node, resident MiB | 20.9, 20.5, 20.7 | 21.4, 21.5, 21.4 |
 | Of that, anonymous | 3.0 | 3.2 |
+| `vmesh demo`, worst delay after the cut, ms | 706, 628, 646 | 732, 658, 643 |
+
+The demo row was measured while the load average fell from 1,200 to 250. Four earlier runs, during a
+1,000-process test on the same machine (load average up to 1,500), gave 813 ms and a run that did not
+finish in 60 s before, and 8,559 ms and 160 ms after. Both versions were starved, and the 8,559 ms run
+already had 1,271 ms before the cut, but its cause was not established.
 
 The default encoders cost 87% of a core per channel, so encryption adds under 2% to a channel. It uses
 the VAES provider of `https-delivery.md`, one write encrypts at most 128 KiB, and the frame checksum
