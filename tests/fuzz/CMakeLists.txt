@@ -1,5 +1,5 @@
 # Holds the entry points in every build, so that the compiler and clang-tidy always check them.
-add_library(fuzz_targets OBJECT targets.cc fuzzer.cc)
+add_library(fuzz_targets OBJECT targets.cc media_targets.cc fuzzer.cc)
 target_include_directories(fuzz_targets PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
 target_link_libraries(fuzz_targets PUBLIC vmesh_library)
 

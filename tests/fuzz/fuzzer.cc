@@ -1,5 +1,6 @@
 // The libFuzzer entry points. VMESH_FUZZ_TARGET names the target. The last argument is the corpus
-// directory, which receives the target's seeds, or an input file to reproduce.
+// directory, which receives the target's seeds, or an input file to reproduce. Without arguments,
+// the program lists the targets.
 
 #include <cstdint>
 #include <cstdlib>
@@ -24,6 +25,10 @@ vmesh::test::FuzzTarget find_target() {
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int LLVMFuzzerInitialize(const int* argument_count, char*** arguments) {
+  if (*argument_count == 1) {
+    for (const auto& target : vmesh::test::get_fuzz_targets()) fmt::print("{}\n", target.name);
+    std::exit(0);
+  }
   const std::filesystem::path corpus_directory = (*arguments)[*argument_count - 1];
   if (!std::filesystem::is_directory(corpus_directory)) return 0;
   int index = 0;

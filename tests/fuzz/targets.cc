@@ -137,12 +137,14 @@ Seeds create_replay_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> get_fuzz_targets() {
-  return {{"ingest", run_ingest, create_ingest_seeds},
-          {"peer_framing", run_peer_framing, create_peer_framing_seeds},
-          {"peer_message", run_peer_message, create_peer_message_seeds},
-          {"http", run_http, create_http_seeds},
-          {"file", run_file, create_file_seeds},
-          {"replay", run_replay, create_replay_seeds}};
+  std::vector<FuzzTarget> targets = {{"ingest", run_ingest, create_ingest_seeds},
+                                     {"peer_framing", run_peer_framing, create_peer_framing_seeds},
+                                     {"peer_message", run_peer_message, create_peer_message_seeds},
+                                     {"http", run_http, create_http_seeds},
+                                     {"file", run_file, create_file_seeds},
+                                     {"replay", run_replay, create_replay_seeds}};
+  for (const FuzzTarget& target : get_media_fuzz_targets()) targets.push_back(target);
+  return targets;
 }
 
 }  // namespace vmesh::test

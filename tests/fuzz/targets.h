@@ -14,5 +14,7 @@ struct FuzzTarget {
 };
 
 [[nodiscard]] std::vector<FuzzTarget> get_fuzz_targets();
+// A subset of get_fuzz_targets().
+[[nodiscard]] std::vector<FuzzTarget> get_media_fuzz_targets();
 
 }  // namespace vmesh::test

@@ -1,0 +1,124 @@
+// The parsers of real broadcasters' input.
+
+#include "codec/fmp4.h"
+#include "codec/media_config.h"
+#include "fuzz/targets.h"
+#include "ingest/media_segmenter.h"
+#include "rtmp/translator.h"
+#include "source/bytes.h"
+#include "source/publish_address.h"
+#include "support/media_frames.h"
+#include "support/media_samples.h"
+
+namespace vmesh::test {
+namespace {
+
+using Seeds = std::vector<std::string>;
+
+constexpr std::size_t kRtmpHandshakeSize = 1 + 2 * rtmp::kHandshakeSize;
+
+// `input` follows the handshake.
+void run_rtmp(std::string_view input) {
+  static const std::string handshake = create_rtmp_opening().substr(0, kRtmpHandshakeSize);
+  rtmp::Translator translator(1);
+  pb::FrameState state;
+  std::string output;
+  for (std::string_view bytes : {std::string_view(handshake), input}) {
+    while (const auto message = translator.parse_message(bytes, output)) {
+      if (message->type == ingest::kHello) translator.encode_message(ingest::kReady, "", output);
+      if (message->type != ingest::kFrame) continue;
+      state =
+          ingest::add_media_frame(state, message->body.substr(ingest::kFrameIndexSize), 0).after;
+      translator.encode_message(ingest::kAck, ingest::encode_frame_index(state.next_frame_index()),
+                                output);
+    }
+  }
+  std::ignore = translator.finish_input();
+}
+
+Seeds create_rtmp_seeds() {
+  const std::string commands = create_rtmp_opening().substr(kRtmpHandshakeSize);
+  return {commands + create_rtmp_media(3), commands + create_rtmp_media(3, 0xffffe0)};
+}
+
+void append_record(std::string& input, std::string_view record) {
+  source::append_integer(input, record.size(), 1);
+  input += record;
+}
+
+// Each packet is a kind, half of its time, a size and its bytes.
+void run_normalizer(std::string_view input) {
+  source::Normalizer normalizer(source::kMpegTsWrapPeriod);
+  pb::FrameState state;
+  for (source::ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
+    const std::uint64_t kind = reader.read_integer(1);
+    const auto time = source::Ticks{reader.read_integer(4)} * 2;
+    const std::string_view bytes = reader.read_bytes(reader.read_integer(1));
+    if (kind % 4 == 0) normalizer.set_video_configuration(bytes);
+    if (kind % 4 == 1) normalizer.set_audio_configuration(bytes);
+    if (kind % 4 == 2) normalizer.add_video(bytes, time, static_cast<int>(kind / 4) * 3000);
+    if (kind % 4 == 3) normalizer.add_audio(bytes, time);
+    if (reader.get_rest().empty()) normalizer.finish();
+    while (const auto frame = normalizer.pop_frame()) {
+      state = ingest::add_media_frame(state, frame->SerializeAsString(), 0).after;
+    }
+  }
+}
+
+Seeds create_normalizer_seeds() {
+  std::string input;
+  const auto add_packet = [&](int kind, std::uint64_t time, std::string_view bytes) {
+    source::append_integer(input, kind, 1);
+    source::append_integer(input, time / 2, 4);
+    append_record(input, bytes);
+  };
+  add_packet(1, 0, kAac44100);
+  for (std::uint64_t index = 0; index < 4; ++index) {
+    add_packet(3, index * 2090, "sound");
+    add_packet(2, index * 3000, create_picture(index % 3 == 0, kSps1920x1080));
+  }
+  return {input};
+}
+
+// Each record is a size and the payload of a native H.264 FRAME.
+void run_media_frames(std::string_view input) {
+  pb::FrameState state;
+  for (source::ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
+    state = ingest::add_media_frame(state, reader.read_bytes(reader.read_integer(1)), 0).after;
+  }
+}
+
+Seeds create_media_frame_seeds() {
+  std::string input;
+  for (std::int64_t index = 0; index < 5; ++index) {
+    append_record(input,
+                  create_video_frame(index * 60'000, 60'000, index % 3 == 0).SerializeAsString());
+  }
+  return {input};
+}
+
+void run_address(std::string_view input) {
+  if (input.starts_with("live")) {
+    std::ignore = source::parse_rtmp_path(input);
+  } else if (const auto config = codec::parse_initialization_name(input)) {
+    std::ignore = codec::create_initialization_segment(*config) + codec::format_codecs(*config);
+  } else {
+    std::ignore = source::parse_srt_stream_id(input);
+  }
+}
+
+Seeds create_address_seeds() {
+  return {"live/final?key=a%41", "#!::r=final,m=publish,s=a%41",
+          codec::format_initialization_name(create_media_config())};
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_media_fuzz_targets() {
+  return {{"rtmp", run_rtmp, create_rtmp_seeds},
+          {"normalizer", run_normalizer, create_normalizer_seeds},
+          {"media_frames", run_media_frames, create_media_frame_seeds},
+          {"address", run_address, create_address_seeds}};
+}
+
+}  // namespace vmesh::test
