@@ -96,9 +96,22 @@ class Publisher {
     while (!is_finished_) {
       const int size = srt_recv(socket_, packet.data(), packet.size());
       if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_ETIMEOUT) continue;
+      if (size <= 0 && wait_for_buffered_packet()) continue;
       if (size <= 0 || ::write(output, packet.data(), size) != size) break;
     }
     srt_close(socket_);
+  }
+
+  // After the peer closes, srt_recv fails whenever the next packet of the latency buffer is not yet
+  // due. Returns false if the buffer is empty.
+  [[nodiscard]] bool wait_for_buffered_packet() const {
+    int packet_count = 0;
+    int size = sizeof(packet_count);
+    if (srt_getsockflag(socket_, SRTO_RCVDATA, &packet_count, &size) != 0 || packet_count == 0) {
+      return false;
+    }
+    std::this_thread::sleep_for(2ms);
+    return true;
   }
 
   SRTSOCKET socket_;
