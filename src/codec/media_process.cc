@@ -15,6 +15,21 @@
 #include "http/file_descriptor.h"
 
 namespace vmesh::codec {
+namespace {
+
+// Omits the variables that could hold a secret, such as VMESH_STREAM_KEY.
+std::vector<char*> create_environment() {
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    const std::string_view name = text.substr(0, text.find('='));
+    if (name == "LD_LIBRARY_PATH" || name.ends_with("SAN_OPTIONS")) variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
+}  // namespace
 
 // Unlike fork, posix_spawn does not stall the node's other threads to copy page tables.
 pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output) {
@@ -29,7 +44,8 @@ pid_t spawn_media_process(std::vector<std::string> arguments, int input, int out
   posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   pid_t pid = 0;
-  const int error = posix_spawn(&pid, path.c_str(), &actions, nullptr, argv.data(), environ);
+  const int error =
+      posix_spawn(&pid, path.c_str(), &actions, nullptr, argv.data(), create_environment().data());
   posix_spawn_file_actions_destroy(&actions);
   if (error == 0) return pid;
   throw Error("worker_failed", "cannot start {}: {}", path, std::generic_category().message(error));

@@ -8,7 +8,8 @@
 namespace vmesh::codec {
 
 // Starts the vmesh-media program that is beside this one, with `input` and `output` as its standard
-// input and output. Throws Error("worker_failed").
+// input and output. It inherits no other descriptor but standard error, and almost no environment.
+// Throws Error("worker_failed").
 [[nodiscard]] pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output);
 
 // A vmesh-media process whose standard output is a pipe. The destructor kills it and waits.

@@ -12,6 +12,7 @@ extern "C" {
 #include <memory>
 #include <thread>
 
+#include "codec/confinement.h"
 #include "core/time.h"
 #include "net/error_json.h"
 #include "net/ingest_framing.h"
@@ -194,7 +195,9 @@ void run_demuxer(const DemuxOptions& options) {
   std::signal(SIGINT, SIG_IGN);  // After Ctrl-C, the parent process ends the session.
   av_log_set_level(AV_LOG_QUIET);
   try {
-    Demuxer(options).run();
+    Demuxer demuxer(options);
+    if (options.path == "-") codec::confine_process();
+    demuxer.run();
     write_message(ingest::kEnd, "");
   } catch (const Error& error) {
     write_message(ingest::kError,

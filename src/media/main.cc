@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
 
 #include "media/clip_generator.h"
@@ -40,7 +41,7 @@ int main(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kUsageErrorStatus;
   } catch (const std::exception& error) {
     fmt::print(stderr, "vmesh-media: {}\n", error.what());
-    return 1;
+    std::_Exit(1);
   }
-  return 0;
+  std::_Exit(0);  // See confine_process.
 }

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "codec/confinement.h"
 #include "codec/media_config.h"
 #include "codec/transcode_worker.h"
 
@@ -132,6 +133,7 @@ void run_transcode_worker() {
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
   av_log_set_level(AV_LOG_QUIET);  // Bad input must not flood the node's log.
+  codec::confine_process();
   VideoTranscoder transcoder;
   for (pb::TranscodeRequest request; codec::read_message(STDIN_FILENO, request);) {
     if (!codec::write_message(STDIN_FILENO,
