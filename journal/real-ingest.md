@@ -35,7 +35,12 @@ in Debian loads the GnuTLS build of libsrt, so the gateway links the same build:
 libavformat's listener serves one publisher and ignores the key, and Debian has no RTMP server library, so the handshake,
 chunks and AMF0 are written here. They are a translator inside the existing ingest server, which keeps sockets, timeouts
 and backpressure in one class. The handshake is the plain one. ffmpeg and librtmp (through curl), from which the client of
-OBS derives, both publish with it. OBS itself was not run; a unit test replays its command sequence.
+OBS derives, both publish with it. A unit test replays the command sequence of OBS.
+
+OBS 29.0.2 itself was run by hand under Xvfb, with one color source and default output settings (720p30, 2,500 kbit/s, a
+keyframe every 250 frames). Over RTMP, 12 segments were saved in one session, and the source rendition was unlisted for its
+keyframe interval, as designed. Over RTMPS it refused a certificate with only an IP address, reporting a name mismatch. With
+`public_host` and an RSA certificate with only that DNS name, it saved 7 segments in a shorter run.
 
 A URL without `?key=` is refused before HELLO. Otherwise a user who pastes only the key into OBS would have it
 logged as an unknown channel name.
@@ -52,10 +57,24 @@ logged as an unknown channel name.
   difference of their lengths, once that exceeds 250 ms.
 - `avformat_find_stream_info` is skipped for pipes, where it would buffer live input. Matroska files need it for the DTS.
 
-## Observed loss at the end of an SRT stream
+## Loss at the end of an SRT stream
 
-Four simultaneous ffmpeg senders of 180 frames had 178, 179, 178 and 178 saved. The likely cause is that libsrt drops
-the packets that are not yet due when the peer closes; that was not confirmed. RTMP and `publish --input` save every frame.
+Four simultaneous ffmpeg senders of 180 frames had 178, 179, 178 and 178 saved. This was first written off as a property of
+SRT. It was two bugs of the gateway. A packet capture showed all 90 pictures of a clip on the wire in every run below, and the
+loss grew with the latency setting, which pointed at the receiver's buffer. Frames saved of 90, four senders each:
+
+| Gateway | Default latency, 120 ms | Latency of 1 s | `linger=2` |
+| --- | --- | --- | --- |
+| Stops at the first error of `srt_recv` | 88 | 62 | 90 |
+| Retries while `SRTO_RCVDATA` is positive | 89 or 90 | 89 | 89 or 90 |
+| The same, with a non-blocking socket | 90 | 90 | 90 |
+
+After the peer's shutdown, libsrt 1.5.1 reports a lost connection whenever the next buffered packet is not yet due. The last
+frame took longer to explain. The first guess, that the sender's last packet followed its shutdown, was wrong: the capture had
+them in order. Counting bytes showed exactly one packet missing. A blocking `srt_recv` that the shutdown wakes reads one
+packet from the buffer, and then reports the failure in its place. The non-blocking path has no such step.
+
+Without `linger`, ffmpeg itself sometimes closes before sending its last one or two packets, which were audio in this clip.
 
 ## Stall beside nginx-rtmp
 
@@ -72,5 +91,21 @@ splits the outage into two intervals. The frames of the outage itself are lost i
 
 ## Fuzzing
 
-A first libFuzzer run under ASan and UBSan, from an empty corpus, made 490,000 executions in 45 s without a failure. Its
-coverage was still rising, so it is weak evidence for the H.264 parsers.
+A first run of a standalone RTMP target, from an empty corpus, made 490,000 executions in 45 s. `./run fuzz` now has it with
+seeds, and with targets for the normalizer, native H.264 frames and URLs. One run of 120 s per target, all at once at idle
+priority on an overloaded machine, under ASan and UBSan:
+
+| Target | Executions | Edges |
+| --- | --- | --- |
+| `rtmp` | 210,529 | 3,761 |
+| `normalizer` | 466,183 | 2,679 |
+| `media_frames` | 859,982 | 1,667 |
+| `address` | 1,055,893 | 1,225 |
+| `http` | 1,504,582 | 681 |
+| `file` | 1,740,889 | 370 |
+| `peer_message` | 113,468 | 17,101 |
+| `replay` | 69,835 | 14,222 |
+| `ingest` | 3,515 | 13,405 |
+
+None failed. `peer_framing` stopped at a 20 s timeout on an input that takes 1 ms alone, so that was CPU starvation.
+`ingest` starts a scripted cluster for each input, and its count is too low to mean much.

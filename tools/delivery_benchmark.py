@@ -87,7 +87,9 @@ def start_cluster(vmesh: Path, directory: Path, stack: contextlib.ExitStack) -> 
     stack.callback(run_command, vmesh, "cluster", "down", "--dir", directory)
     channel = json.loads(run_command(vmesh, "channel", "create", "bench", "--dir", directory,
                                      "--json", "--ladder", "low:100000:100"))
-    run_command(vmesh, "publish", "bench", "--dir", directory, "--key", channel["stream_key"],
+    key_path = directory / "stream-key"
+    key_path.write_text(channel["stream_key"])
+    run_command(vmesh, "publish", "bench", "--dir", directory, "--key-file", key_path,
                 "--bitrate", 3_000_000, "--fps", 30, "--frames", 180)
     run_command(vmesh, "watch", "bench", "--dir", directory, "--segments", 3)
     manifest: dict[str, Any] = json.loads((directory / "cluster.json").read_text())

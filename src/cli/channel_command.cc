@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/ladder.h"
+#include "core/host.h"
 
 namespace vmesh::cli {
 namespace {
@@ -24,8 +25,7 @@ void print_urls(const ChannelOptions& options, const std::string& key) {
   const std::vector<cluster::Process> nodes = options.create_client().list_shuffled_nodes();
   if (nodes.empty()) return;
   const cluster::Process& node = nodes.front();
-  const std::string host =
-      node.host.find(':') == std::string::npos ? node.host : "[" + node.host + "]";
+  const std::string host = format_url_host(node.get_public_host());
   fmt::print(
       "Any node accepts these URLs:\n"
       "  RTMP  rtmp://{0}:{3}/live/{1}?key={2}\n"
@@ -33,6 +33,11 @@ void print_urls(const ChannelOptions& options, const std::string& key) {
       "  SRT   srt://{0}:{4}?streamid=#!::r={1},m=publish,s={2}\n"
       "  HLS   http://{0}:{5}/live/{1}/index.m3u8\n",
       host, options.name, key, node.rtmp_port, node.srt_port, node.http_port);
+  if (node.rtmps_port == 0) return;
+  fmt::print(
+      "RTMP and SRT send the key unencrypted. On an untrusted network, use:\n"
+      "  RTMPS rtmps://{}:{}/live/{}?key={}\n",
+      host, node.rtmps_port, options.name, key);
 }
 
 void run_create(const ChannelOptions& options) {
@@ -69,6 +74,13 @@ void run_delete(const ChannelOptions& options) {
   fmt::print("Deleted channel {}.\n", options.name);
 }
 
+void run_rotate_key(const ChannelOptions& options) {
+  const Json result = options.create_client().rotate_stream_key(options.name);
+  if (options.prints_json) return print_json(result);
+  fmt::print("The new stream key of channel {} is shown only once: {}\n", options.name,
+             format_value(result.at("stream_key")));
+}
+
 void run_recover(const ChannelOptions& options) {
   options.create_client().recover_channel(options.name);
   if (options.prints_json) return print_json({{"channel", options.name}, {"recovered", true}});
@@ -101,6 +113,8 @@ void add_channel_command(CLI::App& app) {
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
   add_action("list", "List the channels", run_list);
   add_action("delete", "Delete a channel and its segments", run_delete);
+  add_action("rotate-key", "Replace the stream key, and disconnect the current publisher",
+             run_rotate_key);
   add_action("recover",
              "Continue a channel that lost two replicas for good, under new segment numbers",
              run_recover);

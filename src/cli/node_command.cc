@@ -14,6 +14,7 @@ void add_node_command(CLI::App& app) {
                                  {"ingest_port", "Port for broadcasters"},
                                  {"rtmp_port", "Port for RTMP broadcasters"},
                                  {"srt_port", "Port for SRT broadcasters"},
+                                 {"public_host", "DNS name in URLs for viewers and broadcasters"},
                                  {"cores", "CPU budget of the encoders"},
                                  {"uplink_mbps", "Bandwidth budget in Mbit/s"}});
   command.callback([load_config] { node::NodeHost(node::read_node_config(load_config())).run(); });

@@ -66,6 +66,19 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
       ->type_name("DURATION");
 }
 
+void add_https_ca_option(CLI::App& command, std::string& path) {
+  command
+      .add_option(
+          "--https-ca-file", path,
+          "Authority of the nodes' public certificates (default: that of --dir, or the system's)")
+      ->check(CLI::ExistingFile);
+}
+
+std::filesystem::path get_https_ca_path(const ClusterOptions& options, const std::string& path) {
+  if (!path.empty() || options.directory.empty()) return path;
+  return cluster::get_authority_paths(options.directory).certificate_file;
+}
+
 void print_json(const Json& document) {
   fmt::print("{}\n", document.dump(-1, ' ', false, Json::error_handler_t::replace));
 }

@@ -37,6 +37,11 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
 [[nodiscard]] std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& texts);
 
 // Prints `document` on one line.
+void add_https_ca_option(CLI::App& command, std::string& path);
+// Returns `path` or, if that is empty, the authority of the local cluster, if `options` names one.
+[[nodiscard]] std::filesystem::path get_https_ca_path(const ClusterOptions& options,
+                                                      const std::string& path);
+
 void print_json(const client::Json& document);
 
 // Formats a string without quotes, null as "-", and an array as a comma-separated list.

@@ -1,13 +1,16 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <memory>
 
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/broadcaster.h"
 #include "client/media_input.h"
+#include "client/public_tls.h"
 #include "cluster/interrupt.h"
 #include "core/error.h"
 #include "ingest/protocol.h"
@@ -21,6 +24,9 @@ struct PublishOptions : ClusterOptions {
   std::optional<Duration> duration;
   std::string input_path;
   bool loops = false;
+  std::string key_path;
+  std::string https_ca_path;
+  std::optional<bool> uses_tls;
 };
 
 std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
@@ -28,10 +34,34 @@ std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
   std::vector<cluster::Process> nodes;
   for (const std::string& text : options.node_addresses) {
     const net::HttpAddress address = net::parse_http_address(text);
-    nodes.push_back(
-        {.id = text, .cabinet = text, .host = address.host, .ingest_port = address.port});
+    nodes.push_back({.id = text,
+                     .cabinet = text,
+                     .host = address.host,
+                     .ingest_port = address.port,
+                     .ingest_tls_port = address.port});
   }
   return nodes;
+}
+
+bool uses_tls(const PublishOptions& options, const std::vector<cluster::Process>& nodes) {
+  const auto has_tls = [](const cluster::Process& node) { return node.ingest_tls_port != 0; };
+  return options.uses_tls.value_or(options.node_addresses.empty() &&
+                                   std::ranges::any_of(nodes, has_tls));
+}
+
+// An error never quotes the content of the file.
+std::string read_stream_key(const std::string& path) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  constexpr std::streamsize kMaxKeySize = 256;
+  std::ifstream file(path);
+  std::string key;
+  file.width(kMaxKeySize);
+  file >> key;
+  if (key.starts_with(kByteOrderMark)) key.erase(0, kByteOrderMark.size());
+  if (key.empty() || !std::ranges::all_of(key, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw Error("bad_option", "cannot read a stream key from --key-file={}", path);
+  }
+  return key;
 }
 
 // An unusable input must not displace the channel's current session.
@@ -53,7 +83,15 @@ void run_publish(const PublishOptions& options) {
   if (options.duration) {
     config.frame_count = std::max(1LL, std::llround(to_seconds(*options.duration) * config.fps));
   }
+  if (!options.key_path.empty()) config.stream_key = read_stream_key(options.key_path);
+  if (config.stream_key.empty()) {
+    throw Error("bad_option", "no stream key, expected --key-file, VMESH_STREAM_KEY or --key");
+  }
   config.nodes = list_nodes(options);
+  if (uses_tls(options, config.nodes)) {
+    config.tls_context =
+        client::create_public_tls_context(get_https_ca_path(options, options.https_ca_path));
+  }
   config.start_time = MonotonicClock::now();
   config.should_stop = cluster::is_interrupted;
   config.on_event = [&](const std::string& event, const std::string& detail) {
@@ -83,9 +121,15 @@ void add_publish_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("publish", "Broadcast a video or synthetic frames in real time");
   add_channel_option(command, "channel", config.channel)->required();
-  command.add_option("--key", config.stream_key, "Stream key from `vmesh channel create`")
-      ->envname("VMESH_STREAM_KEY")
-      ->required();
+  command
+      .add_option("--key", config.stream_key,
+                  "Stream key; other users can read it in the process list")
+      ->envname("VMESH_STREAM_KEY");
+  command.add_option("--key-file", options->key_path, "File with the stream key; overrides --key")
+      ->check(CLI::ExistingFile);
+  command.add_flag("--tls,!--no-tls", options->uses_tls,
+                   "Use TLS (default: if the cluster offers it, and not with --node)");
+  add_https_ca_option(command, options->https_ca_path);
   command.add_option("--bitrate", config.bitrate_bps, "Bits per second")->capture_default_str();
   command.add_option("--fps", config.fps, "Frames per second")
       ->check(CLI::Range(1U, ingest::kMaxFps))

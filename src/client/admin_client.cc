@@ -28,6 +28,10 @@ void append_processes(const Json& entries, std::string_view role, std::vector<Pr
     process.ingest_port = entry.value("ingest_port", process.ingest_port);
     process.rtmp_port = entry.value("rtmp_port", process.rtmp_port);
     process.srt_port = entry.value("srt_port", process.srt_port);
+    process.https_port = entry.value("https_port", process.https_port);
+    process.ingest_tls_port = entry.value("ingest_tls_port", process.ingest_tls_port);
+    process.rtmps_port = entry.value("rtmps_port", process.rtmps_port);
+    process.public_host = entry.value("public_host", "");
     process.admin_port = entry.value("admin_port", process.admin_port);
     processes.push_back(std::move(process));
   }
@@ -110,6 +114,10 @@ std::vector<net::HttpAddress> AdminClient::revoke_credentials(const std::string&
   return stored_addresses;
 }
 
+Json AdminClient::rotate_stream_key(const std::string& name) const {
+  return send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/rotate-key"});
+}
+
 Json AdminClient::get_overview() const {
   return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
 }
@@ -148,7 +156,7 @@ std::vector<Process> AdminClient::list_shuffled_nodes() const {
 std::vector<net::HttpAddress> AdminClient::list_viewer_addresses() const {
   std::vector<net::HttpAddress> addresses;
   for (const Process& node : list_shuffled_nodes())
-    addresses.push_back({node.host, node.http_port});
+    addresses.push_back({node.get_public_host(), node.http_port});
   return addresses;
 }
 

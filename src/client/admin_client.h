@@ -38,6 +38,8 @@ class AdminClient {
   [[nodiscard]] Json list_channels() const;
   void delete_channel(const std::string& name) const;
   void recover_channel(const std::string& name) const;
+  // Returns {"channel", "stream_key"}.
+  [[nodiscard]] Json rotate_stream_key(const std::string& name) const;
 
   // Sends the revocation to every controller, and returns those that stored it. They pass it on to
   // all other processes.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "client/ingest_connection.h"
@@ -36,7 +37,7 @@ class Broadcaster {
         if (config_.input != nullptr) config_.input->throw_if_failed();
         return result_;
       } catch (const Error& error) {
-        if (error.get_code() != "disconnected") throw;
+        if (!is_resumable(error)) throw;
         last_failure_ = fmt::format("{}: {}", get_node().id, error.get_message());
         report_event("disconnected", last_failure_);
       }
@@ -52,6 +53,13 @@ class Broadcaster {
     if (config_.on_event) config_.on_event(event, detail);
   }
 
+  bool is_resumable(const Error& error) {
+    if (error.get_code() != "bad_certificate") return error.get_code() == "disconnected";
+    // select_next_node can skip nodes, so a repeated failure also ends the search.
+    const bool is_new = unverified_indexes_.insert(node_index_).second;
+    return is_new && unverified_indexes_.size() < config_.nodes.size();
+  }
+
   void select_next_node() {
     const std::string cabinet = get_node().cabinet;
     for (std::size_t step = 0; step <= config_.nodes.size(); ++step) {
@@ -65,13 +73,19 @@ class Broadcaster {
     ++result_.attempt_count;
     next_index_.reset();
     is_hello_sent_ = is_end_sent_ = false;
-    IngestConnection connection(get_node().host, get_node().ingest_port);
+    const cluster::Process& node = get_node();
+    IngestConnection connection(node.get_public_host(),
+                                config_.tls_context ? node.ingest_tls_port : node.ingest_port,
+                                config_.tls_context.get());
     const MonotonicTime ready_deadline = MonotonicClock::now() + kReadyTimeout;
     MonotonicTime silence_deadline = MonotonicClock::now() + kSilenceTimeout;
     while (true) {
       check_progress();
       // The demultiplexer of a client whose key is unchecked must not start.
       if (config_.input != nullptr && next_index_) read_input(connection);
+      if (connection.is_writable() && !is_hello_sent_) {
+        silence_deadline = MonotonicClock::now() + kSilenceTimeout;  // The handshake was an answer.
+      }
       if (connection.is_writable()) send_due_message(connection);
       MonotonicTime deadline = silence_deadline;
       if (connection.is_writable() && next_index_ && !is_end_sent_) {
@@ -154,6 +168,7 @@ class Broadcaster {
       case ingest::kReady:
         record_acknowledgement(message.body);
         next_index_ = result_.acknowledged_count;
+        unverified_indexes_.clear();
         report_event("ready", fmt::format("{} from frame {}", get_node().id, *next_index_));
         return false;
       case ingest::kAck:
@@ -202,6 +217,7 @@ class Broadcaster {
   MonotonicTime progress_time_ = MonotonicClock::now();
   std::string last_failure_ = "failure: none";
   std::size_t node_index_ = 0;
+  std::set<std::size_t> unverified_indexes_;  // Since the last READY.
 
   // State of the current attempt.
   std::optional<std::uint64_t> next_index_;  // Empty before READY.

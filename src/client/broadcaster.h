@@ -3,11 +3,16 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/manifest.h"
 #include "core/time.h"
+
+namespace boost::asio::ssl {
+class context;
+}  // namespace boost::asio::ssl
 
 namespace vmesh::client {
 
@@ -17,6 +22,8 @@ struct BroadcastConfig {
   std::string channel;
   std::string stream_key;
   std::vector<cluster::Process> nodes;  // Tried in order. Not empty.
+  // If set, connections use TLS and ingest_tls_port.
+  std::shared_ptr<boost::asio::ssl::context> tls_context;
   // If set, the session carries its H.264 frames as they arrive, and not synthetic ones.
   MediaInput* input = nullptr;
   std::uint32_t fps = 30;
@@ -44,8 +51,9 @@ struct BroadcastResult {
 
 // Publishes one session in real time, and resumes it in another cabinet after
 // a failure. Blocks until the end of the session is committed. Throws Error with the code of a
-// non-retryable refusal, "protocol_violation", or "unavailable" after config.progress_timeout.
-// If config.input fails, ends the session and then throws its error.
+// non-retryable refusal, "protocol_violation", "bad_certificate" if every node fails verification,
+// or "unavailable" after config.progress_timeout. If config.input fails, ends the session and then
+// throws its error.
 BroadcastResult publish_session(const BroadcastConfig& config);
 
 }  // namespace vmesh::client

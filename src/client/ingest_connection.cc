@@ -3,6 +3,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
+#include "client/public_tls.h"
 #include "core/error.h"
 
 namespace vmesh::client {
@@ -11,29 +12,47 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-IngestConnection::IngestConnection(const std::string& host, std::uint16_t port) {
+IngestConnection::IngestConnection(const std::string& host, std::uint16_t port,
+                                   asio::ssl::context* tls_context) {
+  if (tls_context != nullptr) {
+    require_host(tls_stream_.emplace(socket_, *tls_context).native_handle(), host);
+  }
   const auto endpoints = tcp::resolver(io_context_).resolve(host, std::to_string(port), error_);
   if (error_) return;
   asio::async_connect(socket_, endpoints, [this](error_code error, const tcp::endpoint&) {
-    error_ = error;
-    if (!error_) socket_.set_option(tcp::no_delay(true), error_);
-    if (error_) return;
-    is_writable_ = true;
-    start_read();
+    if (!error) socket_.set_option(tcp::no_delay(true), error);
+    if (error || !tls_stream_) return handle_established(error);
+    tls_stream_->async_handshake(asio::ssl::stream_base::client,
+                                 [this](error_code result) { handle_established(result); });
   });
+}
+
+void IngestConnection::handle_established(error_code error) {
+  error_ = error;
+  if (error_) return;
+  is_writable_ = true;
+  start_read();
+}
+
+void IngestConnection::throw_failure() {
+  const long result = tls_stream_ ? SSL_get_verify_result(tls_stream_->native_handle()) : X509_V_OK;
+  if (result == X509_V_OK) throw Error("disconnected", "{}", error_.message());
+  throw Error("bad_certificate", "cannot verify the server's certificate: {}",
+              X509_verify_cert_error_string(result));
 }
 
 void IngestConnection::send_message(std::uint8_t type, std::string_view body) {
   is_writable_ = false;
   write_buffer_ = net::encode_ingest_message(type, body);
   // The read reports a failure, after the ERROR message that may have preceded it.
-  asio::async_write(socket_, asio::buffer(write_buffer_),
-                    [this](error_code error, std::size_t) { is_writable_ = !error; });
+  const auto handler = [this](error_code error, std::size_t) { is_writable_ = !error; };
+  if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(write_buffer_), handler);
+  asio::async_write(socket_, asio::buffer(write_buffer_), handler);
 }
 
 std::optional<net::FramedMessage> IngestConnection::receive_message(MonotonicTime deadline) {
   if (messages_.empty()) {
-    if (error_) throw Error("disconnected", "{}", error_.message());
+    if (error_) throw_failure();
     if (io_context_.poll() == 0) io_context_.run_one_until(deadline);
     if (messages_.empty()) return std::nullopt;
   }
@@ -50,12 +69,14 @@ void IngestConnection::watch_descriptor(int descriptor) {
 }
 
 void IngestConnection::start_read() {
-  socket_.async_read_some(asio::buffer(read_buffer_), [this](error_code error, std::size_t size) {
+  const auto handler = [this](error_code error, std::size_t size) {
     std::string_view input(read_buffer_.data(), size);
     while (auto message = parser_.parse_message(input)) messages_.push_back(std::move(*message));
     error_ = error;
     if (!error_) start_read();
-  });
+  };
+  if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(read_buffer_), handler);
+  socket_.async_read_some(asio::buffer(read_buffer_), handler);
 }
 
 }  // namespace vmesh::client

@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -17,8 +18,9 @@ namespace vmesh::client {
 // thread-safe.
 class IngestConnection {
  public:
-  // Connects in the background.
-  IngestConnection(const std::string& host, std::uint16_t port);
+  // Connects in the background, with TLS unless `tls_context` is null.
+  IngestConnection(const std::string& host, std::uint16_t port,
+                   boost::asio::ssl::context* tls_context);
 
   // Requires is_writable().
   void send_message(std::uint8_t type, std::string_view body);
@@ -26,7 +28,8 @@ class IngestConnection {
   [[nodiscard]] bool is_writable() const { return is_writable_; }
 
   // Waits for one I/O event, until `deadline` at most, and returns the next message if there is
-  // one. After the last message of a failed connection, throws Error "disconnected".
+  // one. After the last message of a failed connection, throws Error "disconnected", or
+  // "bad_certificate" if the server failed verification.
   [[nodiscard]] std::optional<net::FramedMessage> receive_message(MonotonicTime deadline);
 
   // Makes it an I/O event when `descriptor` is next readable. Ignores -1. Every other call must
@@ -34,10 +37,13 @@ class IngestConnection {
   void watch_descriptor(int descriptor);
 
  private:
+  void handle_established(boost::system::error_code error);
   void start_read();
+  [[noreturn]] void throw_failure();
 
   boost::asio::io_context io_context_{1};
   boost::asio::ip::tcp::socket socket_{io_context_};
+  std::optional<boost::asio::ssl::stream<boost::asio::ip::tcp::socket&>> tls_stream_;
   boost::asio::posix::stream_descriptor watched_{io_context_};
   bool is_watching_ = false;
   net::IngestParser parser_;

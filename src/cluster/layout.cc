@@ -30,10 +30,21 @@ constexpr int kEtcdPeerPort = 2380;
 constexpr int kHttpThreadCount = 2;
 
 // cluster.json repeats these, so an option must not change them.
-constexpr std::array<std::string_view, 13> kAssignedKeys = {
-    "id",        "cabinet",    "slot",          "host",        "advertise_host",
-    "peer_port", "http_port",  "https_port",    "ingest_port", "rtmp_port",
-    "srt_port",  "admin_port", "data_directory"};
+constexpr std::array<std::string_view, 15> kAssignedKeys = {"id",
+                                                            "cabinet",
+                                                            "slot",
+                                                            "host",
+                                                            "advertise_host",
+                                                            "peer_port",
+                                                            "http_port",
+                                                            "https_port",
+                                                            "ingest_port",
+                                                            "rtmp_port",
+                                                            "srt_port",
+                                                            "admin_port",
+                                                            "data_directory",
+                                                            "ingest_tls_port",
+                                                            "rtmps_port"};
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);

@@ -29,6 +29,8 @@ Json encode_process(const Process& process) {
     entry["ingest_port"] = process.ingest_port;
     entry["rtmp_port"] = process.rtmp_port;
     entry["srt_port"] = process.srt_port;
+    entry["ingest_tls_port"] = process.ingest_tls_port;
+    entry["rtmps_port"] = process.rtmps_port;
     entry["admin_port"] = process.admin_port;
   }
   return entry;
@@ -48,6 +50,8 @@ Process decode_process(const Json& entry) {
     process.ingest_port = entry.at("ingest_port");
     process.rtmp_port = entry.value("rtmp_port", process.rtmp_port);
     process.srt_port = entry.value("srt_port", process.srt_port);
+    process.ingest_tls_port = entry.value("ingest_tls_port", process.ingest_tls_port);
+    process.rtmps_port = entry.value("rtmps_port", process.rtmps_port);
     process.admin_port = entry.at("admin_port");
   }
   return process;

@@ -35,8 +35,15 @@ struct Process {
   std::uint16_t ingest_port = 7000;
   std::uint16_t rtmp_port = 1935;
   std::uint16_t srt_port = 9000;
+  std::uint16_t ingest_tls_port = 7443;  // 0 if the node has no certificate, like rtmps_port.
+  std::uint16_t rtmps_port = 1936;
   std::uint16_t admin_port = kAdminPort;
   security::MutualTlsPointer admin_credentials;  // Of the caller. Not part of cluster.json.
+  std::string public_host;                       // Empty if it is `host`.
+
+  [[nodiscard]] const std::string& get_public_host() const {
+    return public_host.empty() ? host : public_host;
+  }
 
   [[nodiscard]] net::HttpAddress get_admin_address() const {
     return {host, admin_port, admin_credentials};

@@ -25,6 +25,8 @@ constexpr Duration kStatusBarrierTimeout = 300ms;
 constexpr Duration kCabinetWaitTimeout = 3s;
 constexpr Duration kActivationTimeout = 5s;
 constexpr Duration kPushInterval = 500ms;
+// Covers another controller's poll of etcd, and a node's next report to it.
+constexpr Duration kKeyPropagationDelay = 2s;
 
 // True if a client may hold the stream key of `record`.
 bool is_established(const pb::ChannelRecord* record) {
@@ -32,9 +34,14 @@ bool is_established(const pb::ChannelRecord* record) {
          (record->config().initialized() || record->recovering());
 }
 
-bool has_same_key(const pb::ChannelRecord* stored, const pb::ChannelRecord& target) {
+const std::string& get_first_key_hash(const pb::ChannelRecord& record) {
+  return record.first_stream_key_hash().empty() ? record.config().stream_key_hash()
+                                                : record.first_stream_key_hash();
+}
+
+bool is_same_channel(const pb::ChannelRecord* stored, const pb::ChannelRecord& target) {
   return stored != nullptr && !stored->config().deleted() &&
-         stored->config().stream_key_hash() == target.config().stream_key_hash();
+         get_first_key_hash(*stored) == get_first_key_hash(target);
 }
 
 // A generation that was never initialized issued no epoch and no segment number.
@@ -61,7 +68,8 @@ void AdminService::handle_request(ControlRequest request) {
       config = parse_channel_request(operation.request.body);
       config.set_stream_key_hash(hash_stream_key(operation.request.stream_key));
       operation.request.channel = config.name();
-    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel) {
+    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
+               kind == Kind::kRotateKey) {
       check_channel_name(operation.request.channel);
     }
   } catch (const Error& error) {
@@ -127,6 +135,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
   if (request.kind == Kind::kRecoverChannel) return advance_recovery(operation, stored);
+  if (request.kind == Kind::kRotateKey) return advance_rotation(operation, stored);
   return advance_deletion(operation, stored);
 }
 
@@ -135,7 +144,7 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
   const std::string& name = operation.request.channel;
   pb::ChannelRecord& target =
       operation.target.value();  // NOLINT(bugprone-unchecked-optional-access)
-  if (has_same_key(stored, target)) {
+  if (is_same_channel(stored, target)) {
     operation.was_stored = true;
     if (!stored->config().initialized()) return await_replicas(operation, *stored);
     const nlohmann::json body = {{"channel", name}, {"stream_key", operation.request.stream_key}};
@@ -161,7 +170,8 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
 std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& operation,
                                                                   const pb::ChannelRecord* stored) {
   const std::string& name = operation.request.channel;
-  if (!is_established(stored) || (operation.target && !has_same_key(stored, *operation.target))) {
+  if (!is_established(stored) ||
+      (operation.target && !is_same_channel(stored, *operation.target))) {
     return Reply{404, format_unknown_channel(name)};
   }
   if (!operation.target) {
@@ -174,6 +184,9 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
   }
   const std::uint32_t generation = stored->config().generation();
   if (generation < operation.target->config().generation()) {
+    // A concurrent request may have rotated the key.
+    operation.target->set_first_stream_key_hash(stored->first_stream_key_hash());
+    operation.target->mutable_config()->set_stream_key_hash(stored->config().stream_key_hash());
     return write_placement(operation, *operation.target);
   }
   if (!stored->config().initialized()) return await_replicas(operation, *stored);
@@ -187,10 +200,35 @@ std::optional<AdminService::Reply> AdminService::advance_deletion(Operation& ope
     if (!is_established(stored)) return Reply{404, format_unknown_channel(name)};
     operation.target = *stored;
   }
-  if (!has_same_key(stored, *operation.target)) {
+  if (!is_same_channel(stored, *operation.target)) {
     return Reply{200, nlohmann::json{{"channel", name}, {"deleted", true}}.dump()};
   }
   state_.write_tombstone(stored->config(), {"channel_deleted"});
+  return std::nullopt;
+}
+
+std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& operation,
+                                                                  const pb::ChannelRecord* stored) {
+  const ControlRequest& request = operation.request;
+  if (!is_established(stored)) return Reply{404, format_unknown_channel(request.channel)};
+  if (!operation.target) operation.target = *stored;
+  const std::string hash = hash_stream_key(request.stream_key);
+  if (stored->config().stream_key_hash() == hash) {
+    const MonotonicTime now = context_.get_time();
+    if (!operation.rotation_time) operation.rotation_time = now;
+    if (now - *operation.rotation_time < kKeyPropagationDelay) return std::nullopt;
+    const nlohmann::json body = {{"channel", request.channel}, {"stream_key", request.stream_key}};
+    return Reply{200, body.dump()};
+  }
+  if (stored->config().stream_key_hash() != operation.target->config().stream_key_hash()) {
+    return Reply{
+        409, format_error(Error("conflict", "a concurrent request replaced the key of channel={}",
+                                request.channel))};
+  }
+  pb::ChannelRecord record = *stored;
+  record.set_first_stream_key_hash(get_first_key_hash(*stored));
+  record.mutable_config()->set_stream_key_hash(hash);
+  state_.write_channel(record, {"stream_key_rotated"});
   return std::nullopt;
 }
 

@@ -29,10 +29,11 @@ class AdminService {
     ControlRequest request;  // request_id is 0 if no client waits.
     std::uint64_t barrier = 0;
     MonotonicTime start_time;
-    // The channel to initialize or delete, identified by its stream key hash and generation.
+    // The channel to initialize or delete, identified by its first key hash and generation.
     std::optional<pb::ChannelRecord> target;
     bool was_stored = false;  // The mirror has shown `target`.
     MonotonicTime placement_time;
+    std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
     std::set<NodeId> avoided_nodes;
     Throttle push_throttle;
   };
@@ -46,6 +47,7 @@ class AdminService {
   std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
+  std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);
 

@@ -29,15 +29,16 @@ struct ControlRequest {
     kListChannels,
     kDeleteChannel,
     kRecoverChannel,
+    kRotateKey,
     kGetCluster,
     kListPrimaries,
   };
 
   RequestId request_id = 0;  // Not 0.
   Kind kind = Kind::kGetCluster;
-  std::string channel;     // kDeleteChannel and kRecoverChannel.
+  std::string channel;     // kDeleteChannel, kRecoverChannel and kRotateKey.
   std::string body;        // kCreateChannel: JSON {"channel", "ladder", "divergent"}.
-  std::string stream_key;  // kCreateChannel: a new key from a cryptographic generator.
+  std::string stream_key;  // kCreateChannel and kRotateKey: a new random key.
 };
 
 using ControllerInput =

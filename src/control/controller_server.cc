@@ -72,6 +72,7 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/channels", Kind::kListChannels);
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
+  add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
 }
@@ -80,8 +81,8 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
   admin_server_.add_route(
       std::move(method), std::move(path),
       [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
-        std::string stream_key =
-            kind == Kind::kCreateChannel ? security::generate_secret() : std::string();
+        const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey;
+        std::string stream_key = needs_key ? security::generate_secret() : std::string();
         responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
           if (kind == Kind::kGetCluster && reply.status == 200) {
             nlohmann::json body = nlohmann::json::parse(reply.body);

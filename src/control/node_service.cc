@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "core/host.h"
 
 namespace vmesh::control {
 namespace {
@@ -23,6 +24,7 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   const StoreMirror& mirror = state_.get_mirror();
   const bool is_known = mirror.find_node(source) != nullptr;
   if (node.id() != source || !is_valid_name(source) || !is_valid_name(node.cabinet()) ||
+      !(node.public_host().empty() || is_valid_host(node.public_host())) ||
       !(node.cores() >= 0 && node.cores() <= kMaxCores) ||
       (!is_known && mirror.get_nodes().size() >= kMaxNodeCount)) {
     if (rejection_throttle_.try_acquire(context_.get_time(), 1s)) {

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <cctype>
+
 #include "core/digest.h"
 
 namespace vmesh {
@@ -29,6 +32,13 @@ std::optional<pb::Codec> parse_codec_name(std::string_view name) {
 }
 
 std::string hash_stream_key(std::string_view stream_key) { return compute_sha256(stream_key); }
+
+std::string describe_client_name(const std::string& name) {
+  constexpr std::ptrdiff_t kKeyDigitCount = 32;
+  const auto is_digit = [](unsigned char character) { return std::isxdigit(character) != 0; };
+  if (std::ranges::count_if(name, is_digit) < kKeyDigitCount) return name;
+  return "<a name that resembles a stream key>";
+}
 
 Sequence get_first_sequence(const pb::ChannelConfig& config) {
   return config.generation() * kNumbersPerGeneration;

@@ -23,6 +23,8 @@ inline constexpr std::string_view kSourceRenditionName = "source";
 
 // Returns the value of ChannelConfig.stream_key_hash for `stream_key`.
 [[nodiscard]] std::string hash_stream_key(std::string_view stream_key);
+// Returns a channel name from a broadcaster for a log, unless it could be a misplaced stream key.
+[[nodiscard]] std::string describe_client_name(const std::string& name);
 
 // Each generation of a channel name has its own range of segment numbers and epochs, so deleting
 // and creating a channel neither reuses a segment URL nor lowers an epoch.

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
+#include "core/host.h"
 #include "delivery/node_draw.h"
 #include "delivery/responses.h"
 
@@ -43,9 +44,7 @@ SteeringQuery parse_query(std::string_view text) {
   return query;
 }
 
-std::string format_host(const pb::NodeInfo& node) {
-  return node.host().find(':') != std::string::npos ? "[" + node.host() + "]" : node.host();
-}
+std::string format_host(const pb::NodeInfo& node) { return format_url_host(get_public_host(node)); }
 
 std::uint32_t get_port(const pb::NodeInfo& node, const ViewerRequest& request) {
   return request.secure ? node.https_port() : node.http_port();

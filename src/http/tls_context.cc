@@ -16,8 +16,10 @@ using security::take_openssl_error;
 // AES-128-GCM is the cheapest with AES instructions. A client without them lists ChaCha20 first.
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384";
+constexpr const char* kTls12Ciphers = "ECDHE+AESGCM:ECDHE+CHACHA20";
 
-OpenSslPointer<SSL_CTX> create_context() {
+// OpenSSL draws a ticket key for each context.
+OpenSslPointer<SSL_CTX> create_viewer_context() {
   const security::CryptoLibrary library = security::get_accelerated_library();
   OpenSslPointer<SSL_CTX> context(
       SSL_CTX_new_ex(library.context, library.properties, TLS_server_method()));
@@ -31,13 +33,30 @@ OpenSslPointer<SSL_CTX> create_context() {
   SSL_CTX_set_read_ahead(value, 1);
   SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);  // Tickets carry the whole session.
   SSL_CTX_set_num_tickets(value, 1);
+  return context;
+}
+
+// The accelerated library has no TLS 1.2 record format.
+OpenSslPointer<SSL_CTX> create_ingest_context() {
+  OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_server_method()));
+  SSL_CTX* value = context.get();
+  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(value, kTls12Ciphers) != 1 ||
+      SSL_CTX_set_ciphersuites(value, kCipherSuites) != 1 ||
+      // The default list has finite-field groups, whose handshakes would stall the core thread.
+      SSL_CTX_set1_groups_list(value, "X25519:P-256") != 1) {
+    throw Error("bad_certificate", "cannot configure TLS 1.2: {}", take_openssl_error());
+  }
+  SSL_CTX_set_options(value, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(value, 0);
   // The default callback prompts on the terminal for the passphrase of an encrypted key.
   SSL_CTX_set_default_passwd_cb(value, [](char*, int, int, void*) { return -1; });
   return context;
 }
 
 OpenSslPointer<SSL_CTX> load_context(const security::CredentialPaths& paths) {
-  OpenSslPointer<SSL_CTX> context = create_context();
+  OpenSslPointer<SSL_CTX> context = create_ingest_context();
   if (SSL_CTX_use_certificate_chain_file(context.get(), paths.certificate_file.c_str()) != 1) {
     throw Error("bad_certificate", "cannot load a PEM certificate chain from {}: {}",
                 paths.certificate_file.string(), take_openssl_error());
@@ -52,6 +71,15 @@ OpenSslPointer<SSL_CTX> load_context(const security::CredentialPaths& paths) {
   return context;
 }
 
+void copy_credentials(SSL_CTX* source, SSL_CTX* destination) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(source, &chain);
+  if (SSL_CTX_use_cert_and_key(destination, SSL_CTX_get0_certificate(source),
+                               SSL_CTX_get0_privatekey(source), chain, 1) != 1) {
+    throw Error("bad_certificate", "cannot use the certificate: {}", take_openssl_error());
+  }
+}
+
 // Returns empty strings if a file is unreadable. load_context reports the cause.
 security::Credentials read_file_content(const security::CredentialPaths& paths) {
   try {
@@ -64,14 +92,34 @@ security::Credentials read_file_content(const security::CredentialPaths& paths) 
 }  // namespace
 
 TlsContext::TlsContext(TlsOptions options)
-    : options_(std::move(options)),
-      file_content_(read_file_content(options_.paths)),
-      context_(load_context(options_.paths)),
-      thread_([this](const std::stop_token& stop_token) { watch_files(stop_token); }) {}
+    : options_(std::move(options)), file_content_(read_file_content(options_.paths)) {
+  replace_contexts(load_context(options_.paths).get());
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { watch_files(stop_token); });
+}
 
-OpenSslPointer<SSL> TlsContext::create_session() const {
+OpenSslPointer<SSL> TlsContext::create_session(TlsProfile profile) const {
   const std::lock_guard lock(mutex_);
-  return OpenSslPointer<SSL>(SSL_new(context_.get()));
+  return OpenSslPointer<SSL>(
+      SSL_new((profile == TlsProfile::kViewer ? viewer_context_ : ingest_context_).get()));
+}
+
+void TlsContext::replace_contexts(SSL_CTX* source) {
+  OpenSslPointer<SSL_CTX> viewer_context = create_viewer_context();
+  OpenSslPointer<SSL_CTX> ingest_context = create_ingest_context();
+  copy_credentials(source, viewer_context.get());
+  copy_credentials(source, ingest_context.get());
+  ticket_key_time_ = MonotonicClock::now();
+  const std::lock_guard lock(mutex_);
+  viewer_context_.swap(viewer_context);
+  ingest_context_.swap(ingest_context);
+}
+
+void TlsContext::rotate_ticket_key() {
+  try {
+    replace_contexts(ingest_context_.get());
+  } catch (const Error& error) {
+    if (options_.reload_handler) options_.reload_handler(error.get_message());
+  }
 }
 
 void TlsContext::watch_files(const std::stop_token& stop_token) {
@@ -81,6 +129,9 @@ void TlsContext::watch_files(const std::stop_token& stop_token) {
   std::condition_variable_any stopped;
   while (!stopped.wait_for(lock, stop_token, options_.reload_interval,
                            [&] { return stop_token.stop_requested(); })) {
+    if (MonotonicClock::now() - ticket_key_time_ >= options_.ticket_key_lifetime) {
+      rotate_ticket_key();
+    }
     security::Credentials content = read_file_content(options_.paths);
     if (content == file_content_) continue;
     file_content_ = std::move(content);
@@ -91,13 +142,12 @@ void TlsContext::watch_files(const std::stop_token& stop_token) {
 void TlsContext::reload_files() {
   std::string error_message;
   try {
-    OpenSslPointer<SSL_CTX> context = load_context(options_.paths);
+    const OpenSslPointer<SSL_CTX> context = load_context(options_.paths);
     if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) <= 0) {
       throw Error("bad_certificate", "the certificate in {} has expired",
                   options_.paths.certificate_file.string());
     }
-    const std::lock_guard lock(mutex_);
-    context_.swap(context);
+    replace_contexts(context.get());
   } catch (const Error& error) {
     error_message = error.get_message();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -19,10 +20,17 @@ struct TlsOptions {
   // Called once per change of the files, on a thread of the server. `error` is empty if new
   // connections use the new files, and otherwise says why they do not.
   std::function<void(const std::string& error)> reload_handler;
+  Duration ticket_key_lifetime = 1h;
 };
 
-// The TLS 1.3 configuration of a server. A thread reloads it when the content of the files changes.
-// A reload invalidates session tickets, and leaves existing sessions alone. Thread-safe.
+enum class TlsProfile : std::uint8_t {
+  kViewer,  // TLS 1.3, with session tickets.
+  kIngest,  // Also TLS 1.2, which OBS needs. No tickets.
+};
+
+// The TLS configuration of a node's public ports. A thread reloads it when the content of the files
+// changes. A reload, and the end of ticket_key_lifetime, discard the key of the session tickets,
+// and leave existing sessions alone. Thread-safe.
 class TlsContext {
  public:
   // Throws Error("bad_certificate"). Accepts an expired certificate, which a reload does not,
@@ -30,16 +38,22 @@ class TlsContext {
   explicit TlsContext(TlsOptions options);
 
   // Returns null if memory is exhausted.
-  [[nodiscard]] security::OpenSslPointer<SSL> create_session() const;
+  [[nodiscard]] security::OpenSslPointer<SSL> create_session(
+      TlsProfile profile = TlsProfile::kViewer) const;
 
  private:
   void watch_files(const std::stop_token& stop_token);
   void reload_files();
+  void rotate_ticket_key();
+  // Replaces both contexts with new ones that have the certificate and key of `source`.
+  void replace_contexts(SSL_CTX* source);
 
   const TlsOptions options_;
   security::Credentials file_content_;  // At the last attempt to load.
-  mutable std::mutex mutex_;            // Guards context_.
-  security::OpenSslPointer<SSL_CTX> context_;
+  mutable std::mutex mutex_;            // Guards the contexts.
+  security::OpenSslPointer<SSL_CTX> viewer_context_;
+  security::OpenSslPointer<SSL_CTX> ingest_context_;
+  MonotonicTime ticket_key_time_;
   std::jthread thread_;
 };
 

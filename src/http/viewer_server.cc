@@ -88,6 +88,8 @@ void ViewerServer::set_frozen(bool frozen) {
   for (const auto& worker : workers_) worker->set_frozen(frozen);
 }
 
+const TlsContext* ViewerServer::find_tls_context() const { return shared_->tls_context.get(); }
+
 ViewerStatistics ViewerServer::get_statistics() const {
   ViewerStatistics statistics;
   for (const auto& worker : workers_) {

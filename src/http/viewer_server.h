@@ -67,6 +67,8 @@ class ViewerServer {
 
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
   [[nodiscard]] std::uint16_t get_https_port() const { return https_port_; }
+  // Null without a certificate.
+  [[nodiscard]] const TlsContext* find_tls_context() const;
   [[nodiscard]] ViewerStatistics get_statistics() const;
 
  private:

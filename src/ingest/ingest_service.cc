@@ -19,7 +19,12 @@ void IngestService::handle_disconnect(ConnectionId connection_id) {
 }
 
 void IngestService::handle_channel_change(ChannelId channel_id) {
-  if (context_.get_directory().find_channel(channel_id) != nullptr) return;
+  if (const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id)) {
+    for (auto& [connection_id, session] : sessions_) {
+      if (session.get_channel_id() == channel_id) session.check_stream_key(*config);
+    }
+    return;
+  }
   finalizers_.erase(channel_id);
   for (auto& [connection_id, session] : sessions_) {
     if (session.get_channel_id() != channel_id) continue;

@@ -64,12 +64,13 @@ void Session::handle_resolution(Resolution resolution) {
   if (!connected_) return;
   const pb::ChannelConfig* config = get_context().get_directory().find_channel(hello_.channel);
   if (resolution == Resolution::kUnknown) {
-    refuse(Error("unknown_channel", "channel {} does not exist", hello_.channel));
+    refuse(Error("unknown_channel", "channel {} does not exist",
+                 describe_client_name(hello_.channel)));
   } else if (config == nullptr || resolution == Resolution::kUnavailable) {
-    refuse(
-        Error("unavailable", "no controller confirmed whether channel {} exists", hello_.channel));
-  } else if (hash_stream_key(hello_.stream_key) != config->stream_key_hash()) {
-    refuse(Error("unauthorized", "stream_key is not the key of channel {}", hello_.channel));
+    refuse(Error("unavailable", "no controller confirmed whether channel {} exists",
+                 describe_client_name(hello_.channel)));
+  } else if (!check_stream_key(*config)) {
+    return;
   } else if (hello_.codec != config->codec()) {
     refuse(Error("codec_mismatch",
                  "the stream has codec={}, but channel {} was created with --codec {}",
@@ -80,6 +81,12 @@ void Session::handle_resolution(Resolution resolution) {
     claim.set_attempt(hello_.attempt);
     acquire(config->id(), claim);
   }
+}
+
+bool Session::check_stream_key(const pb::ChannelConfig& config) {
+  if (hash_stream_key(hello_.stream_key) == config.stream_key_hash()) return true;
+  refuse(Error("unauthorized", "stream_key is not the current key of channel {}", hello_.channel));
+  return false;
 }
 
 pb::Record Session::create_first_record(const log::Grant& grant) {

@@ -26,6 +26,9 @@ class Session : public FrameLogOwner {
   void handle_resolution(Resolution resolution);
   void handle_disconnect() { connected_ = false; }
 
+  // Refuses the broadcaster unless its key is that of `config`. Returns false in that case.
+  bool check_stream_key(const pb::ChannelConfig& config);
+
   // Sends ERROR and closes the connection.
   void refuse(const Error& error, std::optional<std::uint64_t> next_frame_index = {});
 

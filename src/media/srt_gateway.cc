@@ -16,6 +16,7 @@
 
 #include "client/broadcaster.h"
 #include "client/media_input.h"
+#include "core/channel.h"
 #include "http/file_descriptor.h"
 #include "source/publish_address.h"
 
@@ -23,6 +24,7 @@ namespace vmesh::media {
 namespace {
 
 constexpr int kPeerIdleTimeoutMs = 2000;
+constexpr int kPollTimeoutMs = 100;
 constexpr int kMaxPublisherCount = 64;
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptTimeout = 2s;
@@ -74,7 +76,8 @@ class Publisher {
       client::publish_session(config_);
     } catch (const Error& error) {
       set_verdict(get_reject_reason(error.get_code()));
-      report_failure(fmt::format("{} (channel {})", error.what(), config_.channel));
+      report_failure(
+          fmt::format("{} (channel {})", error.what(), describe_client_name(config_.channel)));
     }
     is_finished_ = true;
   }
@@ -92,13 +95,24 @@ class Publisher {
     while (srt_getsockstate(socket_) < SRTS_CONNECTED && MonotonicClock::now() < deadline) {
       std::this_thread::sleep_for(2ms);
     }
+    // A blocking srt_recv that the peer's shutdown interrupts consumes a packet, and then fails.
+    const bool blocks = false;
+    srt_setsockflag(socket_, SRTO_RCVSYN, &blocks, sizeof(blocks));
+    const int poll_id = srt_epoll_create();
+    const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+    srt_epoll_add_usock(poll_id, socket_, &events);
     std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
     while (!is_finished_) {
       const int size = srt_recv(socket_, packet.data(), packet.size());
-      if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_ETIMEOUT) continue;
+      if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
+        SRT_EPOLL_EVENT event;
+        srt_epoll_uwait(poll_id, &event, 1, kPollTimeoutMs);
+        continue;
+      }
       if (size <= 0 && wait_for_buffered_packet()) continue;
       if (size <= 0 || ::write(output, packet.data(), size) != size) break;
     }
+    srt_epoll_release(poll_id);
     srt_close(socket_);
   }
 
@@ -144,9 +158,7 @@ class Gateway {
     srt_startup();
     srt_setloglevel(LOG_CRIT);  // Lower levels can quote a stream id.
     const SRTSOCKET listener = srt_create_socket();
-    const int receive_timeout_ms = 100;
     srt_setsockflag(listener, SRTO_PEERIDLETIMEO, &kPeerIdleTimeoutMs, sizeof(int));
-    srt_setsockflag(listener, SRTO_RCVTIMEO, &receive_timeout_ms, sizeof(int));
     const auto callback = [](void* self, SRTSOCKET socket, int, const sockaddr*, const char* id) {
       const int reject_reason = static_cast<Gateway*>(self)->admit_publisher(socket, id);
       if (reject_reason != 0) srt_setrejectreason(socket, reject_reason);

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -18,6 +19,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
+// With max_opening_count, bounds the work for unauthenticated clients between two heartbeats.
+constexpr std::size_t kOpeningReadSize = 4096;
 // Connections above max_connection_count that receive an ERROR. Further ones are only closed.
 constexpr std::size_t kMaxRefusedCount = 64;
 
@@ -134,8 +137,20 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
       reject_connection(connection, refusal, /*retryable=*/true);
       return;
     }
+    if (opening_ids_.size() >= options_.max_opening_count) displace_oldest_opening();
+    opening_ids_.insert(id);
     set_deadline(connection, options_.hello_timeout);
     service_connection(connection);
+  }
+
+  // Idle connections thus cannot keep a broadcaster out.
+  void displace_oldest_opening() {
+    Connection& oldest = connections_.at(*opening_ids_.begin());
+    const Error error("overloaded", "no {} before {} newer connections arrived",
+                      oldest.translator->get_opening_name(), options_.max_opening_count);
+    reject_connection(oldest, error, /*retryable=*/true);
+    write_output(oldest);
+    abort_connection(oldest);
   }
 
   // Runs only from completion handlers, because it calls input_handler_ and erases connections.
@@ -151,7 +166,10 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
         (connection.closing || connection.finished) && std::exchange(connection.announced, false);
     std::vector<FramedMessage> messages;
     if (notify) messages = connection.translator->finish_input();
-    if (connection.finished) connections_.erase(id);
+    if (connection.finished) {
+      opening_ids_.erase(id);
+      connections_.erase(id);
+    }
     for (FramedMessage& message : messages) {
       input_handler_(IngestMessage{id, message.type, std::move(message.body)});
     }
@@ -178,8 +196,10 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     deliver_messages(connection, std::exchange(connection.unparsed_input, {}));
     if (!can_read(connection)) return;
     read_buffer_.resize(kReadSize);
+    const std::size_t capacity = connection.announced ? kReadSize : kOpeningReadSize;
     error_code error;
-    const std::size_t size = connection.socket.read_some(asio::buffer(read_buffer_), error);
+    const std::size_t size =
+        connection.socket.read_some(asio::buffer(read_buffer_, capacity), error);
     if (error && error != asio::error::would_block) {
       connection.finished = true;
       return;
@@ -200,7 +220,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
         reject_connection(connection, error, /*retryable=*/false);
       }
       if (!message) break;
-      connection.announced = true;
+      if (!std::exchange(connection.announced, true)) opening_ids_.erase(connection.id);
       connection.deadline.reset();
       input_handler_(IngestMessage{connection.id, message->type, std::move(message->body)});
     }
@@ -236,6 +256,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   // Closing a socket with unread input sends a reset, which can discard the final ERROR.
   void start_closing(Connection& connection) {
     connection.closing = true;
+    opening_ids_.erase(connection.id);
     set_deadline(connection, options_.close_timeout);
     schedule_service(connection);
   }
@@ -250,6 +271,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   InputHandler input_handler_;
   std::shared_ptr<TcpListener> listener_;
   std::map<ConnectionId, Connection> connections_;
+  std::set<ConnectionId> opening_ids_;  // Neither announced nor closing.
   std::vector<char> read_buffer_;
   ConnectionId next_connection_id_ = options_.first_connection_id;
   bool frozen_ = false;

@@ -18,6 +18,8 @@ struct IngestServerOptions {
   std::string host;        // An IP address.
   std::uint16_t port = 0;  // 0 selects a free port.
   std::size_t max_connection_count = 1024;
+  // Connections that have not yet sent a message. One more displaces the oldest of them.
+  std::size_t max_opening_count = 256;
   std::size_t max_write_queue_size = std::size_t{64} << 10;  // Bytes. More closes the connection.
   Duration hello_timeout = 5s;
   Duration close_timeout = 1s;  // How long a closing connection waits for the client to close.

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/host.h"
+
 namespace vmesh::node {
 namespace {
 
@@ -27,6 +29,12 @@ void read_node_info(TomlTable& table, pb::NodeInfo& self) {
   self.set_ingest_port(table.get_port("ingest_port", 7000));
   self.set_rtmp_port(table.get_port("rtmp_port", 1935));
   self.set_srt_port(table.get_port("srt_port", 9000));
+  self.set_ingest_tls_port(table.get_port("ingest_tls_port", 7443));
+  self.set_rtmps_port(table.get_port("rtmps_port", 1936));
+  self.set_public_host(table.get_string("public_host", ""));
+  if (!self.public_host().empty() && !is_valid_host(self.public_host())) {
+    table.reject_value("public_host", "a DNS name or an IP address, without a scheme or port");
+  }
   self.set_cores(table.get_number("cores", 4.0, 0.01, 1024));
   self.set_uplink_bps(
       static_cast<std::uint64_t>(table.get_number("uplink_mbps", 10'000, 0.1, 1e7) * 1e6));
@@ -115,6 +123,10 @@ NodeConfig read_node_config(TomlTable table) {
   config.http_thread_count = static_cast<std::size_t>(
       table.get_integer("http_threads", std::min(core_count, kMaxThreadCount), 1, kMaxThreadCount));
   config.https_paths = read_https_paths(table);
+  if (config.https_paths.certificate_file.empty()) {
+    settings.self.clear_ingest_tls_port();
+    settings.self.clear_rtmps_port();
+  }
   config.congestion_control = table.get_string("congestion_control", "");
   if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
     config.encoder_cost_mode = codec::CostMode::kTimer;

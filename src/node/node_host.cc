@@ -9,14 +9,12 @@
 
 #include "core/overloaded.h"
 #include "node/process_routes.h"
-#include "rtmp/translator.h"
 
 namespace vmesh::node {
 namespace {
 
 constexpr Duration kBusySampleInterval = 250ms;
 constexpr Duration kIdleSampleInterval = 1s;
-constexpr ConnectionId kFirstRtmpConnectionId = ConnectionId{1} << 62;
 constexpr std::size_t kMaxAdminRequestCount = 1024;
 
 std::uint64_t generate_seed() {
@@ -58,14 +56,6 @@ NodeHost::NodeHost(const NodeConfig& config)
           [this](const Event& event) { process_.report_event(event); }),
       encoder_pool_({.cores = config.settings.self.cores(), .cost_mode = config.encoder_cost_mode},
                     [this](EncoderFinished result) { post_input(std::move(result)); }),
-      ingest_server_(
-          process_.get_io_context(),
-          {.host = config.process.bind_host, .port = to_port(config.settings.self.ingest_port())},
-          [this](Input input) { handle_input(std::move(input)); }),
-      rtmp_server_(process_.get_io_context(), create_rtmp_options(config),
-                   [this](Input input) { handle_input(std::move(input)); }),
-      srt_launcher_(process_, config.process.bind_host, to_port(config.settings.self.srt_port()),
-                    ingest_server_.get_port()),
       viewer_server_(
           {.host = config.process.bind_host,
            .port = to_port(config.settings.self.http_port()),
@@ -77,6 +67,10 @@ NodeHost::NodeHost(const NodeConfig& config)
            .thread_count = config.http_thread_count,
            .uplink_bps = config.settings.self.uplink_bps()},
           [this](ViewerRequest request) { post_input(std::move(request)); }),
+      ingest_(process_, config, viewer_server_.find_tls_context(),
+              [this](Input input) { handle_input(std::move(input)); }),
+      srt_launcher_(process_, config.process.bind_host, to_port(config.settings.self.srt_port()),
+                    ingest_.get_native_port()),
       admin_server_(process_.get_io_context(),
                     {.host = config.process.bind_host,
                      .port = to_port(config.settings.self.admin_port()),
@@ -116,24 +110,6 @@ NodeCore NodeHost::create_core(const Settings& settings) {
   return {settings, recovered, generate_seed(), MonotonicClock::now()};
 }
 
-net::IngestServerOptions NodeHost::create_rtmp_options(const NodeConfig& config) {
-  return {
-      .host = config.process.bind_host,
-      .port = to_port(config.settings.self.rtmp_port()),
-      .hello_timeout = 10s,
-      .first_connection_id = kFirstRtmpConnectionId,
-      // A session id has 53 bits.
-      .create_translator = [] { return std::make_unique<rtmp::Translator>(generate_seed() >> 11); },
-      .on_refusal =
-          [this](const Error& error) {
-            process_.report_event({.name = "rtmp_refused", .detail = error.what()});
-          }};
-}
-
-net::IngestServer& NodeHost::get_ingest_server(ConnectionId connection_id) {
-  return connection_id < kFirstRtmpConnectionId ? ingest_server_ : rtmp_server_;
-}
-
 void NodeHost::add_admin_routes(const ProcessConfig& config) {
   add_process_routes(
       admin_server_, process_, config, [this] { return core_.is_ready(); },
@@ -170,9 +146,8 @@ void NodeHost::add_metrics() {
                     [this] { return disk_.get_used_bytes(); });
   metrics.add_gauge("vmesh_disk_free_bytes", "Free space within storage_limit_mib.",
                     [this] { return disk_.get_free_bytes(); });
-  metrics.add_gauge("vmesh_ingest_connections", "Open broadcaster connections.", [this] {
-    return ingest_server_.get_connection_count() + rtmp_server_.get_connection_count();
-  });
+  metrics.add_gauge("vmesh_ingest_connections", "Open broadcaster connections.",
+                    [this] { return ingest_.get_connection_count(); });
   metrics.add_gauge("vmesh_viewer_connections", "Open viewer connections.",
                     [this] { return viewer_server_.get_statistics().connection_count; });
   metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
@@ -196,8 +171,7 @@ void NodeHost::set_faults(const net::EmulatedFaults& faults) {
   transport_.set_faults(faults);
   disk_.set_faults(faults);
   encoder_pool_.set_hung(faults.hangs_encoders);
-  ingest_server_.set_frozen(faults.freezes_clients);
-  rtmp_server_.set_frozen(faults.freezes_clients);
+  ingest_.set_frozen(faults.freezes_clients);
   viewer_server_.set_frozen(faults.freezes_clients);
 }
 
@@ -253,9 +227,9 @@ void NodeHost::execute_effect(Effect effect) {
           [this](StartEncoder& start) { encoder_pool_.execute(std::move(start)); },
           [this](RunEncoder& job) { encoder_pool_.execute(std::move(job)); },
           [this](StopEncoder& stop) { encoder_pool_.execute(stop); },
-          [this](SendIngest& send) { get_ingest_server(send.connection_id).execute(send); },
-          [this](CloseIngest& close) { get_ingest_server(close.connection_id).execute(close); },
-          [this](PauseIngest& pause) { get_ingest_server(pause.connection_id).execute(pause); },
+          [this](SendIngest& send) { ingest_.get_server(send.connection_id).execute(send); },
+          [this](CloseIngest& close) { ingest_.get_server(close.connection_id).execute(close); },
+          [this](PauseIngest& pause) { ingest_.get_server(pause.connection_id).execute(pause); },
           [this](ViewerResponse& response) { viewer_server_.execute(std::move(response)); },
           [this](AdminResponse& response) { send_admin_response(std::move(response)); },
           [this](Event& event) { process_.report_event(event); },

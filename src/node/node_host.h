@@ -7,8 +7,8 @@
 #include "codec/encoder_pool.h"
 #include "http/viewer_server.h"
 #include "net/admin_server.h"
-#include "net/ingest_server.h"
 #include "net/peer_transport.h"
+#include "node/ingest_listeners.h"
 #include "node/node_config.h"
 #include "node/node_core.h"
 #include "node/process.h"
@@ -32,8 +32,6 @@ class NodeHost {
  private:
   [[nodiscard]] storage::Handlers create_storage_handlers();
   [[nodiscard]] NodeCore create_core(const Settings& settings);
-  [[nodiscard]] net::IngestServerOptions create_rtmp_options(const NodeConfig& config);
-  [[nodiscard]] net::IngestServer& get_ingest_server(ConnectionId connection_id);
   void add_admin_routes(const ProcessConfig& config);
   void add_metrics();
   void report_certificate_reload(const std::string& error);
@@ -55,10 +53,9 @@ class NodeHost {
   NodeCore core_;
   net::PeerTransport transport_;
   codec::EncoderPool encoder_pool_;
-  net::IngestServer ingest_server_;
-  net::IngestServer rtmp_server_;
-  SrtLauncher srt_launcher_;
   http::ViewerServer viewer_server_;
+  IngestListeners ingest_;
+  SrtLauncher srt_launcher_;
   std::uint64_t charged_peer_bytes_ = 0;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;

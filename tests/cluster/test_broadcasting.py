@@ -1,7 +1,10 @@
 """Real broadcasters: ffmpeg over RTMP and SRT, and `vmesh publish --input`."""
 
+import contextlib
 import json
+import signal
 import subprocess
+from pathlib import Path
 from urllib.parse import quote
 
 import pytest
@@ -17,7 +20,7 @@ from support.video import (
 )
 from support.waiting import wait_until
 
-CONTAINERS = {"rtmp": "flv", "srt": "mpegts"}
+PROTOCOLS = ("rtmp", "srt")
 
 
 @pytest.fixture
@@ -34,14 +37,15 @@ def clip_path(tmp_path):
 def start_ffmpeg(vmesh, clip_path):
     """A function that sends the clip in real time. The vmesh fixture stops the process."""
 
-    def start(protocol, node, channel, *options, input_options=()):
+    def start(protocol, node, channel, *options, input_options=(), query=""):
         url = f"{protocol}://{node['host']}:{node[protocol + '_port']}"
-        if protocol == "rtmp":
+        if protocol != "srt":
             url += f"/live/{channel.name}?key={channel.stream_key}"
         else:
-            url += f"?linger=2&streamid=#!::r={channel.name},m=publish,s={channel.stream_key}"
+            url += f"?{query}linger=2&"
+            url += f"streamid=#!::r={channel.name},m=publish,s={channel.stream_key}"
         command = ["ffmpeg", "-nostdin", "-v", "error", "-re", *input_options, "-i", clip_path]
-        command += ["-c", "copy", *options, "-f", CONTAINERS[protocol], url]
+        command += ["-c", "copy", *options, "-f", "mpegts" if protocol == "srt" else "flv", url]
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         vmesh.children.append(subprocess.Popen(command, **pipes))
         return vmesh.children[-1]
@@ -75,35 +79,47 @@ def read_logs(cluster):
     return "".join(path.read_text() for path in cluster.directory.glob("*/*.[lj][os]*[gl]"))
 
 
+def check_keys_are_secret(cluster, *keys):
+    """No log, configuration or data file of the cluster holds a key."""
+    for path in cluster.directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            content = path.read_bytes()
+            assert not any(key.encode() in content for key in keys), path
+
+
 @pytest.mark.parametrize(
     "protocol, offset_s",
-    [("rtmp", 0), ("rtmp", 2**24 / 1000 - 2), ("srt", 0), ("srt", 2**33 / 90_000 - 4)],
-    ids=["rtmp", "rtmp_extended_timestamp", "srt", "srt_timestamp_wrap"],
+    [("rtmps", 0), ("rtmp", 2**24 / 1000 - 2), ("srt", 0), ("srt", 2**33 / 90_000 - 4)],
+    ids=["rtmps", "rtmp_extended_timestamp", "srt", "srt_timestamp_wrap"],
 )
 def test_saves_each_frame_of_ffmpeg(cluster, channel, clip_path, start_ffmpeg, protocol, offset_s):
     clip = generate_clip(clip_path, 5, fps="30000/1001", sample_rate=44100)
-    child = start_ffmpeg(protocol, cluster.nodes[1], channel, "-output_ts_offset", str(offset_s))
+    options = ["-output_ts_offset", str(offset_s)]
+    if protocol == "rtmps":
+        options += ["-tls_verify", "1", "-ca_file", cluster.directory / "https-ca.pem"]
+    # An SRT sender closes while the receiver still buffers the last frames.
+    child = start_ffmpeg(protocol, cluster.nodes[1], channel, *options, query="latency=1500000&")
     cluster.vmesh.wait_for_command(child)
-    if protocol == "rtmp":
-        check_content(cluster, clip, 2, 150)
-    else:  # An SRT sender that closes discards what is in the receiver's latency buffer.
-        check_content(cluster, clip, 1, 120)
-        assert decode_indexes(fetch_media(cluster, "source", 2))[:135] == list(range(135))
+    check_content(cluster, clip, 2, 150)
+    check_keys_are_secret(cluster, channel.stream_key)
 
 
-@pytest.mark.parametrize("protocol", CONTAINERS)
-def test_new_publisher_fences_the_old_one(cluster, channel, clip_path, start_ffmpeg, protocol):
+@pytest.mark.parametrize("protocol", PROTOCOLS)
+def test_new_publisher_fences_a_frozen_one(cluster, channel, clip_path, start_ffmpeg, protocol):
     generate_clip(clip_path, 5)
     old = start_ffmpeg(protocol, cluster.nodes[1], channel, input_options=["-stream_loop", "-1"])
     fetch_playlist(cluster.nodes[0], "final/source", 0)
-    new = start_ffmpeg(protocol, cluster.nodes[1], channel)
+    old.send_signal(signal.SIGSTOP)  # Its connection stays open, and silent.
+    try:
+        cluster.vmesh.wait_for_command(start_ffmpeg(protocol, cluster.nodes[1], channel))
+    finally:
+        old.send_signal(signal.SIGCONT)
     cluster.vmesh.wait_for_command(old, expected_status=1)
-    cluster.vmesh.wait_for_command(new)
     segments = fetch_playlist(cluster.nodes[0], "final/source", 3)
     assert segments[-1].discontinuity_sequence == segments[0].discontinuity_sequence + 1
 
 
-@pytest.mark.parametrize("protocol", CONTAINERS)
+@pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_session_ends_promptly_when_the_publisher_is_killed(
     cluster, channel, clip_path, start_ffmpeg, protocol
 ):
@@ -118,7 +134,7 @@ def test_session_ends_promptly_when_the_publisher_is_killed(
     )
 
 
-@pytest.mark.parametrize("protocol", CONTAINERS)
+@pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_refusals_name_the_cause_and_never_a_key(
     cluster, channel, clip_path, start_ffmpeg, protocol
 ):
@@ -127,6 +143,7 @@ def test_refusals_name_the_cause_and_never_a_key(
     for target, options, cause in [
         (channel._replace(stream_key=wrong_key), [], "unauthorized"),
         (channel._replace(name="other"), [], "unknown_channel"),
+        (channel._replace(name=channel.stream_key), [], "resembles a stream key"),
         (channel._replace(name="Final"), [], "bad_url"),
         (channel, ["-c:a", "mp3", "-ar", "44100"], "audio codec is mp3"),
     ]:
@@ -135,7 +152,7 @@ def test_refusals_name_the_cause_and_never_a_key(
         if protocol == "rtmp":
             assert cause in stderr.lower()
         wait_until(lambda: cause in read_logs(cluster).lower(), f"{cause} in a log")
-    assert channel.stream_key not in read_logs(cluster) and wrong_key not in read_logs(cluster)
+    check_keys_are_secret(cluster, channel.stream_key, wrong_key)
 
 
 def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):
@@ -184,3 +201,38 @@ def test_publish_names_an_unusable_input(cluster, channel, clip_path):
     assert "No such file" in get_error()
     run_program(*"ffmpeg -v error -f lavfi -i testsrc=d=1 -c:v mpeg4".split(), clip_path)
     assert "unsupported_codec: the video codec is mpeg4, expected H.264" in get_error()
+
+
+def test_pipe_continues_through_timestamp_jumps_and_a_new_size(cluster, channel, clip_path):
+    data = b""
+    for size, offset_s in [("320x180", 500), ("320x180", 9000), ("320x180", 100), ("160x90", 102)]:
+        generate_clip(clip_path, 2, size=size)
+        data += run_program("ffmpeg", "-v", "error", "-i", clip_path, "-output_ts_offset", offset_s,
+                            *"-c copy -f mpegts -".split())
+    run_program(cluster.vmesh.path, "publish", "final", "--key", channel.stream_key, "--dir",
+                cluster.directory, "--input", "-", data=data)
+    segments = fetch_playlist(cluster.nodes[0], "final/72p", 3)
+    assert decode_indexes(join_segments(segments)) == 4 * list(range(60))
+    assert [segment.duration_s for segment in segments] == pytest.approx([2] * 4, abs=0.1)
+    assert [segment.discontinuity_sequence for segment in segments] == [0, 0, 0, 1]
+
+
+def test_workers_are_confined_and_no_process_or_metric_has_the_key(cluster, channel, clip_path,
+                                                                   start_ffmpeg):
+    def list_children(pid):
+        output = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True, text=True).stdout
+        return [entry for child in output.split() for entry in [child, *list_children(child)]]
+
+    generate_clip(clip_path, 4)
+    start_ffmpeg("srt", cluster.nodes[1], channel, input_options=["-stream_loop", "-1"])
+    fetch_playlist(cluster.nodes[0], "final/72p", 0)
+    confined = set()
+    for node in cluster.nodes:
+        assert channel.stream_key not in cluster.fetch_metrics(node)
+        for pid in list_children(node["pid"]):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                arguments = Path(f"/proc/{pid}/cmdline").read_text()
+                assert channel.stream_key not in arguments
+                if "NoNewPrivs:\t1\nSeccomp:\t2" in Path(f"/proc/{pid}/status").read_text():
+                    confined.update(arguments.split("\0"))
+    assert {"transcode", "demux"} <= confined

@@ -126,6 +126,35 @@ TEST_F(AdminServiceTest, FinishesRecoveryOfDeadControllerWithSameKey) {
   EXPECT_EQ(recovered.stream_key_hash(), lost.stream_key_hash());
 }
 
+TEST_F(AdminServiceTest, AnswersRotationOnceEveryNodeHasTheNewKey) {
+  const ControlRequest request{.kind = Kind::kRotateKey, .channel = "final", .stream_key = "new"};
+  EXPECT_EQ(cluster.wait_for_reply(cluster.start_request("c1-controller", request)).status, 404);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.set_write_results_lost(true);
+  EXPECT_EQ(
+      cluster.wait_for_reply(cluster.start_request("c1-controller", request)).body["stream_key"],
+      "new");
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    EXPECT_EQ(node.context->get_directory().find_channel("final")->stream_key_hash(),
+              hash_stream_key("new"))
+        << id;
+  }
+}
+
+TEST_F(AdminServiceTest, ConcurrentRotationNeitherPreventsDeletionNorIsUndoneByRecovery) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  for (const Kind kind : {Kind::kRecoverChannel, Kind::kDeleteChannel}) {
+    const std::string key = kind == Kind::kRecoverChannel ? "second" : "third";
+    const RequestId rotation_id = cluster.start_request(
+        "c1-controller", {.kind = Kind::kRotateKey, .channel = "final", .stream_key = key});
+    EXPECT_EQ(send_request(kind).status, 200);
+    cluster.wait_for_reply(rotation_id);
+    const pb::ChannelConfig config = cluster.get_stored_config("final");
+    EXPECT_EQ(config.deleted(), kind == Kind::kDeleteChannel);
+    EXPECT_EQ(config.stream_key_hash(), config.deleted() ? "" : hash_stream_key(key));
+  }
+}
+
 TEST_F(AdminServiceTest, RefusesCreationButDescribesClusterWhileStoreIsDown) {
   cluster.set_store_available(false);
   EXPECT_EQ(cluster.create_channel("final").body["code"], "unavailable");

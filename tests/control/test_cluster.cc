@@ -190,7 +190,7 @@ RequestId TestCluster::start_request(const NodeId& controller_id, ControlRequest
   const RequestId request_id = replies_.size() + 1;
   replies_[request_id] = {};
   request.request_id = request_id;
-  request.stream_key = fmt::format("secret-{}", request_id);
+  if (request.stream_key.empty()) request.stream_key = fmt::format("secret-{}", request_id);
   inputs_.emplace_back(controller_id, std::move(request));
   return request_id;
 }

@@ -52,6 +52,17 @@ TEST_F(JoinRouterTest, MakesBackupTheSteeringServer) {
                                         "\",PATHWAY-ID=\"c3-n0\"\n"));
 }
 
+TEST_F(JoinRouterTest, UrlsUseThePublicHost) {
+  for (const NodeId& node_id : network.get_node_ids()) {
+    Directory& directory = network.get_node(node_id).context.get_directory();
+    pb::NodeInfo relay = *directory.find_node("c3-n0");
+    relay.set_public_host("relay.example.com");
+    relay.set_version(relay.version() + 1);
+    directory.update_node(relay);
+  }
+  EXPECT_EQ(get_target(network.join_channel(kEdge)), "relay.example.com");
+}
+
 TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
   const auto get_audience = [&] {
     std::uint32_t audience = 0;

@@ -60,7 +60,8 @@ class TlsClient {
 
 class HttpsServerTest : public testing::Test {
  protected:
-  void start_server(Duration handshake_timeout = 10s, std::uint64_t uplink_bps = 0) {
+  void start_server(Duration handshake_timeout = 10s, std::uint64_t uplink_bps = 0,
+                    Duration ticket_key_lifetime = 1h) {
     std::mt19937 random(1);
     for (char& byte : *segment_) byte = static_cast<char>(random());
     security::write_credentials({authority_file_, directory_.get_path() / "ca.key"}, authority_);
@@ -68,7 +69,8 @@ class HttpsServerTest : public testing::Test {
     server_ = std::make_unique<ViewerServer>(
         ViewerServerOptions{
             .host = test::kLoopbackHost,
-            .tls = {paths_, 10ms, [this](const std::string& error) { reload_errors_.push(error); }},
+            .tls = {paths_, 10ms, [this](const std::string& error) { reload_errors_.push(error); },
+                    ticket_key_lifetime},
             .uplink_bps = uplink_bps,
             .handshake_timeout = handshake_timeout},
         [this](const ViewerRequest& request) {
@@ -146,6 +148,19 @@ TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {
   EXPECT_EQ(SSL_session_reused(second->get_tls()), 1);
   ASSERT_EQ(SSL_key_update(second->get_tls(), SSL_KEY_UPDATE_REQUESTED), 1);
   EXPECT_THAT(second->exchange_bytes(join_request_), EndsWith("secure"));
+}
+
+TEST_F(HttpsServerTest, RefusesTicketAfterKeyLifetimeAndKeepsCertificateWithoutFiles) {
+  start_server(10s, 0, 50ms);
+  std::filesystem::remove(paths_.certificate_file);
+  const auto first = connect_client();
+  EXPECT_THAT(first->exchange_bytes(join_request_), EndsWith("secure"));
+  EXPECT_TRUE(test::wait_until([&] {
+    // OpenSSL offers a session object only once.
+    const OpenSslPointer<SSL_SESSION> session(SSL_SESSION_dup(SSL_get0_session(first->get_tls())));
+    return SSL_session_reused(connect_client(session.get())->get_tls()) == 0;
+  }));
+  EXPECT_EQ(get_certificate_subject(), "/CN=first");
 }
 
 TEST_F(HttpsServerTest, KeepsCertificateUntilValidReplacementArrives) {

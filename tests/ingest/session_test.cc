@@ -43,6 +43,17 @@ TEST_F(SessionTest, WrongStreamKeyIsUnauthorized) {
   EXPECT_THAT(send_modified_hello("\"key\"", "\"other\""), HasSubstr("unauthorized"));
 }
 
+TEST_F(SessionTest, KeyRotationRefusesThePublisherAndKeepsItsFrames) {
+  publish_frames(3);
+  config.set_stream_key_hash(hash_stream_key("new"));
+  publish_config();
+  advance_time(50ms);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("unauthorized"));
+  std::string hello = create_hello(1, 2);
+  send_hello("y", hello.replace(hello.find("\"key\""), 5, "\"new\""));
+  EXPECT_EQ(describe_last_reply(), "READY 3");
+}
+
 TEST_F(SessionTest, FrameIndexGapIsRefused) {
   publish_frames(2);
   send_ingest(ingest::kFrame, ingest::encode_frame_index(3));

@@ -163,6 +163,18 @@ TEST_F(IngestServerTest, RefusesConnectionsAboveLimitWithRetryableError) {
   expect_final_error(refused, "overloaded", true);
 }
 
+TEST_F(IngestServerTest, NewConnectionDisplacesOnlyTheOldestSilentOne) {
+  const std::uint16_t port = start_server({.max_opening_count = 2});
+  TcpClient active(port);
+  const ConnectionId active_id = send_hello(active);
+  TcpClient oldest(port);
+  TcpClient second(port);
+  TcpClient third(port);
+  expect_final_error(oldest, "overloaded", true);
+  EXPECT_NE(send_hello(second), send_hello(third));
+  EXPECT_EQ(send_hello(active), active_id);
+}
+
 TEST_F(IngestServerTest, TransfersNothingWhileFrozen) {
   const std::uint16_t port = start_server();
   TcpClient client(port);

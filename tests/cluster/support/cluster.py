@@ -154,12 +154,15 @@ class Cluster:
         url = f"https://{process['host']}:{process.get('admin_port', 9090)}{path}"
         return fetch_url(url, method, body, context=context)
 
-    def get_event_count(self, node, event):
-        """Return the value of vmesh_events_total for `event`."""
+    def fetch_metrics(self, node):
         response = fetch_url(f"http://{node['host']}:{node['admin_port']}/metrics")
         assert response.status == 200
+        return response.body.decode()
+
+    def get_event_count(self, node, event):
+        """Return the value of vmesh_events_total for `event`."""
         pattern = rf'^vmesh_events_total{{.*event="{event}".*}} (\S+)'
-        return sum(map(float, re.findall(pattern, response.body.decode(), re.MULTILINE)))
+        return sum(map(float, re.findall(pattern, self.fetch_metrics(node), re.MULTILINE)))
 
     @contextlib.contextmanager
     def emulate_faults(self, nodes, **faults):

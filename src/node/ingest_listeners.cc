@@ -1,0 +1,79 @@
+#include "node/ingest_listeners.h"
+
+#include <random>
+
+#include "net/tls_translator.h"
+#include "rtmp/translator.h"
+
+namespace vmesh::node {
+namespace {
+
+constexpr unsigned kServerIndexShift = 60;  // In a ConnectionId.
+constexpr std::uint64_t kMaxSessionId = (std::uint64_t{1} << 53U) - 1;
+// Handshakes run on the core thread, so this many of them must not delay a lease renewal.
+constexpr std::size_t kMaxTlsOpeningCount = 64;
+
+net::IngestServerOptions create_native_options(Process& process, std::uint32_t port) {
+  return {.port = static_cast<std::uint16_t>(port), .on_refusal = [&process](const Error& error) {
+            process.report_event({.name = "ingest_refused", .detail = error.what()});
+          }};
+}
+
+net::IngestServerOptions create_rtmp_options(Process& process, std::uint32_t port) {
+  const auto create_translator = [] {
+    std::random_device random;
+    return std::make_unique<rtmp::Translator>(
+        std::uniform_int_distribution<std::uint64_t>(1, kMaxSessionId)(random));
+  };
+  return {.port = static_cast<std::uint16_t>(port),
+          .hello_timeout = 10s,
+          .create_translator = create_translator,
+          .on_refusal = [&process](const Error& error) {
+            process.report_event({.name = "rtmp_refused", .detail = error.what()});
+          }};
+}
+
+net::IngestServerOptions add_tls(net::IngestServerOptions options,
+                                 const http::TlsContext& context) {
+  options.max_opening_count = kMaxTlsOpeningCount;
+  options.create_translator = [&context, create_inner = options.create_translator] {
+    return std::make_unique<net::TlsTranslator>(context.create_session(http::TlsProfile::kIngest),
+                                                create_inner());
+  };
+  return options;
+}
+
+}  // namespace
+
+IngestListeners::IngestListeners(Process& process, const NodeConfig& config,
+                                 const http::TlsContext* tls_context,
+                                 const net::IngestServer::InputHandler& input_handler) {
+  const auto add_server = [&](net::IngestServerOptions options) {
+    options.host = config.process.bind_host;
+    options.first_connection_id = (ConnectionId{servers_.size()} << kServerIndexShift) + 1;
+    servers_.push_back(
+        std::make_unique<net::IngestServer>(process.get_io_context(), options, input_handler));
+  };
+  const pb::NodeInfo& self = config.settings.self;
+  add_server(create_native_options(process, self.ingest_port()));
+  add_server(create_rtmp_options(process, self.rtmp_port()));
+  if (tls_context == nullptr) return;
+  add_server(add_tls(create_native_options(process, self.ingest_tls_port()), *tls_context));
+  add_server(add_tls(create_rtmp_options(process, self.rtmps_port()), *tls_context));
+}
+
+net::IngestServer& IngestListeners::get_server(ConnectionId connection_id) {
+  return *servers_.at(connection_id >> kServerIndexShift);
+}
+
+std::size_t IngestListeners::get_connection_count() const {
+  std::size_t count = 0;
+  for (const auto& server : servers_) count += server->get_connection_count();
+  return count;
+}
+
+void IngestListeners::set_frozen(bool frozen) {
+  for (const auto& server : servers_) server->set_frozen(frozen);
+}
+
+}  // namespace vmesh::node

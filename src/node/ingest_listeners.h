@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "http/tls_context.h"
+#include "net/ingest_server.h"
+#include "node/node_config.h"
+#include "node/process.h"
+
+namespace vmesh::node {
+
+// The TCP listeners for broadcasters: the native protocol and RTMP, each also over TLS. Logs their
+// refusals. Not thread-safe.
+class IngestListeners {
+ public:
+  // With a null `tls_context`, there is no TLS listener. Throws Error("listen_failed").
+  IngestListeners(Process& process, const NodeConfig& config, const http::TlsContext* tls_context,
+                  const net::IngestServer::InputHandler& input_handler);
+
+  // Returns the server that issued `connection_id`.
+  [[nodiscard]] net::IngestServer& get_server(ConnectionId connection_id);
+  [[nodiscard]] std::uint16_t get_native_port() const { return servers_.front()->get_port(); }
+  [[nodiscard]] std::size_t get_connection_count() const;
+  void set_frozen(bool frozen);
+
+ private:
+  std::vector<std::unique_ptr<net::IngestServer>> servers_;
+};
+
+}  // namespace vmesh::node
