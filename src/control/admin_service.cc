@@ -27,6 +27,8 @@ constexpr Duration kActivationTimeout = 5s;
 constexpr Duration kPushInterval = 500ms;
 // Covers another controller's poll of etcd, and a node's next report to it.
 constexpr Duration kKeyPropagationDelay = 2s;
+// Rounds of restore_takeover_bound per creation. Rebalancing corrects what remains.
+constexpr int kMaxCorrectionCount = 8;
 
 // True if a client may hold the stream key of `record`.
 bool is_established(const pb::ChannelRecord* record) {
@@ -239,8 +241,20 @@ std::optional<AdminService::Reply> AdminService::await_replicas(Operation& opera
   for (const NodeId& node_id : config.membership().replicas()) {
     if (!state_.get_reports().get_replica(config.id(), node_id).active()) inactive.insert(node_id);
   }
+  // Of the controllers that concurrently chose one standby cabinet, the last to write sees all.
+  if (std::exchange(operation.validated_version, config.version()) != config.version()) {
+    operation.validation_barrier = state_.get_mirror().request_barrier();
+  }
   if (inactive.empty()) {
+    if (!state_.get_mirror().has_passed(operation.validation_barrier)) return std::nullopt;
     pb::ChannelRecord record = stored;
+    if (operation.correction_count < kMaxCorrectionCount) {
+      if (auto step = restore_takeover_bound(record, state_.get_load_model())) {
+        ++operation.correction_count;
+        state_.write_channel(record, *std::move(step));
+        return std::nullopt;
+      }
+    }
     record.mutable_config()->set_initialized(true);
     record.set_recovering(false);
     state_.write_channel(record, {stored.recovering() ? "channel_recovered" : "channel_created",

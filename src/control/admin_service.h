@@ -36,6 +36,10 @@ class AdminService {
     std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
     std::set<NodeId> avoided_nodes;
     Throttle push_throttle;
+    // A read that started after the mirror showed this version of the channel.
+    std::uint64_t validated_version = 0;
+    std::uint64_t validation_barrier = 0;
+    int correction_count = 0;
   };
   struct Reply {
     int status = 0;

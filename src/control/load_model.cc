@@ -38,7 +38,9 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
   const auto [node_index, is_new] = node_indexes_.try_emplace(info.id(), nodes_.size());
   if (is_new) nodes_.push_back({.id = info.id(), .id_hash = compute_hash(info.id())});
   Node& node = nodes_[node_index->second];
-  if (node.health == NodeHealth::kHealthy) --cabinets_[node.cabinet_index].healthy_node_count;
+  if (!is_new && --cabinets_[node.cabinet_index].node_counts[node.health] == 0) {
+    cabinets_[node.cabinet_index].node_counts.erase(node.health);
+  }
 
   node.cabinet_index = cabinet_indexes_.try_emplace(info.cabinet(), cabinets_.size()).first->second;
   cabinets_.resize(cabinet_indexes_.size());
@@ -47,7 +49,7 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
       std::max<Microcores>(1, static_cast<Microcores>(info.cores() * kEncoderBudgetFraction * 1e6));
   node.health = health;
   node.disk_unavailable = disk_unavailable;
-  if (health == NodeHealth::kHealthy) ++cabinets_[node.cabinet_index].healthy_node_count;
+  ++cabinets_[node.cabinet_index].node_counts[health];
 }
 
 void LoadModel::set_channel(const pb::ChannelRecord& record) {
@@ -130,9 +132,11 @@ NodeHealth LoadModel::get_health(const NodeId& node_id) const {
   return node == nullptr ? NodeHealth::kDown : node->health;
 }
 
-int LoadModel::count_healthy_cabinets() const {
-  return static_cast<int>(std::ranges::count_if(
-      cabinets_, [](const Cabinet& cabinet) { return cabinet.healthy_node_count > 0; }));
+int LoadModel::count_other_cabinets(std::size_t cabinet_index, NodeHealth worst_health) const {
+  return static_cast<int>(std::ranges::count_if(cabinets_, [&](const Cabinet& cabinet) {
+    return &cabinet != &cabinets_[cabinet_index] && !cabinet.node_counts.empty() &&
+           cabinet.node_counts.begin()->first <= worst_health;
+  }));
 }
 
 std::vector<int> LoadModel::get_takeover_counts(std::size_t lost_cabinet_index) const {

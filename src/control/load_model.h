@@ -64,8 +64,8 @@ class LoadModel {
   [[nodiscard]] const Node* find_node(const NodeId& node_id) const;
   // Returns kDown for an unknown node.
   [[nodiscard]] NodeHealth get_health(const NodeId& node_id) const;
-  // Cabinets with at least one healthy node.
-  [[nodiscard]] int count_healthy_cabinets() const;
+  // Counts the cabinets besides `cabinet_index` that have a node no worse than `worst_health`.
+  [[nodiscard]] int count_other_cabinets(std::size_t cabinet_index, NodeHealth worst_health) const;
   // By cabinet index: the number of renditions that move there if `lost_cabinet_index` is lost.
   [[nodiscard]] std::vector<int> get_takeover_counts(std::size_t lost_cabinet_index) const;
 
@@ -79,8 +79,8 @@ class LoadModel {
     Microcores cost = 0;
   };
   struct Cabinet {
-    int healthy_node_count = 0;
-    std::vector<int> takeover_counts;  // May be shorter than cabinets_.
+    std::map<NodeHealth, int> node_counts;  // No zero counts.
+    std::vector<int> takeover_counts;       // May be shorter than cabinets_.
   };
 
   // `sign` is 1 to add the role, and -1 to remove it.

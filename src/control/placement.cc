@@ -14,6 +14,54 @@ namespace {
 
 using Node = LoadModel::Node;
 
+double get_utilization(const Node& node, Microcores added_load) {
+  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
+}
+
+// Returns 0 if `added_load` fits into the node's budget.
+double get_overload(const Node& node, Microcores added_load) {
+  return std::max(0.0, get_utilization(node, added_load) - 1);
+}
+
+// How the first standbys of one cabinet's primaries are spread over the other cabinets.
+class TakeoverSpread {
+ public:
+  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count)
+      : cabinet_index_(cabinet_index), counts_(model.get_takeover_counts(cabinet_index)) {
+    const int total_count = std::accumulate(counts_.begin(), counts_.end(), added_count);
+    const auto compute_limit = [&](double factor, NodeHealth worst_health) {
+      const int cabinet_count =
+          std::max(1, model.count_other_cabinets(cabinet_index, worst_health));
+      return static_cast<int>(std::ceil(factor * total_count / cabinet_count)) + 1;
+    };
+    max_count_ = compute_limit(1.5, NodeHealth::kSuppressed);
+    target_count_ = std::min(max_count_, compute_limit(1, NodeHealth::kHealthy));
+  }
+
+  [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
+  [[nodiscard]] int get_target_count() const { return target_count_; }
+  [[nodiscard]] int get_max_count() const { return max_count_; }
+  [[nodiscard]] bool is_full(const Node& node) const { return get_count(node) >= max_count_; }
+  [[nodiscard]] double get_takeover_overload(const Node& node, Microcores added_load) const {
+    return get_overload(node, node.get_takeover(cabinet_index_).load + added_load);
+  }
+
+  // Scores `node` as the first standby of one more rendition. Lower is better.
+  [[nodiscard]] auto get_score(const Node& node, Microcores cost, std::uint32_t slot) const {
+    const int count = get_count(node);
+    const LoadModel::Takeover takeover = node.get_takeover(cabinet_index_);
+    return std::tuple(get_overload(node, takeover.load + cost), count >= target_count_,
+                      takeover.count, node.slot != slot, count,
+                      get_utilization(node, node.get_max_takeover_load() + cost));
+  }
+
+ private:
+  std::size_t cabinet_index_;
+  std::vector<int> counts_;
+  int target_count_ = 0;  // Per cabinet, unless CPU is short.
+  int max_count_ = 0;     // Per cabinet, in any case.
+};
+
 // Which nodes qualify for one role.
 struct Constraints {
   std::vector<std::size_t> excluded_cabinet_indexes;
@@ -21,6 +69,8 @@ struct Constraints {
   bool requires_disk = false;
   const Node* excluded_node = nullptr;
   const std::set<NodeId>* avoided_nodes = nullptr;
+  // For a first standby. Its bound outranks suppression.
+  const TakeoverSpread* spread = nullptr;
   std::uint64_t seed = 0;
 };
 
@@ -41,7 +91,8 @@ const Node* choose_node(const LoadModel& model, const Constraints& constraints,
     const bool is_avoided =
         constraints.avoided_nodes != nullptr && constraints.avoided_nodes->contains(node.id);
     const std::uint64_t tie_breaker = (node.id_hash ^ constraints.seed) * 0x9E3779B97F4A7C15ULL;
-    return std::tuple(is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
+    return std::tuple(constraints.spread != nullptr && constraints.spread->is_full(node),
+                      is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
                       tie_breaker);
   };
   const Node* best = nullptr;
@@ -65,49 +116,6 @@ std::optional<NodeId> get_id(const Node* node) {
   return node == nullptr ? std::nullopt : std::optional(node->id);
 }
 
-double get_utilization(const Node& node, Microcores added_load) {
-  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
-}
-
-// Returns 0 if `added_load` fits into the node's budget.
-double get_overload(const Node& node, Microcores added_load) {
-  return std::max(0.0, get_utilization(node, added_load) - 1);
-}
-
-// How the first standbys of one cabinet's primaries are spread over the other cabinets.
-class TakeoverSpread {
- public:
-  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count)
-      : cabinet_index_(cabinet_index), counts_(model.get_takeover_counts(cabinet_index)) {
-    const double even_share = std::accumulate(counts_.begin(), counts_.end(), added_count) /
-                              std::max(1.0, model.count_healthy_cabinets() - 1.0);
-    target_count_ = static_cast<int>(std::ceil(even_share)) + 1;
-    max_count_ = static_cast<int>(std::ceil(1.5 * even_share)) + 1;
-  }
-
-  [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
-  [[nodiscard]] int get_target_count() const { return target_count_; }
-  [[nodiscard]] int get_max_count() const { return max_count_; }
-  [[nodiscard]] double get_takeover_overload(const Node& node, Microcores added_load) const {
-    return get_overload(node, node.get_takeover(cabinet_index_).load + added_load);
-  }
-
-  // Scores `node` as the first standby of one more rendition. Lower is better.
-  [[nodiscard]] auto get_score(const Node& node, Microcores cost, std::uint32_t slot) const {
-    const int count = get_count(node);
-    const LoadModel::Takeover takeover = node.get_takeover(cabinet_index_);
-    return std::tuple(count >= max_count_, get_overload(node, takeover.load + cost),
-                      count >= target_count_, takeover.count, node.slot != slot, count,
-                      get_utilization(node, node.get_max_takeover_load() + cost));
-  }
-
- private:
-  std::size_t cabinet_index_;
-  std::vector<int> counts_;
-  int target_count_ = 0;  // Per cabinet, unless CPU is short.
-  int max_count_ = 0;     // Per cabinet, in any case.
-};
-
 const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecord& record,
                                   const pb::RenditionConfig& rendition, Constraints constraints) {
   const std::uint32_t slot = record.config().slot();
@@ -127,6 +135,7 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
   // A second standby becomes the first standby of the candidate before it.
   const TakeoverSpread spread(model, cabinets.back(), 1);
   if (cabinets.size() == 1) {
+    constraints.spread = &spread;
     return choose_node(model, constraints,
                        [&](const Node& node) { return spread.get_score(node, cost, slot); });
   }
@@ -216,6 +225,20 @@ std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
   }));
 }
 
+bool exceeds_takeover_bound(const LoadModel& model, const pb::RenditionConfig& rendition) {
+  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0);
+  return spread.get_count(*model.find_node(rendition.candidates(1))) > spread.get_max_count();
+}
+
+bool has_healthy_standby_capacity(const LoadModel& model, const NodeId& primary_id) {
+  const std::size_t cabinet_index = model.find_node(primary_id)->cabinet_index;
+  const TakeoverSpread spread(model, cabinet_index, 0);
+  return std::ranges::any_of(model.get_nodes(), [&](const Node& node) {
+    return node.health == NodeHealth::kHealthy && node.cabinet_index != cabinet_index &&
+           !spread.is_full(node);
+  });
+}
+
 std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::ChannelRecord& record,
                                             const pb::RenditionConfig& rendition) {
   const Node& primary = *model.find_node(rendition.candidates(0));
@@ -228,13 +251,22 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
   const Microcores cost = get_rendition_cost(record, rendition);
   const Constraints constraints{
       .excluded_cabinet_indexes = {primary.cabinet_index, standby.cabinet_index},
-      .worst_health = NodeHealth::kHealthy,
-      .seed = compute_hash(rendition.name(), record.config().id())};
-  const Node* best = choose_node(model, constraints, [&](const Node& node) {
-    return spread.get_score(node, cost, record.config().slot());
-  });
+      .spread = &spread,
+      .seed = compute_hash(rendition.name(), record.config().id() + record.config().version())};
+  const std::uint32_t slot = record.config().slot();
+  // Several controllers may correct one excess at once. Many nodes tie under the coarse score, so
+  // that they do not all choose the same one.
+  const auto get_coarse_score = [&](const Node& node) {
+    return std::tuple(spread.get_takeover_overload(node, cost) > 0,
+                      spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
+  };
+  const auto get_score = [&](const Node& node) { return spread.get_score(node, cost, slot); };
+  const Node* best = count > spread.get_max_count()
+                         ? choose_node(model, constraints, get_coarse_score)
+                         : choose_node(model, constraints, get_score);
   if (best == nullptr) return std::nullopt;
-  const bool fits = spread.get_count(*best) < spread.get_target_count() &&
+  const bool fits = best->health == NodeHealth::kHealthy &&
+                    spread.get_count(*best) < spread.get_target_count() &&
                     spread.get_takeover_overload(*best, cost) == 0;
   const bool restores_bound =
       count > spread.get_max_count() && spread.get_count(*best) < spread.get_max_count();

@@ -31,6 +31,15 @@ inline constexpr int kCandidateCount = 3;
                                                                const pb::ChannelConfig& config,
                                                                const NodeId& old_member);
 
+// True if the loss of the primary's cabinet would send more than 1.5 times the even share, rounded
+// up, + 1 to the first standby's cabinet. Requires at least two candidates, both in `model`.
+[[nodiscard]] bool exceeds_takeover_bound(const LoadModel& model,
+                                          const pb::RenditionConfig& rendition);
+
+// True if a healthy node can become a first standby for `primary_id`, which is in `model`, within
+// that bound.
+[[nodiscard]] bool has_healthy_standby_capacity(const LoadModel& model, const NodeId& primary_id);
+
 // Returns a better first standby if the loss of the primary's cabinet would send too many
 // renditions to the current one's cabinet, or overload its node. Applying the results repeatedly
 // reaches a fixed point. Requires at least two candidates, both in `model`.

@@ -100,6 +100,10 @@ const NodeId* find_holder(LogId log_id, const ChannelReports& reports) {
 void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& rendition,
                         const NodeId* holder, const LoadModel& model) {
   std::vector<NodeId> previous(rendition.candidates().begin(), rendition.candidates().end());
+  // A suppressed first standby stays if the healthy cabinets are at the takeover bound.
+  const bool retains_standby = holder != nullptr && previous.size() > 1 && previous[0] == *holder &&
+                               model.get_health(previous[1]) == NodeHealth::kSuppressed &&
+                               !has_healthy_standby_capacity(model, *holder);
   // A deposed primary ranks last: it may be on a link that flaps.
   if (holder != nullptr && !previous.empty() && previous.front() != *holder) {
     std::rotate(previous.begin(), previous.begin() + 1, previous.end());
@@ -127,6 +131,7 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
   };
 
   if (holder != nullptr) append(*holder);
+  if (retains_standby) append(previous[1]);
   // If the holder is unknown, any candidate that is not down may be the holder.
   append_previous([&](NodeHealth health) {
     return health != NodeHealth::kDown && (holder == nullptr || health != NodeHealth::kSuppressed);
@@ -139,6 +144,17 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
 
 std::string format_candidates(const pb::RenditionConfig& rendition) {
   return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
+}
+
+// The current first standby of `rendition`, which is part of `record`, becomes the second.
+std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
+                                                pb::RenditionConfig& rendition,
+                                                const LoadModel& model) {
+  const std::optional<NodeId> standby = choose_better_standby(model, record, rendition);
+  if (!standby) return std::nullopt;
+  rendition.set_candidates(2, rendition.candidates(1));
+  rendition.set_candidates(1, *standby);
+  return RepairStep{"standby_rebalanced", format_candidates(rendition)};
 }
 
 }  // namespace
@@ -239,14 +255,22 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
   const NodeId* holder = find_holder({record.config().id(), log_number}, reports);
   if (holder == nullptr || rendition.candidates_size() != kCandidateCount ||
       rendition.candidates(0) != *holder ||
-      model.get_health(rendition.candidates(1)) != NodeHealth::kHealthy) {
+      model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {
     return std::nullopt;
   }
-  const std::optional<NodeId> standby = choose_better_standby(model, record, rendition);
-  if (!standby) return std::nullopt;
-  rendition.set_candidates(2, rendition.candidates(1));
-  rendition.set_candidates(1, *standby);
-  return RepairStep{"standby_rebalanced", format_candidates(rendition)};
+  return replace_first_standby(record, rendition, model);
+}
+
+std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record, LoadModel& model) {
+  std::optional<RepairStep> last_step;
+  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
+    if (!exceeds_takeover_bound(model, rendition)) continue;
+    if (std::optional<RepairStep> step = replace_first_standby(record, rendition, model)) {
+      model.set_channel(record);
+      last_step = std::move(step);
+    }
+  }
+  return last_step;
 }
 
 }  // namespace vmesh::control

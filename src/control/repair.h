@@ -61,4 +61,9 @@ struct MembershipObservation {
                                                           const LoadModel& model,
                                                           const ChannelReports& reports);
 
+// Replaces the first standbys of a newly placed channel that exceed the takeover bound, because
+// other controllers placed channels at the same time. Updates `model`.
+[[nodiscard]] std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record,
+                                                               LoadModel& model);
+
 }  // namespace vmesh::control

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "control/channel_request.h"
 #include "control/test_cluster.h"
 #include "core/channel.h"
@@ -45,6 +47,33 @@ TEST_F(AdminServiceTest, AnswersCreationOnlyAfterEveryReplicaIsActive) {
   const std::string stream_key = reply.body["stream_key"];
   EXPECT_EQ(config.stream_key_hash(), hash_stream_key(stream_key));
   EXPECT_THAT(config.SerializeAsString(), testing::Not(HasSubstr(stream_key)));
+}
+
+TEST(ConcurrentCreationTest, KeepsTakeoverBoundWhenEightControllersPlaceAtOnce) {
+  constexpr int kCabinetCount = 12;
+  TestCluster cluster(kCabinetCount, 2, 8);
+  std::map<std::string, std::map<std::string, int>> takeover_counts;
+  std::map<std::string, int> primary_counts;
+  std::map<std::string, RequestId> request_ids;
+  for (int index = 0; index < 96; ++index) {
+    const std::string name = fmt::format("channel{}", index);
+    request_ids[name] = cluster.start_creation(name, fmt::format("c{}-controller", index % 8 + 1));
+  }
+  for (const auto& [name, request_id] : request_ids) {
+    ASSERT_EQ(cluster.wait_for_reply(request_id).status, 200);
+  }
+  for (const auto& [name, request_id] : request_ids) {
+    const pb::ChannelConfig config = cluster.get_stored_config(name);
+    for (const pb::RenditionConfig& rendition : config.renditions()) {
+      const std::string cabinet = get_cabinet(rendition.candidates(0));
+      ++primary_counts[cabinet];
+      ++takeover_counts[cabinet][get_cabinet(rendition.candidates(1))];
+    }
+  }
+  for (const auto& [cabinet, counts] : takeover_counts) {
+    const double bound = std::ceil(1.5 * primary_counts[cabinet] / (kCabinetCount - 1)) + 1;
+    EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, testing::Le(bound)))) << cabinet;
+  }
 }
 
 TEST_F(AdminServiceTest, PlacesAgainUnderNewIdWhenReplicaDiesDuringCreation) {

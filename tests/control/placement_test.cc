@@ -181,6 +181,21 @@ TEST(PlacementTest, UsesSuppressedCabinetOnlyWithoutAlternative) {
   EXPECT_THAT(fleet.records[1].SerializeAsString(), testing::Not(testing::HasSubstr("c2-")));
 }
 
+TEST(PlacementTest, UsesSuppressedCabinetForExactlyTheTakeoversAboveTheBound) {
+  Fleet fleet(3, 2);
+  ASSERT_TRUE(fleet.add_channels(30));
+  for (const bool was_down : {false, true}) {
+    SCOPED_TRACE(fmt::format("was_down={}", was_down));
+    if (was_down) {
+      fleet.set_cabinet(2, NodeHealth::kDown);
+      fleet.repair_candidates();
+    }
+    fleet.set_cabinet(2, NodeHealth::kSuppressed);
+    for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+    EXPECT_EQ(fleet.measure_spread().max_bound_excess, 0);
+  }
+}
+
 TEST(PlacementTest, PutsNoReplicaOnFullDisk) {
   Fleet fleet(4, 1);
   fleet.set_cabinet(1, NodeHealth::kHealthy, true);
