@@ -125,9 +125,7 @@ void Agent::load_snapshot(const std::string& directory_snapshot) {
 }
 
 std::uint64_t Agent::sum_versions() const {
-  const Directory& directory = context_.get_directory();
-  std::uint64_t sum = directory.get_node_change_count();
-  for (const auto& [name, config] : directory.get_channels()) sum += config.version();
+  std::uint64_t sum = context_.get_directory().get_change_count();
   for (const auto& [id, controller] : controllers_.get_learned()) sum += controller.version();
   return sum;
 }

@@ -16,11 +16,12 @@ bool Directory::update_channel(const pb::ChannelConfig& config) {
   const auto [entry, inserted] = channels_.try_emplace(config.name());
   if (!inserted) {
     if (config.version() <= entry->second.version()) return false;
-    channel_names_.erase(entry->second.id());
+    channels_by_id_.erase(entry->second.id());
     changed_channels_.insert(entry->second.id());
   }
   entry->second = config;
-  if (!config.deleted()) channel_names_[config.id()] = config.name();
+  if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
+  ++channel_change_count_;
   changed_channels_.insert(config.id());
   return true;
 }
@@ -48,8 +49,8 @@ void Directory::remove_node(const NodeId& node_id) {
 }
 
 const pb::ChannelConfig* Directory::find_channel(ChannelId channel_id) const {
-  const auto name = channel_names_.find(channel_id);
-  return name == channel_names_.end() ? nullptr : find_channel(name->second);
+  const auto entry = channels_by_id_.find(channel_id);
+  return entry == channels_by_id_.end() ? nullptr : entry->second;
 }
 
 const pb::ChannelConfig* Directory::find_channel(std::string_view name) const {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "core/ids.h"
@@ -20,6 +21,10 @@ class Directory {
   using ChannelMap = std::map<std::string, pb::ChannelConfig, std::less<>>;
   using NodeMap = std::map<NodeId, pb::NodeInfo>;
   using CabinetMap = std::map<std::string, std::set<NodeId>>;
+
+  Directory() = default;
+  Directory(const Directory&) = delete;
+  Directory& operator=(const Directory&) = delete;
 
   // Each returns false, and changes nothing, unless the argument's version is the highest so far.
   bool update_channel(const pb::ChannelConfig& config);
@@ -39,16 +44,23 @@ class Directory {
   // Rises with each change of a node.
   [[nodiscard]] std::uint64_t get_node_change_count() const { return node_change_count_; }
 
+  // Rises with each change of a node or a channel.
+  [[nodiscard]] std::uint64_t get_change_count() const {
+    return node_change_count_ + channel_change_count_;
+  }
+
   // Each returns the entries that were added, changed or deleted since its last call.
   [[nodiscard]] std::vector<ChannelId> take_changed_channels();
   [[nodiscard]] std::vector<NodeId> take_changed_nodes();
 
  private:
   ChannelMap channels_;
-  std::map<ChannelId, std::string> channel_names_;  // Excludes deleted channels.
+  // Points into channels_, and excludes deleted channels. Nearly every message needs a lookup.
+  std::unordered_map<ChannelId, const pb::ChannelConfig*> channels_by_id_;
   NodeMap nodes_;
   CabinetMap cabinets_;
   std::uint64_t node_change_count_ = 0;
+  std::uint64_t channel_change_count_ = 0;
   std::set<ChannelId> changed_channels_;
   std::set<NodeId> changed_nodes_;
 };
