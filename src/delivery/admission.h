@@ -24,12 +24,12 @@ class Admission {
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
   // rewind is shed, a small share of the uplink remains for it.
   [[nodiscard]] bool admit_rewind(std::uint64_t size);
+  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
 
   [[nodiscard]] std::size_t get_withdrawn_count() const { return shedder_.get_withdrawn_count(); }
   void fill_report(pb::NodeReport& report) const;
 
  private:
-  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
   void decay_rates();
   [[nodiscard]] bool is_saturated() const;
   [[nodiscard]] double compute_utilization(double rate_bps) const;

@@ -36,7 +36,7 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     return;
   }
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    streams_.get_stream(config, number).demand_notices();
+    streams_.get_stream(config, number).demand_live_edge();
   }
   const std::uint64_t token = context_.generate_token();
   joins_[token] = {request, config.id(), context_.get_time(),

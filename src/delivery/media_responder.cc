@@ -250,9 +250,10 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
     return create_not_found(held.request, "unknown_segment");
   }
   // Without a live edge the fetch runs beside the barrier. That saves a round trip, and works while
-  // the replicas have no quorum.
-  const bool is_speculative =
-      live_edge == nullptr && !held.fetching && held.generation != kUnknownGeneration;
+  // the replicas have no quorum. But only the live edge shows whether the request is a rewind.
+  const bool is_speculative = live_edge == nullptr && !held.fetching &&
+                              held.generation != kUnknownGeneration &&
+                              !admission_.is_refusing_rewind();
   if (is_speculative || (is_saved && !held.was_known_saved)) {
     if (!stream.get_fetcher().start_fetch(sequence, false)) {
       return create_unavailable(held.request, "overloaded", "too many fetches are in progress");

@@ -13,6 +13,9 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kDemandDuration = 10s;
+// Most joins end at another node. Their subscriptions would outnumber those of viewers if they
+// lasted for kDemandDuration.
+constexpr Duration kJoinDemandDuration = 1500ms;
 // Viewers do not announce that they leave, so a join counts for this long on average.
 constexpr Duration kMeanSessionDuration = 600s;
 constexpr std::size_t kMaxBarrierWaiterCount = 8192;
@@ -60,7 +63,12 @@ void Stream::close() {
 }
 
 void Stream::demand_notices() {
-  notice_demand_time_ = context_.get_time();
+  demand_end_time_ = context_.get_time() + kDemandDuration;
+  upstream_.update(needs_segments());
+}
+
+void Stream::demand_live_edge() {
+  demand_end_time_ = std::max(demand_end_time_, context_.get_time() + kJoinDemandDuration);
   upstream_.update(needs_segments());
 }
 
@@ -132,7 +140,7 @@ bool Stream::is_segment_overdue() const {
 }
 
 bool Stream::has_demand() const {
-  return context_.get_time() - notice_demand_time_ < kDemandDuration || !subscribers_.is_empty() ||
+  return context_.get_time() < demand_end_time_ || !subscribers_.is_empty() ||
          barrier_.is_waiting() || !fetcher_.is_idle();
 }
 

@@ -33,6 +33,8 @@ class Stream {
   // Each keeps the stream subscribed for 10 s: to notices, or to notices and segments.
   void demand_notices();
   void demand_segments();
+  // Keeps the stream subscribed to notices for the duration of one join.
+  void demand_live_edge();
   // Records that this node admitted a viewer of the channel.
   void count_join();
 
@@ -94,7 +96,7 @@ class Stream {
   std::deque<BarrierWaiter> barrier_waiters_;  // Oldest first.
   std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
   MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment.
-  MonotonicTime notice_demand_time_ = kDistantPast;
+  MonotonicTime demand_end_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
   double join_count_ = 0;  // Decays from join_time_ on.
   MonotonicTime join_time_ = kDistantPast;

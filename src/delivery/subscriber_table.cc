@@ -8,7 +8,7 @@
 namespace vmesh::delivery {
 namespace {
 
-constexpr Duration kSubscriptionLifetime = 4s;
+constexpr Duration kSubscriptionLifetime = 8s;
 constexpr std::size_t kMaxSubscriberCount = 4096;
 
 }  // namespace

@@ -8,6 +8,10 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kRenewalInterval = 1s;
+// A source that announces each segment proves the subscription, so renewals only keep it from
+// lapsing. See journal/fleet-scale.md.
+constexpr Duration kLiveRenewalInterval = 5s;
+constexpr Duration kAnnouncementTimeout = 2200ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kMinReplyTimeout = 150ms;
@@ -55,6 +59,7 @@ void Upstream::handle_notice(const pb::Notice& notice) {
     link.round_trip_time = std::min(sample, 2 * link.round_trip_time + kLagTolerance);
     link.unanswered_since.reset();
   }
+  if (!notice.is_reply()) link.announcement_time = context_.get_time();
   link.connected = notice.connected();
   link.next_log_index = notice.next_log_index();
   if (link.next_log_index >= next_log_index_) link.lagging_since.reset();
@@ -79,9 +84,8 @@ void Upstream::update(bool push) {
   for (Link& link : links_) {
     if (!is_enabled(link)) continue;
     const bool link_push = push && &link == best_link;
-    const Duration interval = is_healthy(link) ? kRenewalInterval : kRetryInterval;
     if (!link.subscribed || link.push_requested != link_push ||
-        now - link.request_time >= interval) {
+        now - link.request_time >= get_renewal_interval(link)) {
       send_subscribe(link, link_push);
     }
   }
@@ -158,7 +162,15 @@ int Upstream::compute_penalty(const Link& link) const {
   return context_.get_time() - link.unhealthy_time < kDemotionDuration ? 1 : 0;
 }
 
+Duration Upstream::get_renewal_interval(const Link& link) const {
+  if (!is_healthy(link)) return kRetryInterval;
+  const bool is_live = context_.get_time() - link.announcement_time < kAnnouncementTimeout;
+  const bool has_stale_audience = link.push_requested && link.audience != audience_;
+  return is_live && !has_stale_audience ? kLiveRenewalInterval : kRenewalInterval;
+}
+
 void Upstream::send_subscribe(Link& link, bool push) {
+  link.audience = audience_;
   if (link.push_requested != push) link.first_push_sequence.reset();
   link.subscribed = true;
   link.push_requested = push;

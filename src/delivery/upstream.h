@@ -26,7 +26,9 @@ class Upstream {
     LogIndex next_log_index = 0;
     Duration round_trip_time{};
     MonotonicTime request_time = kDistantPast;
-    MonotonicTime unhealthy_time = kDistantPast;  // Last time at which the link was unhealthy.
+    std::uint32_t audience = 0;                      // As of request_time.
+    MonotonicTime announcement_time = kDistantPast;  // Of the last notice that was no reply.
+    MonotonicTime unhealthy_time = kDistantPast;     // Last time at which the link was unhealthy.
     std::optional<MonotonicTime> unanswered_since;
     std::optional<MonotonicTime> lagging_since;
   };
@@ -64,6 +66,7 @@ class Upstream {
   [[nodiscard]] bool is_enabled(const Link& link) const;
   [[nodiscard]] int compute_penalty(const Link& link) const;
   [[nodiscard]] Link* find_mutable_link(std::uint64_t token);
+  [[nodiscard]] Duration get_renewal_interval(const Link& link) const;
   void send_subscribe(Link& link, bool push);
   void cancel_subscription(Link& link);
 
