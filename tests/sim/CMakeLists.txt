@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc fleet/*.cc)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
 add_library(simulator_library STATIC ${sources})
 target_include_directories(simulator_library PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -7,6 +7,9 @@ target_link_libraries(simulator_library PUBLIC vmesh_library)
 add_executable(vmesh-sim main.cc)
 target_link_libraries(vmesh-sim simulator_library)
 
-add_executable(sim_test simulation_test.cc)
+add_executable(vmesh-fleet-sim fleet/main.cc)
+target_link_libraries(vmesh-fleet-sim simulator_library)
+
+add_executable(sim_test simulation_test.cc fleet/simulation_test.cc)
 target_link_libraries(sim_test simulator_library GTest::gmock_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST)

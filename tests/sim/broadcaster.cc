@@ -13,6 +13,8 @@ constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kRetryDelay = 40ms;
 constexpr int kSessionIdBitCount = 53;
 
+}  // namespace
+
 std::string format_hello(const std::string& channel, const std::string& stream_key,
                          std::uint64_t session_id, std::uint64_t attempt, std::uint32_t fps) {
   return nlohmann::json{{"version", ingest::kProtocolVersion},
@@ -24,8 +26,6 @@ std::string format_hello(const std::string& channel, const std::string& stream_k
                         {"gop_frames", 2 * fps}}
       .dump();
 }
-
-}  // namespace
 
 Broadcaster::Broadcaster(Cluster& cluster, History& history, std::string channel,
                          std::string stream_key)

@@ -9,6 +9,10 @@
 
 namespace vmesh::sim {
 
+[[nodiscard]] std::string format_hello(const std::string& channel, const std::string& stream_key,
+                                       std::uint64_t session_id, std::uint64_t attempt,
+                                       std::uint32_t fps);
+
 // A client of the native ingest protocol. Each attempt sends its own content for a frame index, so
 // a node that uses a frame of an earlier attempt produces wrong bytes.
 class Broadcaster {

@@ -19,6 +19,12 @@ pb::NodeInfo create_info(std::size_t cabinet_index, std::string_view name, std::
   return info;
 }
 
+}  // namespace
+
+pb::NodeInfo create_controller_info(std::size_t cabinet_index) {
+  return create_info(cabinet_index, "controller", kControllerHostNumber);
+}
+
 pb::NodeInfo create_node_info(std::size_t cabinet_index, std::uint32_t slot) {
   pb::NodeInfo info = create_info(cabinet_index, fmt::format("n{}", slot + 1), slot + 1);
   info.set_slot(slot);
@@ -29,8 +35,6 @@ pb::NodeInfo create_node_info(std::size_t cabinet_index, std::uint32_t slot) {
   return info;
 }
 
-}  // namespace
-
 Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserver& observer)
     : network_(environment, scenario),
       context_{environment, scenario, network_},
@@ -38,7 +42,7 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserve
   Settings node_settings = scenario.node_settings;
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     control::ControllerSettings settings = scenario.controller_settings;
-    settings.self = create_info(index, "controller", kControllerHostNumber);
+    settings.self = create_controller_info(index);
     node_settings.controllers.push_back(settings.self);
     auto controller = std::make_unique<ControllerHost>(context_, settings, store_);
     cabinets_[index].controller = controller.get();

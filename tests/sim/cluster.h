@@ -9,6 +9,9 @@
 
 namespace vmesh::sim {
 
+[[nodiscard]] pb::NodeInfo create_controller_info(std::size_t cabinet_index);
+[[nodiscard]] pb::NodeInfo create_node_info(std::size_t cabinet_index, std::uint32_t slot);
+
 struct Cabinet {
   std::vector<NodeHost*> nodes;
   ControllerHost* controller = nullptr;

@@ -54,13 +54,15 @@ class Network {
   Network(Environment& environment, const Scenario& scenario)
       : environment_(environment), scenario_(scenario) {}
   // A queued message of a client owns its connection, which owns the queue.
-  ~Network() {
+  virtual ~Network() {
     for (const auto& stream : client_streams_) stream->queue.clear();
   }
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
 
-  void send_to_peer(Address source, Address destination, Lane lane, Task deliver);
+  virtual void send_to_peer(Address source, Address destination, Lane lane, Task deliver);
   // Delivers at most once, without noise.
-  void send_packet(Address source, Address destination, Task deliver);
+  virtual void send_packet(Address source, Address destination, Task deliver);
   void send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver);
 
   // Returns an id for remove_partition.

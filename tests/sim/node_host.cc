@@ -118,7 +118,8 @@ void NodeHost::schedule_tick() {
 
 void NodeHost::sample_resources() {
   handle_input(
-      ResourceSample{.disk_free_bytes = disk_.get_faults().full_count > 0 ? 0 : kDiskFreeBytes});
+      ResourceSample{.disk_free_bytes = disk_.get_faults().full_count > 0 ? 0 : kDiskFreeBytes,
+                     .viewer_bytes_total = viewer_byte_count_});
   get_environment().schedule(kResourceSampleInterval, bind_to_run([this] { sample_resources(); }));
 }
 

@@ -54,6 +54,9 @@ class NodeHost : public Process {
                    std::string body);
   void close_ingest(const std::shared_ptr<IngestConnection>& connection);
 
+  // Adds to the egress that the node measures.
+  void add_viewer_bytes(std::uint64_t byte_count) { viewer_byte_count_ += byte_count; }
+
   // Returns the report of a stopped node as an empty one.
   [[nodiscard]] pb::NodeReport create_report() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->is_ready(); }
@@ -94,6 +97,7 @@ class NodeHost : public Process {
   std::map<ConnectionId, std::shared_ptr<IngestConnection>> connections_;
   std::map<RequestId, ResponseCallback> viewer_requests_;
   std::uint64_t last_id_ = 0;
+  std::uint64_t viewer_byte_count_ = 0;
 };
 
 }  // namespace vmesh::sim

@@ -75,6 +75,7 @@ void Process::execute(SendMessage& effect) {
   }
   if (context_.dropped_message_kinds.contains(get_message_kind(effect.message))) return;
   Process* peer = destination->second;
+  if (context_.observe_message) context_.observe_message(*this, *peer, effect.message, size);
   Task receive = [this, peer, message = std::move(effect.message)]() mutable {
     peer->handle_peer_message({get_id(), std::move(message)});
   };

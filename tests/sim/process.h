@@ -22,6 +22,10 @@ struct ProcessContext {
   std::map<NodeId, Process*> processes;
   std::map<std::string_view, std::uint64_t> event_counts;
   std::function<void(Process&, const Event&)> observe_event;  // May be empty.
+  // Sees each peer message and its size, at the sender. May be empty.
+  std::function<void(const Process& source, const Process& destination, const pb::Message&,
+                     std::size_t)>
+      observe_message;
   // Messages of these kinds (see get_message_kind) are lost. Each entry is one fault.
   std::multiset<int> dropped_message_kinds;
 };

@@ -17,6 +17,8 @@ constexpr Duration kEndTimeout = 4s;
 constexpr Duration kVanishTimeout = 15s;
 constexpr double kVanishProbability = 0.15;
 
+}  // namespace
+
 std::string format_channel_request(const std::string& name, const Scenario& scenario) {
   nlohmann::json ladder = nlohmann::json::array();
   for (const Rendition& rendition : scenario.renditions) {
@@ -27,8 +29,6 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
   }
   return nlohmann::json{{"channel", name}, {"ladder", ladder}, {"divergent", true}}.dump();
 }
-
-}  // namespace
 
 ChannelClients::ChannelClients(ViewerClient& client, const std::string& channel,
                                const std::string& stream_key)

@@ -9,6 +9,8 @@
 
 namespace vmesh::sim {
 
+[[nodiscard]] std::string format_channel_request(const std::string& name, const Scenario& scenario);
+
 // The bounds that hold while at most one node or cabinet has failed.
 struct LivenessLimits {
   Duration acknowledgement_stall = 4s;  // P13.

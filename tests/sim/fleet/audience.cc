@@ -1,0 +1,136 @@
+#include "sim/fleet/audience.h"
+
+#include <algorithm>
+
+#include "core/digest.h"
+#include "sim/fleet/publisher.h"
+
+namespace vmesh::sim::fleet {
+namespace {
+
+using Kind = ViewerRequest::Kind;
+
+constexpr Duration kRetryDelay = 300ms;
+constexpr std::uint64_t kSegmentSeconds = 2;
+// One element per tenth of the viewers.
+constexpr std::array<std::size_t, 10> kRenditionIndexes = {0, 1, 1, 1, 1, 2, 2, 2, 3, 3};
+
+std::string parse_first_host(const std::string& playlist) {
+  constexpr std::string_view kScheme = "\nhttp://";
+  const std::size_t offset = playlist.find(kScheme) + kScheme.size();
+  return playlist.substr(offset, playlist.find(':', offset) - offset);
+}
+
+}  // namespace
+
+Audience::Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint64_t> bitrates_bps)
+    : fleet_(fleet),
+      scenario_(scenario),
+      bitrates_bps_(std::move(bitrates_bps)),
+      cabinets_(fleet.get_cabinet_count()),
+      channels_(scenario.topology.channel_count) {}
+
+void Audience::join_channel(Shard& entry, std::size_t channel_index, std::uint32_t viewer_count,
+                            std::size_t home_cabinet_index) {
+  const auto handle_response = [=, this, &entry](const ViewerResponse& response) {
+    const auto retry = [=, this, &entry] {
+      join_channel(entry, channel_index, viewer_count, home_cabinet_index);
+    };
+    Totals& totals = cabinets_[entry.get_index()].totals;
+    if (response.status != 200) {
+      ++totals.refusal_count;
+      return entry.get_environment().schedule(kRetryDelay, retry);
+    }
+    NodeHost& node = fleet_.get_node_by_host(parse_first_host(*response.body));
+    const Shard& target = fleet_.get_shard(node.get_address());
+    if (target.get_index() != home_cabinet_index) totals.remote_viewer_count += viewer_count;
+    entry.post_task(target, [=, this, &node] { add_viewers(node, channel_index, viewer_count); });
+  };
+  entry.get_environment()
+      .get_random()
+      .draw_element(entry.get_nodes())
+      ->send_viewer_request({.channel = format_channel_name(channel_index)}, handle_response);
+}
+
+void Audience::add_viewers(NodeHost& node, std::size_t channel_index, std::uint32_t viewer_count) {
+  const Shard& shard = fleet_.get_shard(node.get_address());
+  Environment& environment = shard.get_environment();
+  for (std::uint32_t index = 0; index < viewer_count; ++index) {
+    const std::size_t rendition_index = environment.get_random().draw_element(kRenditionIndexes);
+    Follower& follower = cabinets_[shard.get_index()]
+                             .followers[{node.get_address(), channel_index, rendition_index}];
+    if (follower.viewer_count++ > 0) continue;
+    follower = {&node, channel_index, rendition_index, 1, environment.get_time()};
+    send_request(follower, Kind::kPlaylist, std::nullopt);
+  }
+}
+
+void Audience::send_request(Follower& follower, Kind kind, std::optional<Sequence> sequence) {
+  const ViewerRequest request{.kind = kind,
+                              .channel = format_channel_name(follower.channel_index),
+                              .rendition = scenario_.renditions[follower.rendition_index].name,
+                              .sequence = sequence};
+  follower.node->send_viewer_request(request, [=, this, &follower](const ViewerResponse& response) {
+    if (response.status != 200) {
+      require(response.status == 503, "P3", "node={} answered {}", follower.node->get_id(),
+              *response.body);
+      fleet_.get_shard(follower.node->get_address())
+          .get_environment()
+          .schedule(kRetryDelay, [=, this, &follower] { send_request(follower, kind, sequence); });
+    } else if (!sequence) {
+      send_request(follower, Kind::kPlaylist, std::max<Sequence>(response.next_sequence, 1) - 1);
+    } else if (kind == Kind::kPlaylist) {
+      require(response.next_sequence > *sequence, "P8", "node={} does not list sequence={}",
+              follower.node->get_id(), *sequence);
+      send_request(follower, Kind::kSegment, sequence);
+    } else {
+      handle_segment(follower, *sequence, *response.body);
+    }
+  });
+}
+
+void Audience::handle_segment(Follower& follower, Sequence sequence, const std::string& body) {
+  const std::uint64_t hash = compute_hash(body);
+  {
+    Channel& channel = channels_[follower.channel_index];
+    const std::scoped_lock lock(channel.mutex);
+    const auto entry =
+        channel.segment_hashes.try_emplace({follower.rendition_index, sequence}, hash).first;
+    require(entry->second == hash, "P5", "channel={}, sequence={} has two bodies",
+            format_channel_name(follower.channel_index), sequence);
+  }
+  const Shard& shard = fleet_.get_shard(follower.node->get_address());
+  const MonotonicTime now = shard.get_environment().get_time();
+  Duration& max_wait = cabinets_[shard.get_index()].totals.max_wait;
+  max_wait = std::max(max_wait, now - std::exchange(follower.advance_time, now));
+  follower.node->add_viewer_bytes(follower.viewer_count * kSegmentSeconds *
+                                  bitrates_bps_[follower.rendition_index] / 8);
+  send_request(follower, Kind::kPlaylist, sequence + 1);
+}
+
+Audience::Totals Audience::take_totals() {
+  Totals totals;
+  for (std::size_t index = 0; index < cabinets_.size(); ++index) {
+    if (fleet_.get_shards()[index]->is_lost()) continue;
+    Cabinet& cabinet = cabinets_[index];
+    totals.remote_viewer_count += cabinet.totals.remote_viewer_count;
+    totals.refusal_count += cabinet.totals.refusal_count;
+    totals.follower_count += cabinet.followers.size();
+    totals.max_wait = std::max(totals.max_wait, std::exchange(cabinet.totals.max_wait, {}));
+    for (const auto& [key, follower] : cabinet.followers) {
+      totals.viewer_count += follower.viewer_count;
+      totals.max_wait = std::max(totals.max_wait, fleet_.get_time() - follower.advance_time);
+    }
+  }
+  return totals;
+}
+
+std::map<std::size_t, std::uint32_t> Audience::count_viewers(std::size_t cabinet_index) const {
+  std::map<std::size_t, std::uint32_t> counts;
+  for (const auto& [key, follower] : cabinets_[cabinet_index].followers) {
+    counts[follower.channel_index] += follower.viewer_count;
+  }
+  return counts;
+}
+
+}  // namespace vmesh::sim::fleet

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "sim/fleet/fleet.h"
+
+namespace vmesh::sim::fleet {
+
+// Models viewers. A cohort sends one real join. All viewers of one rendition at one node share one
+// follower, which fetches each segment with blocking reloads and charges the node for all of them.
+// Checks that each segment has one version (P5), and that playlists do not go backwards (P8).
+class Audience {
+ public:
+  struct Totals {
+    std::uint64_t viewer_count = 0;
+    std::uint64_t remote_viewer_count = 0;  // Served outside their own cabinet.
+    std::uint64_t follower_count = 0;
+    std::uint64_t refusal_count = 0;
+    // The longest wait of a follower for a segment since the last call, including a current wait.
+    Duration max_wait{};
+  };
+
+  // `bitrates_bps` has one element per rendition of the scenario.
+  Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint64_t> bitrates_bps);
+
+  // Sends a join to a random node of `entry`, whose task this must be, until it is admitted.
+  void join_channel(Shard& entry, std::size_t channel_index, std::uint32_t viewer_count,
+                    std::size_t home_cabinet_index);
+
+  // Each only while the fleet is not running.
+  [[nodiscard]] Totals take_totals();  // Omits lost cabinets.
+  [[nodiscard]] std::map<std::size_t, std::uint32_t> count_viewers(std::size_t cabinet_index) const;
+
+ private:
+  struct Follower {
+    NodeHost* node = nullptr;
+    std::size_t channel_index = 0;
+    std::size_t rendition_index = 0;
+    std::uint32_t viewer_count = 0;
+    MonotonicTime advance_time;
+  };
+  struct Cabinet {
+    std::map<std::tuple<Address, std::size_t, std::size_t>, Follower> followers;
+    Totals totals;
+  };
+  struct Channel {
+    std::mutex mutex;
+    std::map<std::pair<std::size_t, Sequence>, std::uint64_t> segment_hashes;  // By rendition.
+  };
+
+  void add_viewers(NodeHost& node, std::size_t channel_index, std::uint32_t viewer_count);
+  // Retries until the status is 200.
+  void send_request(Follower& follower, ViewerRequest::Kind kind, std::optional<Sequence> sequence);
+  void handle_segment(Follower& follower, Sequence sequence, const std::string& body);
+
+  Fleet& fleet_;
+  const Scenario& scenario_;
+  std::vector<std::uint64_t> bitrates_bps_;
+  std::vector<Cabinet> cabinets_;
+  std::deque<Channel> channels_;
+};
+
+}  // namespace vmesh::sim::fleet

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace vmesh::sim::fleet {
+
+// One way. Shards run independently for this long, so it must not exceed any delay between them.
+inline constexpr Duration kUplinkDelay = 5ms;
+
+class Fleet;
+
+// A cabinet's nodes with their clients, one controller, or the store. One thread at a time runs a
+// shard, and its tasks touch no other shard.
+class Shard : public Network, public NodeObserver {
+ public:
+  Shard(Fleet& fleet, const Scenario& scenario, std::unique_ptr<Environment> environment);
+
+  // Delays are constant, so every lane keeps its order.
+  void send_to_peer(Address source, Address destination, Lane lane, Task deliver) override;
+  void send_packet(Address source, Address destination, Task deliver) override;
+  void observe_effect(NodeHost& /*node*/, const Effect& /*effect*/) override {}
+  void observe_durable_entry(NodeHost& /*node*/, const std::string& /*entry*/) override {}
+
+  // Runs `task` in `destination`, after the delay between the two shards.
+  void post_task(const Shard& destination, Task task);
+
+  [[nodiscard]] Environment& get_environment() const { return *environment_; }
+  [[nodiscard]] ProcessContext& get_context() { return context_; }
+  [[nodiscard]] const std::vector<NodeHost*>& get_nodes() const { return nodes_; }
+  [[nodiscard]] std::size_t get_index() const { return index_; }
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+
+ private:
+  friend class Fleet;
+  using Outbox = std::vector<std::pair<MonotonicTime, Task>>;
+
+  Fleet& fleet_;
+  std::size_t index_;
+  std::unique_ptr<Environment> environment_;
+  ProcessContext context_;
+  std::vector<NodeHost*> nodes_;
+  bool is_lost_ = false;
+  // By the parity of the window and the destination's index.
+  std::array<std::vector<Outbox>, 2> outboxes_;
+};
+
+// The production nodes and controllers of a large cluster, run by several threads. The result does
+// not depend on the number of threads. Call its functions only while run_for is not running, except
+// for the const ones.
+class Fleet {
+ public:
+  // Starts every process within the first second. Cabinet N has the shard index N.
+  Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t seed,
+        unsigned thread_count);
+
+  // Rethrows the exception of a task. `duration` is rounded up to a multiple of kUplinkDelay.
+  void run_for(Duration duration);
+  // The cabinet, its controller and its clients stop silently, for good.
+  void lose_cabinet(std::size_t cabinet_index);
+
+  [[nodiscard]] MonotonicTime get_time() const {
+    return MonotonicTime(window_index_ * kUplinkDelay);
+  }
+  [[nodiscard]] std::size_t get_cabinet_count() const { return cabinet_count_; }
+  [[nodiscard]] const std::vector<std::unique_ptr<Shard>>& get_shards() const { return shards_; }
+  [[nodiscard]] Shard& get_shard(Address address) const;
+  // By address: the nodes, then the controllers.
+  [[nodiscard]] const std::vector<std::unique_ptr<Process>>& get_processes() const {
+    return processes_;
+  }
+  [[nodiscard]] const std::vector<ControllerHost*>& get_controllers() const { return controllers_; }
+  [[nodiscard]] NodeHost& get_node_by_host(const std::string& host) const {
+    return *nodes_by_host_.at(host);
+  }
+  [[nodiscard]] const ConfigurationStore& get_store() const { return store_; }
+
+ private:
+  friend class Shard;
+
+  Shard& add_shard(const Scenario& scenario, std::uint64_t seed);
+  void add_process(Shard& shard, std::unique_ptr<Process> process);
+  void run_window(Shard& shard);
+
+  std::size_t cabinet_count_;
+  unsigned thread_count_;
+  std::int64_t window_index_ = 0;
+  ConfigurationStore store_;
+  std::vector<std::unique_ptr<Shard>> shards_;  // The cabinets, the controllers, the store.
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::vector<Shard*> process_shards_;
+  std::vector<ControllerHost*> controllers_;
+  std::map<std::string, NodeHost*> nodes_by_host_;
+};
+
+}  // namespace vmesh::sim::fleet

@@ -1,0 +1,94 @@
+#include "sim/fleet/traffic_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace vmesh::sim::fleet {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+const google::protobuf::FieldDescriptor* get_kind(const pb::Message& message) {
+  const auto find_field = [](const auto& body) {
+    return body.GetDescriptor()->FindFieldByNumber(body.body_case());
+  };
+  if (message.has_log()) return find_field(message.log());
+  if (message.has_delivery()) return find_field(message.delivery());
+  return message.has_control() ? find_field(message.control()) : find_field(message);
+}
+
+double round_to_tenths(double value) { return std::round(value * 10) / 10; }
+
+}  // namespace
+
+Json summarize_values(const std::vector<double>& values) {
+  const double sum = std::accumulate(values.begin(), values.end(), 0.0);
+  return {{"mean", round_to_tenths(sum / static_cast<double>(values.size()))},
+          {"max", round_to_tenths(std::ranges::max(values))}};
+}
+
+TrafficMeter::TrafficMeter(const Fleet& fleet) : fleet_(fleet) {
+  reset();
+  for (const auto& shard : fleet.get_shards()) {
+    shard->get_context().observe_message = [this](const Process& source, const Process& destination,
+                                                  const pb::Message& message, std::size_t size) {
+      Sender& sender = senders_[source.get_address()];
+      ++sender.message_counts[destination.get_address()];
+      ++sender.kind_counts[get_kind(message)];
+      sender.byte_count += size;
+      if ((message.delivery().has_push() || message.delivery().fetch_reply().has_segment()) &&
+          source.get_info().cabinet() != destination.get_info().cabinet()) {
+        ++sender.remote_segment_count;
+      }
+    };
+  }
+}
+
+void TrafficMeter::reset() {
+  const std::size_t process_count = fleet_.get_processes().size();
+  senders_.assign(process_count, {.message_counts = std::vector<std::uint32_t>(process_count)});
+  start_time_ = fleet_.get_time();
+}
+
+Json TrafficMeter::create_report() const {
+  const std::size_t node_count = senders_.size() - fleet_.get_controllers().size();
+  return {{"node", summarize_processes(0, node_count)},
+          {"controller", summarize_processes(node_count, senders_.size())}};
+}
+
+Json TrafficMeter::summarize_processes(std::size_t begin, std::size_t end) const {
+  const double duration_s = to_seconds(fleet_.get_time() - start_time_);
+  std::map<std::string, std::vector<double>> samples;
+  std::map<std::string, double> kind_rates;
+  for (std::size_t address = begin; address < end; ++address) {
+    if (fleet_.get_shard(static_cast<Address>(address)).is_lost()) continue;
+    const Sender& sender = senders_[address];
+    double sent_count = 0;
+    double received_count = 0;
+    double peer_count = 0;
+    for (std::size_t peer = 0; peer < senders_.size(); ++peer) {
+      sent_count += sender.message_counts[peer];
+      received_count += senders_[peer].message_counts[address];
+      if (sender.message_counts[peer] + senders_[peer].message_counts[address] > 0) ++peer_count;
+    }
+    samples["peers"].push_back(peer_count);
+    samples["sent_per_s"].push_back(sent_count / duration_s);
+    samples["received_per_s"].push_back(received_count / duration_s);
+    samples["sent_kib_per_s"].push_back(static_cast<double>(sender.byte_count) / 1024 / duration_s);
+    samples["uplink_segments_per_s"].push_back(static_cast<double>(sender.remote_segment_count) /
+                                               duration_s);
+    for (const auto& [kind, count] : sender.kind_counts) {
+      kind_rates[kind->name()] += static_cast<double>(count) / duration_s;
+    }
+  }
+  Json report;
+  for (const auto& [name, values] : samples) report[name] = summarize_values(values);
+  for (const auto& [name, rate] : kind_rates) {
+    report["mean_sent_per_s_by_kind"][name] =
+        round_to_tenths(rate / static_cast<double>(samples["peers"].size()));
+  }
+  return report;
+}
+
+}  // namespace vmesh::sim::fleet
