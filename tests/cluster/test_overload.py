@@ -9,7 +9,7 @@ from support.waiting import wait_until
 
 def list_offered_renditions(node, channel):
     playlist = fetch_definitive(node, f"{channel.name}/index.m3u8").body.decode()
-    return set(re.findall(rf"/live/{channel.name}/([^/.]+)", playlist))
+    return set(re.findall(rf"/live/{channel.name}/([^/.]+)[.0-9]*/", playlist))
 
 
 def test_unwatched_channels_lose_their_top_rendition_and_regain_it(
