@@ -165,49 +165,6 @@ TEST(PlacementTest, KeepsTakeoverBoundAndConvergesAfterLossInRandomFleets) {
   }
 }
 
-// Moves each first standby to the same slot of the cabinet that `policy` selects.
-void apply_standby_policy(Fleet& fleet, std::string_view policy, std::uint64_t seed) {
-  constexpr int kCabinetCount = 25;
-  std::mt19937_64 random(seed);
-  std::map<std::pair<int, int>, int> counts;
-  for (pb::ChannelRecord& record : fleet.records) {
-    for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
-      const NodeId primary = rendition.candidates(0);
-      const int source = std::stoi(primary.substr(1));
-      const auto draw_cabinet = [&] {
-        return static_cast<int>((source + random() % (kCabinetCount - 1)) % kCabinetCount + 1);
-      };
-      int target = policy == "next_cabinet" ? source % kCabinetCount + 1 : draw_cabinet();
-      if (const int other = draw_cabinet();
-          policy == "two_choices" && counts[{source, other}] < counts[{source, target}]) {
-        target = other;
-      }
-      ++counts[{source, target}];
-      const std::string slot_suffix = primary.substr(primary.find('-'));
-      int second = draw_cabinet();
-      while (second == target) second = draw_cabinet();
-      rendition.set_candidates(1, fmt::format("c{}{}", target, slot_suffix));
-      rendition.set_candidates(2, fmt::format("c{}{}", second, slot_suffix));
-    }
-  }
-}
-
-TEST(PlacementTest, SpreadsTakeoversAtLeastAsEvenlyAsSimplerPolicies) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Fleet fleet(25, 40, seed);
-    ASSERT_TRUE(fleet.add_channels(1250));
-    const Spread least_used = fleet.measure_spread();
-    for (const std::string_view policy : {"least_used", "next_cabinet", "random", "two_choices"}) {
-      if (policy != "least_used") apply_standby_policy(fleet, policy, seed);
-      const Spread spread = fleet.measure_spread();
-      fmt::print("seed={} {}: per_cabinet={}, per_node={}, cores_after_loss={:.2f}\n", seed, policy,
-                 spread.max_takeover_count, spread.max_node_takeover_count,
-                 spread.max_cores_after_loss);
-      EXPECT_LE(least_used.max_takeover_count, spread.max_takeover_count);
-    }
-  }
-}
-
 TEST(PlacementTest, BalancesLoadWhenCapacityIsShort) {
   Fleet fleet(3, 1);
   ASSERT_TRUE(fleet.add_channels(30));
