@@ -89,7 +89,6 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
   const auto entry = publications_.find(log_id);
   if (entry == publications_.end()) return;
   auto& [subscribers, next_sequence] = entry->second;
-  if (segment && segment->info().digest().empty()) return subscribers.publish_chunk(*segment);
   // A replica that catches up advances its live edge past segments that it never offers.
   const Sequence first_offered = segment ? segment->info().sequence() : live_edge.next_sequence();
   if (first_offered > next_sequence) subscribers.skip_pushes(first_offered);

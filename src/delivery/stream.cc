@@ -183,14 +183,6 @@ void Stream::handle_push(const NodeId& source, pb::Push& push) {
                      epoch, sequence);
     return;
   }
-  if (!push.has_live_edge()) return subscribers_.publish_chunk(push.segment());
-  if (push.segment().body().size() < push.segment().info().size()) {
-    // The digest check rejects a wrong prefix, and the segment is then fetched whole.
-    std::string& body = *push.mutable_segment()->mutable_body();
-    const std::size_t offset = static_cast<std::uint8_t>(body[0]);
-    body.erase(0, 1);
-    body.insert(std::min(offset, body.size()), subscribers_.get_chunk_bytes());
-  }
   const bool is_listed = find_window_entry(push.live_edge(), sequence) != nullptr &&
                          !contradicts_window(push.live_edge(), push.segment().info());
   if (!is_listed) report_rejection("digest_mismatch", source, epoch, sequence);

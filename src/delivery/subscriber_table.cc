@@ -54,34 +54,8 @@ void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge, const pb::S
     if (!is_pushed(node_id, segment.info().sequence())) continue;
     pb::DeliveryMessage message = create_push_message(live_edge, segment);
     message.mutable_push()->set_token(subscriber.token);
-    // The segment's header precedes the chunks. One byte, its size, replaces them in front.
-    const std::size_t offset = segment.body().find(chunk_bytes_);
-    if (segment.info().sequence() == chunk_sequence_ && subscriber.chunk_byte_count > 1 &&
-        offset <= UINT8_MAX) {
-      std::string& body = *message.mutable_push()->mutable_segment()->mutable_body();
-      body.erase(offset, subscriber.chunk_byte_count).insert(0, 1, static_cast<char>(offset));
-    }
     send_message(context_, node_id, log_id_, std::move(message));
   }
-}
-
-void SubscriberTable::publish_chunk(const pb::Segment& chunk) {
-  if (std::exchange(chunk_sequence_, chunk.info().sequence()) != chunk.info().sequence()) {
-    chunk_bytes_.clear();
-    for (auto& [node_id, subscriber] : subscribers_) subscriber.chunk_byte_count = 0;
-  }
-  for (auto& [node_id, subscriber] : subscribers_) {
-    if (!is_pushed(node_id, chunk_sequence_) ||
-        subscriber.chunk_byte_count != chunk_bytes_.size()) {
-      continue;
-    }
-    pb::DeliveryMessage message;
-    message.mutable_push()->set_token(subscriber.token);
-    *message.mutable_push()->mutable_segment() = chunk;
-    subscriber.chunk_byte_count += chunk.body().size();
-    send_message(context_, node_id, log_id_, std::move(message));
-  }
-  chunk_bytes_ += chunk.body();
 }
 
 void SubscriberTable::skip_pushes(Sequence sequence) {

@@ -21,9 +21,6 @@ class SubscriberTable {
   void publish_live_edge(const pb::LiveEdge& live_edge);
   // Sends `segment` to every subscriber for which is_pushed is true.
   void publish_segment(const pb::LiveEdge& live_edge, const pb::Segment& segment);
-  // Sends a chunk of the segment in progress ahead. publish_segment omits the bytes sent ahead.
-  void publish_chunk(const pb::Segment& chunk);
-  [[nodiscard]] const std::string& get_chunk_bytes() const { return chunk_bytes_; }
   // Makes later notices state that no segment below `sequence` will be pushed.
   void skip_pushes(Sequence sequence);
 
@@ -41,7 +38,6 @@ class SubscriberTable {
     MonotonicTime renewal_time;
     bool push = false;
     std::uint32_t audience = 0;
-    std::size_t chunk_byte_count = 0;             // The prefix of chunk_bytes_ that was sent.
     std::optional<Sequence> first_push_sequence;  // Empty without `push` or a live edge.
   };
 
@@ -53,8 +49,6 @@ class SubscriberTable {
   LogId log_id_;
   std::map<NodeId, Subscriber> subscribers_;
   std::size_t push_count_ = 0;
-  Sequence chunk_sequence_ = 0;
-  std::string chunk_bytes_;
 };
 
 }  // namespace vmesh::delivery

@@ -31,14 +31,6 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
   }
   while (assembler_.get_applied_index() < records_.get_commit_index()) {
     const SegmentAssembler::Step step = assembler_.apply_next(records_);
-    const pb::Record& record = records_.get_record(assembler_.get_applied_index());
-    if (listener && !step.segment && !record.chunk().payload().empty()) {
-      // A segment without a digest is a committed chunk of the segment in progress.
-      const auto chunk = std::make_shared<pb::Segment>();
-      chunk->mutable_info()->set_sequence(record.state().checkpoint().next_sequence());
-      chunk->set_body(record.chunk().payload());
-      listener(log_id_, get_live_edge(), chunk);
-    }
     if (step.segment) {
       archive_.add(step.segment);
       context_.report({.severity = Severity::kDebug,
