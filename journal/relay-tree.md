@@ -54,4 +54,4 @@ output. The epoch check remains as a second fence.
 ## Known costs
 
 - A push copies the body once per subscriber, because a message owns its bytes.
-- A segment is sent only once it is saved. Pushing chunks ahead is not built.
+- A segment is sent only once it is saved. [Pushing chunks ahead](chunk-push.md) was measured and removed.

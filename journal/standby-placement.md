@@ -32,3 +32,18 @@ This cannot add lease churn: a standby on a flapping link acts only after a seco
 
 Candidate repair demotes suppressed standbys, and would have undone each such move four times a second. It
 now keeps one while every healthy cabinet is at the bound. The test requires a fixed point.
+
+## Policies
+
+The same 5,000 primaries on 25 cabinets of 40, with the first standby on the primary's slot of the chosen cabinet.
+Three seeds; the even share is 8.3 and the bound 14.
+
+| Policy | Most takeovers in one cabinet | On one node | Cores on the busiest node after a loss |
+| --- | --- | --- | --- |
+| Next cabinet | 216, 229, 220 | 8 | 2.76-2.79 |
+| Random | 18, 18, 17 | 3-4 | 2.22-2.52 |
+| Less used of two random cabinets | 11, 11, 11 | 3 | 2.31-2.40 |
+| Least used (chosen) | 9, 10, 10 | 1 | 1.92 |
+
+Two choices also keeps the bound, but needs the same counts, so it saves nothing. The losers were added in cd1ab93
+and removed in 7d04c64.
