@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -52,9 +53,31 @@ void run_create(const ChannelOptions& options) {
   if (options.codec == "h264") print_urls(options, result.at("stream_key"));
 }
 
+void print_epoch_changes(const Json& changes) {
+  std::vector<std::vector<std::string>> rows = {
+      {"TIME (UTC)", "LOG", "EPOCH", "FROM", "TO", "SEQUENCE", "CAUSE"}};
+  for (const Json& change : changes) {
+    const std::time_t time = change.at("unix_time_ms").get<std::int64_t>() / 1000;
+    const Json& rendition = change.at("rendition");
+    rows.push_back({fmt::format("{:%F %T}", fmt::gmtime(time)),
+                    rendition.is_null() ? "(frames)" : format_value(rendition)});
+    for (const char* key : {"epoch", "previous_holder", "holder", "sequence", "cause"}) {
+      rows.back().push_back(format_value(change.at(key)));
+    }
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
 void run_show(const ChannelOptions& options) {
   const Json channel = options.create_client().get_channel(options.name);
-  (options.prints_json ? print_json : print_channel)(channel);
+  if (options.prints_json) return print_json(channel);
+  print_channel(channel);
+  for (const Json& problem : channel.at("problems")) {
+    fmt::print("{} ({}): {}\n", format_value(problem.at("impact")),
+               format_value(problem.at("code")), format_value(problem.at("message")));
+  }
+  print_epoch_changes(channel.at("epoch_changes"));
 }
 
 void run_list(const ChannelOptions& options) {

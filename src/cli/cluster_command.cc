@@ -88,6 +88,27 @@ void add_up_command(CLI::App& parent) {
   command.callback([options] { run_up(*options); });
 }
 
+void add_extend_command(CLI::App& parent) {
+  struct Options : ClusterOptions {
+    std::string cabinet;
+    int node_count = 1;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *parent.add_subcommand("add", "Add a cabinet or nodes to a local cluster");
+  command.add_option("--dir", options->directory, "Directory of the cluster")->required();
+  command.add_option("--cabinet", options->cabinet, "An existing cabinet (default: a new one)");
+  command.add_option("--nodes", options->node_count, "Number of new nodes (default 1)")
+      ->check(CLI::Range(1, 250));
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  command.callback([options] {
+    cluster::catch_interrupts();
+    const std::vector<std::string> ids =
+        cluster::add_nodes(options->directory, options->cabinet, options->node_count);
+    if (options->prints_json) return print_json({{"added", ids}});
+    fmt::print("Added {}.\n", fmt::join(ids, ", "));
+  });
+}
+
 void add_down_command(CLI::App& parent) {
   const auto options = std::make_shared<ClusterOptions>();
   CLI::App& command = *parent.add_subcommand("down", "Stop a local cluster, and keep its data");
@@ -108,6 +129,7 @@ std::string get_health(const Json& overview, const std::string& process_id) {
       if (entry.value("leader", false)) return "leader";
       if (!entry.contains("up")) return "member";
       if (entry["up"] != true) return "down";
+      if (entry.value("lifecycle", "active") != "active") return entry["lifecycle"];
       return entry.value("suppressed", false) ? "suppressed" : "up";
     }
   }
@@ -173,6 +195,7 @@ void add_cluster_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("cluster", "Start, stop or inspect a cluster");
   command.require_subcommand(1);
   add_up_command(command);
+  add_extend_command(command);
   add_down_command(command);
   add_status_command(command);
 }

@@ -10,6 +10,7 @@ class App;
 namespace vmesh::cli {
 
 void add_node_command(CLI::App& app);
+void add_lifecycle_commands(CLI::App& node_command);  // Adds drain, undrain and remove.
 void add_controller_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_channel_command(CLI::App& app);

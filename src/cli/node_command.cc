@@ -7,7 +7,8 @@
 namespace vmesh::cli {
 
 void add_node_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("node", "Run one node until SIGINT or SIGTERM");
+  CLI::App& command =
+      *app.add_subcommand("node", "Run one node until SIGINT or SIGTERM, or manage nodes");
   const auto load_config =
       add_config_flags(command, {{"slot", "Position of the node in its cabinet"},
                                  {"http_port", "Port for viewers"},
@@ -17,7 +18,11 @@ void add_node_command(CLI::App& app) {
                                  {"public_host", "DNS name in URLs for viewers and broadcasters"},
                                  {"cores", "CPU budget of the encoders"},
                                  {"uplink_mbps", "Bandwidth budget in Mbit/s"}});
-  command.callback([load_config] { node::NodeHost(node::read_node_config(load_config())).run(); });
+  add_lifecycle_commands(command);
+  command.callback([&command, load_config] {
+    if (command.get_subcommands().empty())
+      node::NodeHost(node::read_node_config(load_config())).run();
+  });
 }
 
 }  // namespace vmesh::cli

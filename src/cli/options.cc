@@ -113,8 +113,9 @@ void print_channel(const Json& channel) {
   const auto get_field = [](const Json& object, const char* key) {
     return format_value(object.value(key, Json()));
   };
-  fmt::print("channel {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
-             get_field(channel, "ingest"), get_field(channel, "replicas"));
+  fmt::print("channel {}  {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
+             get_field(channel, "state"), get_field(channel, "ingest"),
+             get_field(channel, "replicas"));
   std::vector<std::vector<std::string>> rows = {
       {"RENDITION", "STATE", "PRIMARY", "STANDBYS", "EPOCH", "NEXT_SEQUENCE", "EPOCH_CAUSE"}};
   for (const auto& [name, rendition] : channel.at("renditions").items()) {

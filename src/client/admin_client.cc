@@ -118,6 +118,13 @@ Json AdminClient::rotate_stream_key(const std::string& name) const {
   return send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/rotate-key"});
 }
 
+void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
+                                const std::string& lifecycle) const {
+  send_mutation({.method = "POST",
+                 .target = "/v1/lifecycle",
+                 .body = Json{{"nodes", node_ids}, {"lifecycle", lifecycle}}.dump()});
+}
+
 Json AdminClient::get_overview() const {
   return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
 }

@@ -40,6 +40,8 @@ class AdminClient {
   void recover_channel(const std::string& name) const;
   // Returns {"channel", "stream_key"}.
   [[nodiscard]] Json rotate_stream_key(const std::string& name) const;
+  // `lifecycle` is "active", "drained" or "removing". Does not wait for the nodes.
+  void set_lifecycle(const std::vector<std::string>& node_ids, const std::string& lifecycle) const;
 
   // Sends the revocation to every controller, and returns those that stored it. They pass it on to
   // all other processes.

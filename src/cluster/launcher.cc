@@ -202,6 +202,50 @@ void restart_processes(const fs::path& directory, const std::vector<Process>& pr
   spawn_missing(directory, manifest, is_selected, started);
 }
 
+std::vector<std::string> add_nodes(const fs::path& directory, const std::string& cabinet,
+                                   int node_count) {
+  const DirectoryLock lock(directory);
+  Manifest manifest = read_own_manifest(directory);
+  // The spec still counts removed processes, so the difference of two plans is the new ones.
+  const Manifest old_plan = plan_cluster(fs::canonical(directory), manifest.spec);
+  if (cabinet.empty()) {
+    manifest.spec.cabinet_sizes.push_back(node_count);
+  } else if (std::ranges::count(manifest.processes, cabinet, &Process::cabinet) > 0) {
+    manifest.spec.cabinet_sizes.at(std::stoul(cabinet.substr(1)) - 1) += node_count;
+  } else {
+    throw Error("unknown_cabinet", "the cluster has no cabinet={}", cabinet);
+  }
+  std::vector<std::string> ids;
+  for (const Process& process : plan_cluster(fs::canonical(directory), manifest.spec).processes) {
+    if (std::ranges::count(old_plan.processes, process.id, &Process::id) > 0) continue;
+    fs::remove_all(process.get_directory());  // Left by an interrupted call, before any start.
+    manifest.processes.push_back(process);
+    ids.push_back(process.id);
+  }
+  write_configuration(directory, manifest);
+  write_manifest(directory, manifest);
+  std::vector<Process> started;
+  spawn_missing(
+      directory, manifest,
+      [&](const Process& process) { return std::ranges::count(ids, process.id) > 0; }, started);
+  const auto credentials =
+      std::make_shared<security::MutualTlsContext>(get_admin_credentials_directory(directory));
+  wait_for_cluster(attach_credentials(started, credentials), started,
+                   MonotonicClock::now() + kDefaultStartTimeout);
+  return ids;
+}
+
+void remove_processes(const fs::path& directory,
+                      const std::function<bool(const Process&)>& is_selected) {
+  const DirectoryLock lock(directory);
+  Manifest manifest = read_own_manifest(directory);
+  std::vector<Process> selected = manifest.processes;
+  std::erase_if(selected, std::not_fn(is_selected));
+  stop_processes(selected, kGracePeriod);
+  std::erase_if(manifest.processes, is_selected);
+  write_manifest(directory, manifest);
+}
+
 std::size_t stop_cluster(const fs::path& directory) {
   const DirectoryLock lock(directory);
   std::vector<Process> processes = read_own_manifest(directory).processes;

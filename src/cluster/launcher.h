@@ -27,6 +27,15 @@ Manifest start_cluster(const std::filesystem::path& directory,
 void restart_processes(const std::filesystem::path& directory,
                        const std::vector<Process>& processes);
 
+// Adds nodes to `cabinet` of a running cluster or, if it is empty, to a new cabinet with its own
+// controller. Returns the ids of the new processes once they are ready. Never reuses an id.
+std::vector<std::string> add_nodes(const std::filesystem::path& directory,
+                                   const std::string& cabinet, int node_count);
+
+// Stops the selected processes, and removes them from cluster.json. Keeps their directories.
+void remove_processes(const std::filesystem::path& directory,
+                      const std::function<bool(const Process&)>& is_selected);
+
 // Stops every process, and keeps the data. Returns the number of processes that were running.
 std::size_t stop_cluster(const std::filesystem::path& directory);
 

@@ -8,7 +8,6 @@
 #include <array>
 #include <boost/asio/ip/address_v4.hpp>
 #include <cstdlib>
-#include <map>
 #include <sstream>
 
 #include "core/error.h"
@@ -20,7 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kEtcdMemberCount = 3;
-constexpr int kMaxControllerCount = 8;
 constexpr int kMaxCabinetCount = 254;
 constexpr int kMaxCabinetSize = 250;
 constexpr int kControllerOctet = 251;
@@ -76,6 +74,11 @@ std::string find_etcd() {
 
 fs::path get_config_path(const Process& process) {
   return process.get_directory() / (process.role + ".toml");
+}
+
+// Node n of a cabinet has slot n - 1.
+int get_slot(const Process& node) {
+  return std::stoi(node.host.substr(node.host.rfind('.') + 1)) - 1;
 }
 
 std::string format_url(const Process& process, int port) {
@@ -143,16 +146,20 @@ void write_process_config(const Process& process, toml::table table,
   write_text_file(get_config_path(process), text.str());
 }
 
-void write_cluster_credentials(const fs::path& directory, const Manifest& manifest) {
+void create_authorities(const fs::path& directory) {
   const fs::path authority_directory = get_authority_directory(directory);
   security::create_cluster_authority(authority_directory);
   security::issue_cluster_credentials(authority_directory, {{security::Role::kAdmin, "admin"}},
                                       get_admin_credentials_directory(directory));
-  for (const Process& process : manifest.processes) {
-    const auto role = security::parse_role(process.role).value_or(security::Role::kNode);
-    security::issue_cluster_credentials(authority_directory, {{role, process.id}, {process.host}},
-                                        process.get_credentials_directory());
-  }
+  security::write_credentials(get_authority_paths(directory),
+                              security::create_authority("vmesh local cluster HTTPS"));
+}
+
+void write_cluster_credentials(const fs::path& directory, const Process& process) {
+  const auto role = security::parse_role(process.role).value_or(security::Role::kNode);
+  security::issue_cluster_credentials(get_authority_directory(directory),
+                                      {{role, process.id}, {process.host}},
+                                      process.get_credentials_directory());
 }
 
 }  // namespace
@@ -176,7 +183,7 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
     add_process(kEtcdRole, cabinet, kEtcdRole, kEtcdOctet);
   }
   const std::vector<Process> etcd_members = manifest.processes;
-  for (int cabinet = 1; cabinet <= std::min(cabinet_count, kMaxControllerCount); ++cabinet) {
+  for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
     add_process(kControllerRole, cabinet, kControllerRole, kControllerOctet);
   }
   for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
@@ -196,9 +203,9 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
 }
 
 void write_configuration(const fs::path& directory, const Manifest& manifest) {
-  write_cluster_credentials(directory, manifest);
-  const security::Credentials authority = security::create_authority("vmesh local cluster HTTPS");
-  security::write_credentials(get_authority_paths(directory), authority);
+  if (!fs::exists(get_manifest_path(directory))) create_authorities(directory);
+  const security::Credentials authority =
+      security::read_credentials(get_authority_paths(directory));
   toml::array etcd_endpoints;
   // A controller that replaces a lost member runs it at its own address.
   for (const std::string_view role : {kEtcdRole, kControllerRole}) {
@@ -207,12 +214,14 @@ void write_configuration(const fs::path& directory, const Manifest& manifest) {
     }
   }
   toml::array controllers;
-  std::map<std::string, int> next_slots;
+  for (const Process& process : filter_by_role(manifest.processes, kControllerRole)) {
+    controllers.push_back(
+        toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
+  }
   for (const Process& process : manifest.processes) {
-    fs::create_directories(process.get_directory());
+    if (!fs::create_directories(process.get_directory())) continue;
+    write_cluster_credentials(directory, process);
     if (process.role == kControllerRole) {
-      controllers.push_back(
-          toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
       write_process_config(
           process, toml::table{{"etcd_endpoints", etcd_endpoints}, {"etcd_command", find_etcd()}},
           manifest.spec.controller_options);
@@ -223,7 +232,7 @@ void write_configuration(const fs::path& directory, const Manifest& manifest) {
           https_paths, security::issue_certificate(authority, {process.id, {process.host}}));
       write_process_config(
           process,
-          toml::table{{"slot", next_slots[process.cabinet]++},
+          toml::table{{"slot", get_slot(process)},
                       {"http_threads", kHttpThreadCount},
                       {"https_certificate_file", https_paths.certificate_file.string()},
                       {"https_private_key_file", https_paths.private_key_file.string()},

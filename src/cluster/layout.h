@@ -20,7 +20,8 @@ inline constexpr std::uint16_t kEtcdClientPort = 2379;
 [[nodiscard]] Manifest plan_cluster(const std::filesystem::path& directory,
                                     const ClusterSpec& spec);
 
-// Creates each process's directory and configuration file. Throws Error "bad_option" or "io_error".
+// Creates the directory and configuration file of each process that has none. Throws Error
+// "bad_option" or "io_error".
 void write_configuration(const std::filesystem::path& directory, const Manifest& manifest);
 
 }  // namespace vmesh::cluster

@@ -121,7 +121,7 @@ std::size_t stop_processes(const std::vector<Process>& processes, Duration grace
   const std::size_t process_count = running.size();
   if (grace_period > 0s) {
     for (const auto& [process_id, pid] : running) {
-      ::kill(pid, SIGTERM);
+      ::kill(pid, SIGINT);
       ::kill(pid, SIGCONT);
     }
     wait_for_exit(running, grace_period);

@@ -30,8 +30,9 @@ namespace vmesh::cluster {
 // Ignores the processes that are not running.
 void send_signal(const std::vector<Process>& processes, int signal_number);
 
-// Sends SIGTERM and SIGCONT, and SIGKILL after `grace_period`. With a `grace_period` of zero, sends
-// only SIGKILL. Returns the number of processes after they have exited. Throws Error "stop_failed".
+// Sends SIGINT, on which a node exits without a drain, and SIGCONT, and SIGKILL after
+// `grace_period`. With a `grace_period` of zero, sends only SIGKILL. Returns the number of
+// processes after they have exited. Throws Error "stop_failed".
 std::size_t stop_processes(const std::vector<Process>& processes, Duration grace_period);
 
 }  // namespace vmesh::cluster

@@ -106,7 +106,11 @@ void wait_for_cluster(const std::vector<Process>& processes, const std::vector<P
   const std::vector<Process> nodes = filter_by_role(processes, kNodeRole);
   const std::vector<Process> controllers = filter_by_role(processes, kControllerRole);
   const Probe probe_readiness = [](const Process& process) {
-    return describe_failure(send_probe(process, "/readyz"));
+    // A drained node, or a channel that needs recovery, must not keep a cluster from starting.
+    const net::ClientResponse response = send_probe(process, "/readyz");
+    const auto body = nlohmann::json::parse(response.body, nullptr, false);
+    const std::string code = body.is_object() ? body.value("code", "") : "";
+    return code == "draining" || code == "reconciling" ? "" : describe_failure(response);
   };
   const Probe probe_membership = [&](const Process& controller) {
     return find_node_not_up(controller, nodes);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "control/lifecycle.h"
 #include "core/channel.h"
 #include "net/error_json.h"
 
@@ -64,6 +65,8 @@ Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
                {"cores", info.cores()},
                {"uplink_bps", info.uplink_bps()},
                {"suppressed", info.suppressed()},
+               {"lifecycle", get_lifecycle_name(info.lifecycle())},
+               {"drained", summary.drained()},
                {"encoder_cores", summary.encoder_cores()},
                {"primary_count", summary.primary_count()},
                {"replica_count", summary.replica_count()},
@@ -95,10 +98,12 @@ std::string format_cluster(const ClusterState& state) {
   const FleetMonitor& monitor = state.get_monitor();
   Json nodes = Json::array();
   for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
+    if (entry.record.info().lifecycle() == pb::LIFECYCLE_REMOVED) continue;
     nodes.push_back(convert_node(entry.record.info(), monitor));
   }
   Json controllers = Json::array();
   for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    if (!monitor.is_controller_up(id) && state.is_cabinet_removed(entry.record.cabinet())) continue;
     controllers.push_back(convert_process(entry.record, monitor.is_controller_up(id)));
   }
   return dump_json({{"nodes", std::move(nodes)},

@@ -29,6 +29,9 @@ constexpr Duration kPushInterval = 500ms;
 constexpr Duration kKeyPropagationDelay = 2s;
 // Rounds of restore_takeover_bound per creation. Rebalancing corrects what remains.
 constexpr int kMaxCorrectionCount = 8;
+// Replicas that have just restarted need this long to reconcile.
+constexpr Duration kReplicaQueryDuration = 2s;
+constexpr int kMaxArchiveCount = 8;
 
 // True if a client may hold the stream key of `record`.
 bool is_established(const pb::ChannelRecord* record) {
@@ -52,6 +55,32 @@ std::uint32_t get_next_generation(const pb::ChannelRecord* stored) {
   return stored->config().generation() + (stored->config().initialized() ? 1 : 0);
 }
 
+// Returns the next generation of `stored`, not yet placed. The current replicas keep their
+// segments.
+pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
+  pb::ChannelRecord record = stored;
+  record.set_recovering(true);
+  record.clear_backfilling_replicas();
+  pb::ChannelConfig& config = *record.mutable_config();
+  if (config.initialized()) {
+    pb::ArchivedGeneration& archive = *config.add_archives();
+    archive.set_id(config.id());
+    archive.set_generation(config.generation());
+    pb::Membership& membership = *archive.mutable_membership();
+    membership.set_number(config.membership().number() + 1);
+    *membership.mutable_retiring_replicas() = config.membership().retiring_replicas();
+    for (const NodeId& node_id : get_members(config.membership())) {
+      if (!contains_node(membership.retiring_replicas(), node_id)) {
+        membership.add_retiring_replicas(node_id);
+      }
+    }
+  }
+  for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_handover();
+  config.set_initialized(false);
+  config.set_generation(get_next_generation(&stored));
+  return record;
+}
+
 std::string format_unknown_channel(const std::string& name) {
   return format_error(Error("unknown_channel", "channel={} does not exist", name));
 }
@@ -73,6 +102,8 @@ void AdminService::handle_request(ControlRequest request) {
     } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
                kind == Kind::kRotateKey) {
       check_channel_name(operation.request.channel);
+    } else if (kind == Kind::kSetLifecycle) {
+      operation.lifecycle_change = parse_lifecycle_request(operation.request.body);
     }
   } catch (const Error& error) {
     return reject(400, error);
@@ -127,6 +158,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
                                          to_seconds(kBarrierTimeout)))};
   }
   if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
+  if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
   if (age >= kOperationTimeout) {
     return Reply{503, format_error(Error("unavailable",
                                          "etcd or the replicas of channel={} did not answer within "
@@ -177,11 +209,8 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
     return Reply{404, format_unknown_channel(name)};
   }
   if (!operation.target) {
-    pb::ChannelRecord& target = operation.target.emplace(*stored);
-    target.set_recovering(true);
-    target.clear_backfilling_replicas();
-    target.mutable_config()->set_initialized(false);
-    target.mutable_config()->set_generation(get_next_generation(stored));
+    std::optional<Reply> refusal = plan_recovery(operation, *stored);
+    if (!operation.target) return refusal;
     operation.placement_time = context_.get_time();
   }
   const std::uint32_t generation = stored->config().generation();
@@ -193,6 +222,56 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
   }
   if (!stored->config().initialized()) return await_replicas(operation, *stored);
   return Reply{200, nlohmann::json{{"channel", name}, {"generation", generation}}.dump()};
+}
+
+std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operation,
+                                                               const pb::ChannelRecord& stored) {
+  const pb::ChannelConfig& config = stored.config();
+  if (!config.initialized()) {
+    operation.target = create_recovery_record(stored);  // Continues another request's recovery.
+    return std::nullopt;
+  }
+  const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
+    return state_.get_reports().get_replica(config.id(), node_id);
+  };
+  const auto has_answered = [&](const NodeId& id) { return get_report(id).channel_id() != 0; };
+  const auto& replicas = config.membership().replicas();
+  if (operation.push_throttle.try_acquire(context_.get_time(), kPushInterval)) {
+    pb::ControlMessage query;
+    query.set_replica_query(config.id());
+    for (const NodeId& node_id : replicas) context_.send(node_id, query);
+  }
+  if (!operation.query_time) operation.query_time = context_.get_time();
+  if (context_.get_time() - *operation.query_time < kReplicaQueryDuration) return std::nullopt;
+
+  // An unfinished joint phase is aborted without an operator, so only the old set counts.
+  const auto is_majority = [&](auto property) {
+    return 2 * std::ranges::count_if(replicas, property, get_report) > replicas.size();
+  };
+  if (is_majority(&pb::ReplicaReport::active) ||
+      (std::ranges::all_of(replicas, has_answered) && is_majority(&pb::ReplicaReport::intact))) {
+    return Reply{409, format_error(Error("channel_has_quorum",
+                                         "channel={} needs no recovery: at least two of "
+                                         "replicas=[{}] hold its logs and can continue",
+                                         config.name(), fmt::join(replicas, ",")))};
+  }
+  // Silence may be this controller's own fault, unless the store confirms it.
+  for (const NodeId& node_id : replicas) {
+    const auto* node = state_.get_mirror().find_node(node_id);
+    if (has_answered(node_id) || node == nullptr || node->record.down()) continue;
+    return Reply{503, format_error(Error("unavailable",
+                                         "replica={} of channel={} neither answers nor is marked "
+                                         "down, so it may still hold the channel; try again",
+                                         node_id, config.name()))};
+  }
+  if (config.archives_size() >= kMaxArchiveCount) {
+    return Reply{409, format_error(Error("too_many_recoveries",
+                                         "channel={} retains the segments of {} earlier "
+                                         "generations; wait until they expire",
+                                         config.name(), kMaxArchiveCount))};
+  }
+  operation.target = create_recovery_record(stored);
+  return std::nullopt;
 }
 
 std::optional<AdminService::Reply> AdminService::advance_deletion(Operation& operation,
@@ -232,6 +311,29 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
   record.mutable_config()->set_stream_key_hash(hash);
   state_.write_channel(record, {"stream_key_rotated"});
   return std::nullopt;
+}
+
+std::optional<AdminService::Reply> AdminService::advance_lifecycle_change(
+    const Operation& operation) {
+  const LifecycleChange& change = operation.lifecycle_change;
+  const StoreMirror& mirror = state_.get_mirror();
+  if (const std::optional<Error> error = check_lifecycle_change(change, mirror)) {
+    return Reply{error->get_code() == "unknown_node" ? 404 : 409, format_error(*error)};
+  }
+  bool is_complete = true;
+  for (const NodeId& node_id : change.node_ids) {
+    pb::NodeRecord record = mirror.find_node(node_id)->record;
+    std::optional<RepairStep> step = set_lifecycle(record, change.lifecycle);
+    if (!step) continue;
+    is_complete = false;
+    if (mirror.can_write_node(node_id)) state_.write_node(std::move(record), *std::move(step));
+  }
+  if (is_complete) return Reply{200, nlohmann::json{{"nodes", change.node_ids}}.dump()};
+  if (context_.get_time() - operation.start_time < kOperationTimeout) return std::nullopt;
+  return Reply{503,
+               format_error(Error("unavailable",
+                                  "etcd did not answer within {} s; some nodes may have changed",
+                                  to_seconds(kOperationTimeout)))};
 }
 
 std::optional<AdminService::Reply> AdminService::await_replicas(Operation& operation,

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control/cluster_state.h"
+#include "control/lifecycle.h"
 
 namespace vmesh::control {
 
@@ -34,12 +35,14 @@ class AdminService {
     bool was_stored = false;  // The mirror has shown `target`.
     MonotonicTime placement_time;
     std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
+    std::optional<MonotonicTime> query_time;     // Of the first query to the replicas.
     std::set<NodeId> avoided_nodes;
     Throttle push_throttle;
     // A read that started after the mirror showed this version of the channel.
     std::uint64_t validated_version = 0;
     std::uint64_t validation_barrier = 0;
     int correction_count = 0;
+    LifecycleChange lifecycle_change;
   };
   struct Reply {
     int status = 0;
@@ -50,8 +53,11 @@ class AdminService {
   std::optional<Reply> advance_operation(Operation& operation);
   std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
+  // Sets operation.target once the replicas' answers show that `stored` cannot continue.
+  std::optional<Reply> plan_recovery(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
+  std::optional<Reply> advance_lifecycle_change(const Operation& operation);
   std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);
 

@@ -10,13 +10,23 @@ namespace vmesh::control {
 namespace {
 
 constexpr std::uint32_t kSnapshotFormatVersion = 1;
+constexpr Revision kNoChangesNeeded = std::numeric_limits<Revision>::max();
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kRegistrationInterval = 200ms;
 constexpr Duration kResponseTimeout = 500ms;
 constexpr Duration kProbeInterval = 5s;
+// After this many silent controllers, all are probed at once: a walk through many lost ones would
+// outlast node_timeout.
+constexpr std::size_t kSearchFailoverCount = 2;
 constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
+
+pb::Message create_probe() {
+  pb::Message probe;
+  probe.mutable_control()->set_probe(true);
+  return probe;
+}
 
 }  // namespace
 
@@ -42,6 +52,8 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
     lookup_.handle_response(control.lookup_response());
   } else if (control.has_push()) {
     apply_entries(control.push());
+  } else if (control.has_replica_query()) {
+    context_.send(source, create_report_message(kNoChangesNeeded));
   }
 }
 
@@ -52,12 +64,11 @@ void Agent::handle_tick() {
     controllers_.select_next();
     // Once every controller has failed, reports continue at the normal interval.
     if (++failover_count_ < controllers_.get_count()) request_report();
+    if (failover_count_ == kSearchFailoverCount) controllers_.send_to_all(create_probe());
   }
   if (now >= next_report_time_) send_report();
   if (failover_count_ == 0 && probe_throttle_.try_acquire(now, kProbeInterval)) {
-    pb::Message probe;
-    probe.mutable_control()->set_probe(true);
-    controllers_.send_to_preferred(probe);
+    controllers_.send_to_preferred(create_probe());
   }
   lookup_.handle_tick();
   if (now >= next_save_time_) save_snapshot_if_changed();
@@ -69,16 +80,20 @@ bool Agent::is_registered() const {
   return context_.get_directory().find_node(context_.get_node_id()) != nullptr;
 }
 
-void Agent::send_report() {
+pb::Message Agent::create_report_message(Revision revision) const {
   pb::Message message;
   pb::ReportRequest* request = message.mutable_control()->mutable_report_request();
   *request->mutable_node() = context_.get_settings().self;
   *request->mutable_report() = create_report_();
+  request->set_revision(revision);
+  return message;
+}
+
+void Agent::send_report() {
   // While an earlier report is unanswered its page may still arrive. A second copy would only add
   // to the load of a slow node, so this report claims to need nothing.
   const bool awaits_response = failover_time_.has_value() || failover_count_ != 0;
-  request->set_revision(awaits_response ? std::numeric_limits<Revision>::max() : revision_);
-  controllers_.send(message);
+  controllers_.send(create_report_message(awaits_response ? kNoChangesNeeded : revision_));
 
   const MonotonicTime now = context_.get_time();
   const bool is_registering = !is_registered() && failover_count_ == 0;
@@ -91,7 +106,10 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
   const bool advances = response.from_revision() <= revision_ && response.to_revision() > revision_;
   if (advances) revision_ = response.to_revision();
 
-  if (!response.degraded()) controllers_.select_if_preferred(source);
+  if (!response.degraded()) {
+    if (failover_count_ >= kSearchFailoverCount) controllers_.select(source);
+    controllers_.select_if_preferred(source);
+  }
   if (!controllers_.is_selected(source)) return;
   failover_time_.reset();
   if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.

@@ -37,6 +37,7 @@ class Agent : public ChannelResolver {
   [[nodiscard]] std::uint64_t sum_versions() const;
   void apply_entries(const pb::DirectoryEntries& entries);
   void send_report();
+  [[nodiscard]] pb::Message create_report_message(Revision revision) const;
   void handle_report_response(const NodeId& source, const pb::ReportResponse& response);
 
   Context& context_;

@@ -1,6 +1,9 @@
 #include "control/cluster_state.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "core/channel.h"
 
 namespace vmesh::control {
 namespace {
@@ -10,6 +13,10 @@ std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
   std::set<NodeId> node_ids(membership.replicas().begin(), membership.replicas().end());
   node_ids.insert(membership.next_replicas().begin(), membership.next_replicas().end());
   node_ids.insert(membership.retiring_replicas().begin(), membership.retiring_replicas().end());
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    const auto& holders = archive.membership().retiring_replicas();
+    node_ids.insert(holders.begin(), holders.end());
+  }
   for (const pb::RenditionConfig& rendition : config.renditions()) {
     node_ids.insert(rendition.candidates().begin(), rendition.candidates().end());
   }
@@ -31,7 +38,9 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
   if (monitor_.is_up(info.id())) {
     health = info.suppressed() ? NodeHealth::kSuppressed : NodeHealth::kHealthy;
   }
-  model_.set_node(info, health, monitor_.get_node_state(info.id()).summary.disk_unavailable());
+  const bool is_leaving = info.lifecycle() >= pb::LIFECYCLE_REMOVING;  // It gets no replica.
+  model_.set_node(info, health,
+                  is_leaving || monitor_.get_node_state(info.id()).summary.disk_unavailable());
 }
 
 void ClusterState::apply_store_changes() {
@@ -81,6 +90,39 @@ void ClusterState::write_channel(const pb::ChannelRecord& record, RepairStep ste
             .name = step.name, .log_id = {config.id()}, .channel = name, .detail = step.detail});
         push_channel(config, destinations);
       });
+}
+
+void ClusterState::write_node(pb::NodeRecord record, RepairStep step) {
+  Event event{.severity = step.name == "node_down" ? Severity::kWarning : Severity::kInfo,
+              .name = step.name,
+              .detail = std::move(step.detail)};
+  mirror_.write_node(std::move(record), [this, event = std::move(event)] { context_.emit(event); });
+}
+
+bool ClusterState::has_role(const NodeId& node_id) const {
+  const LoadModel::Node* node = model_.find_node(node_id);
+  if (node != nullptr && node->replica_count + node->standby_count + node->primary_load > 0) {
+    return true;
+  }
+  // The model omits the nodes that only keep segments.
+  return std::ranges::any_of(mirror_.get_channels(), [&](const auto& entry) {
+    const pb::ChannelConfig& config = entry.second.record.config();
+    return contains_node(config.membership().retiring_replicas(), node_id) ||
+           (monitor_.is_up(node_id) &&
+            std::ranges::any_of(config.archives(), [&](const pb::ArchivedGeneration& archive) {
+              return contains_node(archive.membership().retiring_replicas(), node_id);
+            }));
+  });
+}
+
+bool ClusterState::is_cabinet_removed(const std::string& cabinet) const {
+  bool has_node = false;
+  for (const auto& [node_id, node] : mirror_.get_nodes()) {
+    if (node.record.info().cabinet() != cabinet) continue;
+    if (node.record.info().lifecycle() != pb::LIFECYCLE_REMOVED) return false;
+    has_node = true;
+  }
+  return has_node;
 }
 
 void ClusterState::write_tombstone(const pb::ChannelConfig& config, RepairStep step) {

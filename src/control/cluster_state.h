@@ -40,6 +40,11 @@ class ClusterState {
   // Requires can_write_channel. Once the write commits, logs `step` and pushes the configuration to
   // the nodes that have or had a role.
   void write_channel(const pb::ChannelRecord& record, RepairStep step);
+  // Requires can_write_node. Logs `step` once the write commits.
+  void write_node(pb::NodeRecord record, RepairStep step);
+  [[nodiscard]] bool has_role(const NodeId& node_id) const;
+  // True if the cabinet had nodes, and all of them are removed.
+  [[nodiscard]] bool is_cabinet_removed(const std::string& cabinet) const;
   void write_tombstone(const pb::ChannelConfig& config, RepairStep step);
   // Returns `config` and the addresses of the nodes that have a role in it.
   [[nodiscard]] pb::DirectoryEntries create_entries(const pb::ChannelConfig& config) const;

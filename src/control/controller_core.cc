@@ -1,5 +1,6 @@
 #include "control/controller_core.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/admin_service.h"
@@ -7,6 +8,7 @@
 #include "control/node_service.h"
 #include "control/placement.h"
 #include "control/repair_service.h"
+#include "core/channel.h"
 #include "core/overloaded.h"
 
 namespace vmesh::control {
@@ -47,6 +49,7 @@ class ControllerCore::Services {
   }
 
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
+  [[nodiscard]] const NodeId& get_id() const { return context_.get_id(); }
 
  private:
   void handle_tick() {
@@ -126,6 +129,39 @@ bool ControllerCore::is_ready() const {
   const ClusterState& state = services_->get_state();
   return state.get_mirror().is_fresh() &&
          state.get_monitor().get_up_cabinet_count() >= kReplicaCount;
+}
+
+HealthCounts ControllerCore::count_health() const {
+  const ClusterState& state = services_->get_state();
+  const FleetMonitor& monitor = state.get_monitor();
+  HealthCounts counts;
+  for (const auto& [node_id, node] : state.get_mirror().get_nodes()) {
+    if (node.record.info().lifecycle() != pb::LIFECYCLE_ACTIVE) continue;
+    ++(monitor.is_up(node_id) ? counts.up_node_count : counts.down_node_count);
+  }
+  for (const auto& [controller_id, entry] : state.get_mirror().get_controllers()) {
+    if (monitor.is_controller_up(controller_id)) ++counts.up_controller_count;
+  }
+  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    if (config.deleted() || !config.initialized() ||
+        monitor.get_channel_owner(config.id()) != services_->get_id()) {
+      continue;
+    }
+    const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
+      return state.get_reports().get_replica(config.id(), node_id);
+    };
+    ++counts.channel_count;
+    if (!std::ranges::all_of(config.membership().replicas(), &pb::ReplicaReport::backfilled,
+                             get_report)) {
+      ++counts.under_replicated_count;
+    }
+    if (!has_quorum(config.membership(),
+                    [&](const NodeId& id) { return get_report(id).active(); })) {
+      ++counts.no_quorum_count;
+    }
+  }
+  return counts;
 }
 
 bool ControllerCore::can_declare_failures() const {

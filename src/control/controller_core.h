@@ -20,6 +20,10 @@ struct ControllerSettings {
   Duration node_timeout = 4s;
   // A replica is replaced once its node has been marked down, or without a disk, for this long.
   Duration replica_timeout = 20s;
+  // The survivors of a recovered channel keep their segments for this long.
+  Duration archive_retention = 660s;
+  // A node takes part in rebalancing once it has been stable for this long.
+  Duration rebalance_delay = 600s;
 };
 
 // A request to the admin API. Answered by one AdminResponse within 20 s.
@@ -32,13 +36,25 @@ struct ControlRequest {
     kRotateKey,
     kGetCluster,
     kListPrimaries,
+    kSetLifecycle,
   };
 
   RequestId request_id = 0;  // Not 0.
   Kind kind = Kind::kGetCluster;
-  std::string channel;     // kDeleteChannel, kRecoverChannel and kRotateKey.
+  std::string channel;  // kDeleteChannel, kRecoverChannel and kRotateKey.
+  // kSetLifecycle: JSON {"nodes", "lifecycle"}.
   std::string body;        // kCreateChannel: JSON {"channel", "ladder", "divergent"}.
   std::string stream_key;  // kCreateChannel and kRotateKey: a new random key.
+};
+
+// Each channel counts at its owner only, so that sums over the controllers are the fleet's.
+struct HealthCounts {
+  int up_node_count = 0;
+  int down_node_count = 0;  // Excludes the nodes that an operator took out of service.
+  int up_controller_count = 0;
+  int channel_count = 0;
+  int under_replicated_count = 0;  // Fewer than three replicas hold every retained segment.
+  int no_quorum_count = 0;
 };
 
 using ControllerInput =
@@ -65,6 +81,7 @@ class ControllerCore {
   [[nodiscard]] bool is_ready() const;
   // True if this controller has heard most of the fleet for long enough to declare failures.
   [[nodiscard]] bool can_declare_failures() const;
+  [[nodiscard]] HealthCounts count_health() const;
 
  private:
   class Services;

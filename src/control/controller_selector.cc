@@ -51,6 +51,15 @@ void ControllerSelector::select_if_preferred(const NodeId& controller_id) {
   }
 }
 
+void ControllerSelector::select(const NodeId& controller_id) {
+  const auto entry = std::ranges::find(ranking_, controller_id);
+  if (entry != ranking_.end()) selected_index_ = static_cast<std::size_t>(entry - ranking_.begin());
+}
+
+void ControllerSelector::send_to_all(const pb::Message& message) {
+  for (const NodeId& controller_id : ranking_) context_.send(controller_id, message);
+}
+
 void ControllerSelector::send(const pb::Message& message, std::size_t offset) {
   if (ranking_.empty()) return;
   context_.send(ranking_[(selected_index_ + offset) % ranking_.size()], message);

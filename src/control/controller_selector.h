@@ -22,11 +22,14 @@ class ControllerSelector {
   void select_next();
   // Selects `controller_id` if it ranks above the selected controller.
   void select_if_preferred(const NodeId& controller_id);
+  // Does nothing for an unknown controller.
+  void select(const NodeId& controller_id);
 
   // Sends to the controller `offset` ranks after the selected one, if any controller is known.
   void send(const pb::Message& message, std::size_t offset = 0);
   // Sends to every controller that ranks above the selected one.
   void send_to_preferred(const pb::Message& message);
+  void send_to_all(const pb::Message& message);
 
  private:
   void add_to_ranking(const NodeId& controller_id);

@@ -63,7 +63,10 @@ void ControllerServer::run() {
 void ControllerServer::add_routes() {
   node::add_process_routes(
       admin_server_, process_, config_.process,
-      [this] { return core_.is_ready() && etcd_members_.has_members(); },
+      [this]() -> std::optional<Error> {
+        if (core_.is_ready() && etcd_members_.has_members()) return std::nullopt;
+        return Error("not_ready", "etcd does not answer, or fewer than three cabinets are up");
+      },
       [this](const net::EmulatedFaults& faults) {
         transport_.set_faults(faults);
         etcd_.set_faults(faults);
@@ -75,6 +78,7 @@ void ControllerServer::add_routes() {
   add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
+  add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
 }
 
 void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
@@ -104,6 +108,20 @@ void ControllerServer::add_metrics() {
   metrics.add_gauge("vmesh_controller_repair_enabled",
                     "1 if this controller hears enough of the fleet to declare failures.",
                     [this] { return core_.can_declare_failures() ? 1 : 0; });
+  const auto add_count = [&](const char* name, const char* help, int HealthCounts::*field) {
+    metrics.add_gauge(name, help, [this, field] { return core_.count_health().*field; });
+  };
+  add_count("vmesh_nodes_up", "Active nodes that report.", &HealthCounts::up_node_count);
+  add_count("vmesh_nodes_down", "Active nodes that do not report.", &HealthCounts::down_node_count);
+  add_count("vmesh_controllers_up", "Controllers that this one hears, and itself.",
+            &HealthCounts::up_controller_count);
+  add_count("vmesh_channels", "Channels that this controller owns.", &HealthCounts::channel_count);
+  add_count("vmesh_under_replicated_channels", "Owned channels without three complete replicas.",
+            &HealthCounts::under_replicated_count);
+  add_count("vmesh_channels_without_quorum", "Owned channels without two active replicas.",
+            &HealthCounts::no_quorum_count);
+  metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
+                    [this] { return etcd_members_.count_healthy_voters(); });
 }
 
 void ControllerServer::handle_input(ControllerInput input) {

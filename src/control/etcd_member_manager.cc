@@ -198,6 +198,11 @@ void EtcdMemberManager::run_guarded(const std::function<void()>& action) {
   }
 }
 
+std::ptrdiff_t EtcdMemberManager::count_healthy_voters() const {
+  return std::ranges::count_if(
+      members_, [](const EtcdMember& member) { return member.is_healthy && !member.is_learner; });
+}
+
 Json EtcdMemberManager::format_members() const {
   Json members = Json::array();
   for (const EtcdMember& member : members_) {

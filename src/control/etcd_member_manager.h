@@ -26,6 +26,7 @@ class EtcdMemberManager {
 
   // True once a poll has succeeded.
   [[nodiscard]] bool has_members() const { return !members_.empty(); }
+  [[nodiscard]] std::ptrdiff_t count_healthy_voters() const;
   // Returns the "etcd" array of GET /v1/cluster, as of the last poll.
   [[nodiscard]] nlohmann::json format_members() const;
 

@@ -55,6 +55,7 @@ void NodeService::register_node(const pb::NodeInfo& node) {
   pb::NodeInfo info = node;
   if (const auto* stored = mirror.find_node(node.id())) {
     info.set_suppressed(stored->record.info().suppressed());
+    info.set_lifecycle(stored->record.info().lifecycle());
     info.set_version(stored->revision);
     if (info.SerializeAsString() == stored->record.info().SerializeAsString() ||
         context_.get_time() - stored->update_time < kMinRegistrationInterval) {

@@ -19,7 +19,6 @@ constexpr double kReusePenalty = 0.75;
 constexpr Duration kPenaltyHalfLife = 20s;
 
 constexpr Duration kJointPhaseTimeout = 40s;
-constexpr int kMaxRetiringReplicaCount = 3;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 
@@ -53,9 +52,9 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
   if (report.active() && report.reconciled_membership_number() == membership.number()) {
     *membership.mutable_replicas() = membership.next_replicas();
     membership.clear_next_replicas();
-    NodeIds& retiring = *membership.mutable_retiring_replicas();
-    remove_node(retiring, new_member);
-    if (retiring.size() >= kMaxRetiringReplicaCount) retiring.erase(retiring.begin());
+    // Any former member may hold the only copy of a segment, so none is dropped before a backfill
+    // ends. A node appears at most once, which bounds the list.
+    remove_node(*membership.mutable_retiring_replicas(), new_member);
     membership.add_retiring_replicas(old_member);
     remove_node(*record.mutable_backfilling_replicas(), old_member);
     record.add_backfilling_replicas(new_member);
@@ -72,15 +71,16 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
 }
 
 std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const LoadModel& model,
-                                            const ChannelReports& reports,
-                                            const NodeId& old_member) {
+                                            const ChannelReports& reports, const NodeId& old_member,
+                                            const NodeId& target = {}) {
   for (const NodeId& node_id : config.membership().replicas()) {
     if (node_id != old_member && (model.get_health(node_id) > NodeHealth::kSuppressed ||
                                   !reports.get_replica(config.id(), node_id).active())) {
       return std::nullopt;
     }
   }
-  const std::optional<NodeId> new_member = choose_replacement_replica(model, config, old_member);
+  const std::optional<NodeId> new_member =
+      target.empty() ? choose_replacement_replica(model, config, old_member) : target;
   if (!new_member) return std::nullopt;
   pb::Membership& membership = *config.mutable_membership();
   for (const NodeId& node_id : membership.replicas()) {
@@ -166,6 +166,7 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
     return RepairStep{name,
                       fmt::format("node={}, flap_penalty={:.2f}", record.info().id(), penalty)};
   };
+  if (record.info().lifecycle() == pb::LIFECYCLE_REMOVED) return std::nullopt;
   if (record.down()) {
     if (observation.report_age >= observation.node_timeout / 2) return std::nullopt;
     record.set_down(false);
@@ -178,12 +179,26 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
     record.mutable_info()->set_suppressed(true);
     return create_step("node_down", std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
   }
-  if (!record.info().suppressed() || penalty >= kReusePenalty ||
-      observation.report_age >= observation.node_timeout / 2) {
+  if (!record.info().suppressed() || record.info().lifecycle() != pb::LIFECYCLE_ACTIVE ||
+      penalty >= kReusePenalty || observation.report_age >= observation.node_timeout / 2) {
     return std::nullopt;
   }
   record.mutable_info()->set_suppressed(false);
   return create_step("node_stable", penalty);
+}
+
+std::optional<RepairStep> move_replica(pb::ChannelConfig& config, const LoadModel& model,
+                                       const ChannelReports& reports, const NodeId& old_member,
+                                       const NodeId& new_member) {
+  const pb::Membership& membership = config.membership();
+  const bool is_complete = std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
+    return reports.get_replica(config.id(), node_id).backfilled();
+  });
+  if (!is_complete || !membership.next_replicas().empty() ||
+      !membership.retiring_replicas().empty()) {
+    return std::nullopt;
+  }
+  return enter_joint_phase(config, model, reports, old_member, new_member);
 }
 
 std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const LoadModel& model,
@@ -197,6 +212,10 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
   for (const NodeId& node_id : membership.replicas()) {
     if (!observation.is_lost(node_id)) continue;
     if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
+  }
+  for (const NodeId& node_id : membership.replicas()) {
+    if (!observation.is_leaving(node_id)) continue;
+    if (auto step = move_replica(config, model, reports, node_id)) return step;
   }
   const auto has_backfilled = [&](const NodeId& node_id) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
@@ -253,8 +272,8 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
   pb::RenditionConfig& rendition =
       *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog));
   const NodeId* holder = find_holder({record.config().id(), log_number}, reports);
-  if (holder == nullptr || rendition.candidates_size() != kCandidateCount ||
-      rendition.candidates(0) != *holder ||
+  if (holder == nullptr || rendition.has_handover() ||
+      rendition.candidates_size() != kCandidateCount || rendition.candidates(0) != *holder ||
       model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {
     return std::nullopt;
   }

@@ -34,7 +34,8 @@ struct NodeObservation {
 struct MembershipObservation {
   // True if the node has been down, or without a disk, for long enough to be replaced.
   std::function<bool(const NodeId&)> is_lost;
-  Duration membership_age{};  // Time since membership.number changed.
+  Duration membership_age{};                      // Time since membership.number changed.
+  std::function<bool(const NodeId&)> is_leaving;  // An operator is removing the node.
 };
 
 // Starts, completes or aborts the joint phase of a replica replacement, or releases the retiring
@@ -43,6 +44,14 @@ struct MembershipObservation {
                                                           const LoadModel& model,
                                                           const ChannelReports& reports,
                                                           const MembershipObservation& observation);
+
+// Starts replacing a replica that works, if all three are active and hold every segment. An empty
+// `new_member` is chosen as for a repair.
+[[nodiscard]] std::optional<RepairStep> move_replica(pb::ChannelConfig& config,
+                                                     const LoadModel& model,
+                                                     const ChannelReports& reports,
+                                                     const NodeId& old_member,
+                                                     const NodeId& new_member = {});
 
 // Moves each rendition's lease holder to the front of its candidates, and replaces standbys that
 // are down or suppressed. Keeps such a standby if no better node exists. Updates `model`.

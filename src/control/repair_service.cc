@@ -16,6 +16,8 @@ constexpr Duration kAbandonmentTimeout = 25s;
 // Controllers start replacing replicas this far apart, so each sees the targets of the others.
 constexpr Duration kRepairStagger = 500ms;
 constexpr std::ptrdiff_t kMaxStaggerCount = 16;
+// By then every controller has stopped placing roles on the node, and its clients have left.
+constexpr Duration kMinRemovalDuration = 4s;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ void RepairService::handle_tick() {
     }
   }
   if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_standbys(cabinets);
+  rebalancer_.handle_tick();
 }
 
 std::set<std::string> RepairService::get_owned_cabinets() const {
@@ -59,18 +62,24 @@ void RepairService::repair_nodes(const std::set<std::string>& cabinets) {
         update_node_health(record, {.report_age = state_.get_monitor().get_report_age(node_id),
                                     .record_age = context_.get_time() - node.update_time,
                                     .node_timeout = context_.get_settings().node_timeout});
-    if (!step) continue;
-    Event event{.severity = record.down() ? Severity::kWarning : Severity::kInfo,
-                .name = step->name,
-                .detail = std::move(step->detail)};
-    mirror.write_node(std::move(record),
-                      [this, event = std::move(event)] { context_.emit(event); });
+    if (!step && is_leaving(node_id) &&
+        context_.get_time() - node.update_time >= kMinRemovalDuration &&
+        !state_.has_role(node_id)) {
+      step = set_lifecycle(record, pb::LIFECYCLE_REMOVED);
+    }
+    if (step) state_.write_node(std::move(record), *std::move(step));
   }
+}
+
+bool RepairService::is_leaving(const NodeId& node_id) const {
+  const auto* node = state_.get_mirror().find_node(node_id);
+  return node != nullptr && node->record.info().lifecycle() == pb::LIFECYCLE_REMOVING;
 }
 
 bool RepairService::is_lost(const NodeId& node_id) const {
   const auto* node = state_.get_mirror().find_node(node_id);
   if (node == nullptr) return false;
+  if (node->record.info().lifecycle() == pb::LIFECYCLE_REMOVED) return true;
   const FleetMonitor& monitor = state_.get_monitor();
   const ControllerSettings& settings = context_.get_settings();
   const std::vector<NodeId>& owners = monitor.get_owners();
@@ -96,12 +105,19 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   pb::ChannelRecord record = entry.record;
   LoadModel& model = state_.get_load_model();
   const ChannelReports& reports = state_.get_reports();
-  std::optional<RepairStep> step =
-      update_membership(record, model, reports,
-                        {.is_lost = [this](const NodeId& node_id) { return is_lost(node_id); },
-                         .membership_age = state_.get_membership_age(config.name())});
+  std::optional<RepairStep> step = update_membership(
+      record, model, reports,
+      {.is_lost = [this](const NodeId& node_id) { return is_lost(node_id); },
+       .membership_age = state_.get_membership_age(config.name()),
+       .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);
   if (!step) step = update_frame_rate(record, reports);
+  if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
+  if (!step && !config.archives().empty() &&
+      state_.get_membership_age(config.name()) >= context_.get_settings().archive_retention) {
+    record.mutable_config()->clear_archives();
+    step = RepairStep{"archives_expired"};
+  }
   if (step) state_.write_channel(record, *std::move(step));
 }
 

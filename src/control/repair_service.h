@@ -5,6 +5,7 @@
 
 #include "control/admin_service.h"
 #include "control/cluster_state.h"
+#include "control/rebalancer.h"
 
 namespace vmesh::control {
 
@@ -20,6 +21,7 @@ class RepairService {
  private:
   [[nodiscard]] std::set<std::string> get_owned_cabinets() const;
   [[nodiscard]] bool is_lost(const NodeId& node_id) const;
+  [[nodiscard]] bool is_leaving(const NodeId& node_id) const;
   void repair_nodes(const std::set<std::string>& cabinets);
   void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
   void rebalance_standbys(const std::set<std::string>& cabinets);
@@ -27,6 +29,7 @@ class RepairService {
   ControllerContext& context_;
   ClusterState& state_;
   AdminService& admin_;
+  Rebalancer rebalancer_{context_, state_};
   Throttle repair_throttle_;
   Throttle rebalance_throttle_;
 };

@@ -48,6 +48,8 @@ Epoch get_initial_epoch(const pb::ChannelConfig& config) {
   return config.generation() * kNumbersPerGeneration;
 }
 
+std::uint64_t get_generation(Sequence sequence) { return sequence / kNumbersPerGeneration; }
+
 std::string format_rendition_name(std::string_view name, std::uint32_t generation) {
   return generation == 0 ? std::string(name) : fmt::format("{}.{}", name, generation + 1);
 }

@@ -30,6 +30,7 @@ inline constexpr std::string_view kSourceRenditionName = "source";
 // and creating a channel neither reuses a segment URL nor lowers an epoch.
 [[nodiscard]] Sequence get_first_sequence(const pb::ChannelConfig& config);
 [[nodiscard]] Epoch get_initial_epoch(const pb::ChannelConfig& config);
+[[nodiscard]] std::uint64_t get_generation(Sequence sequence);
 
 [[nodiscard]] inline LogNumber get_log_count(const pb::ChannelConfig& config) {
   return static_cast<LogNumber>(config.renditions_size()) + 1;

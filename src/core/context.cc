@@ -4,6 +4,16 @@
 
 namespace vmesh {
 
+std::int64_t Context::get_unix_time_ms() const {
+  const auto& [sample_time, unix_time_ms] = wall_clock_sample_;
+  return unix_time_ms == 0 ? 0 : unix_time_ms + (now_ - sample_time) / 1ms;
+}
+
+bool Context::is_draining() const {
+  const pb::NodeInfo* self = directory_.find_node(get_node_id());
+  return is_stopping_ || (self != nullptr && self->lifecycle() != pb::LIFECYCLE_ACTIVE);
+}
+
 pb::Message Context::create_message(LogId log_id) const {
   pb::Message message;
   message.set_channel_id(log_id.channel_id);

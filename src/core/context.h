@@ -10,6 +10,7 @@
 #include "core/directory.h"
 #include "core/effects.h"
 #include "core/settings.h"
+#include "core/statistics.h"
 #include "core/time.h"
 
 namespace vmesh {
@@ -27,6 +28,18 @@ class Context {
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   void set_time(MonotonicTime now) { now_ = now; }
+  // Wall-clock time, extrapolated from the last sample, or 0 without one. Decides nothing.
+  [[nodiscard]] std::int64_t get_unix_time_ms() const;
+  void set_unix_time_ms(std::int64_t unix_time_ms) { wall_clock_sample_ = {now_, unix_time_ms}; }
+
+  // The process exits once it has handed over its work. Final.
+  void begin_stop() { is_stopping_ = true; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  // True if the node is stopping, or an operator has drained or removed it.
+  [[nodiscard]] bool is_draining() const;
+
+  [[nodiscard]] Statistics& get_statistics() { return statistics_; }
+  [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
 
   // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
   void request_tick(MonotonicTime time) { tick_request_ = std::min(tick_request_, time); }
@@ -56,6 +69,9 @@ class Context {
   std::mt19937_64 random_;
   MonotonicTime now_;
   MonotonicTime tick_request_ = MonotonicTime::max();
+  std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
+  bool is_stopping_ = false;
+  Statistics statistics_;
   std::vector<Effect> effects_;
 };
 

@@ -27,6 +27,7 @@ class Directory {
   Directory& operator=(const Directory&) = delete;
 
   // Each returns false, and changes nothing, unless the argument's version is the highest so far.
+  // Each of config.archives becomes a channel of its own, whose name no URL can contain.
   bool update_channel(const pb::ChannelConfig& config);
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
@@ -35,10 +36,14 @@ class Directory {
   [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
   [[nodiscard]] const pb::ChannelConfig* find_channel(std::string_view name) const;
   [[nodiscard]] const pb::NodeInfo* find_node(const NodeId& node_id) const;
+  // Returns the archived generation of `config` that `sequence` belongs to, or null.
+  [[nodiscard]] const pb::ChannelConfig* find_archive(const pb::ChannelConfig& config,
+                                                      Sequence sequence) const;
 
   // By name. Includes the tombstones of deleted channels.
   [[nodiscard]] const ChannelMap& get_channels() const { return channels_; }
   [[nodiscard]] const NodeMap& get_nodes() const { return nodes_; }
+  // Excludes removed nodes.
   [[nodiscard]] const CabinetMap& get_cabinets() const { return cabinets_; }
 
   // Rises with each change of a node.
@@ -54,6 +59,9 @@ class Directory {
   [[nodiscard]] std::vector<NodeId> take_changed_nodes();
 
  private:
+  bool replace_channel(const pb::ChannelConfig& config);
+  void update_archives(const pb::ChannelConfig& config);
+
   ChannelMap channels_;
   // Points into channels_, and excludes deleted channels. Nearly every message needs a lookup.
   std::unordered_map<ChannelId, const pb::ChannelConfig*> channels_by_id_;

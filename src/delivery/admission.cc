@@ -62,6 +62,7 @@ pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
   decay_rates();
   pb::AdmitReply reply;
   reply.set_token(request.token());
+  if (context_.is_draining()) return reply;  // Not demand that shedding could meet.
   reply.set_admitted(has_room(request));
   reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
   // Each withdrawal about halves the mean bitrate.

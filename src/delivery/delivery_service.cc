@@ -52,10 +52,11 @@ DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
 void DeliveryService::handle_request(const ViewerRequest& request) {
   const MonotonicTime now = context_.get_time();
   const pb::ChannelConfig* config = context_.get_directory().find_channel(request.channel);
-  if (config != nullptr && config->initialized()) {
+  if (!is_valid_name(request.channel)) {
+    context_.emit(create_error_response(request, kStatusNotFound, "unknown_channel",
+                                        "the channel does not exist"));
+  } else if (config != nullptr && config->initialized()) {
     dispatch_request(request, *config, now);
-  } else if (!is_valid_name(request.channel)) {
-    handle_resolution(request, Resolution::kUnknown, now);
   } else {
     resolver_.resolve_channel(request.channel, [this, request, now](Resolution resolution) {
       handle_resolution(request, resolution, now);
@@ -131,7 +132,16 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
     join_router_.handle_join(request, config);
     return;
   }
-  const Stream& stream = responder_.handle_request(request, config, arrival_time);
+  if (request.kind == ViewerRequest::Kind::kPlaylist && context_.is_draining() &&
+      join_router_.redirect_viewer(request, config)) {
+    return;
+  }
+  const pb::ChannelConfig* archive =
+      request.kind == ViewerRequest::Kind::kSegment
+          ? context_.get_directory().find_archive(config, request.sequence.value_or(0))
+          : nullptr;
+  const Stream& stream =
+      responder_.handle_request(request, archive != nullptr ? *archive : config, arrival_time);
   if (stream.is_busy()) busy_streams_.insert(stream.get_log_id());
 }
 

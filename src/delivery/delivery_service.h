@@ -36,6 +36,7 @@ class DeliveryService {
   [[nodiscard]] std::uint32_t get_audience(LogId log_id) const {
     return origin_.get_audience(log_id);
   }
+  [[nodiscard]] std::size_t get_withdrawn_count() const { return admission_.get_withdrawn_count(); }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
   }

@@ -1,9 +1,12 @@
 #include "delivery/join_router.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "core/channel.h"
+#include "core/digest.h"
 #include "delivery/admission_token.h"
 #include "delivery/messages.h"
 #include "delivery/node_draw.h"
@@ -27,6 +30,8 @@ constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 constexpr int kRetryAfterSpreadS = 3;
+// A draining node spreads a channel's viewers over this many nodes.
+constexpr std::uint64_t kRedirectTargetCount = 4;
 
 }  // namespace
 
@@ -46,6 +51,35 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
   } else {
     live_edge_waiters_[config.id()].push_back(token);
   }
+}
+
+bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  const Directory& directory = context_.get_directory();
+  const std::uint64_t seed =
+      compute_hash(context_.get_node_id(),
+                   config.id() + (context_.generate_token() >> 1U) % kRedirectTargetCount);
+  const pb::NodeInfo* target = nullptr;
+  std::uint64_t best_weight = 0;
+  // A whole cabinet often stops together.
+  for (const auto& [cabinet, node_ids] : directory.get_cabinets()) {
+    const std::uint64_t weight = compute_hash(cabinet, seed);
+    if (cabinet == context_.get_settings().self.cabinet() || weight < best_weight) continue;
+    const auto offset = static_cast<std::ptrdiff_t>(seed % node_ids.size());
+    const pb::NodeInfo* node = directory.find_node(*std::next(node_ids.begin(), offset));
+    if (node->suppressed()) continue;
+    target = node;
+    best_weight = weight;
+  }
+  // The name goes into a header, so only names that can exist are passed on.
+  std::string name = request.rendition;
+  std::erase(name, '.');
+  if (target == nullptr || !is_valid_name(name)) return false;
+  ViewerResponse response =
+      create_error_response(request, kStatusTemporaryRedirect, "draining", "the node is draining");
+  response.location = format_channel_url(*target, request) + request.rendition + "/playlist.m3u8";
+  if (request.sequence) response.location += fmt::format("?_HLS_msn={}", *request.sequence);
+  context_.emit(std::move(response));
+  return true;
 }
 
 void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply) {
@@ -183,7 +217,7 @@ bool JoinRouter::has_refused(const Candidate& candidate) const {
 const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
                                               const pb::NodeInfo& target) {
   const pb::NodeInfo& self = context_.get_settings().self;
-  if (target.cabinet() != self.cabinet()) return &self;
+  if (target.cabinet() != self.cabinet() && !context_.is_draining()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
   const pb::NodeInfo* node = draw_remote_node(context_, target.cabinet());
   const auto rate = join_rates_.find(config.id());

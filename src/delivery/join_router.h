@@ -24,6 +24,8 @@ class JoinRouter {
 
   // Answers within 1 s. Subscribes to the notices of every rendition.
   void handle_join(const ViewerRequest& request, const pb::ChannelConfig& config);
+  // Redirects a playlist request to another cabinet. Returns false if none has a stable node.
+  [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
   // Continues the joins of `channel_id` that wait for its live edges.
   void handle_live_edge(ChannelId channel_id);

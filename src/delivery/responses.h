@@ -8,6 +8,7 @@
 namespace vmesh::delivery {
 
 inline constexpr int kStatusOk = 200;
+inline constexpr int kStatusTemporaryRedirect = 307;
 inline constexpr int kStatusBadRequest = 400;
 inline constexpr int kStatusNotFound = 404;
 inline constexpr int kStatusGone = 410;

@@ -64,6 +64,7 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
   std::vector<const pb::NodeInfo*> nodes;
   const auto add_node = [&](const pb::NodeInfo* node) {
     if (node != nullptr && !node->suppressed() &&
+        !(node->id() == self.id() && context.is_draining()) &&
         (nodes.empty() || nodes.front()->cabinet() != node->cabinet()) &&
         (contains_id(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
       nodes.push_back(node);

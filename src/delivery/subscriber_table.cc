@@ -35,7 +35,7 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
   pb::DeliveryMessage message = create_notice(subscriber, live_edge);
   pb::Notice& notice = *message.mutable_notice();
   notice.set_is_reply(true);
-  notice.set_connected(connected);
+  notice.set_connected(connected && !context_.is_stopping());
   if (notice.next_log_index() > request.next_log_index()) *notice.mutable_live_edge() = *live_edge;
   send_message(context_, source, log_id_, std::move(message));
 }
@@ -43,7 +43,7 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
 void SubscriberTable::publish_live_edge(const pb::LiveEdge& live_edge) {
   for (auto& [node_id, subscriber] : subscribers_) {
     pb::DeliveryMessage message = create_notice(subscriber, &live_edge);
-    message.mutable_notice()->set_connected(true);
+    message.mutable_notice()->set_connected(!context_.is_stopping());
     *message.mutable_notice()->mutable_live_edge() = live_edge;
     send_message(context_, node_id, log_id_, std::move(message));
   }

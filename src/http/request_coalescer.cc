@@ -6,8 +6,8 @@ namespace {
 using Kind = ViewerRequest::Kind;
 
 Resource get_resource(const ViewerRequest& request) {
-  return {request.kind,     request.channel, request.rendition,
-          request.sequence, request.query,   request.fragmented_mp4};
+  return {request.kind,  request.channel,        request.rendition, request.sequence,
+          request.query, request.fragmented_mp4, request.secure};
 }
 
 // The response to a join or a steering request is a decision for one viewer.
@@ -117,6 +117,8 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
     key_.append(reinterpret_cast<const char*>(&*resource.sequence), sizeof(Sequence));
   }
   if (resource.fragmented_mp4) key_.append(1, 'm');
+  // A redirect keeps the scheme.
+  if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
   if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;
 }

@@ -19,7 +19,8 @@ void IngestService::handle_disconnect(ConnectionId connection_id) {
 }
 
 void IngestService::handle_channel_change(ChannelId channel_id) {
-  if (const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id)) {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  if (config != nullptr && !config->membership().replicas().empty()) {
     for (auto& [connection_id, session] : sessions_) {
       if (session.get_channel_id() == channel_id) session.check_stream_key(*config);
     }
@@ -28,7 +29,9 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
   finalizers_.erase(channel_id);
   for (auto& [connection_id, session] : sessions_) {
     if (session.get_channel_id() != channel_id) continue;
-    session.refuse(Error("unknown_channel", "the channel was deleted"));
+    session.refuse(config == nullptr
+                       ? Error("unknown_channel", "the channel was deleted")
+                       : Error("unavailable", "the channel continues in a new generation"));
     session.finish();
   }
 }

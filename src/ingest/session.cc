@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kKeepaliveInterval = 100ms;
 constexpr Duration kCommitTimeout = 2s;
+constexpr Duration kDrainTimeout = 2500ms;  // Exceeds a segment.
+
+Error create_draining_error() {
+  return Error("unavailable", "this node is draining; connect to another node");
+}
 
 bool is_retryable(std::string_view code) {
   return code == "unavailable" || code == "overloaded" || code == "fenced";
@@ -38,6 +43,7 @@ std::optional<std::string> Session::handle_client_message(IngestMessage message)
   try {
     if (phase_ == Phase::kAwaitingHello && message.type == kHello) {
       hello_ = parse_hello(message.body);
+      if (get_context().is_draining()) throw create_draining_error();
       phase_ = Phase::kStarting;
       return hello_.channel;
     }
@@ -177,6 +183,17 @@ void Session::advance_stream(log::Writer& writer) {
   if (paused_ == writer.has_capacity()) {
     paused_ = !paused_;
     get_context().emit(PauseIngest{connection_id_, paused_});
+  }
+  advance_drain(state);
+}
+
+void Session::advance_drain(const pb::FrameState& state) {
+  if (!get_context().is_draining() || phase_ != Phase::kStreaming) return drain_start_.reset();
+  const MonotonicTime now = get_context().get_time();
+  if (!drain_start_) drain_start_ = {state.next_sequence(), now};
+  // The reconnection then delays only the first frames of a segment, which nobody waits for.
+  if (state.next_sequence() > drain_start_->first || now - drain_start_->second >= kDrainTimeout) {
+    refuse(create_draining_error());
   }
 }
 

@@ -39,6 +39,8 @@ class Session : public FrameLogOwner {
   void advance() override;
   void advance_acquisition(const log::Candidate& candidate);
   void advance_stream(log::Writer& writer);
+  // Disconnects the broadcaster of a draining node once its current segment is committed.
+  void advance_drain(const pb::FrameState& state);
   void send_ready(const pb::FrameState& state);
   void check_writer(const log::Writer& writer);
   void append_frame(std::string body, std::int64_t unix_time_ms);
@@ -56,6 +58,7 @@ class Session : public FrameLogOwner {
   std::uint64_t acknowledged_count_ = 0;
   MonotonicTime send_time_;
   MonotonicTime frame_time_;
+  std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };
 
 }  // namespace vmesh::ingest

@@ -193,6 +193,7 @@ void ChannelReplica::handle_tick() {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
+  delay_tracker_.handle_tick();
   backfill_.handle_tick();
 }
 
@@ -289,6 +290,13 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   status.set_disk_error(environment_.wal.describe_error());
   *status.mutable_incarnations() = environment_.incarnations;
   for (const auto& log : logs_) *status.add_logs() = log->create_status();
+  if (request_token == 0) {
+    for (pb::LogStatus& log : *status.mutable_logs()) {
+      log.mutable_tail()->mutable_epoch_start()->clear_recent_changes();
+    }
+  } else if (is_active()) {
+    status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
+  }
   if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
     // `channel show` needs the windows, which the periodic statuses leave out.
     for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
@@ -333,6 +341,7 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
   report.set_channel_id(config_.id());
   report.set_active(is_active());
+  report.set_intact(intact_);
   report.set_reconciled_membership_number(reconciled_membership_number_);
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
   return report;

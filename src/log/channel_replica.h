@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "log/backfill.h"
+#include "log/delay_tracker.h"
 #include "log/frame_feed.h"
 #include "log/reconciler.h"
 
@@ -43,6 +44,9 @@ class ChannelReplica {
   [[nodiscard]] std::optional<OrphanedFrameLog> find_orphaned_frame_log() const;
   [[nodiscard]] pb::ReplicaReport create_report() const;
   [[nodiscard]] std::size_t get_byte_count() const;
+  [[nodiscard]] std::size_t count_stalled_renditions() const {
+    return is_active() ? delay_tracker_.count_stalled_renditions() : 0;
+  }
 
  private:
   // When a rendition's primary last had nothing to do, and when it last consumed a frame.
@@ -71,6 +75,7 @@ class ChannelReplica {
   ReplicaLogs logs_;
   FrameFeed frame_feed_;
   Backfill backfill_;
+  DelayTracker delay_tracker_{context_, logs_};
   bool intact_ = false;
   std::optional<Reconciler> reconciler_;
   // Set between the end of reconciliation and the sync of its result.

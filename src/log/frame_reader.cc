@@ -76,6 +76,11 @@ void FrameReader::switch_source(const NodeId& replica) {
   send_request(true);
 }
 
+void FrameReader::handle_replica_state(const NodeId& replica, bool stopping) {
+  if (replica == source_) stopping_source_ = stopping ? replica : NodeId();
+  if (!stopping && stopping_source_ == source_) switch_source(replica);
+}
+
 std::optional<pb::Record> FrameReader::pop_record() {
   if (records_.empty()) return std::nullopt;
   pb::Record record = std::move(records_.front());

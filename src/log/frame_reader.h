@@ -17,6 +17,8 @@ class FrameReader {
 
   void handle_reply(pb::ReadReply reply);
   void handle_commit_notice(const NodeId& replica, LogIndex commit_index);
+  // Leaves a source that is stopping for the next active replica that is not.
+  void handle_replica_state(const NodeId& replica, bool stopping);
   void handle_tick();
   void unsubscribe();
 
@@ -31,6 +33,7 @@ class FrameReader {
   Context& context_;
   LogId reader_log_;
   NodeId source_;
+  NodeId stopping_source_;
   LogIndex next_index_;  // The next record to receive.
   LogIndex limit_index_ = 0;
   std::deque<pb::Record> records_;

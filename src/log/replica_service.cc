@@ -146,6 +146,12 @@ std::vector<OrphanedFrameLog> ReplicaService::find_orphaned_frame_logs() const {
   return logs;
 }
 
+std::size_t ReplicaService::count_stalled_renditions() const {
+  std::size_t count = 0;
+  for (const auto& [channel_id, replica] : replicas_) count += replica->count_stalled_renditions();
+  return count;
+}
+
 void ReplicaService::fill_report(pb::NodeReport& report) const {
   for (const auto& [channel_id, replica] : replicas_) {
     *report.add_replicas() = replica->create_report();

@@ -28,6 +28,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] WalQueue& get_wal() { return wal_; }
   [[nodiscard]] bool is_busy() const { return !replicas_.empty(); }
   [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
+  [[nodiscard]] std::size_t count_stalled_renditions() const;
   // Sets replicas, disk_free_bytes and disk_unavailable.
   void fill_report(pb::NodeReport& report) const;
 

@@ -16,8 +16,25 @@ constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
 // this time, and otherwise releases the lease, which they would keep renewing.
 constexpr Duration kSuspensionTimeout = 100ms;
+constexpr int kMaxEpochChangeCount = 8;
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
+
+void add_epoch_change(const Context& context, const Grant& grant, pb::Record& first_record) {
+  pb::EpochStart& start = *first_record.mutable_epoch_start();
+  if (start.recent_changes_size() >= kMaxEpochChangeCount) {
+    start.mutable_recent_changes()->DeleteSubrange(0, 1);
+  }
+  const pb::LogState& state = first_record.state();
+  pb::EpochChange& change = *start.add_recent_changes();
+  change.set_epoch(grant.epoch);
+  change.set_holder(context.get_node_id());
+  change.set_previous_holder(grant.tail.epoch_start().holder());
+  change.set_cause(start.cause());
+  change.set_sequence(state.has_frames() ? state.frames().next_sequence()
+                                         : state.checkpoint().next_sequence());
+  change.set_unix_time_ms(context.get_unix_time_ms());
+}
 
 }  // namespace
 
@@ -39,6 +56,7 @@ Writer::Writer(Context& context, LogId log_id, const Grant& grant, pb::Record fi
       incarnations_(grant.incarnations),
       renewal_time_(grant.request_time) {
   first_record.mutable_epoch_start()->set_holder(context_.get_node_id());
+  add_epoch_change(context_, grant, first_record);
   context_.report({.name = "lease_acquired",
                    .log_id = log_id_,
                    .epoch = epoch_,

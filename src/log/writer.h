@@ -41,6 +41,7 @@ class Writer {
   void release(std::string_view cause, const NodeId& successor = {});
 
   [[nodiscard]] Status get_status() const;
+  [[nodiscard]] bool has_ended() const { return final_status_.has_value(); }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool has_seen_higher_epoch() const { return highest_promise_ > epoch_; }
   // The state after the last appended record.

@@ -1,114 +1,21 @@
 #include "node/channel_status.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
-#include "delivery/variants.h"
-#include "ingest/session.h"
 #include "log/candidate.h"
+#include "node/channel_description.h"
 
 namespace vmesh::node {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Replies = std::map<NodeId, pb::ReplicaStatus>;
 
 constexpr Duration kResendInterval = 100ms;
 constexpr Duration kLastReplicaTimeout = 120ms;
 constexpr Duration kQuorumTimeout = 900ms;
-
-struct LogView {
-  const pb::LogStatus* latest = nullptr;  // The status with the most recent tail.
-  const pb::LiveEdge* live_edge = nullptr;
-  bool lease_live = false;
-};
-
-LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, LogNumber number) {
-  LogView view;
-  for (const auto& [node_id, reply] : replies) {
-    const pb::LogStatus& status = reply.logs(static_cast<int>(number));
-    if (view.latest == nullptr ||
-        log::get_position(status.tail()) > log::get_position(view.latest->tail())) {
-      view.latest = &status;
-    }
-    if (view.live_edge == nullptr || status.live_edge().log_index() > view.live_edge->log_index()) {
-      view.live_edge = &status.live_edge();
-    }
-  }
-  view.lease_live = has_quorum(config.membership(), [&](const NodeId& node_id) {
-    const auto reply = replies.find(node_id);
-    return reply != replies.end() && reply->second.logs(static_cast<int>(number)).lease_live();
-  });
-  return view;
-}
-
-Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view) {
-  const pb::RenditionConfig& rendition = get_rendition(config, number);
-  const pb::LogSummary& tail = view.latest->tail();
-  // Before the first lease, the placed primary is shown.
-  const NodeId& primary = tail.index() == 0 && !rendition.candidates().empty()
-                              ? rendition.candidates(0)
-                              : tail.epoch_start().holder();
-  Json standbys = Json::array();
-  for (const NodeId& candidate : rendition.candidates()) {
-    if (candidate != primary) standbys.push_back(candidate);
-  }
-  const char* state = !view.lease_live           ? "no_primary"
-                      : view.live_edge->paused() ? "paused"
-                                                 : "live";
-  Json description = {
-      {"primary", primary},
-      {"standbys", standbys},
-      {"epoch", tail.epoch()},
-      {"next_sequence", view.live_edge->next_sequence()},
-      {"state", state},
-      {"name", format_rendition_name(rendition.name(), view.live_edge->generation())},
-      {"epoch_cause", tail.epoch_start().cause()}};
-  if (const std::string& error = tail.state().checkpoint().encoder_error(); !error.empty()) {
-    description["last_error"] = error;
-  }
-  if (const auto reason = delivery::find_unlisted_reason(config, number, *view.live_edge)) {
-    description["unlisted_reason"] = *reason;
-  }
-  return description;
-}
-
-Json describe_replica(const pb::ReplicaStatus& status) {
-  std::uint64_t segment_count = 0;
-  for (const pb::LogStatus& log : status.logs()) {
-    for (const pb::SequenceRange& range : log.stored_segments()) {
-      segment_count += range.end() - range.begin();
-    }
-  }
-  const char* state = status.active() ? "active" : status.intact() ? "reconciling" : "empty";
-  Json replica = {{"state", state}, {"segment_count", segment_count}};
-  if (!status.disk_error().empty()) replica["disk_error"] = status.disk_error();
-  return replica;
-}
-
-Json describe_channel(const pb::ChannelConfig& config, const Replies& replies) {
-  const LogView frames = merge_statuses(config, replies, kFrameLog);
-  const pb::LogSummary& tail = frames.latest->tail();
-  const bool on_air = frames.lease_live && tail.state().frames().open() &&
-                      tail.epoch_start().cause() == ingest::kPublishCause;
-  Json channel = {{"channel", config.name()},
-                  {"codec", get_codec_name(config.codec())},
-                  {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},
-                  {"replicas", config.membership().replicas()}};
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    const pb::RenditionConfig& rendition = get_rendition(config, number);
-    channel["renditions"][rendition.name()] =
-        describe_rendition(config, number, merge_statuses(config, replies, number));
-  }
-  for (const NodeId& node_id : get_members(config.membership())) {
-    channel["replica_states"][node_id] = replies.contains(node_id)
-                                             ? describe_replica(replies.at(node_id))
-                                             : Json{{"state", "unreachable"}};
-  }
-  return channel;
-}
 
 }  // namespace
 
@@ -159,12 +66,15 @@ bool ChannelStatusService::advance(std::uint64_t token, Query& query) {
       (age >= kLastReplicaTimeout && has_quorum(config->membership(), has_replied)) ||
       (age >= kQuorumTimeout && has_remote_reply)) {
     context_.emit(
-        AdminResponse{query.request_id, 200, describe_channel(*config, query.replies).dump()});
+        AdminResponse{query.request_id, 200, format_channel_status(*config, query.replies)});
     return true;
   }
   if (age >= kQuorumTimeout) {
-    respond_with_error(query.request_id, 503, "unavailable",
-                       fmt::format("no other replica of channel {} answered", config->name()));
+    respond_with_error(
+        query.request_id, 503, "unavailable",
+        fmt::format("channel {} is stalled, or this node is cut off: no remote node of "
+                    "replicas=[{}] answered",
+                    config->name(), fmt::join(config->membership().replicas(), ",")));
     return true;
   }
   if (query.send_throttle.try_acquire(context_.get_time(), kResendInterval)) {

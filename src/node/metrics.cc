@@ -14,8 +14,31 @@ struct PolledMetric {
   std::string name;
   std::string help;
   prometheus::MetricType type;
-  Metrics::Reader read_value;
+  std::function<prometheus::ClientMetric()> read_sample;
 };
+
+auto create_sample_reader(Metrics::Reader read_value,
+                          std::vector<prometheus::ClientMetric::Label> labels = {}) {
+  return [read_value = std::move(read_value), labels = std::move(labels)] {
+    prometheus::ClientMetric sample;
+    sample.label = labels;
+    sample.counter.value = sample.gauge.value = read_value();
+    return sample;
+  };
+}
+
+prometheus::ClientMetric create_histogram_sample(const DelayHistogram& histogram) {
+  prometheus::ClientMetric sample;
+  sample.histogram.sample_sum = histogram.sum_seconds;
+  for (std::size_t index = 0; index < histogram.counts.size(); ++index) {
+    sample.histogram.sample_count += histogram.counts.at(index);
+    // The serializer adds the bucket without a bound.
+    if (index == kDelayBoundsSeconds.size()) break;
+    sample.histogram.bucket.push_back(
+        {sample.histogram.sample_count, kDelayBoundsSeconds.at(index)});
+  }
+  return sample;
+}
 
 }  // namespace
 
@@ -33,14 +56,30 @@ void Metrics::count_event(std::string_view name) {
   ++entry->second;
 }
 
+void Metrics::declare_event(std::string_view name) { state_->event_counts.emplace(name, 0); }
+
 void Metrics::add_gauge(std::string name, std::string help, Reader read_value) {
-  state_->polled_metrics.push_back(
-      {std::move(name), std::move(help), prometheus::MetricType::Gauge, std::move(read_value)});
+  state_->polled_metrics.push_back({std::move(name), std::move(help), prometheus::MetricType::Gauge,
+                                    create_sample_reader(std::move(read_value))});
 }
 
 void Metrics::add_counter(std::string name, std::string help, Reader read_value) {
+  state_->polled_metrics.push_back({std::move(name), std::move(help),
+                                    prometheus::MetricType::Counter,
+                                    create_sample_reader(std::move(read_value))});
+}
+
+void Metrics::add_labeled_counter(std::string name, std::string help, std::string label,
+                                  std::string value, Reader read_value) {
   state_->polled_metrics.push_back(
-      {std::move(name), std::move(help), prometheus::MetricType::Counter, std::move(read_value)});
+      {std::move(name), std::move(help), prometheus::MetricType::Counter,
+       create_sample_reader(std::move(read_value), {{std::move(label), std::move(value)}})});
+}
+
+void Metrics::add_histogram(std::string name, std::string help, const DelayHistogram& histogram) {
+  state_->polled_metrics.push_back({std::move(name), std::move(help),
+                                    prometheus::MetricType::Histogram,
+                                    [&histogram] { return create_histogram_sample(histogram); }});
 }
 
 std::string Metrics::format_text() const {
@@ -53,9 +92,9 @@ std::string Metrics::format_text() const {
     sample.counter.value = static_cast<double>(count);
   }
   for (const PolledMetric& metric : state_->polled_metrics) {
-    prometheus::ClientMetric sample;
-    sample.counter.value = sample.gauge.value = metric.read_value();
-    families.push_back({metric.name, metric.help, metric.type, {sample}});
+    if (families.back().name != metric.name)
+      families.push_back({metric.name, metric.help, metric.type});
+    families.back().metric.push_back(metric.read_sample());
   }
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "control/agent.h"
+#include "core/channel.h"
 #include "core/overloaded.h"
 #include "delivery/delivery_service.h"
 #include "ingest/ingest_service.h"
 #include "log/replica_service.h"
 #include "node/channel_status.h"
 #include "node/config_exchange.h"
+#include "node/drain_monitor.h"
 #include "transcode/transcode_service.h"
 
 namespace vmesh::node {
@@ -59,19 +61,38 @@ class NodeCore::Services {
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const bool busy = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy() ||
-                      delivery_.is_busy() || channel_status_.is_busy();
+                      delivery_.is_busy() || channel_status_.is_busy() || context_.is_stopping();
     return std::max(context_.get_time(),
                     std::clamp(context_.get_tick_request(), tick_time_ + kMinTickInterval,
                                tick_time_ + (busy ? kBusyTickInterval : kIdleTickInterval)));
   }
 
   [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
+  [[nodiscard]] bool can_exit() const { return drain_.can_exit(); }
+  [[nodiscard]] const Statistics& get_statistics() const { return context_.get_statistics(); }
+  [[nodiscard]] const log::ReplicaService& get_replicas() const { return replicas_; }
+  [[nodiscard]] const delivery::DeliveryService& get_delivery() const { return delivery_; }
+
+  [[nodiscard]] std::optional<Error> find_readiness_error() const {
+    if (!is_ready()) return Error("not_ready", "the process has not joined the cluster");
+    if (context_.is_draining()) return Error("draining", "the node is drained or stopping");
+    for (const auto& [name, config] : context_.get_directory().get_channels()) {
+      if (config.initialized() &&
+          contains_node(config.membership().replicas(), context_.get_node_id()) &&
+          replicas_.find_live_edge({config.id(), kSourceLog}) == nullptr) {
+        return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
+                     config.id());
+      }
+    }
+    return std::nullopt;
+  }
 
   [[nodiscard]] pb::NodeReport create_report() const {
     pb::NodeReport report;
     replicas_.fill_report(report);
     transcoders_.fill_report(report);
     delivery_.fill_report(report);
+    report.set_drained(drain_.is_drained());
     return report;
   }
 
@@ -88,9 +109,17 @@ class NodeCore::Services {
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
-            [&](ViewerRequest& request) { delivery_.handle_request(request); },
+            [&](ViewerRequest& request) {
+              drain_.record_client_activity();
+              delivery_.handle_request(request);
+            },
+            [&](StopRequest&) {
+              drain_.begin_stop();
+              handle_tick();
+            },
             [&](ChannelStatusRequest& request) { channel_status_.handle_request(request); },
             [&](ResourceSample& sample) {
+              context_.set_unix_time_ms(sample.unix_time_ms);
               replicas_.get_wal().set_disk_free_bytes(sample.disk_free_bytes);
               delivery_.handle_resource_sample(sample);
             }},
@@ -127,6 +156,7 @@ class NodeCore::Services {
   }
 
   void handle_channel_message(const NodeId& source, pb::Message message) {
+    drain_.record_client_activity();
     if (message.has_delivery()) return delivery_.handle_message(source, std::move(message));
     switch (message.log().body_case()) {
       case pb::LogMessage::kStatusReply:
@@ -146,6 +176,7 @@ class NodeCore::Services {
   void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
     for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
       lease.set_audience(delivery_.get_audience({lease.channel_id(), lease.log_number()}));
+      lease.set_stopping(context_.is_stopping());
     }
     replicas_.handle_heartbeat(source, std::move(heartbeat));
   }
@@ -171,6 +202,7 @@ class NodeCore::Services {
     ingest_.handle_tick(replicas_.find_orphaned_frame_logs());
     delivery_.handle_tick();
     channel_status_.handle_tick();
+    drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
     // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
     const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
     if (is_periodic) next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
@@ -188,6 +220,7 @@ class NodeCore::Services {
   delivery::DeliveryService delivery_{context_, agent_, replicas_};
   ChannelStatusService channel_status_{context_, agent_};
   ConfigExchange config_exchange_{context_};
+  DrainMonitor drain_{context_};
   MonotonicTime tick_time_ = kDistantPast;
   MonotonicTime next_heartbeat_time_;
 };
@@ -205,6 +238,22 @@ std::vector<Effect> NodeCore::handle(Input input, MonotonicTime now) {
 MonotonicTime NodeCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
 
 bool NodeCore::is_ready() const { return services_->is_ready(); }
+
+std::optional<Error> NodeCore::find_readiness_error() const {
+  return services_->find_readiness_error();
+}
+
+bool NodeCore::can_exit() const { return services_->can_exit(); }
+
+const Statistics& NodeCore::get_statistics() const { return services_->get_statistics(); }
+
+std::size_t NodeCore::count_stalled_renditions() const {
+  return services_->get_replicas().count_stalled_renditions();
+}
+
+std::size_t NodeCore::get_withdrawn_count() const {
+  return services_->get_delivery().get_withdrawn_count();
+}
 
 pb::NodeReport NodeCore::create_report() const { return services_->create_report(); }
 

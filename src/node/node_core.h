@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "core/error.h"
 #include "core/inputs.h"
 #include "core/settings.h"
+#include "core/statistics.h"
 #include "core/time.h"
 
 namespace vmesh::node {
@@ -30,6 +33,14 @@ class NodeCore {
 
   // True once the node is in its own directory, and can therefore serve.
   [[nodiscard]] bool is_ready() const;
+  // Returns why clients should avoid the node, and no node of another cabinet may restart:
+  // "not_ready", "draining" or "reconciling".
+  [[nodiscard]] std::optional<Error> find_readiness_error() const;
+  // True once a StopRequest has been carried out.
+  [[nodiscard]] bool can_exit() const;
+  [[nodiscard]] const Statistics& get_statistics() const;
+  [[nodiscard]] std::size_t count_stalled_renditions() const;
+  [[nodiscard]] std::size_t get_withdrawn_count() const;
   [[nodiscard]] pb::NodeReport create_report() const;
 
  private:

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "core/overloaded.h"
+#include "node/core_metrics.h"
 #include "node/process_routes.h"
 
 namespace vmesh::node {
@@ -30,6 +31,10 @@ std::string format_report(const pb::NodeReport& report) {
   const auto status = google::protobuf::util::MessageToJsonString(report, &json, options);
   if (!status.ok()) throw std::runtime_error(status.ToString());
   return json;
+}
+
+std::int64_t get_unix_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
 }
 
 std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(port); }
@@ -85,6 +90,7 @@ NodeHost::NodeHost(const NodeConfig& config)
 }
 
 void NodeHost::run() {
+  process_.set_termination_handler([this] { handle_input(StopRequest{}); });
   sample_resources();
   process_.run([this] { handle_input(Tick{}); });
 }
@@ -112,7 +118,7 @@ NodeCore NodeHost::create_core(const Settings& settings) {
 
 void NodeHost::add_admin_routes(const ProcessConfig& config) {
   add_process_routes(
-      admin_server_, process_, config, [this] { return core_.is_ready(); },
+      admin_server_, process_, config, [this] { return core_.find_readiness_error(); },
       [this](const net::EmulatedFaults& faults) { set_faults(faults); });
   admin_server_.add_route("GET", "/v1/node",
                           [this](const net::AdminRequest&, const net::AdminResponder& respond) {
@@ -134,14 +140,7 @@ void NodeHost::add_admin_routes(const ProcessConfig& config) {
 void NodeHost::add_metrics() {
   process_.add_transport_metrics(transport_);
   Metrics& metrics = process_.get_metrics();
-  metrics.add_gauge("vmesh_ready", "1 once the node is in its own directory.",
-                    [this] { return core_.is_ready() ? 1 : 0; });
-  metrics.add_gauge("vmesh_replicas", "Channels of which the node is a replica.",
-                    [this] { return core_.create_report().replicas_size(); });
-  metrics.add_gauge("vmesh_primaries", "Renditions whose lease the node holds.",
-                    [this] { return core_.create_report().primaries_size(); });
-  metrics.add_gauge("vmesh_cpu_overloaded", "1 while the encoders exceed the node's cores.",
-                    [this] { return core_.create_report().cpu_overloaded() ? 1 : 0; });
+  add_core_metrics(metrics, core_);
   metrics.add_gauge("vmesh_disk_used_bytes", "Size of the files in the data directory.",
                     [this] { return disk_.get_used_bytes(); });
   metrics.add_gauge("vmesh_disk_free_bytes", "Free space within storage_limit_mib.",
@@ -181,7 +180,8 @@ void NodeHost::sample_resources() {
                               .viewer_bytes_total = viewers.bytes_total,
                               .peer_bytes_total = transport_.get_statistics().sent_bytes,
                               .viewer_connection_count = viewers.connection_count,
-                              .viewer_queue_delay = viewers.queue_delay});
+                              .viewer_queue_delay = viewers.queue_delay,
+                              .unix_time_ms = get_unix_time_ms()});
   sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
                                                            : kIdleSampleInterval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
@@ -196,7 +196,7 @@ void NodeHost::post_input(Input input) {
 
 void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
-    message->unix_time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    message->unix_time_ms = get_unix_time_ms();
   }
   for (Effect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
     execute_effect(std::move(effect));
@@ -204,6 +204,7 @@ void NodeHost::handle_input(Input input) {
   wal_.submit_commands(std::exchange(wal_commands_, {}));
   charge_peer_traffic();
   process_.schedule_tick(core_.get_next_tick_time());
+  if (core_.can_exit()) process_.stop();
 }
 
 void NodeHost::charge_peer_traffic() {

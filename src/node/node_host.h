@@ -26,7 +26,7 @@ class NodeHost {
   // Recovers the data directory, then binds every port. Throws Error.
   explicit NodeHost(const NodeConfig& config);
 
-  // Makes the caller the core thread, until SIGINT or SIGTERM.
+  // Makes the caller the core thread, until SIGINT, or until the drain after SIGTERM ends.
   void run();
 
  private:

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "core/error.h"
 #include "net/peer_transport.h"
@@ -73,17 +74,23 @@ Process::Process(const ProcessConfig& config)
       tick_timer_(io_context_) {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
-  signals_.async_wait([this](const boost::system::error_code& error, int signal_number) {
-    if (error) return;
-    report_event({.name = "process_stopping", .detail = fmt::format("signal={}", signal_number)});
-    stop();
-  });
+  wait_for_signal();
   metrics_.add_counter("process_cpu_seconds_total", "User and system CPU time.", get_cpu_seconds);
   metrics_.add_counter("vmesh_log_dropped_lines_total", "Log lines lost to a stalled output.",
                        [this] { return event_log_.get_dropped_line_count(); });
   report_event({.name = "process_started",
                 .detail = fmt::format("pid={}, host={}, descriptor_limit={}", ::getpid(),
                                       config.bind_host, raise_descriptor_limit())});
+}
+
+void Process::wait_for_signal() {
+  signals_.async_wait([this](const boost::system::error_code& error, int signal_number) {
+    if (error) return;
+    report_event({.name = "process_stopping", .detail = fmt::format("signal={}", signal_number)});
+    if (signal_number != SIGTERM || !termination_handler_) return stop();
+    wait_for_signal();
+    std::exchange(termination_handler_, nullptr)();
+  });
 }
 
 void Process::report_event(const Event& event) {

@@ -44,9 +44,14 @@ class Process {
   // wait in the kernel. Logs an exception from a handler, and rethrows it.
   void run(const std::function<void()>& on_tick);
   void stop();  // Thread-safe.
+  // The first SIGTERM then calls `handler`, which must lead to stop(). Other signals still stop.
+  void set_termination_handler(std::function<void()> handler) {
+    termination_handler_ = std::move(handler);
+  }
 
  private:
   void run_ready_handlers();
+  void wait_for_signal();
 
   std::optional<storage::File> pid_file_;
   storage::File data_directory_lock_;
@@ -55,6 +60,7 @@ class Process {
   boost::asio::io_context io_context_{1};
   RevocationStore revocations_;
   boost::asio::signal_set signals_;
+  std::function<void()> termination_handler_;
   boost::asio::steady_timer tick_timer_;
   std::optional<MonotonicTime> tick_time_;
   bool tick_due_ = false;

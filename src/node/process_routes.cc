@@ -28,7 +28,7 @@ void add_revocation_routes(net::AdminServer& server, RevocationStore& store) {
 }  // namespace
 
 void add_process_routes(net::AdminServer& server, Process& process, const ProcessConfig& config,
-                        std::function<bool()> is_ready,
+                        std::function<std::optional<Error>()> find_readiness_error,
                         std::function<void(const net::EmulatedFaults&)> set_faults) {
   using net::AdminRequest;
   using net::AdminResponder;
@@ -40,10 +40,11 @@ void add_process_routes(net::AdminServer& server, Process& process, const Proces
       [](const AdminRequest&, const AdminResponder& respond) { respond({.body = kSuccessBody}); });
   server.add_public_route(
       "GET", "/readyz",
-      [is_ready = std::move(is_ready)](const AdminRequest&, const AdminResponder& respond) {
-        respond(is_ready() ? net::AdminReply{.body = kSuccessBody}
-                           : net::create_error_reply(503, "not_ready",
-                                                     "the process has not joined the cluster"));
+      [find_error = std::move(find_readiness_error)](const AdminRequest&,
+                                                     const AdminResponder& respond) {
+        const std::optional<Error> error = find_error();
+        respond(error ? net::create_error_reply(503, error->get_code(), error->get_message())
+                      : net::AdminReply{.body = kSuccessBody});
       });
   server.add_public_route("GET", "/metrics",
                           [&process](const AdminRequest&, const AdminResponder& respond) {

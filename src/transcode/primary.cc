@@ -109,7 +109,9 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
     frame_commit_time_ = context_.get_time();
     if (!reader_) frame_source_ = source;
   }
-  if (reader_) reader_->handle_commit_notice(source, lease.frame_commit_index());
+  if (!reader_) return;
+  if (lease.renewed()) reader_->handle_replica_state(source, lease.stopping());
+  reader_->handle_commit_notice(source, lease.frame_commit_index());
 }
 
 void Primary::handle_tick() {
@@ -119,6 +121,10 @@ void Primary::handle_tick() {
   if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
   if (encoded_.paused() &&
       context_.get_time() - progress_time_ > context_.get_settings().progress_timeout) {
+    context_.report({.name = "lease_lost",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .detail = "no_progress"});
     return writer_.release("no_progress");
   }
   if (chunk_start_time_ &&
@@ -135,9 +141,19 @@ void Primary::handle_tick() {
   submit_jobs();
 }
 
+void Primary::set_holding(bool holding) {
+  if (std::exchange(holding_, holding) && !holding) submit_jobs();
+}
+
+bool Primary::is_between_segments() const {
+  return (!is_running() || (jobs_.empty() && submitted_.segment_frame_count() == 0)) &&
+         writer_.is_all_committed();
+}
+
 void Primary::submit_jobs() {
   while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
          writer_.get_status() == log::Writer::Status::kLeading) {
+    if (holding_ && submitted_.segment_frame_count() == 0) return;
     std::optional<pb::Record> record = reader_->pop_record();
     if (!record) {
       // Replicas trim the source rendition's frames only after a successor has consumed them.

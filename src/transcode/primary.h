@@ -30,6 +30,10 @@ class Primary {
   void resume();
   // Stops the encoder and the reader. Call before destruction.
   void stop();
+  // While set, the primary starts no further segment.
+  void set_holding(bool holding);
+  // True if no segment is in progress, and all output is committed.
+  [[nodiscard]] bool is_between_segments() const;
 
   [[nodiscard]] log::Writer& get_writer() { return writer_; }
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
@@ -89,6 +93,7 @@ class Primary {
   bool has_video_ = true;
   bool media_session_ended_ = false;
   bool failed_ = false;
+  bool holding_ = false;
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;

@@ -1,5 +1,8 @@
 #include "transcode/transcoder.h"
 
+#include <limits>
+#include <utility>
+
 #include "core/channel.h"
 
 namespace vmesh::transcode {
@@ -8,6 +11,12 @@ namespace {
 constexpr Duration kOfferLifetime = 3s;
 constexpr Duration kConnectionInterval = 5s;
 constexpr Duration kReacquireTimeout = 200ms;
+// Exceeds a segment. A primary whose input stalls within one then moves at a chunk boundary.
+constexpr Duration kKeyframeTimeout = 2500ms;
+// Exceeds the time in which the replicas wake every other candidate.
+constexpr Duration kLastResortDelay = 400ms;
+// The standbys have just failed to take the lease, so it does not return to them at once.
+constexpr Duration kLastResortTenure = 10s;
 
 }  // namespace
 
@@ -18,17 +27,21 @@ Transcoder::Transcoder(Context& context, LogId log_id) : context_(context), log_
 void Transcoder::handle_message(const NodeId& source, pb::Message message, double spare_cores) {
   const pb::LogMessage& body = message.log();
   if (body.has_standby_status()) {
-    offers_[source] = {body.standby_status().spare_cores(), context_.get_time()};
+    offers_[source] = {body.standby_status().spare_cores(), body.standby_status().draining(),
+                       context_.get_time()};
   } else if (primary_) {
     primary_->handle_message(source, std::move(message));
+    if (move_start_time_) advance_move();
   } else if (body.has_standby_checkpoint()) {
     handle_checkpoint(source, body.standby_checkpoint(), spare_cores);
-  } else if (body.has_lease_reply()) {
+  } else if (body.has_lease_reply() && !declines_vacancy()) {
     if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
       candidate_.reset();
       primary_ = std::make_unique<Primary>(context_, log_id_, *grant);
       acquisition_time_ = context_.get_time();
       acquisition_cause_ = grant->cause;
+      is_last_resort_ = context_.is_draining();
+      context_.get_statistics().count_takeover(grant->cause);
     }
   }
 }
@@ -44,6 +57,7 @@ void Transcoder::handle_checkpoint(const NodeId& primary, const pb::Checkpoint& 
   }
   pb::Message reply = context_.create_message(log_id_);
   reply.mutable_log()->mutable_standby_status()->set_spare_cores(spare_cores);
+  reply.mutable_log()->mutable_standby_status()->set_draining(context_.is_draining());
   context_.send(primary, std::move(reply));
 }
 
@@ -66,11 +80,57 @@ void Transcoder::handle_tick() {
     // If the higher epoch belongs to a failed candidate, this node still has a quorum's lease.
     become_standby();
     candidate_->probe_until(context_.get_time() + kReacquireTimeout);
+  } else {
+    advance_move();
+  }
+}
+
+bool Transcoder::declines_vacancy() {
+  if (!context_.is_draining() || candidate_->is_requesting()) return false;
+  const MonotonicTime now = context_.get_time();
+  if (now - std::exchange(vacancy_notice_time_, now) > kLastResortDelay) vacancy_start_time_ = now;
+  return context_.is_stopping() || now - vacancy_start_time_ < kLastResortDelay;
+}
+
+std::optional<Transcoder::PlannedMove> Transcoder::plan_move() const {
+  const double cores = primary_->get_required_cores();
+  if (context_.is_draining()) {
+    std::optional<NodeId> successor = find_standby_with_capacity(cores);
+    if (!successor) successor = find_standby_with_capacity(std::numeric_limits<double>::lowest());
+    const bool must_stay =
+        !successor ||
+        (is_last_resort_ && context_.get_time() - acquisition_time_ < kLastResortTenure);
+    if (must_stay && !context_.is_stopping()) return std::nullopt;
+    return PlannedMove{"drain", successor.value_or(NodeId())};
+  }
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  const pb::Handover& handover = get_rendition(config, log_id_.number).handover();
+  if (handover.epoch() != primary_->get_writer().get_epoch() ||
+      !has_offered(handover.successor(), cores)) {
+    return std::nullopt;
+  }
+  return PlannedMove{"rebalance", handover.successor()};
+}
+
+void Transcoder::advance_move() {
+  const std::optional<PlannedMove> move = plan_move();
+  primary_->set_holding(move.has_value());
+  if (!move) return move_start_time_.reset();
+  if (!move_start_time_) move_start_time_ = context_.get_time();
+  if (primary_->is_between_segments() ||
+      context_.get_time() - *move_start_time_ >= kKeyframeTimeout) {
+    release(move->cause, move->successor);
   }
 }
 
 void Transcoder::release(std::string_view cause, const NodeId& successor) {
   if (!primary_) return candidate_->withdraw();
+  if (const log::Writer& writer = primary_->get_writer(); !writer.has_ended()) {
+    context_.report({.name = "lease_lost",
+                     .log_id = log_id_,
+                     .epoch = writer.get_epoch(),
+                     .detail = std::string(cause)});
+  }
   primary_->get_writer().release(cause, successor);
   become_standby();
 }
@@ -79,17 +139,20 @@ void Transcoder::become_standby() {
   primary_->stop();
   primary_.reset();
   offers_.clear();
+  move_start_time_.reset();
   candidate_.emplace(context_, log_id_);
+}
+
+bool Transcoder::has_offered(const NodeId& standby, double cores) const {
+  const auto offer = offers_.find(standby);
+  return offer != offers_.end() && !offer->second.draining && offer->second.spare_cores >= cores &&
+         context_.get_time() - offer->second.time < kOfferLifetime;
 }
 
 std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores) const {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   for (const NodeId& standby : get_rendition(config, log_id_.number).candidates()) {
-    const auto offer = offers_.find(standby);
-    if (offer != offers_.end() && offer->second.spare_cores >= cores &&
-        context_.get_time() - offer->second.time < kOfferLifetime) {
-      return standby;
-    }
+    if (has_offered(standby, cores)) return standby;
   }
   return std::nullopt;
 }

@@ -32,9 +32,21 @@ class Transcoder {
  private:
   struct StandbyOffer {
     double spare_cores = 0;
+    bool draining = false;
     MonotonicTime time;
   };
 
+  struct PlannedMove {
+    std::string_view cause;
+    NodeId successor;  // Empty: the standbys in rank order.
+  };
+
+  [[nodiscard]] bool has_offered(const NodeId& standby, double cores) const;
+  [[nodiscard]] std::optional<PlannedMove> plan_move() const;
+  // Releases the lease at the next keyframe, if a move is planned.
+  void advance_move();
+  // A draining node takes a lease only if no other candidate does.
+  [[nodiscard]] bool declines_vacancy();
   void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
                          double spare_cores);
   void become_standby();
@@ -48,6 +60,10 @@ class Transcoder {
   pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
   std::map<NodeId, StandbyOffer> offers_;
   Throttle connection_throttle_;
+  std::optional<MonotonicTime> move_start_time_;
+  MonotonicTime vacancy_start_time_ = kDistantPast;
+  MonotonicTime vacancy_notice_time_ = kDistantPast;
+  bool is_last_resort_ = false;  // The lease was acquired while draining.
 };
 
 }  // namespace vmesh::transcode

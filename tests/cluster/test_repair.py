@@ -1,6 +1,7 @@
 """Permanent losses, grey failures, and the loss of the control plane."""
 
 import contextlib
+import shutil
 
 from support.viewer import fetch_definitive
 from support.waiting import wait_until
@@ -53,3 +54,38 @@ def test_primary_with_a_hung_encoder_is_deposed(cluster, stream):
         assert cluster.get_role_holder(stream.channel, "primary") != primary
     broadcaster.finish()
     stream.verify()
+
+
+def test_recover_needs_a_lost_quorum_and_keeps_the_survivors_segments(cluster, stream):
+    name = stream.channel.name
+    broadcaster = stream.start_broadcaster()
+    stream.wait_for_progress(segment_count=2)
+    broadcaster.finish()
+    stream.verify()
+    stream.stop()
+    assert "channel_has_quorum" in cluster.run_command(
+        "channel", "recover", name, expected_status=1
+    )
+    survivor, *lost = cluster.get_replicas(stream.channel)
+    segment_count = sum(len(record.segments) for record in stream.records.values())
+    wait_until(lambda: len(cluster.read_segment_files(survivor)) == segment_count, "every file")
+    with cluster.inject_fault("kill", lost[:1]), cluster.inject_fault("kill", lost[1:]):
+        for node in lost:
+            shutil.rmtree(node["data_directory"])
+
+    def has_two_empty_replicas():
+        state = cluster.run_json_command("channel", "show", name)
+        return [problem["code"] for problem in state["problems"]].count("replica_empty") == 2
+
+    wait_until(has_two_empty_replicas, "two empty replicas")
+    assert "no_quorum" in cluster.run_command("channel", "show", name)
+    cluster.run_command("channel", "recover", name)
+    cluster.stop()
+    cluster.start()  # Empties the caches.
+    for node in cluster.nodes:
+        for record in stream.records.values():
+            for sequence, expected in record.segments.items():
+                response = fetch_definitive(node, f"{record.path}/{sequence}.seg")
+                assert (response.status, response.body) == (200, expected.body)
+    state = cluster.run_json_command("channel", "show", name)
+    assert state["renditions"]["720p"]["next_sequence"] == 1_000_000_000

@@ -23,6 +23,13 @@ class AdminServiceTest : public testing::Test {
   void set_activation(bool activates) {
     for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).activates = activates;
   }
+  void erase_two_replicas() {
+    const pb::ChannelConfig config = cluster.get_stored_config("final");
+    for (const int index : {0, 1}) {
+      cluster.get_node(config.membership().replicas(index)).lost_channels.insert(config.id());
+    }
+    cluster.run_for(4s);
+  }
 
   TestCluster cluster{6, 2, 3};
 };
@@ -105,6 +112,7 @@ TEST_F(AdminServiceTest, GivesKeyToExactlyOneOfConcurrentCreations) {
 TEST_F(AdminServiceTest, CompletesRequestsWhenWriteResultsAreLost) {
   cluster.set_write_results_lost(true);
   EXPECT_EQ(cluster.create_channel("final").status, 200);
+  erase_two_replicas();
   EXPECT_EQ(send_request(Kind::kRecoverChannel).body["generation"], 1);
   EXPECT_EQ(send_request(Kind::kDeleteChannel).status, 200);
 }
@@ -141,9 +149,11 @@ TEST_F(AdminServiceTest, DeletesUnfinishedCreationOfDeadController) {
 TEST_F(AdminServiceTest, FinishesRecoveryOfDeadControllerWithSameKey) {
   ASSERT_EQ(cluster.create_channel("final").status, 200);
   const pb::ChannelConfig lost = cluster.get_stored_config("final");
+  erase_two_replicas();
   set_activation(false);
   cluster.start_request("c1-controller", {.kind = Kind::kRecoverChannel, .channel = "final"});
-  cluster.run_for(200ms);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_stored_config("final").generation() == 1; }, 5s));
   cluster.set_paused("c1-controller", true);
   set_activation(true);
   EXPECT_EQ(cluster.wait_for_reply(cluster.start_creation("final", "c2-controller")).status, 409);
@@ -172,6 +182,7 @@ TEST_F(AdminServiceTest, AnswersRotationOnceEveryNodeHasTheNewKey) {
 
 TEST_F(AdminServiceTest, ConcurrentRotationNeitherPreventsDeletionNorIsUndoneByRecovery) {
   ASSERT_EQ(cluster.create_channel("final").status, 200);
+  erase_two_replicas();
   for (const Kind kind : {Kind::kRecoverChannel, Kind::kDeleteChannel}) {
     const std::string key = kind == Kind::kRecoverChannel ? "second" : "third";
     const RequestId rotation_id = cluster.start_request(
@@ -182,6 +193,46 @@ TEST_F(AdminServiceTest, ConcurrentRotationNeitherPreventsDeletionNorIsUndoneByR
     EXPECT_EQ(config.deleted(), kind == Kind::kDeleteChannel);
     EXPECT_EQ(config.stream_key_hash(), config.deleted() ? "" : hash_stream_key(key));
   }
+}
+
+TEST_F(AdminServiceTest, RefusesRecoveryWhileChannelCanContinue) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "channel_has_quorum");
+  set_activation(false);  // As after a restart of all three.
+  cluster.run_for(4s);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "channel_has_quorum");
+  set_activation(true);
+  cluster.set_isolated(config.membership().replicas(0), true);
+  cluster.run_for(10s);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "channel_has_quorum");
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+}
+
+TEST_F(AdminServiceTest, RefusesRecoveryAtControllerThatIsCutOff) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.set_isolated("c2-controller", true);
+  cluster.run_for(10s);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "unavailable");
+  EXPECT_EQ(cluster.get_stored_config("final").generation(), 0);
+}
+
+TEST_F(AdminServiceTest, KeepsSurvivorAssignedForArchiveRetentionAfterRecovery) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig lost = cluster.get_stored_config("final");
+  for (const int index : {0, 1}) cluster.set_isolated(lost.membership().replicas(index), true);
+  cluster.run_for(10s);
+  ASSERT_EQ(send_request(Kind::kRecoverChannel).status, 200);
+  const NodeId& survivor = lost.membership().replicas(2);
+  cluster.run_for(600s);
+  cluster.start_node(survivor);
+  const Directory& directory = cluster.get_node(survivor).context->get_directory();
+  const pb::ChannelConfig* archive = directory.find_archive(*directory.find_channel("final"), 5);
+  ASSERT_NE(archive, nullptr);
+  EXPECT_EQ(archive->id(), lost.id());
+  EXPECT_THAT(archive->membership().retiring_replicas(), testing::Contains(survivor));
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return directory.find_channel(lost.id()) == nullptr; }, 90s));
 }
 
 TEST_F(AdminServiceTest, RefusesCreationButDescribesClusterWhileStoreIsDown) {

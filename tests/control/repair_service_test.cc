@@ -100,6 +100,16 @@ TEST_F(RepairServiceTest, ReplacesReplicaWhoseDiskStaysUnavailable) {
   EXPECT_FALSE(is_member(get_membership(), old_member));
 }
 
+TEST_F(RepairServiceTest, KeepsEveryFormerMemberUntilBackfillEnds) {
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).backfills = false;
+  for (std::uint64_t count = 1; count <= 5; ++count) {
+    cluster.set_isolated(get_membership().replicas(0), true);
+    ASSERT_TRUE(wait_for_membership(1 + 2 * count, 40s));
+  }
+  EXPECT_THAT(get_membership().retiring_replicas(), testing::SizeIs(5));
+  EXPECT_EQ(get_membership().retiring_replicas(0), old_member);
+}
+
 TEST_F(RepairServiceTest, PromotesStandbyAndNeverFailsBack) {
   const pb::RenditionConfig before = cluster.get_stored_config("final").renditions(1);
   const std::string lost_cabinet = get_cabinet(before.candidates(0));
@@ -186,6 +196,22 @@ TEST(FailureDetectionTest, DeclaresNoNodeDownAfterShortPausesOfControllers) {
     }
     EXPECT_EQ(cluster.get_event_count("node_down"), 0) << "controller_count=" << controller_count;
   }
+}
+
+TEST(ControllerLossTest, RepairsUntilThreeOfSixteenCabinetsRemain) {
+  constexpr int kCabinetCount = 16;
+  TestCluster cluster(kCabinetCount, 1, kCabinetCount);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  for (int lost_count = 1; lost_count <= kCabinetCount - 3; ++lost_count) {
+    cluster.set_cabinet_isolated("c" + std::to_string(lost_count), true);
+    cluster.set_paused("c" + std::to_string(lost_count) + "-controller", true);
+    cluster.run_for(40s);
+    EXPECT_EQ(cluster.get_event_count("node_down"), lost_count);
+    for (const NodeId& node_id : get_members(cluster.get_stored_config("final").membership())) {
+      EXPECT_GT(std::stoi(node_id.substr(1)), lost_count);
+    }
+  }
+  EXPECT_EQ(cluster.wait_for_reply(cluster.start_creation("new", "c16-controller")).status, 200);
 }
 
 TEST(RepairSpreadTest, GivesEachRepairItsOwnTargetWhenNodesSuffice) {

@@ -163,7 +163,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
     if (is_member(config.membership(), node_id)) {
       pb::ReplicaReport* replica = report.add_replicas();
       replica->set_channel_id(config.id());
-      replica->set_active(node.activates);
+      replica->set_intact(!node.lost_channels.contains(config.id()));
+      replica->set_active(node.activates && replica->intact());
       replica->set_reconciled_membership_number(config.membership().number());
       replica->set_backfilled(node.backfills);
     }
@@ -176,6 +177,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       if ((lease.holder.empty() || !is_reachable(lease.holder)) && successor != candidates.end()) {
         lease = {*successor, lease.epoch + 1};
       }
+      const pb::Handover& handover = get_rendition(config, number).handover();
+      if (handover.epoch() == lease.epoch) lease = {handover.successor(), lease.epoch + 1};
       if (lease.holder != node_id) continue;
       pb::PrimaryReport* primary = report.add_primaries();
       primary->set_channel_id(config.id());

@@ -26,6 +26,7 @@ class TestCluster {
     std::string snapshot;
     int save_count = 0;
     bool activates = true;
+    std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
     bool disk_unavailable = false;
   };

@@ -76,7 +76,7 @@ TEST_F(ProcessTest, AdminRoutesReportStateAndRefuseFaultsByDefault) {
       {.host = test::kLoopbackHost,
        .credentials = test::get_test_authority().issue_credentials(security::Role::kNode, "a")});
   add_process_routes(
-      server, process, config, [] { return false; },
+      server, process, config, [] { return Error("not_ready", "no controller answered"); },
       [](const net::EmulatedFaults&) { ADD_FAILURE() << "faults were set"; });
   process.report_event({.severity = Severity::kDebug, .name = "unlogged"});
   test::TcpClient client(server.get_port());

@@ -67,7 +67,8 @@ Totals run_seeds(const Arguments& arguments) {
   Totals totals;
   const auto run_job = [&] {
     for (std::uint64_t seed = next_seed++; seed <= range.second; seed = next_seed++) {
-      const std::string command = format_replay_command(seed, arguments.options.topology);
+      const std::string command = format_replay_command(seed, arguments.options.topology) +
+                                  (arguments.options.runs_maintenance ? " --maintenance" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
       const std::scoped_lock lock(mutex);
@@ -95,6 +96,8 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--trace", arguments.trace_level,
                  "1: faults and events; 2: also client traffic; 3: also peer messages")
       ->check(CLI::Range(0, 3));
+  app.add_flag("--maintenance", arguments.options.runs_maintenance,
+               "Restart, drain and remove nodes, instead of the seed's profile");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")
       ->check(CLI::Range(5, 250));

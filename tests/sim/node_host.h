@@ -60,6 +60,14 @@ class NodeHost : public Process {
   // Returns the report of a stopped node as an empty one.
   [[nodiscard]] pb::NodeReport create_report() const;
   [[nodiscard]] bool is_ready() const { return core_ && core_->is_ready(); }
+  [[nodiscard]] bool passes_readiness_probe() const {
+    return core_ && !core_->find_readiness_error();
+  }
+  // As SIGTERM. The caller stops the process once can_exit.
+  void request_stop() {
+    deliver([this] { handle_input(StopRequest{}); });
+  }
+  [[nodiscard]] bool can_exit() const { return !core_ || core_->can_exit(); }
   [[nodiscard]] Disk& get_disk() { return disk_; }
   [[nodiscard]] EncoderFaults& get_encoder_faults() { return encoder_faults_; }
 

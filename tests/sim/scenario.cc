@@ -34,7 +34,8 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 
 std::string_view get_profile_name(Profile profile) {
   constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
-                                 "permanent_loss", "double_disk_loss", "chaos"};
+                                 "permanent_loss", "double_disk_loss", "chaos",
+                                 "maintenance"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 

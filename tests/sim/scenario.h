@@ -19,6 +19,7 @@ enum class Profile : std::uint8_t {
   kPermanentLoss,
   kDoubleDiskLoss,
   kChaos,
+  kMaintenance,  // Only on request: no seed draws it.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);

@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "sim/fault_injector.h"
+#include "sim/maintenance.h"
 
 namespace vmesh::sim {
 namespace {
@@ -49,6 +50,9 @@ class Simulation {
         return run_double_disk_loss();
       case Profile::kChaos:
         run_chaos();
+        break;
+      case Profile::kMaintenance:
+        run_maintenance();
         break;
     }
     workload_.finish_sessions();
@@ -161,6 +165,18 @@ class Simulation {
     environment_.run_for(12s);
     require(count_acknowledged_frames() == frame_count, "P7",
             "channel={} acknowledged frames after two replicas lost their disks", config.name());
+  }
+
+  void run_maintenance() {
+    maintenance_.run_without_faults();
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    check_no_shedding();
+    workload_.set_limits({});
+    maintenance_.run_with_faults(faults_);
+    environment_.run_for(8s);
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    wait_for_live_edge("recovery", kHealTimeout);
+    workload_.set_limits(LivenessLimits());
   }
 
   void run_chaos() {
@@ -279,13 +295,17 @@ class Simulation {
   Cluster cluster_;
   Workload workload_;
   FaultInjector faults_;
+  Maintenance maintenance_{cluster_, workload_};
 };
 
 }  // namespace
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const Scenario scenario = draw_scenario(environment.get_plan_random(), options.topology);
+  const Scenario scenario =
+      options.runs_maintenance
+          ? draw_maintenance_scenario(environment.get_plan_random(), options.topology)
+          : draw_scenario(environment.get_plan_random(), options.topology);
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);
   RunResult result{.profile = scenario.profile};

@@ -13,6 +13,7 @@ namespace vmesh::sim {
 struct RunOptions {
   Topology topology;  // The seed selects each field that is 0.
   TraceLevel trace_level = TraceLevel::kOff;
+  bool runs_maintenance = false;  // Replaces the profile that the seed selects.
 };
 
 struct RunResult {

@@ -42,6 +42,15 @@ TEST_P(FixedSeedTest, KeepsEveryPromiseUnderFaults) {
 INSTANTIATE_TEST_SUITE_P(FirstSeed, FixedSeedTest,
                          testing::Range<std::uint64_t>(1, kFixedSeedCount, kSeedsPerTest));
 
+class MaintenanceSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MaintenanceSeedTest, KeepsEveryPromiseThroughRestartsDrainsAndRemovals) {
+  const RunResult result = run_simulation(GetParam(), {.runs_maintenance = true});
+  EXPECT_EQ(result.violated_promise, "") << format_failure(GetParam(), result);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, MaintenanceSeedTest, testing::Range<std::uint64_t>(1, 9));
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryPromiseUnderFaults) { expect_no_violation(GetParam()); }

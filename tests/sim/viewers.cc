@@ -53,7 +53,14 @@ void ViewerClient::send_repeated_request(NodeHost& node, const ViewerRequest& re
 
 void ViewerClient::send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
                                 bool changes_node, const std::shared_ptr<Acceptor>& accept) {
-  send_request(node, request, [&node, accept](const ViewerResponse& response) {
+  send_request(node, request, [=, this, &node](const ViewerResponse& response) {
+    for (NodeHost* target : cluster_.get_nodes()) {
+      if (*accept && response.location.starts_with("http://" + target->get_info().host() + ":")) {
+        return send_request(*target, request, [target, accept](const ViewerResponse& redirected) {
+          if (*accept && (*accept)(*target, redirected)) *accept = nullptr;
+        });
+      }
+    }
     if (*accept && (*accept)(node, response)) *accept = nullptr;
   });
   cluster_.get_environment().schedule(timeout, [=, this, &node] {

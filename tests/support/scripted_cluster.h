@@ -52,6 +52,8 @@ struct ScriptedNode {
   std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
   std::map<EncoderId, std::string> encoder_states;
   std::vector<Event> events;
+  AdminResponse admin_response;                                    // The last one.
+  ViewerResponse viewer_response;                                  // The last one.
   std::map<ConnectionId, std::vector<SendIngest>> ingest_replies;  // Without keepalives.
   std::set<ConnectionId> closed_connections;
   int encoded_frame_count = 0;
@@ -263,6 +265,8 @@ class ScriptedCluster {
                      node.ingest_replies[send.connection_id].push_back(std::move(send));
                    },
                    [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
+                   [&](AdminResponse& response) { node.admin_response = std::move(response); },
+                   [&](ViewerResponse& response) { node.viewer_response = std::move(response); },
                    [&](Event& event) { node.events.push_back(std::move(event)); }, [](auto&) {}},
         effect);
   }

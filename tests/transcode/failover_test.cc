@@ -141,6 +141,88 @@ TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {
   EXPECT_EQ(get_cause(), "no_progress");
 }
 
+TEST_F(TranscodeTest, StoppingPrimaryHandsOverAtKeyframeAndThenMayExit) {
+  start_stream();
+  deliver_input("x", StopRequest{});
+  send_frames(9);
+  EXPECT_EQ(get_holder(kHighLog), "x");
+  EXPECT_FALSE(nodes["x"].core->can_exit());
+  send_frames(1);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+  EXPECT_EQ(get_cause(), "drain");
+  EXPECT_EQ(nodes["y"].encoded_frame_count, 0);
+  expect_complete_first_segment();
+  send_frames(16);
+  EXPECT_TRUE(nodes["x"].core->can_exit());
+}
+
+TEST_F(TranscodeTest, StoppingPrimaryWithoutQuorumMayExitWithin5Seconds) {
+  start_stream();
+  isolated_nodes = {"x"};
+  deliver_input("x", StopRequest{});
+  advance_time(5s);
+  EXPECT_TRUE(nodes["x"].core->can_exit());
+}
+
+TEST_F(TranscodeTest, DrainedStandbyTakesOverOnlyAsLastCandidate) {
+  start_stream();
+  pb::Message message;
+  pb::NodeInfo& info = *message.mutable_control()->mutable_push()->add_nodes();
+  info.set_id("y");
+  info.set_lifecycle(pb::LIFECYCLE_DRAINED);
+  deliver_input("y", PeerMessage{"controller", message});
+  for (const char* expected_holder : {"x", "z", "y"}) {
+    EXPECT_EQ(get_holder(kHighLog), expected_holder);
+    nodes[expected_holder].core.reset();
+    send_frames(15);
+  }
+}
+
+TEST_F(TranscodeTest, HandoverAppliesToOneEpochOnly) {
+  start_stream();
+  pb::Handover& handover = *config.mutable_renditions(1)->mutable_handover();
+  handover.set_epoch(1);
+  handover.set_successor("z");
+  publish_config();
+  send_frames(10);
+  EXPECT_EQ(get_holder(kHighLog), "z");
+  EXPECT_EQ(get_cause(), "rebalance");
+  EXPECT_EQ(get_holder(kLowLog), "x");
+  isolated_nodes = {"z"};
+  send_frames(10);
+  isolated_nodes.clear();
+  send_frames(60);
+  EXPECT_EQ(get_holder(kHighLog), "x");
+}
+
+TEST_F(TranscodeTest, StoppingIngestNodeDisconnectsBroadcasterAfterItsSegment) {
+  start_stream();
+  deliver_input("d", StopRequest{});
+  send_frames(9);
+  EXPECT_EQ(describe_last_reply(), "ACK 19");
+  send_frames(1);
+  EXPECT_TRUE(describe_last_reply().ends_with(R"("retryable":true})"));
+  send_hello("d", create_hello(1, 2));
+  EXPECT_TRUE(describe_last_reply().ends_with(R"("retryable":true})"));
+  send_hello("a", create_hello(1, 3));
+  EXPECT_EQ(describe_last_reply(), "READY 20");
+}
+
+TEST_F(TranscodeTest, StatisticsCountTakeoverAndTheDelayThatItCauses) {
+  start_stream();
+  send_frames(8);
+  nodes["x"].core.reset();
+  send_frames(10);
+  EXPECT_EQ(nodes["y"].core->get_statistics().takeover_counts[1], 3);  // lease_expired.
+  const DelayHistogram& delays = nodes["a"].core->get_statistics().segment_delay;
+  EXPECT_EQ(delays.counts[0], 1);  // The source rendition.
+  EXPECT_NEAR(delays.sum_seconds, 3 * 0.6, 0.3);
+  EXPECT_EQ(nodes["a"].core->count_stalled_renditions(), 0);
+  isolated_nodes = {"y", "z"};
+  send_frames(70);
+  EXPECT_EQ(nodes["a"].core->count_stalled_renditions(), 3);
+}
+
 TEST_F(TranscodeTest, OverloadPausesTopRenditionFirst) {
   start_stream(2.5, 0.1);
   EXPECT_TRUE(get_live_edge(kHighLog).paused());

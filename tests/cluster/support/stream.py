@@ -24,6 +24,15 @@ class Stream:
         self.broadcasters.append(Broadcaster(self.channel, nodes or self.nodes, **options).start())
         return self.broadcasters[-1]
 
+    def forget_node(self, node_id):
+        """Stop the viewer that uses only this node, and exclude the node from verify()."""
+        self.nodes = [node for node in self.nodes if node["id"] != node_id]
+        for viewer in list(self.viewers):
+            if [node["id"] for node in viewer.nodes] == [node_id]:
+                viewer.stop_event.set()
+                viewer.join()
+                self.viewers.remove(viewer)
+
     def stop(self):
         for task in self.broadcasters + self.viewers:
             task.stop_event.set()

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/cluster_state.h"
+
+namespace vmesh::control {
+
+// Moves primaries and replicas of this controller's channels from loaded nodes to idle ones, one at
+// a time. Only load decides: a role never returns to a node because it was there before.
+class Rebalancer {
+ public:
+  Rebalancer(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
+
+  // Requires FleetMonitor::can_declare_failures.
+  void handle_tick();
+
+ private:
+  using Node = LoadModel::Node;
+
+  // The nodes that have been healthy for rebalance_delay, and receive no role at the moment.
+  struct Fleet {
+    std::vector<const Node*> nodes;  // Starts at a random one, so controllers choose differently.
+    double mean_utilization = 0;
+    double mean_replica_count = 0;
+  };
+
+  [[nodiscard]] Fleet list_stable_nodes();
+  [[nodiscard]] bool is_stable(const NodeId& node_id) const;
+  [[nodiscard]] std::optional<RepairStep> plan_primary_move(pb::ChannelRecord& record,
+                                                            const Fleet& fleet);
+  [[nodiscard]] std::optional<RepairStep> plan_replica_move(pb::ChannelConfig& config,
+                                                            const Fleet& fleet);
+
+  ControllerContext& context_;
+  ClusterState& state_;
+  Throttle move_throttle_;
+};
+
+// Removes the handovers that have happened, or that their primary has ignored for too long.
+[[nodiscard]] std::optional<RepairStep> clear_handovers(pb::ChannelRecord& record,
+                                                        const ChannelReports& reports,
+                                                        Duration record_age);
+
+}  // namespace vmesh::control

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/test_cluster.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+using Json = nlohmann::json;
+
+class LifecycleTest : public testing::Test {
+ protected:
+  TestCluster::Reply set_lifecycle(const std::vector<NodeId>& node_ids, const char* lifecycle) {
+    return cluster.wait_for_reply(cluster.start_request(
+        "c1-controller", {.kind = ControlRequest::Kind::kSetLifecycle,
+                          .body = Json{{"nodes", node_ids}, {"lifecycle", lifecycle}}.dump()}));
+  }
+  void create_channels(int count) {
+    for (; channel_count < count; ++channel_count) {
+      ASSERT_EQ(cluster.create_channel(std::to_string(channel_count)).status, 200);
+    }
+  }
+  // Returns the replicas of `node_id`, and its transcoding primaries.
+  std::pair<int, int> count_roles(const NodeId& node_id) {
+    std::pair<int, int> counts;
+    for (int index = 0; index < channel_count; ++index) {
+      const pb::ChannelConfig config = cluster.get_stored_config(std::to_string(index));
+      counts.first += is_member(config.membership(), node_id) ? 1 : 0;
+      for (const pb::RenditionConfig& rendition : config.renditions()) {
+        counts.second +=
+            rendition.cpu_us_per_frame() > 0 && rendition.candidates(0) == node_id ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+  int count_moves() {
+    return cluster.get_event_count("primary_rebalanced") +
+           cluster.get_event_count("replica_replaced");
+  }
+
+  TestCluster cluster{5, 1, 2};
+  int channel_count = 0;
+};
+
+TEST_F(LifecycleTest, RefusesBadRequestsAndChangesThatLeaveTooFewCabinets) {
+  EXPECT_EQ(set_lifecycle({"c1-n1"}, "removed").status, 400);
+  EXPECT_EQ(set_lifecycle({"c1-n1", "c9-n9"}, "drained").body["code"], "unknown_node");
+  EXPECT_EQ(set_lifecycle({"c1-n1", "c2-n1", "c3-n1"}, "removing").status, 409);
+  EXPECT_EQ(cluster.get_event_count("node_lifecycle_changed"), 0);
+  EXPECT_EQ(set_lifecycle({"c1-n1", "c2-n1", "c3-n1"}, "drained").status, 200);
+  EXPECT_EQ(set_lifecycle({"c4-n1"}, "drained").body["code"], "insufficient_cabinets");
+}
+
+TEST_F(LifecycleTest, DrainSurvivesRestartKeepsReplicasAndCanBeUndone) {
+  create_channels(5);
+  const int replica_count = count_roles("c2-n1").first;
+  ASSERT_EQ(set_lifecycle({"c2-n1"}, "drained").status, 200);
+  cluster.get_node("c2-n1").snapshot.clear();
+  cluster.start_node("c2-n1");
+  cluster.run_for(100s);
+  EXPECT_TRUE(cluster.get_node("c2-n1").context->is_draining());
+  EXPECT_TRUE(cluster.get_stored_node("c2-n1").info().suppressed());
+  EXPECT_EQ(count_roles("c2-n1").first, replica_count);
+  ASSERT_EQ(set_lifecycle({"c2-n1"}, "active").status, 200);
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.get_node("c2-n1").context->is_draining());
+  EXPECT_FALSE(cluster.get_stored_node("c2-n1").info().suppressed());
+}
+
+TEST_F(LifecycleTest, RemovesNodeOnlyAfterItsSegmentsAreCopied) {
+  create_channels(1);
+  const pb::Membership membership = cluster.get_stored_config("0").membership();
+  const NodeId& node_id = membership.replicas(0);
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.get_node(id).backfills = is_member(membership, id);
+  }
+  ASSERT_EQ(set_lifecycle({node_id}, "removing").status, 200);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_stored_config("0").membership().retiring_replicas(),
+              testing::ElementsAre(node_id));
+  cluster.set_isolated(node_id, true);  // Its stand-in primaries move only now.
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVING);
+
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).backfills = true;
+  cluster.set_isolated(node_id, false);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVED);
+  EXPECT_EQ(cluster.get_node(membership.replicas(1)).context->get_directory().get_cabinets().size(),
+            4);
+}
+
+TEST_F(LifecycleTest, FillsReturnedNodeGraduallyAfterRebalanceDelayAndThenStops) {
+  cluster.set_isolated("c5-n1", true);
+  cluster.run_for(10s);
+  create_channels(10);
+  cluster.set_isolated("c5-n1", false);
+  cluster.run_for(595s);
+  EXPECT_EQ(count_roles("c5-n1"), std::pair(0, 0));
+  for (int interval = 0; interval < 40; ++interval) {
+    const int move_count = count_moves();
+    cluster.run_for(5s);
+    EXPECT_LE(count_moves() - move_count, 3);
+  }
+  // An even share is 6 replicas and 6 primaries.
+  EXPECT_GE(count_roles("c5-n1").first, 4);
+  EXPECT_GE(count_roles("c5-n1").second, 2);
+  const Revision revision = cluster.get_store().get_revision();
+  cluster.run_for(200s);
+  EXPECT_EQ(cluster.get_store().get_revision(), revision);
+}
+
+TEST_F(LifecycleTest, MovesNothingToNodeThatKeepsFailing) {
+  cluster.set_isolated("c5-n1", true);
+  cluster.run_for(10s);
+  create_channels(10);
+  for (int outage = 0; outage < 2; ++outage) {
+    cluster.set_isolated("c5-n1", false);
+    cluster.run_for(400s);
+    cluster.set_isolated("c5-n1", true);
+    cluster.run_for(6s);
+  }
+  EXPECT_EQ(count_roles("c5-n1"), std::pair(0, 0));
+}
+
+}  // namespace
+}  // namespace vmesh::control

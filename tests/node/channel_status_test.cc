@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+
+// Renditions "high" and "low" need one core each. Every rendition has candidates x and y.
+class ChannelStatusTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void start_stream(double cores = 4) {
+    for (const char* name : {"high", "low"}) {
+      pb::RenditionConfig& rendition = *config.add_renditions();
+      rendition.set_name(name);
+      rendition.set_cpu_us_per_frame(1'000'000 / kFps);
+    }
+    for (const char* node_id : {"x", "y"}) {
+      nodes[node_id].settings.self.set_cores(node_id[0] == 'x' ? cores : cores - 1);
+      for (auto& rendition : *config.mutable_renditions()) rendition.add_candidates(node_id);
+    }
+    start_cluster();
+    send_hello("d");
+    send_frames(30);
+  }
+
+  Json show_channel() {
+    deliver_input("z", ChannelStatusRequest{1, "live"});
+    send_frames(10);
+    return Json::parse(nodes["z"].admin_response.json);
+  }
+
+  // Returns the state, then the code of each problem.
+  std::vector<std::string> list_diagnosis() {
+    const Json channel = show_channel();
+    std::vector<std::string> items = {channel["state"].get<std::string>()};
+    for (const Json& problem : channel["problems"]) items.push_back(problem["code"]);
+    return items;
+  }
+};
+
+TEST_F(ChannelStatusTest, ReportsNoProblemWhileLiveOrOffAir) {
+  start_stream();
+  EXPECT_THAT(list_diagnosis(), ElementsAre("live"));
+  send_ingest(ingest::kEnd);
+  advance_time(5s);
+  EXPECT_THAT(list_diagnosis(), ElementsAre("off_air"));
+}
+
+TEST_F(ChannelStatusTest, NamesEachReplicaThatQuorumLacks) {
+  start_stream();
+  nodes["a"].core.reset();
+  EXPECT_THAT(list_diagnosis(), ElementsAre("live", "replica_unreachable"));
+  start_node("b");
+  EXPECT_THAT(list_diagnosis(),
+              ElementsAre("stalled", "replica_unreachable", "replica_reconciling", "no_quorum"));
+}
+
+TEST_F(ChannelStatusTest, DistinguishesSilentFromDisconnectedBroadcaster) {
+  start_stream();
+  advance_time(3s);
+  EXPECT_THAT(list_diagnosis(), ElementsAre("stalled", "broadcaster_silent"));
+  nodes["d"].core.reset();
+  advance_time(3s);
+  EXPECT_THAT(list_diagnosis(), ElementsAre("stalled", "broadcaster_gone"));
+}
+
+TEST_F(ChannelStatusTest, ExplainsShedRendition) {
+  start_stream(1.5);
+  EXPECT_THAT(list_diagnosis(), ElementsAre("shed", "cpu_overload"));
+}
+
+TEST_F(ChannelStatusTest, ExplainsRenditionsWithoutCandidates) {
+  start_stream();
+  isolated_nodes = {"x", "y"};
+  send_frames(10);
+  EXPECT_THAT(list_diagnosis(), ElementsAre("stalled", "no_primary", "no_primary", "no_primary"));
+}
+
+TEST_F(ChannelStatusTest, ListsNewestEpochChangeFirstAfterReplicasRestart) {
+  start_stream();
+  deliver_input("y", ResourceSample{.unix_time_ms = 5000});
+  nodes["x"].core.reset();
+  send_frames(10);
+  for (const char* node_id : {"a", "b", "c"}) start_node(node_id);
+  send_frames(3);
+  const Json changes = show_channel()["epoch_changes"];
+  ASSERT_EQ(changes.size(), 7);  // The frame log has one.
+  EXPECT_EQ(changes[0]["cause"], "lease_expired");
+  EXPECT_EQ(changes[0]["previous_holder"], "x");
+  EXPECT_EQ(changes[0]["holder"], "y");
+  EXPECT_EQ(changes[0]["sequence"], 1);
+  EXPECT_NEAR(changes[0]["unix_time_ms"].get<double>(), 5700, 100);
+}
+
+TEST_F(ChannelStatusTest, ReassignedPrimaryLogsLeaseLost) {
+  start_stream();
+  config.mutable_renditions(0)->mutable_candidates()->DeleteSubrange(0, 1);
+  publish_config();
+  ASSERT_EQ(nodes["x"].events.back().name, "lease_lost");
+  EXPECT_EQ(nodes["x"].events.back().detail, "reassigned");
+}
+
+}  // namespace
+}  // namespace vmesh::test
