@@ -33,6 +33,9 @@ This cannot add lease churn: a standby on a flapping link acts only after a seco
 Candidate repair demotes suppressed standbys, and would have undone each such move four times a second. It
 now keeps one while every healthy cabinet is at the bound. The test requires a fixed point.
 
+`cabinet_power_loss.json` then passed: no violation, recovery in 2.68 s, failover delay p99 683 ms, and at most 21% of
+the takeovers in one cabinet. An earlier run of it, at a load average over 1,000, was invalid and had 16 violations.
+
 ## Policies
 
 The same 5,000 primaries on 25 cabinets of 40, with the first standby on the primary's slot of the chosen cabinet.
