@@ -60,6 +60,7 @@ simulator, and the product has no switch. It would pay only where viewers are eq
 | 250 channels, with TLS | Collapse: 218,000 descriptors, 510,000 disconnects in 698 nodes' logs, nearly all of those sampled being handshake timeouts |
 | 100 channels in four waves of 25 | The same, starting in the first wave. So the burst of channel starts was not the cause |
 | 10 channels with 20 viewers, then 25 with 50, on a quieter machine | No violation. The nodes used 4.9 and 10.4 cores: 0.37 per channel, against 0.1 in the 100-node run without TLS |
+| 50 channels with 100 viewers | Stalls again, with the nodes using 30 cores |
 
 Descriptors rose from 51,000 to 87,000 in the first 8 s of that wave. My reading of the code: a request at a random node needs new
 connections; a handshake that outlasts the 150 ms reply timeout makes the stream fall back to the replicas, which needs more;
