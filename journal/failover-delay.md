@@ -73,3 +73,27 @@ maxima above 1 s, in which every stage was slow. Bold marks the column that the 
 
 The round trip is added to messages inside the nodes. It does not apply to TCP or TLS handshakes, slow start, broadcasters or
 viewers. On a real network, a reconnecting broadcaster adds its own round trips, and a new ingest node may have to dial the replicas.
+
+## The total against `baseline`
+
+`docs/performance.md` has the table. It does not show a gain at random phases: p99 695 and 848 ms against 759 and 735, from two
+valid runs each, where three alternating ones were planned. The 848 came from one loss whose acquisition took 149 ms instead
+of 12, while another benchmark filled the same disk; a grant waits for a sync. That sharing was a mistake in the plan.
+
+The first attempt ran the four round trips at once, on about 20 of 32 vCPUs. The hypervisor made the guest wait 304 and 982 CPU
+seconds, encoders starved, and renditions were shed. The worst samples then had 0.9 to 1.4 s of replay, often for segments due
+seconds after the loss. Run one cluster at a time. The runs at 0, 20 and 50 ms still have to be repeated that way.
+
+Whole-GOP commits double the delay (p99 1,501 ms), and save a third of the syncs and no bytes. Chunks stay.
+`link_flap.json` passes with the 660 ms lease: its 450 ms outages move nothing.
+
+## Other measurements made on the way
+
+- **A whole node** had no rebuffering before responses were paced, and 21.7% afterwards. The second run also changed the declared uplink
+  to 25 Gbit/s and BBR to CUBIC, and added peer TLS. The cause is not isolated. Viewer threads cost 0.97 s/GB in the first run,
+  against 0.42 in the one-core benchmark, which leaves a node only half a core spare.
+- **Response times while a cabinet fails at peak** (35,400 viewers): p99.9 was 7.0 s for blocking reloads, 1.8 s for plain ones and
+  1.3 s for segments, against 1.5, 1.1 and 1.0 s without the fault. Both runs were invalid: the generator ran 0.8 to 1.9 s late on a starved
+  guest. The 7 s matches the generator's timeout for a reload held by a silent node.
+- **Plain HTTP playlists:** 68% of the viewer thread's samples are in the kernel, and the parser takes 3%. Nothing was changed.
+- **Waits** with 50 channels at a tenth of the bitrate on disk did not finish within the 3 minutes that the run had left.

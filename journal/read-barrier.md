@@ -36,3 +36,20 @@ safe. It is safe, but ffmpeg exits on the first 503, and the rendition may alrea
 
 `NeverListsLessThanWasSavedUnderLossAndReordering` runs 10 seeds with 10% loss, 60 ms of jitter and one
 random replica missing each commit. Every playlist lists the segment saved just before the request.
+
+## Cheaper schemes, measured
+
+    vmesh-bench run scenarios/segment_delay.json --out O --set duration_s=24 --set topology.rtt_ms=10 \
+      --set 'channels.0.ladder_kbps=[120,60,30,15]' --set channels.0.encode_cores=0 \
+      --set viewers.0.count=0 --set viewers.1.count=15000
+
+Three alternating runs on a busy machine, with no violation of P8. Cores are those of 12 nodes outside viewer threads and encoders.
+
+| Scheme | Playlist median, ms | p99, ms | Cores |
+| --- | --- | --- | --- |
+| Pacing at 20 ms | 26, 26, 27 | 67, 68, 67 | 2.9, 2.7, 3.4 |
+| `kPacingInterval` at 100 ms | 150, 147, 147 | 374, 319, 352 | 1.8, 1.8, 2.0 |
+| A floor from the player (`--set viewers.1.reload=blocking`) | | | 0.9, 1.0, 1.1 |
+
+Slower pacing saves 0.1 cores per node and costs 120 ms per reload, because each tier waits for its own interval. 20 ms stays. The
+floor is cheapest and is already used whenever a player sends one, but a stock player does not.
