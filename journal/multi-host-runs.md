@@ -25,7 +25,13 @@ third core, lateness p99 is 2 to 3 ms; the two changes were not measured apart. 
 surge scenarios is 1 s, not the 500 ms of the trials. The runs would also have met 500 ms.
 
 The descriptor limit sets the node count: 943,000 viewers on the 108 nodes that survive a cabinet loss use 74% of
-it. Both surges passed at their first complete run, with no change to the product.
+it. Both surges passed at their first complete run, with no change to the product. The surge with the cabinet loss
+ran twice:
+
+| Build | Startup p99 | Delay p99 | Longest wait in the loss | Node at the plateau | Busiest node after the loss |
+| --- | --- | --- | --- | --- | --- |
+| Plain peers, no pacing | 367 ms | 346 ms | 2.47 s | 0.44 cores, 8 MiB | 1.10 times the mean |
+| Encrypted peers, pacing, backups drawn evenly over nodes | 332 ms | 364 ms | 2.35 s | 0.47 cores, 12 MiB | 1.03 |
 
 Polling viewers each need a read barrier, and were the expected bottleneck. They were not: the thread that runs
 barriers used 15% of a core at 63,000 viewers and 14% at 943,000, because barriers are coalesced per rendition.
@@ -46,8 +52,46 @@ The first run used 2-core nodes with `cores = 2`, and had 6 violations of P15: `
 A node that had taken over renditions in three successive faults held 12 primaries, which needed 1.0 cores. Its VM
 was idle for 1 or 2 of 200 ticks a second: the tunnel, interrupts and stolen time took about 0.9 cores. The node
 measured the starvation and paused 720p, as designed, while the checker computed capacity from `node_cores`. The
-scenario now uses four cores, with the same seed and load. The lesson for operators is that `cores` must be what
+scenario now uses four cores, with the same seed and load, and has no violation. The lesson for operators is that `cores` must be what
 the encoders can really get.
+
+## Full bitrate: concurrent creations overloaded nodes
+
+The first run at full bitrate had 8 violations of P16: four renditions moved during the surge. Their two nodes ran 2.4
+cores of encoders, in a cluster whose mean was 1.09 and whose least was 0.24. Six more had already moved in the first
+seconds. Thirty generators had created 75 channels at once through six controllers, and each controller filled the
+nodes that looked empty in its own copy of the store. The in-memory cluster reproduced it: 2.21 cores on the worst node.
+
+Serializing placements would need a transaction over all channel keys, and the store has only single-key
+compare-and-swap. A creation already reads the store again before it answers, to correct standbys. It now also replaces
+a primary whose node is above the mean without it. No lease exists yet, so nothing migrates. The difficulty is that all
+controllers correct at once.
+
+| Choice of the new primary, at most 8 rounds | Worst node, cores |
+| --- | --- |
+| No correction | 2.21 |
+| Any node below the mean, on the channel's slot if possible | 4.07: the few such nodes attract every correction |
+| Any node below the mean | 1.48, but the takeover bound's test failed |
+| The same, and only if the old node is 5% or 10% of its budget above the mean | 1.67, 1.80 |
+| **Any node below the mean, preferably by half of the rendition's cost** | **1.47** |
+
+On the hosts, the range became 0.64 to 1.45 cores, with no violation. That build also had later changes to pacing. Two
+costs remain. A corrected primary may be off its channel's slot. A late correction lowers a cabinet's count of primaries,
+and with it the takeover bound that an earlier creation has checked; standby rebalancing has to restore that.
+
+## Past capacity: the first relay is the next bottleneck
+
+With 500 Mbit/s per node, viewers served grow linearly, but violations grow with the cabinet's size: 1, 20 and 209 at 3,
+6 and 10 nodes. An earlier run at 10 nodes, before the placement change, had 216 besides those of P7, and 0.9% rebuffering
+instead of 3.3%. The five longest peer queues were all on slot 9, in five different cabinets: the first relays of the
+surging channel. Their peer traffic went from about 130 to about 450 Mbit/s in 2 s, and they queued 19 to 261 MiB.
+
+Each of nine edges needs the whole ladder, 11.25 Mbit/s, and a joining viewer makes it fetch three or four earlier
+segments of a rendition. The relay also feeds child cabinets and its other channels. Peer traffic is never paced, so its
+frames and acknowledgements wait in the same queue. The 2,000 Mbit/s run had no such limit. **This is not fixed.** At 40
+nodes per cabinet, one ladder alone is 440 Mbit/s at the relay, so it matters wherever traffic inside a cabinet shares
+the node's cap. Untried: a different first relay per rendition, a second tier inside the cabinet, and pacing relayed
+segments below replication.
 
 ## Harness defects found
 
@@ -55,3 +99,5 @@ the encoders can really get.
 | --- | --- |
 | Each shard checked its own history, and reported over 1,300 unverified segments, whose probes ran on other hosts | A shard of several only records |
 | Subscriptions and uplink crossings could not be seen from outside | The events `stream_opened`, `stream_closed` and `segment_crossed_uplink` |
+| 2,703 violations of P7 past capacity. While the source is withdrawn, its playlist is refused, and the checker takes the time of the second copy from the nodes' logs, which these runs lack | Without logs, such a segment must still arrive with all its frames, but is not timed. The report says so |
+| Up to 13 remain: after a withdrawal, a probe fetches its whole backlog before it reloads the playlist | None yet |

@@ -29,6 +29,8 @@ constexpr Duration kPushInterval = 500ms;
 constexpr Duration kKeyPropagationDelay = 2s;
 // Rounds of restore_takeover_bound per creation. Rebalancing corrects what remains.
 constexpr int kMaxCorrectionCount = 8;
+// Rounds of spread_primaries per creation.
+constexpr int kMaxSpreadCount = 8;
 // Replicas that have just restarted need this long to reconcile.
 constexpr Duration kReplicaQueryDuration = 2s;
 constexpr int kMaxArchiveCount = 8;
@@ -350,6 +352,12 @@ std::optional<AdminService::Reply> AdminService::await_replicas(Operation& opera
   if (inactive.empty()) {
     if (!state_.get_mirror().has_passed(operation.validation_barrier)) return std::nullopt;
     pb::ChannelRecord record = stored;
+    if (operation.spread_count < kMaxSpreadCount &&
+        spread_primaries(state_.get_load_model(), record)) {
+      ++operation.spread_count;
+      state_.write_channel(record, {"primaries_spread"});
+      return std::nullopt;
+    }
     if (operation.correction_count < kMaxCorrectionCount) {
       if (auto step = restore_takeover_bound(record, state_.get_load_model())) {
         ++operation.correction_count;

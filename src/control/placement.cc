@@ -14,6 +14,9 @@ namespace {
 
 using Node = LoadModel::Node;
 
+// Below this share of its budget, a node keeps a new primary even if others have less load.
+constexpr double kBusyUtilization = 0.4;
+
 double get_utilization(const Node& node, Microcores added_load) {
   return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
 }
@@ -172,6 +175,39 @@ std::uint32_t choose_slot(const LoadModel& model, ChannelId channel_id) {
   return best == slots.end() ? 0 : best->first;
 }
 
+double get_mean_utilization(const LoadModel& model) {
+  Microcores load = 0;
+  Microcores budget = 0;
+  for (const Node& node : model.get_nodes()) {
+    if (node.health != NodeHealth::kHealthy) continue;
+    load += node.primary_load;
+    budget += node.budget;
+  }
+  return static_cast<double>(load) / static_cast<double>(std::max<Microcores>(1, budget));
+}
+
+// Returns null if the primary of `rendition` can stay.
+const Node* choose_less_loaded_primary(const LoadModel& model, const pb::ChannelRecord& record,
+                                       const pb::RenditionConfig& rendition) {
+  const Microcores cost = get_rendition_cost(record, rendition);
+  const Node* primary = model.find_node(rendition.candidates(0));
+  const double mean = get_mean_utilization(model);
+  if (cost == 0 || primary == nullptr || get_utilization(*primary, 0) < kBusyUtilization ||
+      get_utilization(*primary, -cost) <= mean) {
+    return nullptr;
+  }
+  const pb::ChannelConfig& config = record.config();
+  const Constraints constraints{
+      .worst_health = NodeHealth::kHealthy,
+      .seed = compute_hash(rendition.name(), config.id() + config.version())};
+  // Many nodes tie under this score, so that concurrent corrections choose different ones. A
+  // preference for the slot would leave too few (journal/multi-host-runs.md).
+  const Node* best = choose_node(model, constraints, [&](const Node& node) {
+    return std::tuple(get_utilization(node, 0) > mean, get_utilization(node, cost / 2) > mean);
+  });
+  return best != nullptr && get_utilization(*best, 0) <= mean ? best : nullptr;
+}
+
 }  // namespace
 
 bool place_channel(LoadModel& model, pb::ChannelRecord& record,
@@ -202,6 +238,26 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
     model.set_channel(record);
   }
   return true;
+}
+
+bool spread_primaries(LoadModel& model, pb::ChannelRecord& record) {
+  bool has_changed = false;
+  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
+    const Node* primary = choose_less_loaded_primary(model, record, rendition);
+    if (primary == nullptr) continue;
+    pb::RenditionConfig replacement = rendition;
+    replacement.clear_candidates();
+    replacement.add_candidates(primary->id);
+    while (replacement.candidates_size() < kCandidateCount) {
+      const Node* standby = choose_next_candidate(model, record, replacement, {});
+      if (standby == nullptr) return has_changed;
+      replacement.add_candidates(standby->id);
+    }
+    rendition = std::move(replacement);
+    model.set_channel(record);
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 std::optional<NodeId> choose_candidate(const LoadModel& model, const pb::ChannelRecord& record,

@@ -31,6 +31,11 @@ inline constexpr int kCandidateCount = 3;
                                                                const pb::ChannelConfig& config,
                                                                const NodeId& old_member);
 
+// Chooses new candidates for each rendition of a newly placed channel whose primary is busy, and
+// above the mean utilization even without it, because other controllers chose it at the same time.
+// Updates `model`, and returns true if it changed `record`. No candidate may hold a lease yet.
+[[nodiscard]] bool spread_primaries(LoadModel& model, pb::ChannelRecord& record);
+
 // True if the loss of the primary's cabinet would send more than 1.5 times the even share, rounded
 // up, + 1 to the first standby's cabinet. Requires at least two candidates, both in `model`.
 [[nodiscard]] bool exceeds_takeover_bound(const LoadModel& model,

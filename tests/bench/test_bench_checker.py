@@ -136,6 +136,17 @@ def test_damaged_history_violates_promise(history, name):
     assert report["valid"] and not report["passed"]
 
 
+@pytest.mark.parametrize("is_segment_lost", [False, True])
+def test_withdrawn_source_without_logs_violates_only_if_frames_are_lost(history, is_segment_lost):
+    history.remove_records("logs_collected")
+    history.remove_records("segment_synced")
+    history.add_record("offer", 10, channel="a", renditions=["720p", "480p", "360p"])
+    history.find_record("entry", rendition="source")["time_s"] = 30
+    if is_segment_lost:
+        remove_segment("source", 5)(history)
+    assert ("P7" in history.create_report()["violation_counts"]) == is_segment_lost
+
+
 def test_unrepaired_loss_violates_repair_promise():
     history = HistoryBuilder(duration_s=130)
     history.add_fault(5, None, kind="power_loss")

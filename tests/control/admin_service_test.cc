@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "control/channel_request.h"
+#include "control/load_model.h"
 #include "control/test_cluster.h"
 #include "core/channel.h"
 #include "core/error.h"
@@ -81,6 +82,25 @@ TEST(ConcurrentCreationTest, KeepsTakeoverBoundWhenEightControllersPlaceAtOnce) 
     const double bound = std::ceil(1.5 * primary_counts[cabinet] / (kCabinetCount - 1)) + 1;
     EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, testing::Le(bound)))) << cabinet;
   }
+}
+
+TEST(ConcurrentCreationTest, SpreadsEncoderLoadWhenSixControllersPlaceAtOnce) {
+  TestCluster cluster(6, 10, 6);
+  std::map<std::string, RequestId> request_ids;
+  for (int index = 0; index < 75; ++index) {
+    const std::string name = fmt::format("channel{}", index);
+    request_ids[name] = cluster.start_creation(name, fmt::format("c{}-controller", index % 6 + 1));
+  }
+  std::map<NodeId, Microcores> loads;
+  for (const auto& [name, request_id] : request_ids) {
+    ASSERT_EQ(cluster.wait_for_reply(request_id).status, 200);
+    const pb::ChannelConfig config = cluster.get_stored_config(name);
+    for (const pb::RenditionConfig& rendition : config.renditions()) {
+      loads[rendition.candidates(0)] += get_rendition_cost({}, rendition);
+    }
+  }
+  // The mean is 1.09 cores, and the costliest rendition needs 0.48.
+  EXPECT_THAT(loads, testing::Each(testing::Pair(testing::_, testing::Le(1'570'000))));
 }
 
 TEST_F(AdminServiceTest, PlacesAgainUnderNewIdWhenReplicaDiesDuringCreation) {

@@ -59,6 +59,8 @@ def check_source_frames(timeline: Timeline) -> Violations:
                 # Nodes refused the playlist, so the time of the second copy stands for the listing.
                 copies_s = sorted(sync_times.get(get_segment_key(segment), {}).values())
                 listed_s = copies_s[1] if len(copies_s) > 1 else listed_s
+                # Without logs nothing shows that time, and only the segment's frames are checked.
+                listed_s = listed_s if history["logs_collected"] else item.due_s
             limit_s = LISTING_LIMIT_S
             start_s = item.due_s + session["acknowledgement_delays_ms"][first // gop_frames] / 1e3
             if count < gop_frames:

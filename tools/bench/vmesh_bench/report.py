@@ -85,6 +85,7 @@ def list_notes(history: History) -> list[str]:
     notes = [item["description"] for item in history["emulation"]]
     if not history["logs_collected"]:
         notes.append("no node logs: P1 is not checked, and P11 and P12 use polled roles")
+        notes.append("no node logs: P7 is not timed while the source is withdrawn")
     if history.scenario["duration_s"] <= RETENTION_S:
         notes.append("max_rss_growth_pct: from half of duration_s, which is under one retention")
     return list(dict.fromkeys(notes))
