@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <boost/asio/io_context.hpp>
@@ -130,15 +131,22 @@ TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
   }
 }
 
+// A signal takes effect later, so this waits until the child has stopped.
+void pause_process(pid_t pid) {
+  ::kill(pid, SIGSTOP);
+  siginfo_t info{};
+  ASSERT_EQ(::waitid(P_PID, pid, &info, WSTOPPED | WNOWAIT), 0);
+}
+
 TEST_F(EtcdClientTest, FailsOverFromPausedMemberAndFailsWithoutQuorum) {
   ASSERT_EQ(execute(StoreWrite{.key = "key", .value = "value"}).revision, 2);
-  ::kill(find_selected_member().get_pid(), SIGSTOP);
+  pause_process(find_selected_member().get_pid());
   EXPECT_EQ(read_until_success().entries, (std::vector<StoreEntry>{{"key", "value", 2}}));
 
   const ChildProcess* survivor = &find_selected_member();
   for (const auto& member : members) {
     if (member.get() == survivor) continue;
-    ::kill(member->get_pid(), SIGSTOP);
+    pause_process(member->get_pid());
   }
   EXPECT_EQ(execute(StoreWrite{.key = "other"}).revision, 0);
   EXPECT_NE(execute(StoreRead{}).error, "");
