@@ -134,6 +134,7 @@ def demo_directory(vmesh, tmp_path):
     assert list_listening_sockets() == ""
 
 
+@pytest.mark.exclusive
 def test_demo_shows_a_takeover_and_verifies_every_segment(vmesh, demo_directory):
     output = vmesh.run_command("demo")
     assert "720p   TAKEN OVER by" in output

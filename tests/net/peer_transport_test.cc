@@ -101,6 +101,9 @@ TEST_P(PeerLaneTest, HoldsMessageForEmulatedDelay) {
 }
 
 TEST_F(PeerTransportTest, PreservesStreamOrderForMixedSizes) {
+  send_number(Lane::kStream, 0);  // Without a connection, frames expire during a slow loop.
+  ASSERT_TRUE(wait_for_messages(*receiver, 1));
+  receiver->numbers.clear();
   std::vector<std::uint64_t> expected(2000);
   std::iota(expected.begin(), expected.end(), 1);
   for (const auto number : expected) {
@@ -142,6 +145,8 @@ TEST_F(PeerTransportTest, ConnectsFromItsOwnHost) {
 }
 
 TEST_F(PeerTransportTest, DropsMessagesBeyondQueueLimit) {
+  send_number(Lane::kStream, 0);  // Without a connection, frames expire during a slow loop.
+  ASSERT_TRUE(wait_for_messages(*receiver, 1));
   constexpr std::size_t kSize = 1 << 20;
   for (std::uint64_t number = 1; number <= 40; ++number) send_number(Lane::kStream, number, kSize);
   EXPECT_LE(sender.transport.get_statistics().queued_bytes,
