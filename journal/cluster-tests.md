@@ -27,3 +27,13 @@ controllers' logs showed the other cause: about 4 s into the partition they remo
 learning that, the node drops the transcoder. The defect now disables both. The test then passed three runs of three.
 
 So a real deposed primary is stopped three times before fencing matters: by its lease, by the reassignment, and by missing input.
+
+## The first runs of the whole suite
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| 59 tests, with `No space left on device` or a TSan report | pytest kept each cluster, 28 GB per build, mostly etcd's preallocated logs | A passing test deletes its directory |
+| TSan races inside FFmpeg and libsrt | They are not instrumented, so their atomic reference counts are invisible | Suppressions for those libraries |
+| Leaks in the simulator's defect tests | A queued message owned the connection that owned its queue | The network clears the queues |
+| Two transport tests under TSan | Their send loops took over 1 s before the first connection, so frames expired | They connect first |
+| The demo, at a load average near 100 | Its encoders starved. It then waited for segments that its viewer never verified | It runs alone. Open: the demo should report a shed rendition instead of waiting 60 s |
