@@ -39,6 +39,7 @@ void Connection::set_response(ResponsePointer response) {
 }
 
 Connection::Progress Connection::advance() {
+  if (tls_) tls_->set_socket(socket_);
   int step_count = 0;
   while (step_count < kMaxStepsPerTurn && run_step()) ++step_count;
   if (socket_.is_closed()) return Progress::kFinished;

@@ -11,6 +11,7 @@
 #include "http/body_file_store.h"
 #include "http/client_socket.h"
 #include "http/egress_scheduler.h"
+#include "http/heap_trimmer.h"
 #include "http/request_coalescer.h"
 #include "http/tls_session.h"
 #include "http/viewer_server.h"
@@ -32,6 +33,7 @@ struct SharedServerState {
 
   UplinkPacer pacer;
   std::atomic<std::size_t> connection_count = 0;
+  HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
 };
@@ -51,20 +53,17 @@ struct ConnectionContext {
 };
 
 // One viewer connection. Handles its requests one at a time, in order, and reads no further input
-// while a response is pending. Not thread-safe.
+// while a response is pending. Movable between calls. Not thread-safe.
 class Connection {
  public:
   enum class Progress : std::uint8_t {
     kBlocked,   // Waits for a socket event, set_response, grant_bytes or a timeout.
     kRunnable,  // Has more work: call advance again after other connections have had a turn.
-    kFinished,  // Destroy the connection.
+    kFinished,  // Remove the connection from the scheduler, and destroy it.
   };
 
   // A connection that is `secure` starts with a TLS handshake.
   Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor, bool secure);
-  ~Connection() { context_.scheduler.remove_waiter(id_); }
-  Connection(const Connection&) = delete;
-  Connection& operator=(const Connection&) = delete;
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }

@@ -13,46 +13,16 @@ constexpr std::size_t kMinBatchSize = 4096;
 // Socket reads per call. OpenSSL itself continues for as long as records without data arrive.
 constexpr int kMaxReadCount = 4;
 
-TlsSession& get_session(BIO* bio) { return *static_cast<TlsSession*>(BIO_get_data(bio)); }
-
 }  // namespace
-
-// A write never blocks: it appends to the thread's buffer, which flush_records sends.
-const BIO_METHOD* TlsSession::get_bio_method() {
-  static const BIO_METHOD* const method = [] {
-    BIO_METHOD* value = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "vmesh");
-    BIO_meth_set_write(value, [](BIO* bio, const char* data, int size) {
-      get_session(bio).buffers_.records.append(data, static_cast<std::size_t>(size));
-      return size;
-    });
-    BIO_meth_set_read(value, [](BIO* bio, char* data, int capacity) {
-      const auto size = get_session(bio).read_records({data, static_cast<std::size_t>(capacity)});
-      BIO_clear_retry_flags(bio);
-      if (size > 0) return static_cast<int>(size);
-      BIO_set_retry_read(bio);
-      return -1;
-    });
-    BIO_meth_set_ctrl(value, [](BIO*, int command, long, void*) -> long {
-      return command == BIO_CTRL_FLUSH ? 1 : 0;
-    });
-    return value;
-  }();
-  return method;
-}
 
 TlsSession::TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket,
                        TlsBuffers& buffers)
-    : session_(std::move(session)), socket_(socket), buffers_(buffers) {
-  BIO* bio = session_ ? BIO_new(get_bio_method()) : nullptr;
-  if (bio == nullptr) {
-    ERR_clear_error();
+    : session_(std::move(session)), socket_(&socket), buffers_(buffers) {
+  if (security::attach_stream(session_.get(), *this)) {
+    SSL_set_accept_state(session_.get());
+  } else {
     state_ = State::kEnded;
-    return;
   }
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(session_.get(), bio, bio);
-  SSL_set_accept_state(session_.get());
 }
 
 void TlsSession::continue_handshake() {
@@ -75,7 +45,7 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   if (!flush_records()) return 0;
   std::size_t size = header.size() + body.size();
   if (size > kMinBatchSize) {
-    const std::size_t room = socket_.query_send_room();
+    const std::size_t room = socket_->query_send_room();
     if (room == 0) return 0;
     size = std::min(size, std::clamp(room, kMinBatchSize, kTlsBatchSize));
   }
@@ -104,13 +74,13 @@ std::size_t TlsSession::read_records(std::span<char> buffer) {
     return 0;
   }
   --remaining_read_count_;
-  return socket_.read_bytes(buffer);
+  return socket_->read_bytes(buffer);
 }
 
 // Input can cause output, so none is read while output is unsent.
 bool TlsSession::prepare_read() {
   remaining_read_count_ = kMaxReadCount;
-  return flush_records() && (socket_.is_readable() || SSL_has_pending(session_.get()) == 1);
+  return flush_records() && (socket_->is_readable() || SSL_has_pending(session_.get()) == 1);
 }
 
 // Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
@@ -134,7 +104,7 @@ void TlsSession::encrypt_bytes(std::string_view plaintext) {
 bool TlsSession::flush_records() {
   std::string& records = buffers_.records;
   if (records.empty() && is_flushed()) return true;
-  const std::size_t size = socket_.write_bytes(unsent_records_, records);
+  const std::size_t size = socket_->write_bytes(unsent_records_, records);
   const std::size_t old_size = std::min(size, unsent_records_.size());
   std::string remainder = unsent_records_.substr(old_size);
   remainder.append(records, size - old_size);

@@ -9,6 +9,7 @@
 
 #include "http/client_socket.h"
 #include "security/openssl.h"
+#include "security/record_stream.h"
 
 namespace vmesh::http {
 
@@ -23,7 +24,7 @@ struct TlsBuffers {
 
 // The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
 // only what the socket has room for, so a slow viewer holds almost no ciphertext. Not thread-safe.
-class TlsSession {
+class TlsSession final : private security::RecordStream {
  public:
   enum class State : std::uint8_t {
     kHandshaking,
@@ -34,8 +35,9 @@ class TlsSession {
 
   // `socket` and `buffers` outlive the session. A null `session` starts as kEnded.
   TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket, TlsBuffers& buffers);
-  TlsSession(const TlsSession&) = delete;
-  TlsSession& operator=(const TlsSession&) = delete;
+
+  // Call it after the socket has moved.
+  void set_socket(ClientSocket& socket) { socket_ = &socket; }
 
   void continue_handshake();
 
@@ -52,15 +54,16 @@ class TlsSession {
   [[nodiscard]] bool take_yielded() { return std::exchange(yielded_, false); }
 
  private:
-  static const BIO_METHOD* get_bio_method();
-  [[nodiscard]] std::size_t read_records(std::span<char> buffer);
+  [[nodiscard]] std::size_t read_records(std::span<char> buffer) override;
+  // Appends to the thread's buffer, which flush_records sends.
+  void write_records(std::string_view records) override { buffers_.records += records; }
   [[nodiscard]] bool prepare_read();
   void handle_result(int result);
   void encrypt_bytes(std::string_view plaintext);
   bool flush_records();
 
   security::OpenSslPointer<SSL> session_;
-  ClientSocket& socket_;
+  ClientSocket* socket_;
   TlsBuffers& buffers_;
   std::string unsent_records_;
   State state_ = State::kHandshaking;

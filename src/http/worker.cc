@@ -16,7 +16,7 @@
 namespace vmesh::http {
 namespace {
 
-// The tag of a connection in epoll is its slot index.
+// The tag of a connection in epoll is the key of its slot, as is the lower half of its WaiterId.
 constexpr std::uint64_t kFirstListenerTag = std::uint64_t{1} << 32;
 constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 
@@ -122,14 +122,17 @@ void Worker::run_loop() {
 
 int Worker::get_wait_timeout_ms() const {
   if (!run_queue_.empty() || has_listener(Listener::State::kReadable)) return 0;
-  if (free_indexes_.size() == slots_.size() && context_.coalescer.is_idle() && !has_body_files_ &&
-      !has_listener(Listener::State::kFailed)) {
-    return -1;
-  }
+  if (!needs_ticks()) return -1;
   const MonotonicTime wake_time =
       std::min(next_tick_time_, context_.scheduler.get_next_grant_time());
-  const Duration remaining = std::max(wake_time - context_.now, Duration::zero());
+  const Duration remaining = std::max(wake_time - MonotonicClock::now(), Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
+}
+
+bool Worker::needs_ticks() const {
+  return !slots_.empty() || !context_.coalescer.is_idle() || has_body_files_ ||
+         has_listener(Listener::State::kFailed) ||
+         context_.shared->heap_trimmer.is_due(context_.shared->connection_count);
 }
 
 bool Worker::has_listener(Listener::State state) const {
@@ -161,9 +164,9 @@ void Worker::handle_event(const epoll_event& event) {
   if (tag == kWakeTag) return;
   if (tag >= kFirstListenerTag) {
     listeners_[tag - kFirstListenerTag].state = Listener::State::kReadable;
-  } else if (std::optional<Connection>& connection = slots_[tag].connection) {
-    connection->handle_events(event.events);
-    schedule_slot(static_cast<std::uint32_t>(tag));
+  } else if (Slot* slot = slots_.find_value(static_cast<SlotKey>(tag))) {
+    slot->connection.handle_events(event.events);
+    schedule_slot(static_cast<SlotKey>(tag));
   }
 }
 
@@ -174,10 +177,10 @@ void Worker::handle_tick() {
   for (Listener& listener : listeners_) {
     if (listener.state == Listener::State::kFailed) listener.state = Listener::State::kReadable;
   }
-  for (std::uint32_t index = 0; index < slots_.size(); ++index) {
-    const std::optional<Connection>& connection = slots_[index].connection;
-    if (connection && connection->is_overdue()) schedule_slot(index);
+  for (const auto& [key, slot] : slots_) {
+    if (slot.connection.is_overdue()) schedule_slot(key);
   }
+  context_.shared->heap_trimmer.trim_if_due(context_.shared->connection_count);
 }
 
 void Worker::accept_connections(Listener& listener) {
@@ -196,53 +199,49 @@ void Worker::accept_connections(Listener& listener) {
 }
 
 void Worker::add_connection(FileDescriptor descriptor, bool secure) {
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(static_cast<std::uint32_t>(slots_.size()));
-    slots_.emplace_back();
-  }
-  const std::uint32_t index = free_indexes_.back();
+  const SlotKey key = slots_.get_next_key();
   const std::size_t limit = context_.options.max_connection_count;
   const std::size_t count = ++context_.shared->connection_count;
   if (count > limit + kMaxRefusedCount ||
-      !watch_descriptor(descriptor.get_value(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, index)) {
+      !watch_descriptor(descriptor.get_value(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, key)) {
     --context_.shared->connection_count;
     return;
   }
-  free_indexes_.pop_back();
   ++context_.counters.connection_count;
   context_.scheduler.charge_write(0, context_.now);  // The packets that open and close it.
-  const WaiterId id = WaiterId{++accept_count_} << 32 | index;
+  const WaiterId id = WaiterId{++accept_count_} << 32 | key;
   Connection& connection =
-      slots_[index].connection.emplace(context_, id, std::move(descriptor), secure);
+      slots_.insert_value({Connection(context_, id, std::move(descriptor), secure)}).connection;
   if (count > limit) {
     connection.set_response(render_error(
         503, {"overloaded", "node has reached its limit of {} viewer connections", limit}));
-    schedule_slot(index);
+    schedule_slot(key);
   }
 }
 
 void Worker::distribute_responses() {
   for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
     for (const WaiterId waiter : delivery.waiters) {
-      const auto index = static_cast<std::uint32_t>(waiter);
-      std::optional<Connection>& connection = slots_[index].connection;
-      if (!connection || connection->get_id() != waiter) continue;
-      connection->set_response(delivery.response);
-      schedule_slot(index);
+      const auto key = static_cast<SlotKey>(waiter);
+      Slot* slot = slots_.find_value(key);
+      if (slot == nullptr || slot->connection.get_id() != waiter) continue;
+      slot->connection.set_response(delivery.response);
+      schedule_slot(key);
     }
   }
 }
 
-void Worker::schedule_slot(std::uint32_t index) {
-  if (!std::exchange(slots_[index].queued, true)) run_queue_.push_back(index);
+void Worker::schedule_slot(SlotKey key) {
+  if (!std::exchange(slots_.find_value(key)->queued, true)) run_queue_.push_back(key);
 }
 
 void Worker::run_connections() {
   for (std::size_t count = std::min(run_queue_.size(), kMaxRunCount); count > 0; --count) {
-    const std::uint32_t index = run_queue_.front();
+    const SlotKey key = run_queue_.front();
     run_queue_.pop_front();
-    slots_[index].queued = false;
-    run_connection(index);
+    // A grant may have finished the connection since it was queued.
+    Slot* slot = slots_.find_value(key);
+    if (slot != nullptr && std::exchange(slot->queued, false)) run_connection(key);
   }
 }
 
@@ -250,24 +249,23 @@ void Worker::run_granted_connections() {
   for (std::size_t count = 0; count < kMaxRunCount; ++count) {
     const auto grant = context_.scheduler.take_grant(context_.now);
     if (!grant) break;
-    const auto index = static_cast<std::uint32_t>(grant->waiter_id);
-    if (auto& connection = slots_[index].connection) connection->grant_bytes(grant->size);
-    run_connection(index);
+    const auto key = static_cast<SlotKey>(grant->waiter_id);
+    slots_.find_value(key)->connection.grant_bytes(grant->size);
+    run_connection(key);
   }
   context_.counters.queue_delay.store(context_.scheduler.get_queue_delay(context_.now),
                                       std::memory_order_relaxed);
 }
 
-void Worker::run_connection(std::uint32_t index) {
-  std::optional<Connection>& connection = slots_[index].connection;
-  if (!connection) return;
-  const Connection::Progress progress = connection->advance();
-  if (progress == Connection::Progress::kRunnable) schedule_slot(index);
+void Worker::run_connection(SlotKey key) {
+  Connection& connection = slots_.find_value(key)->connection;
+  const Connection::Progress progress = connection.advance();
+  if (progress == Connection::Progress::kRunnable) schedule_slot(key);
   if (progress == Connection::Progress::kFinished) {
     --context_.shared->connection_count;
     --context_.counters.connection_count;
-    connection.reset();
-    free_indexes_.push_back(index);
+    context_.scheduler.remove_waiter(connection.get_id());
+    slots_.remove_value(key);
   }
 }
 

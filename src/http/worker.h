@@ -8,11 +8,11 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
 #include "http/connection.h"
+#include "http/slot_map.h"
 
 namespace vmesh::http {
 
@@ -47,12 +47,14 @@ class Worker {
 
  private:
   struct Slot {
-    std::optional<Connection> connection;
-    bool queued = false;  // The slot's index is in run_queue_.
+    Connection connection;
+    bool queued = false;  // The slot's key is in run_queue_.
   };
+  using SlotKey = SlotMap<Slot>::Key;
 
   void run_loop();
   [[nodiscard]] int get_wait_timeout_ms() const;
+  [[nodiscard]] bool needs_ticks() const;
   [[nodiscard]] bool has_listener(Listener::State state) const;
   // Blocks while the server is frozen. Returns false when the worker stops.
   [[nodiscard]] bool receive_responses();
@@ -62,10 +64,10 @@ class Worker {
   void accept_connections(Listener& listener);
   void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
-  void schedule_slot(std::uint32_t index);
+  void schedule_slot(SlotKey key);
   void run_connections();
   void run_granted_connections();
-  void run_connection(std::uint32_t index);
+  void run_connection(SlotKey key);
   void send_requests();
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;
@@ -77,9 +79,8 @@ class Worker {
   // Used only by the thread.
   std::vector<Listener> listeners_;
   ConnectionContext context_;
-  std::deque<Slot> slots_;
-  std::vector<std::uint32_t> free_indexes_;
-  std::deque<std::uint32_t> run_queue_;
+  SlotMap<Slot> slots_;
+  std::deque<SlotKey> run_queue_;
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
   bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;

@@ -5,46 +5,10 @@
 #include <utility>
 
 namespace vmesh::security {
-namespace {
-
-MutualTlsSession& get_session(BIO* bio) {
-  return *static_cast<MutualTlsSession*>(BIO_get_data(bio));
-}
-
-}  // namespace
-
-// Unlike a memory BIO, this one copies nothing and does not keep the capacity of its largest input.
-const BIO_METHOD* MutualTlsSession::get_bio_method() {
-  static const BIO_METHOD* const method = [] {
-    BIO_METHOD* value = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "vmesh mutual");
-    BIO_meth_set_write(value, [](BIO* bio, const char* data, int size) {
-      get_session(bio).output_.append(data, static_cast<std::size_t>(size));
-      return size;
-    });
-    BIO_meth_set_read(value, [](BIO* bio, char* data, int capacity) {
-      std::string_view& input = get_session(bio).input_;
-      const std::size_t size = input.copy(data, static_cast<std::size_t>(capacity));
-      input.remove_prefix(size);
-      BIO_clear_retry_flags(bio);
-      if (size > 0) return static_cast<int>(size);
-      BIO_set_retry_read(bio);
-      return -1;
-    });
-    BIO_meth_set_ctrl(value, [](BIO*, int command, long, void*) -> long {
-      return command == BIO_CTRL_FLUSH ? 1 : 0;
-    });
-    return value;
-  }();
-  return method;
-}
 
 MutualTlsSession::MutualTlsSession(const MutualTlsContext& context, Side side)
     : session_(context.create_session()) {
-  BIO* bio = session_ ? BIO_new(get_bio_method()) : nullptr;
-  if (bio == nullptr) throw std::bad_alloc();
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(session_.get(), bio, bio);
+  if (!attach_stream(session_.get(), *this)) throw std::bad_alloc();
   (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
 }
 
@@ -86,6 +50,12 @@ std::string_view MutualTlsSession::decrypt_bytes(std::string_view records, std::
   }
   input_ = {};
   return {buffer.data(), total_size};
+}
+
+std::size_t MutualTlsSession::read_records(std::span<char> buffer) {
+  const std::size_t size = input_.copy(buffer.data(), buffer.size());
+  input_.remove_prefix(size);
+  return size;
 }
 
 // Leaves the thread's error queue empty, as SSL_get_error requires for the next call.

@@ -7,12 +7,13 @@
 #include <string_view>
 
 #include "security/mutual_tls_context.h"
+#include "security/record_stream.h"
 
 namespace vmesh::security {
 
 // One side of a mutually authenticated TLS connection. Performs no I/O, and keeps no buffer between
 // records. One thread at a time may use it.
-class MutualTlsSession {
+class MutualTlsSession final : private RecordStream {
  public:
   enum class Side : std::uint8_t { kClient, kServer };
 
@@ -21,8 +22,6 @@ class MutualTlsSession {
   static constexpr std::size_t kMaxHeldSize = kMaxHandshakeInputSize + SSL3_RT_MAX_PACKET_SIZE;
 
   MutualTlsSession(const MutualTlsContext& context, Side side);
-  MutualTlsSession(const MutualTlsSession&) = delete;
-  MutualTlsSession& operator=(const MutualTlsSession&) = delete;
 
   // Takes at most kMaxHandshakeInputSize received bytes, and returns the bytes to send. Takes about
   // a millisecond. Input that follows the handshake is held for decrypt_bytes.
@@ -40,7 +39,8 @@ class MutualTlsSession {
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
-  static const BIO_METHOD* get_bio_method();
+  [[nodiscard]] std::size_t read_records(std::span<char> buffer) override;
+  void write_records(std::string_view records) override { output_ += records; }
   void handle_failure(int result);
 
   OpenSslPointer<SSL> session_;
