@@ -20,8 +20,8 @@ ChannelLookup::ChannelLookup(Context& context, ControllerSelector& controllers)
 
 void ChannelLookup::resolve_channel(const std::string& name,
                                     std::function<void(Resolution)> callback) {
+  if (!is_valid_name(name)) return callback(Resolution::kUnknown);  // Also an archive's name.
   if (is_initialized(name)) return callback(Resolution::kFound);
-  if (!is_valid_name(name)) return callback(Resolution::kUnknown);
   if (waiter_count_ >= kMaxWaiterCount ||
       (lookups_.size() >= kMaxLookupCount && !lookups_.contains(name))) {
     return callback(Resolution::kUnavailable);

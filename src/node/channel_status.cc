@@ -2,16 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "core/channel.h"
 #include "log/candidate.h"
+#include "net/error_json.h"
 #include "node/channel_description.h"
 
 namespace vmesh::node {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 constexpr Duration kResendInterval = 100ms;
 constexpr Duration kLastReplicaTimeout = 120ms;
@@ -58,6 +55,11 @@ bool ChannelStatusService::advance(std::uint64_t token, Query& query) {
     respond_with_error(query.request_id, 404, "unknown_channel", "the channel was deleted");
     return true;
   }
+  if (config->membership().replicas().empty()) {  // Its id now names an archived generation.
+    respond_with_error(query.request_id, 503, "unavailable",
+                       "the channel continues in a new generation");
+    return true;
+  }
   const Duration age = context_.get_time() - query.start_time;
   const auto has_replied = [&](const NodeId& node_id) { return query.replies.contains(node_id); };
   // One replica's view is shown only if it is not this node's own, which may be the one cut off.
@@ -87,9 +89,7 @@ bool ChannelStatusService::advance(std::uint64_t token, Query& query) {
 
 void ChannelStatusService::respond_with_error(RequestId request_id, int status,
                                               std::string_view code, const std::string& message) {
-  const Json body = {{"code", code}, {"message", message}};
-  context_.emit(
-      AdminResponse{request_id, status, body.dump(-1, ' ', false, Json::error_handler_t::replace)});
+  context_.emit(AdminResponse{request_id, status, net::format_error_json(code, message)});
 }
 
 }  // namespace vmesh::node

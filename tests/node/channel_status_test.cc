@@ -98,6 +98,22 @@ TEST_F(ChannelStatusTest, ListsNewestEpochChangeFirstAfterReplicasRestart) {
   EXPECT_NEAR(changes[0]["unix_time_ms"].get<double>(), 5700, 100);
 }
 
+TEST_F(ChannelStatusTest, AnswersUnavailableWhenChannelIsRecoveredDuringQuery) {
+  start_stream();
+  isolated_nodes = {"a", "b", "c"};
+  deliver_input("z", ChannelStatusRequest{1, "live"});
+  config.add_archives()->set_id(config.id());
+  config.set_id(kChannelId + 1);
+  config.set_generation(1);
+  publish_config();
+  advance_time(20ms);
+  EXPECT_EQ(nodes["z"].admin_response.status, 503);
+  EXPECT_THAT(nodes["z"].admin_response.json, testing::HasSubstr("new generation"));
+
+  deliver_input("z", ChannelStatusRequest{2, "live@0"});
+  EXPECT_EQ(nodes["z"].admin_response.status, 404);
+}
+
 TEST_F(ChannelStatusTest, ReassignedPrimaryLogsLeaseLost) {
   start_stream();
   config.mutable_renditions(0)->mutable_candidates()->DeleteSubrange(0, 1);
