@@ -97,10 +97,11 @@ Manifest load_cluster(const fs::path& directory,
   return manifest;
 }
 
-std::vector<fs::path> list_created_directories(const fs::path& directory,
-                                               const Manifest& manifest) {
+std::vector<fs::path> list_created_paths(const fs::path& directory, const Manifest& manifest) {
   if (manifest.processes.empty()) return {};  // Planning failed, so nothing there is the cluster's.
-  std::vector<fs::path> paths{get_authority_directory(directory),
+  const security::CredentialPaths https_paths = get_authority_paths(directory);
+  std::vector<fs::path> paths{https_paths.certificate_file, https_paths.private_key_file,
+                              get_authority_directory(directory),
                               get_admin_credentials_directory(directory)};
   for (const Process& process : manifest.processes) paths.push_back(process.get_directory());
   return paths;
@@ -111,7 +112,7 @@ Manifest plan_new_cluster(const fs::path& directory,
   ClusterSpec spec;
   apply_options(spec);
   Manifest manifest = plan_cluster(directory, spec);
-  for (const fs::path& path : list_created_directories(directory, manifest)) {
+  for (const fs::path& path : list_created_paths(directory, manifest)) {
     if (fs::exists(path)) {
       throw Error("directory_in_use", "{} exists, but {} does not", path.string(),
                   get_manifest_path(directory).string());
@@ -178,12 +179,10 @@ Manifest start_cluster(const fs::path& directory,
   } catch (...) {
     stop_processes(started, 0s);
     if (is_new) {
-      for (const fs::path& path : list_created_directories(directory, manifest)) {
+      for (const fs::path& path : list_created_paths(directory, manifest)) {
         fs::remove_all(path);
       }
       fs::remove(get_manifest_path(directory));
-      fs::remove(get_authority_paths(directory).certificate_file);
-      fs::remove(get_authority_paths(directory).private_key_file);
       std::error_code ignored;
       if (is_new_directory) fs::remove(directory, ignored);
     }

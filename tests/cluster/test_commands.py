@@ -39,6 +39,18 @@ def test_bad_arguments_name_the_cause_and_leave_nothing(
     assert list_listening_sockets() == ""
 
 
+@pytest.mark.parametrize(
+    "options, expected_code", [(["--subnet", "10.1"], "bad_option"), ([], "directory_in_use")]
+)
+def test_refused_up_keeps_an_existing_https_authority(unstarted_cluster, options, expected_code):
+    key_path = unstarted_cluster.directory / "https-ca.key"
+    unstarted_cluster.directory.mkdir()
+    key_path.write_text("existing key")
+    error = unstarted_cluster.run_command("cluster", "up", *options, expected_status=1)
+    assert expected_code in error
+    assert key_path.read_text() == "existing key"
+
+
 def list_listening_sockets():
     return subprocess.check_output(["ss", "-Hltn"], text=True)
 
