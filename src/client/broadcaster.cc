@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <random>
 #include <set>
 #include <thread>
 
@@ -11,6 +10,7 @@
 #include "client/media_input.h"
 #include "codec/synthetic_segment.h"
 #include "core/error.h"
+#include "ingest/hello.h"
 #include "ingest/protocol.h"
 
 namespace vmesh::client {
@@ -19,14 +19,12 @@ namespace {
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
-constexpr std::uint64_t kMaxSessionId = (std::uint64_t{1} << 53) - 1;
 
 class Broadcaster {
  public:
   explicit Broadcaster(const BroadcastConfig& config)
       : config_(config), frame_count_(config.frame_count) {
-    std::random_device random;
-    result_.session_id = std::uniform_int_distribution<std::uint64_t>(1, kMaxSessionId)(random);
+    result_.session_id = ingest::generate_session_id();
   }
 
   BroadcastResult run() {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,6 +15,7 @@
 #include "cluster/process_control.h"
 #include "cluster/readiness.h"
 #include "core/error.h"
+#include "core/system.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -42,14 +42,6 @@ class DirectoryLock {
  private:
   int descriptor_;
 };
-
-// The started processes inherit the limit.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Without this check, another cluster in the same subnet would answer the readiness probes.
 void check_address_is_free(const Process& process) {

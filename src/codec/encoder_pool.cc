@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "core/error.h"
+#include "core/system.h"
 #include "core/time.h"
 
 namespace vmesh::codec {
@@ -28,15 +29,9 @@ constexpr int kCheapNiceIncrement = 2;
 // Unused budget that a fractional pool may carry over, so that late wake-ups do not waste it.
 constexpr Duration kBudgetCarryOver = 5ms;
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
   while (!stopped) {
-    const Duration remaining = end_cpu_time - get_thread_cpu_time();
+    const Duration remaining = end_cpu_time - read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
     if (remaining <= Duration::zero()) return;
     // Reading the CPU clock is a system call, so the inner loop reads the monotonic clock.
     const MonotonicTime end_time = MonotonicClock::now() + std::min<Duration>(remaining, 1ms);
@@ -204,7 +199,7 @@ class EncoderPool::Implementation {
     const Duration cost =
         slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
     const MonotonicTime end_time = MonotonicClock::now() + cost;
-    const Duration end_cpu_time = get_thread_cpu_time() + cost;
+    const Duration end_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost;
     EncoderFinished result{.encoder_id = slot.id};
     try {
       if (!slot.encoder) slot.encoder = create_encoder(slot.parameters);

@@ -4,8 +4,8 @@
 
 #include <utility>
 
-#include "core/digest.h"
 #include "core/overloaded.h"
+#include "core/system.h"
 #include "node/process_routes.h"
 #include "security/secret.h"
 
@@ -16,8 +16,6 @@ using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
 constexpr Duration kStoreWarningInterval = 10s;
-
-std::uint64_t generate_seed() { return compute_hash(security::generate_secret()); }
 
 }  // namespace
 

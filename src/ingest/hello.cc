@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "core/error.h"
+#include "core/system.h"
 #include "ingest/protocol.h"
 
 namespace vmesh::ingest {
@@ -51,6 +52,8 @@ std::uint32_t get_fps(const nlohmann::json& hello) {
 }
 
 }  // namespace
+
+std::uint64_t generate_session_id() { return 1 + generate_seed() % kMaxJsonInteger; }
 
 Hello parse_hello(std::string_view body) {
   if (body.size() > kMaxHelloSize) {

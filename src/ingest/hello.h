@@ -17,7 +17,10 @@ struct Hello {
   std::uint32_t fps = 0;  // Synthetic codec only.
 };
 
-// Parses the body of a HELLO message. Throws Error with code bad_message.
+// Returns a random session_id for a new HELLO.
+[[nodiscard]] std::uint64_t generate_session_id();
+
+// Parses the body of a HELLO message. Throws Error with code bad_message or unknown_channel.
 [[nodiscard]] Hello parse_hello(std::string_view body);
 
 }  // namespace vmesh::ingest

@@ -1,7 +1,6 @@
 #include "node/ingest_listeners.h"
 
-#include <random>
-
+#include "ingest/hello.h"
 #include "net/tls_translator.h"
 #include "rtmp/translator.h"
 
@@ -9,7 +8,6 @@ namespace vmesh::node {
 namespace {
 
 constexpr unsigned kServerIndexShift = 60;  // In a ConnectionId.
-constexpr std::uint64_t kMaxSessionId = (std::uint64_t{1} << 53U) - 1;
 // Handshakes run on the core thread, so this many of them must not delay a lease renewal.
 constexpr std::size_t kMaxTlsOpeningCount = 64;
 
@@ -21,9 +19,7 @@ net::IngestServerOptions create_native_options(Process& process, std::uint32_t p
 
 net::IngestServerOptions create_rtmp_options(Process& process, std::uint32_t port) {
   const auto create_translator = [] {
-    std::random_device random;
-    return std::make_unique<rtmp::Translator>(
-        std::uniform_int_distribution<std::uint64_t>(1, kMaxSessionId)(random));
+    return std::make_unique<rtmp::Translator>(ingest::generate_session_id());
   };
   return {.port = static_cast<std::uint16_t>(port),
           .hello_timeout = 10s,

@@ -4,10 +4,10 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <boost/asio/post.hpp>
-#include <random>
 #include <stdexcept>
 
 #include "core/overloaded.h"
+#include "core/system.h"
 #include "node/core_metrics.h"
 #include "node/process_routes.h"
 
@@ -18,11 +18,6 @@ constexpr Duration kBusySampleInterval = 250ms;
 constexpr Duration kIdleSampleInterval = 1s;
 constexpr std::size_t kMaxAdminRequestCount = 1024;
 
-std::uint64_t generate_seed() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>()(random);
-}
-
 std::string format_report(const pb::NodeReport& report) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
@@ -31,10 +26,6 @@ std::string format_report(const pb::NodeReport& report) {
   const auto status = google::protobuf::util::MessageToJsonString(report, &json, options);
   if (!status.ok()) throw std::runtime_error(status.ToString());
   return json;
-}
-
-std::int64_t get_unix_time_ms() {
-  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
 }
 
 std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(port); }
@@ -128,7 +119,10 @@ void NodeHost::add_admin_routes(const ProcessConfig& config) {
       "GET", "/v1/channels/*",
       [this](const net::AdminRequest& request, net::AdminResponder respond) {
         if (admin_responders_.size() >= kMaxAdminRequestCount) {
-          respond(net::create_error_reply(503, "overloaded", "too many status requests wait"));
+          respond(net::create_error_reply(
+              503, "overloaded",
+              fmt::format("the node has its limit of {} pending status requests",
+                          kMaxAdminRequestCount)));
           return;
         }
         const RequestId request_id = next_admin_request_id_++;
@@ -181,7 +175,7 @@ void NodeHost::sample_resources() {
                               .peer_bytes_total = transport_.get_statistics().sent_bytes,
                               .viewer_connection_count = viewers.connection_count,
                               .viewer_queue_delay = viewers.queue_delay,
-                              .unix_time_ms = get_unix_time_ms()});
+                              .unix_time_ms = read_unix_time_ms()});
   sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
                                                            : kIdleSampleInterval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
@@ -196,7 +190,7 @@ void NodeHost::post_input(Input input) {
 
 void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
-    message->unix_time_ms = get_unix_time_ms();
+    message->unix_time_ms = read_unix_time_ms();
   }
   for (Effect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
     execute_effect(std::move(effect));

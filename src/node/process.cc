@@ -1,7 +1,6 @@
 #include "node/process.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -9,6 +8,7 @@
 #include <utility>
 
 #include "core/error.h"
+#include "core/system.h"
 #include "net/peer_transport.h"
 
 namespace vmesh::node {
@@ -48,20 +48,6 @@ storage::File lock_data_directory(const std::filesystem::path& path) {
   return directory;
 }
 
-// Returns the resulting limit.
-rlim_t raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
-  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
-}
-
-double get_cpu_seconds() {
-  timespec time{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
-
 }  // namespace
 
 Process::Process(const ProcessConfig& config)
@@ -75,7 +61,8 @@ Process::Process(const ProcessConfig& config)
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   wait_for_signal();
-  metrics_.add_counter("process_cpu_seconds_total", "User and system CPU time.", get_cpu_seconds);
+  metrics_.add_counter("process_cpu_seconds_total", "User and system CPU time.",
+                       [] { return to_seconds(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID)); });
   metrics_.add_counter("vmesh_log_dropped_lines_total", "Log lines lost to a stalled output.",
                        [this] { return event_log_.get_dropped_line_count(); });
   report_event({.name = "process_started",

@@ -1,0 +1,23 @@
+// Calls of the operating system that several hosts share. State machines use none of them.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+#include "core/time.h"
+
+namespace vmesh {
+
+// Returns 64 bits from the system's entropy source.
+[[nodiscard]] std::uint64_t generate_seed();
+
+[[nodiscard]] std::int64_t read_unix_time_ms();
+
+// `clock` is CLOCK_PROCESS_CPUTIME_ID or CLOCK_THREAD_CPUTIME_ID.
+[[nodiscard]] Duration read_cpu_time(clockid_t clock);
+
+// Raises the soft RLIMIT_NOFILE, which child processes inherit, to the hard one. Returns the
+// resulting limit.
+std::uint64_t raise_descriptor_limit();
+
+}  // namespace vmesh
