@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -13,6 +12,7 @@
 #include <thread>
 
 #include "core/error.h"
+#include "core/spawn.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -58,35 +58,18 @@ void wait_for_exit(std::multimap<std::string, pid_t>& running, Duration timeout)
 }  // namespace
 
 pid_t spawn_process(const Process& process) {
-  std::vector<std::string> arguments = process.argv;
-  std::vector<char*> argv;
-  argv.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) argv.push_back(argument.data());
-  argv.push_back(nullptr);
-
-  const std::string directory = process.get_directory();
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "output.log",
-                                   O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, arguments.at(0).c_str(), &actions, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
+  Spawner spawner;
+  spawner.use_new_session();
+  spawner.change_directory(process.get_directory());
+  spawner.open_file(STDIN_FILENO, "/dev/null", O_RDONLY);
+  spawner.open_file(STDOUT_FILENO, "output.log", O_WRONLY | O_CREAT | O_APPEND);
+  spawner.duplicate_descriptor(STDOUT_FILENO, STDERR_FILENO);
+  try {
+    return spawner.start_program(process.argv, environ);
+  } catch (const std::system_error& error) {
     throw Error("spawn_failed", "cannot start {} (program={}, directory={}): {}", process.id,
-                arguments[0], directory, std::generic_category().message(error));
+                process.argv[0], process.get_directory().string(), error.code().message());
   }
-  return pid;
 }
 
 std::multimap<std::string, pid_t> find_running(const std::vector<Process>& processes) {

@@ -142,7 +142,7 @@ class H264Encoder final : public Encoder {
   pb::TranscodeResponse call_worker(const pb::TranscodeRequest& request) {
     std::unique_ptr<TranscodeWorker> worker =
         worker_ ? std::move(worker_) : std::make_unique<TranscodeWorker>();
-    pb::TranscodeResponse response = worker->call(request);
+    pb::TranscodeResponse response = worker->execute_request(request);
     worker_ = std::move(worker);
     return response;
   }

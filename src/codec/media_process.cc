@@ -1,8 +1,6 @@
 #include "codec/media_process.h"
 
 #include <fcntl.h>
-#include <spawn.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +10,7 @@
 #include <system_error>
 
 #include "core/error.h"
+#include "core/spawn.h"
 #include "http/file_descriptor.h"
 
 namespace vmesh::codec {
@@ -31,24 +30,18 @@ std::vector<char*> create_environment() {
 
 }  // namespace
 
-// Unlike fork, posix_spawn does not stall the node's other threads to copy page tables.
 pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output) {
-  std::string path =
+  const std::string path =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("vmesh-media");
-  std::vector<char*> argv = {path.data()};
-  for (std::string& argument : arguments) argv.push_back(argument.data());
-  argv.push_back(nullptr);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, path.c_str(), &actions, nullptr, argv.data(), create_environment().data());
-  posix_spawn_file_actions_destroy(&actions);
-  if (error == 0) return pid;
-  throw Error("worker_failed", "cannot start {}: {}", path, std::generic_category().message(error));
+  arguments.insert(arguments.begin(), path);
+  Spawner spawner;
+  spawner.duplicate_descriptor(input, STDIN_FILENO);
+  spawner.duplicate_descriptor(output, STDOUT_FILENO);
+  try {
+    return spawner.start_program(std::move(arguments), create_environment().data());
+  } catch (const std::system_error& error) {
+    throw Error("worker_failed", "cannot start {}: {}", path, error.code().message());
+  }
 }
 
 MediaProcess::MediaProcess(std::vector<std::string> arguments, int input) {
@@ -71,8 +64,7 @@ MediaProcess::MediaProcess(std::vector<std::string> arguments, int input) {
 MediaProcess::~MediaProcess() {
   ::close(output_);
   ::kill(pid_, SIGKILL);
-  while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
-  }
+  reap_child(pid_);
 }
 
 }  // namespace vmesh::codec

@@ -13,6 +13,7 @@
 
 #include "codec/media_process.h"
 #include "core/error.h"
+#include "core/spawn.h"
 #include "http/file_descriptor.h"
 
 namespace vmesh::codec {
@@ -33,13 +34,6 @@ bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size) {
     size -= count;
   }
   return true;
-}
-
-int wait_for_exit(pid_t pid) {
-  int status = 0;
-  while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) {
-  }
-  return status;
 }
 
 }  // namespace
@@ -68,10 +62,10 @@ TranscodeWorker::~TranscodeWorker() {
   if (pid_ == 0) return;
   ::kill(pid_, SIGKILL);
   // This may be the thread that renews leases, and a process of low priority can be slow to exit.
-  std::thread(wait_for_exit, pid_).detach();
+  std::thread(reap_child, pid_).detach();
 }
 
-pb::TranscodeResponse TranscodeWorker::call(const pb::TranscodeRequest& request) {
+pb::TranscodeResponse TranscodeWorker::execute_request(const pb::TranscodeRequest& request) {
   pb::TranscodeResponse response;
   if (write_message(socket_, request) && read_message(socket_, response)) return response;
   if (errno == EAGAIN) {
@@ -82,7 +76,7 @@ pb::TranscodeResponse TranscodeWorker::call(const pb::TranscodeRequest& request)
 
 std::string TranscodeWorker::reap_process() {
   ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
-  const int status = wait_for_exit(std::exchange(pid_, 0));
+  const int status = reap_child(std::exchange(pid_, 0));
   if (WIFEXITED(status)) return fmt::format("exited with status={}", WEXITSTATUS(status));
   if (WTERMSIG(status) == SIGPROF) return "exceeded its CPU time limit for one packet";
   const char* name = sigabbrev_np(WTERMSIG(status));

@@ -18,8 +18,9 @@ class TranscodeWorker {
   TranscodeWorker(const TranscodeWorker&) = delete;
   TranscodeWorker& operator=(const TranscodeWorker&) = delete;
 
-  // Throws Error("worker_failed") if the process dies or is silent for 3 s. Call it no more then.
-  [[nodiscard]] pb::TranscodeResponse call(const pb::TranscodeRequest& request);
+  // Throws Error("worker_failed") if the process dies or is silent for 3 s. The object is then
+  // unusable.
+  [[nodiscard]] pb::TranscodeResponse execute_request(const pb::TranscodeRequest& request);
 
  private:
   [[nodiscard]] std::string reap_process();

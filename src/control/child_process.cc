@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "core/error.h"
+#include "core/spawn.h"
 
 namespace vmesh::control {
 namespace {
@@ -19,11 +20,7 @@ constexpr int kFallbackDescriptorLimit = 65536;
 }  // namespace
 
 ChildProcess::ChildProcess(std::vector<std::string> argv) {
-  std::vector<char*> pointers;
-  pointers.reserve(argv.size() + 1);
-  for (std::string& argument : argv) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-
+  const std::vector<char*> pointers = create_string_array(argv);
   const pid_t parent_pid = ::getpid();
   pid_ = ::fork();
   if (pid_ < 0) {
@@ -47,8 +44,7 @@ ChildProcess::ChildProcess(std::vector<std::string> argv) {
 ChildProcess::~ChildProcess() {
   if (has_exited()) return;
   ::kill(pid_, SIGKILL);
-  while (::waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
-  }
+  reap_child(pid_);
 }
 
 bool ChildProcess::has_exited() {
