@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "codec/media_config.h"
+#include "core/big_endian.h"
 
 namespace vmesh::codec {
 namespace {
@@ -19,20 +20,15 @@ constexpr std::uint32_t kNonSyncSampleFlags = 0x01010000;
 
 using Integers = std::initializer_list<std::int64_t>;
 
-template <int kSize>
-std::string encode_integers(Integers values) {
+std::string encode_integers(Integers values, std::size_t size) {
   std::string bytes;
-  for (const std::int64_t value : values) {
-    for (int index = kSize - 1; index >= 0; --index) {
-      bytes += static_cast<char>(static_cast<std::uint64_t>(value) >> (8U * index));
-    }
-  }
+  for (const std::int64_t value : values) append_big_endian(bytes, value, size);
   return bytes;
 }
-std::string encode_u8(Integers values) { return encode_integers<1>(values); }
-std::string encode_u16(Integers values) { return encode_integers<2>(values); }
-std::string encode_u32(Integers values) { return encode_integers<4>(values); }
-std::string encode_u64(Integers values) { return encode_integers<8>(values); }
+std::string encode_u8(Integers values) { return encode_integers(values, 1); }
+std::string encode_u16(Integers values) { return encode_integers(values, 2); }
+std::string encode_u32(Integers values) { return encode_integers(values, 4); }
+std::string encode_u64(Integers values) { return encode_integers(values, 8); }
 
 std::string create_box(const char* type, const std::string& content) {
   return encode_u32({std::ssize(content) + kBoxHeaderSize}) + type + content;

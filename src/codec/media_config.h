@@ -10,6 +10,7 @@
 namespace vmesh::codec {
 
 inline constexpr std::int64_t kTicksPerSecond = 90'000;
+inline constexpr std::int64_t kTicksPerMillisecond = kTicksPerSecond / 1000;
 inline constexpr std::uint32_t kMaxPictureSize = 8192;
 inline constexpr std::int64_t kMaxPixelCount = std::int64_t{4096} * 2304;
 

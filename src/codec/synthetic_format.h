@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "codec/synthetic_segment.h"
+#include "core/big_endian.h"
 
 namespace vmesh::codec {
 
@@ -22,8 +23,7 @@ struct SegmentHeader {
 
 template <typename Integer>
 void append_integer(std::string& output, Integer value) {
-  const Integer big_endian = boost::endian::native_to_big(value);
-  output.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+  append_big_endian(output, value, sizeof(Integer));
 }
 void append_state(std::string& output, const ChainState& state);
 void append_header(std::string& output, const SegmentHeader& header);

@@ -12,9 +12,9 @@
 namespace vmesh::ingest {
 namespace {
 
+using codec::kTicksPerMillisecond;
 using codec::kTicksPerSecond;
 
-constexpr std::int64_t kTicksPerMillisecond = kTicksPerSecond / 1000;
 constexpr std::int64_t kSegmentDuration = kSegmentSeconds * kTicksPerSecond;
 constexpr std::int64_t kMinAlignedDuration = 1500 * kTicksPerMillisecond;
 constexpr std::int64_t kMaxSegmentDuration = 2450 * kTicksPerMillisecond;  // Rounds to 2 s.

@@ -2,14 +2,12 @@
 
 #include <bit>
 
-#include "source/bytes.h"
+#include "core/big_endian.h"
 
 namespace vmesh::rtmp {
 namespace {
 
 using nlohmann::json;
-using source::append_integer;
-using source::ByteReader;
 
 enum Marker : std::uint8_t {
   kNumber = 0,
@@ -79,14 +77,14 @@ json read_value(ByteReader& reader, int depth) {
 }
 
 void write_string(std::string& output, const std::string& text) {
-  append_integer(output, text.size(), 2);
+  append_big_endian(output, text.size(), 2);
   output += text;
 }
 
 void write_value(std::string& output, const json& value) {
   if (value.is_number()) {
     output.push_back(kNumber);
-    append_integer(output, std::bit_cast<std::uint64_t>(value.get<double>()), 8);
+    append_big_endian(output, std::bit_cast<std::uint64_t>(value.get<double>()), 8);
   } else if (value.is_string()) {
     output.push_back(kString);
     write_string(output, value.get<std::string>());
@@ -96,7 +94,7 @@ void write_value(std::string& output, const json& value) {
       write_string(output, key);
       write_value(output, member);
     }
-    append_integer(output, kObjectEnd, 3);
+    append_big_endian(output, kObjectEnd, 3);
   } else {
     output.push_back(kNull);
   }

@@ -5,14 +5,11 @@
 #include <boost/endian/conversion.hpp>
 #include <utility>
 
+#include "core/big_endian.h"
 #include "ingest/protocol.h"
-#include "source/bytes.h"
 
 namespace vmesh::rtmp {
 namespace {
-
-using source::append_integer;
-using source::ByteReader;
 
 constexpr char kVersion = 3;
 constexpr std::size_t kDefaultChunkSize = 128;
@@ -26,17 +23,17 @@ std::string encode_chunks(const Message& message) {
   const unsigned chunk_stream_id = message.type <= kPeerBandwidth ? 2 : 3;
   const bool is_extended = message.timestamp >= kExtendedTimestamp;
   std::string output;
-  append_integer(output, chunk_stream_id, 1);
-  append_integer(output, std::min(message.timestamp, kExtendedTimestamp), 3);
-  append_integer(output, message.body.size(), 3);
-  append_integer(output, message.type, 1);
-  append_integer(output, boost::endian::endian_reverse(message.stream_id), 4);
+  append_big_endian(output, chunk_stream_id, 1);
+  append_big_endian(output, std::min(message.timestamp, kExtendedTimestamp), 3);
+  append_big_endian(output, message.body.size(), 3);
+  append_big_endian(output, message.type, 1);
+  append_big_endian(output, boost::endian::endian_reverse(message.stream_id), 4);
   for (std::size_t offset = 0;;) {
-    if (is_extended) append_integer(output, message.timestamp, 4);
+    if (is_extended) append_big_endian(output, message.timestamp, 4);
     output.append(message.body, offset, kDefaultChunkSize);
     offset += kDefaultChunkSize;
     if (offset >= message.body.size()) return output;
-    append_integer(output, 0xc0U | chunk_stream_id, 1);
+    append_big_endian(output, 0xc0U | chunk_stream_id, 1);
   }
 }
 

@@ -2,12 +2,11 @@
 
 #include <map>
 
-#include "source/bytes.h"
+#include "core/big_endian.h"
 
 namespace vmesh::rtmp {
 namespace {
 
-using source::ByteReader;
 using source::Ticks;
 
 enum PacketType : std::uint8_t { kConfiguration = 0, kCodedData = 1 };

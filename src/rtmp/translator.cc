@@ -1,8 +1,8 @@
 #include "rtmp/translator.h"
 
+#include "core/big_endian.h"
 #include "rtmp/amf.h"
 #include "rtmp/flv_tags.h"
-#include "source/bytes.h"
 #include "source/publish_address.h"
 
 namespace vmesh::rtmp {
@@ -15,7 +15,7 @@ constexpr std::uint32_t kPublishStreamId = 1;
 
 void send_control(MessageType type, std::uint64_t value, std::size_t size, std::string& output) {
   Message message{.type = type};
-  source::append_integer(message.body, value, size);
+  append_big_endian(message.body, value, size);
   output += encode_chunks(message);
 }
 
@@ -40,7 +40,7 @@ std::optional<net::FramedMessage> Translator::parse_message(std::string_view& in
 
 void Translator::handle_message(const Message& message, std::string& output) {
   if (message.type == kWindowSize) {
-    window_size_ = source::ByteReader(message.body, "the RTMP window size").read_integer(4);
+    window_size_ = ByteReader(message.body, "the RTMP window size").read_integer(4);
   } else if (message.type == kAudio || message.type == kVideo) {
     if (phase_ != Phase::kStreaming) {
       throw Error("bad_message", "RTMP media arrived before NetStream.Publish.Start");

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "source/bytes.h"
+#include "core/big_endian.h"
 
 namespace vmesh::source {
 namespace {
@@ -71,7 +71,7 @@ std::optional<AdtsFrame> parse_adts_frame(std::string_view& input) {
     throw Error("unsupported_codec", "an ADTS frame has {} AAC blocks, expected 1", block_count);
   }
   std::string config;
-  append_integer(config, object_type << 11U | rate_index << 7U | layout << 3U, 2);
+  append_big_endian(config, object_type << 11U | rate_index << 7U | layout << 3U, 2);
   AdtsFrame frame{parse_audio_specific_config(config),
                   input.substr(header_size, size - header_size)};
   input.remove_prefix(size);

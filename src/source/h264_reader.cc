@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "source/bytes.h"
+#include "core/big_endian.h"
 #include "source/sps.h"
 
 namespace vmesh::source {
@@ -68,7 +68,7 @@ Units split_units(std::string_view bytes, std::size_t length_size) {
 }
 
 void append_unit(std::string& output, std::string_view unit, std::size_t length_size) {
-  append_integer(output, unit.size(), length_size);
+  append_big_endian(output, unit.size(), length_size);
   output += unit;
 }
 
@@ -128,12 +128,12 @@ std::optional<pb::VideoConfig> H264Reader::create_config() const {
   const SequenceParameters sps = parse_sps(sps_);
   std::string record = '\1' + sps_.substr(1, 3) + "\xff\xe1";  // 4-byte lengths, and one SPS.
   append_unit(record, sps_, 2);
-  append_integer(record, pps_by_id_.size(), 1);
+  append_big_endian(record, pps_by_id_.size(), 1);
   for (const auto& [id, pps] : pps_by_id_) append_unit(record, pps, 2);
   if (sps.has_format_fields) {
     for (const std::uint32_t byte : {0xfcU | sps.chroma_format, 0xf8U | sps.luma_extra_bits,
                                      0xf8U | sps.chroma_extra_bits, 0U}) {
-      append_integer(record, byte, 1);
+      append_big_endian(record, byte, 1);
     }
   }
   pb::VideoConfig config;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "source/bytes.h"
+#include "core/big_endian.h"
 
 namespace vmesh::source {
 namespace {

@@ -4,12 +4,14 @@
 #include <deque>
 #include <optional>
 
+#include "codec/media_config.h"
+
 namespace vmesh::source {
 
 using Ticks = std::int64_t;  // At 90 kHz.
 
-inline constexpr Ticks kTicksPerSecond = 90'000;
-inline constexpr Ticks kTicksPerMillisecond = 90;
+using codec::kTicksPerMillisecond;
+using codec::kTicksPerSecond;
 inline constexpr Ticks kRtmpWrapPeriod = (Ticks{1} << 32) * kTicksPerMillisecond;
 inline constexpr Ticks kMpegTsWrapPeriod = Ticks{1} << 33;
 

@@ -2,10 +2,10 @@
 
 #include "codec/fmp4.h"
 #include "codec/media_config.h"
+#include "core/big_endian.h"
 #include "fuzz/targets.h"
 #include "ingest/media_segmenter.h"
 #include "rtmp/translator.h"
-#include "source/bytes.h"
 #include "source/publish_address.h"
 #include "support/media_frames.h"
 #include "support/media_samples.h"
@@ -42,7 +42,7 @@ Seeds create_rtmp_seeds() {
 }
 
 void append_record(std::string& input, std::string_view record) {
-  source::append_integer(input, record.size(), 1);
+  append_big_endian(input, record.size(), 1);
   input += record;
 }
 
@@ -50,7 +50,7 @@ void append_record(std::string& input, std::string_view record) {
 void run_normalizer(std::string_view input) {
   source::Normalizer normalizer(source::kMpegTsWrapPeriod);
   pb::FrameState state;
-  for (source::ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
+  for (ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
     const std::uint64_t kind = reader.read_integer(1);
     const auto time = source::Ticks{reader.read_integer(4)} * 2;
     const std::string_view bytes = reader.read_bytes(reader.read_integer(1));
@@ -68,8 +68,8 @@ void run_normalizer(std::string_view input) {
 Seeds create_normalizer_seeds() {
   std::string input;
   const auto add_packet = [&](int kind, std::uint64_t time, std::string_view bytes) {
-    source::append_integer(input, kind, 1);
-    source::append_integer(input, time / 2, 4);
+    append_big_endian(input, kind, 1);
+    append_big_endian(input, time / 2, 4);
     append_record(input, bytes);
   };
   add_packet(1, 0, kAac44100);
@@ -83,7 +83,7 @@ Seeds create_normalizer_seeds() {
 // Each record is a size and the payload of a native H.264 FRAME.
 void run_media_frames(std::string_view input) {
   pb::FrameState state;
-  for (source::ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
+  for (ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
     state = ingest::add_media_frame(state, reader.read_bytes(reader.read_integer(1)), 0).after;
   }
 }

@@ -10,7 +10,7 @@
 
 #include "core/error.h"
 
-namespace vmesh::source {
+namespace vmesh {
 
 class ByteReader {
  public:
@@ -61,8 +61,8 @@ class BitReader {
 };
 
 // Appends the low `size` bytes of `value`.
-inline void append_integer(std::string& output, std::uint64_t value, std::size_t size) {
+inline void append_big_endian(std::string& output, std::uint64_t value, std::size_t size) {
   while (size-- > 0) output.push_back(static_cast<char>(value >> (8 * size)));
 }
 
-}  // namespace vmesh::source
+}  // namespace vmesh
