@@ -17,7 +17,7 @@ extern "C" {
 
 #include "core/error.h"
 #include "core/time.h"
-#include "media/picture.h"
+#include "media/libav.h"
 
 namespace vmesh::media {
 namespace {
@@ -27,6 +27,7 @@ constexpr int kHeight = 540;
 constexpr int kFps = 30;
 constexpr int kFlashFrameCount = 3;
 constexpr int kSampleRate = 48'000;
+constexpr int kPacketSampleCount = 1024;
 constexpr double kBeepFrequencyHz = 880;
 constexpr std::uint8_t kWhite = 235;
 
@@ -35,9 +36,7 @@ constexpr std::array<unsigned, 10> kGlyphs = {075557, 026227, 071747, 071717, 05
                                               074717, 074757, 071111, 075757, 075717};
 constexpr int kCellSize = 30;
 
-struct Deleter {
-  void operator()(AVCodecContext* context) const { avcodec_free_context(&context); }
-  void operator()(AVPacket* packet) const { av_packet_free(&packet); }
+struct MuxerDeleter {
   void operator()(AVFormatContext* context) const {
     avio_closep(&context->pb);
     avformat_free_context(context);
@@ -45,7 +44,7 @@ struct Deleter {
 };
 
 void check_status(int status, std::string_view action) {
-  if (status < 0) throw Error("generator_failed", "cannot {}: status={}", action, status);
+  if (status < 0) throw Error("generator_failed", "cannot {}: {}", action, describe_status(status));
 }
 
 void fill_rectangle(AVFrame& picture, int plane, std::array<int, 4> bounds, std::uint8_t value) {
@@ -102,7 +101,7 @@ void configure_video(AVCodecContext& encoder, AVFrame& frame) {
 
 void configure_audio(AVCodecContext& encoder, AVFrame& frame) {
   frame.format = encoder.sample_fmt = AV_SAMPLE_FMT_FLTP;
-  frame.nb_samples = 1024;
+  frame.nb_samples = kPacketSampleCount;
   av_channel_layout_default(&encoder.ch_layout, 1);
   av_channel_layout_default(&frame.ch_layout, 1);
   encoder.sample_rate = kSampleRate;
@@ -116,8 +115,9 @@ class Track {
         void (*configure)(AVCodecContext&, AVFrame&))
       : muxer_(muxer), stream_(avformat_new_stream(&muxer, nullptr)) {
     const AVCodec* codec = avcodec_find_encoder_by_name(encoder_name);
-    if (codec == nullptr) throw Error("generator_failed", "no encoder {}", encoder_name);
-    encoder_.reset(avcodec_alloc_context3(codec));
+    if (codec == nullptr)
+      throw Error("generator_failed", "libavcodec has no encoder named {}", encoder_name);
+    encoder_ = take_ownership(avcodec_alloc_context3(codec));
     configure(*encoder_, *frame_);
     encoder_->flags |= AV_CODEC_FLAG_GLOBAL_HEADER;
     check_status(avcodec_open2(encoder_.get(), codec, nullptr), "open an encoder");
@@ -141,20 +141,19 @@ class Track {
  private:
   AVFormatContext& muxer_;
   AVStream* stream_;
-  std::unique_ptr<AVCodecContext, Deleter> encoder_;
-  Picture frame_ = create_empty_picture();
-  std::unique_ptr<AVPacket, Deleter> packet_{av_packet_alloc()};
+  CodecContext encoder_;
+  Picture frame_ = take_ownership(av_frame_alloc());
+  Packet packet_ = take_ownership(av_packet_alloc());
 };
 
 }  // namespace
 
 void run_clip_generator() {
-  constexpr int kPacketSampleCount = 1024;
   std::signal(SIGINT, SIG_IGN);  // After Ctrl-C, the reader ends the session and closes the pipe.
   av_log_set_level(AV_LOG_ERROR);
   AVFormatContext* allocated = nullptr;
   check_status(avformat_alloc_output_context2(&allocated, nullptr, "flv", nullptr), "create FLV");
-  const std::unique_ptr<AVFormatContext, Deleter> muxer(allocated);
+  const std::unique_ptr<AVFormatContext, MuxerDeleter> muxer(allocated);
   Track video(*muxer, "libx264", configure_video);
   Track audio(*muxer, "aac", configure_audio);
   muxer->flush_packets = 1;

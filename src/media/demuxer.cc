@@ -14,6 +14,7 @@ extern "C" {
 
 #include "codec/confinement.h"
 #include "core/time.h"
+#include "media/libav.h"
 #include "net/error_json.h"
 #include "net/ingest_framing.h"
 #include "source/normalizer.h"
@@ -23,16 +24,13 @@ namespace {
 
 using source::Ticks;
 
-struct Deleter {
+struct InputDeleter {
   void operator()(AVFormatContext* context) const { avformat_close_input(&context); }
-  void operator()(AVPacket* packet) const { av_packet_free(&packet); }
 };
 
 void check_status(int status, std::string_view action, std::string_view path) {
   if (status >= 0) return;
-  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
-  av_strerror(status, text.data(), text.size());
-  throw Error("bad_input", "cannot {} input \"{}\": {}", action, path, text.data());
+  throw Error("bad_input", "cannot {} input \"{}\": {}", action, path, describe_status(status));
 }
 
 void write_message(ingest::MessageType type, std::string_view body) {
@@ -64,14 +62,15 @@ class Demuxer {
       read_input();
       normalizer_.finish();
       write_frames();
-      if (!start_time_)
+      if (!start_time_) {
         throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio");
+      }
       loop_offset_ += end_time_ - first_time_;
     } while (options_.loops);
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<AVFormatContext, Deleter> open_input() const {
+  [[nodiscard]] std::unique_ptr<AVFormatContext, InputDeleter> open_input() const {
     const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
     AVDictionary* settings = nullptr;
     av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
@@ -80,7 +79,7 @@ class Demuxer {
         &opened, url.c_str(), av_find_input_format(options_.format.c_str()), &settings);
     av_dict_free(&settings);
     check_status(status, "open", options_.path);
-    std::unique_ptr<AVFormatContext, Deleter> context(opened);
+    std::unique_ptr<AVFormatContext, InputDeleter> context(opened);
     // Analysis would delay a live input by seconds. Some file formats need it to derive a DTS.
     if (is_paced_) avformat_find_stream_info(opened, nullptr);
     return context;
@@ -88,7 +87,7 @@ class Demuxer {
 
   void read_input() {
     const auto context = open_input();
-    const std::unique_ptr<AVPacket, Deleter> packet(av_packet_alloc());
+    const Packet packet = take_ownership(av_packet_alloc());
     stream_indexes_ = {-1, -1};
     for (int status = 0; (status = av_read_frame(context.get(), packet.get())) != AVERROR_EOF;) {
       if (status == AVERROR(EAGAIN)) continue;

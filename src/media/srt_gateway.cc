@@ -30,9 +30,9 @@ constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptTimeout = 2s;
 // The listen callback blocks the thread that receives for all publishers. A node refuses a wrong
 // key at once, but may need a round trip to confirm that a channel is unknown.
-constexpr Duration kShortVerdictTimeout = 10ms;
-constexpr Duration kLongVerdictTimeout = 100ms;
-constexpr Duration kLongVerdictInterval = 1s;
+constexpr Duration kShortAdmissionTimeout = 10ms;
+constexpr Duration kLongAdmissionTimeout = 100ms;
+constexpr Duration kLongWaitInterval = 1s;
 
 void report_failure(std::string_view text) {
   const std::string line = fmt::format("{:.1000}\n", text);
@@ -54,15 +54,15 @@ class Publisher {
       : socket_(socket), config_(std::move(config)) {}
 
   // Returns the reject reason, or 0 if the node accepted the session or has not answered.
-  int wait_for_verdict(Duration timeout) {
+  int wait_for_admission(Duration timeout) {
     std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, timeout, [this] { return verdict_.has_value(); });
-    return verdict_.value_or(0);
+    condition_.wait_for(lock, timeout, [this] { return reject_reason_.has_value(); });
+    return reject_reason_.value_or(0);
   }
 
   void run() {
     std::array<int, 2> ends{};
-    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return set_verdict(SRT_REJX_OVERLOAD);
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return finish_admission(SRT_REJX_OVERLOAD);
     const std::jthread receiver([this, output = http::FileDescriptor(ends[1])]() mutable {
       copy_packets(http::FileDescriptor(std::move(output)).get_value());
     });
@@ -71,11 +71,11 @@ class Publisher {
       client::MediaInput input({"--format=mpegts", "-"}, read_end.get_value());
       config_.input = &input;
       config_.on_event = [this](const std::string& event, const std::string&) {
-        if (event == "ready") set_verdict(0);
+        if (event == "ready") finish_admission(0);
       };
       client::publish_session(config_);
     } catch (const Error& error) {
-      set_verdict(get_reject_reason(error.get_code()));
+      finish_admission(get_reject_reason(error.get_code()));
       report_failure(
           fmt::format("{} (channel {})", error.what(), describe_client_name(config_.channel)));
     }
@@ -83,9 +83,9 @@ class Publisher {
   }
 
  private:
-  void set_verdict(int reject_reason) {
+  void finish_admission(int reject_reason) {
     const std::lock_guard lock(mutex_);
-    verdict_ = verdict_.value_or(reject_reason);
+    reject_reason_ = reject_reason_.value_or(reject_reason);
     condition_.notify_all();
   }
 
@@ -132,7 +132,7 @@ class Publisher {
   client::BroadcastConfig config_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::optional<int> verdict_;
+  std::optional<int> reject_reason_;
   std::atomic<bool> is_finished_ = false;
 };
 
@@ -191,8 +191,10 @@ class Gateway {
         publisher->run();
         --publisher_count_;
       }).detach();
-      const bool may_wait = long_wait_.try_acquire(MonotonicClock::now(), kLongVerdictInterval);
-      return publisher->wait_for_verdict(may_wait ? kLongVerdictTimeout : kShortVerdictTimeout);
+      const bool may_wait =
+          long_wait_throttle_.try_acquire(MonotonicClock::now(), kLongWaitInterval);
+      return publisher->wait_for_admission(may_wait ? kLongAdmissionTimeout
+                                                    : kShortAdmissionTimeout);
     } catch (const Error& error) {
       report_failure(error.what());
       return get_reject_reason(error.get_code());
@@ -201,7 +203,7 @@ class Gateway {
 
   cluster::Process node_;
   std::atomic<int> publisher_count_ = 0;
-  Throttle long_wait_;
+  Throttle long_wait_throttle_;
 };
 
 }  // namespace

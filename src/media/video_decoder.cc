@@ -3,14 +3,9 @@
 #include <fmt/core.h>
 #include <sys/time.h>
 
-#include <array>
 #include <cstring>
 
 #include "codec/media_config.h"
-
-extern "C" {
-#include <libavcodec/avcodec.h>
-}
 
 namespace vmesh::media {
 namespace {
@@ -28,8 +23,7 @@ void set_cpu_time_limit(time_t seconds) {
 VideoDecoder::VideoDecoder(std::string configuration, int thread_count)
     : configuration_(std::move(configuration)),
       thread_count_(thread_count),
-      context_(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))) {
-  if (context_ == nullptr) throw std::bad_alloc();
+      context_(take_ownership(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
   context_->extradata =
       static_cast<std::uint8_t*>(av_mallocz(configuration_.size() + AV_INPUT_BUFFER_PADDING_SIZE));
   if (context_->extradata == nullptr) throw std::bad_alloc();
@@ -38,15 +32,14 @@ VideoDecoder::VideoDecoder(std::string configuration, int thread_count)
   context_->max_pixels = 2 * codec::kMaxPixelCount;  // libavcodec counts row padding too.
   context_->thread_count = thread_count;
   context_->thread_type = FF_THREAD_FRAME;
-  record_error("open the decoder", avcodec_open2(context_, nullptr, nullptr));
+  record_error("open the decoder", avcodec_open2(context_.get(), nullptr, nullptr));
 }
-
-VideoDecoder::~VideoDecoder() { avcodec_free_context(&context_); }
 
 void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only,
                           std::deque<Picture>& pictures) {
   // After advance_output, libavcodec would drop an IDR picture as being out of order.
-  if (packet.keyframe() && avcodec_is_open(context_) != 0) avcodec_flush_buffers(context_);
+  if (packet.keyframe() && avcodec_is_open(context_.get()) != 0)
+    avcodec_flush_buffers(context_.get());
   context_->skip_frame = references_only ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
   send_packet(packet.data(), packet.dts() + packet.composition_offset(), pictures);
 }
@@ -57,19 +50,16 @@ void VideoDecoder::advance_output(std::deque<Picture>& pictures) {
 
 void VideoDecoder::send_packet(std::string_view data, std::int64_t time,
                                std::deque<Picture>& pictures) {
-  if (avcodec_is_open(context_) == 0) return;
-  AVPacket* packet = av_packet_alloc();
-  if (packet == nullptr || av_new_packet(packet, static_cast<int>(data.size())) < 0) {
-    throw std::bad_alloc();
-  }
+  if (avcodec_is_open(context_.get()) == 0) return;
+  const Packet packet = take_ownership(av_packet_alloc());
+  if (av_new_packet(packet.get(), static_cast<int>(data.size())) < 0) throw std::bad_alloc();
   std::memcpy(packet->data, data.data(), data.size());
   packet->pts = time;
   set_cpu_time_limit(1);
-  record_error("decode a packet", avcodec_send_packet(context_, packet));
-  av_packet_free(&packet);
+  record_error("decode a packet", avcodec_send_packet(context_.get(), packet.get()));
   for (int status = 0; status == 0;) {
-    Picture picture = create_empty_picture();
-    status = avcodec_receive_frame(context_, picture.get());
+    Picture picture = take_ownership(av_frame_alloc());
+    status = avcodec_receive_frame(context_.get(), picture.get());
     if (status == 0) pictures.push_back(std::move(picture));
     if (status != AVERROR(EAGAIN)) record_error("decode a packet", status);
   }
@@ -78,9 +68,7 @@ void VideoDecoder::send_packet(std::string_view data, std::int64_t time,
 
 void VideoDecoder::record_error(std::string_view operation, int status) {
   if (status >= 0) return;
-  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
-  av_strerror(status, text.data(), text.size());
-  error_ = fmt::format("libavcodec cannot {}: {}", operation, text.data());
+  error_ = fmt::format("libavcodec cannot {}: {}", operation, describe_status(status));
 }
 
 }  // namespace vmesh::media

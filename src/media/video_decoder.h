@@ -5,10 +5,8 @@
 #include <string_view>
 #include <utility>
 
-#include "media/picture.h"
+#include "media/libav.h"
 #include "proto/media.pb.h"
-
-struct AVCodecContext;
 
 namespace vmesh::media {
 
@@ -18,9 +16,6 @@ class VideoDecoder {
  public:
   // Each further thread delays the output by one packet.
   VideoDecoder(std::string configuration, int thread_count);
-  ~VideoDecoder();
-  VideoDecoder(const VideoDecoder&) = delete;
-  VideoDecoder& operator=(const VideoDecoder&) = delete;
 
   // Each appends to `pictures`, in presentation order. Their `pts` is dts + composition_offset.
   // With `references_only`, a picture that no other one refers to is not decoded. A keyframe
@@ -39,7 +34,7 @@ class VideoDecoder {
 
   std::string configuration_;
   int thread_count_;
-  AVCodecContext* context_ = nullptr;
+  CodecContext context_;
   std::string error_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "media/picture.h"
+#include "media/libav.h"
 #include "proto/transcode.pb.h"
 
 struct x264_t;

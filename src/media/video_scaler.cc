@@ -19,7 +19,7 @@ constexpr int kBlackLuma = 16;
 constexpr int kNeutralChroma = 128;
 
 Picture create_black_picture(int width, int height) {
-  Picture picture = create_empty_picture();
+  Picture picture = take_ownership(av_frame_alloc());
   picture->format = AV_PIX_FMT_YUV420P;
   picture->width = width;
   picture->height = height;
