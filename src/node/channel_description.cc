@@ -1,52 +1,18 @@
 #include "node/channel_description.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <vector>
 
 #include "core/channel.h"
-#include "core/error.h"
 #include "delivery/variants.h"
 #include "ingest/session.h"
-#include "log/record_log.h"
+#include "node/channel_diagnosis.h"
 
 namespace vmesh::node {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Replies = std::map<NodeId, pb::ReplicaStatus>;
-
-constexpr Duration kMaxFrameAge = 2s;
-constexpr Sequence kMaxSegmentLag = 1;
-
-struct LogView {
-  const pb::LogStatus* latest = nullptr;  // The status with the most recent tail.
-  const pb::LiveEdge* live_edge = nullptr;
-  bool lease_live = false;
-};
-
-LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, LogNumber number) {
-  LogView view;
-  for (const auto& [node_id, reply] : replies) {
-    const pb::LogStatus& status = reply.logs(static_cast<int>(number));
-    if (view.latest == nullptr ||
-        log::get_position(status.tail()) > log::get_position(view.latest->tail())) {
-      view.latest = &status;
-    }
-    if (view.live_edge == nullptr || status.live_edge().log_index() > view.live_edge->log_index()) {
-      view.live_edge = &status.live_edge();
-    }
-  }
-  view.lease_live = has_quorum(config.membership(), [&](const NodeId& node_id) {
-    const auto reply = replies.find(node_id);
-    return reply != replies.end() && reply->second.logs(static_cast<int>(number)).lease_live();
-  });
-  return view;
-}
 
 Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view) {
   const pb::RenditionConfig& rendition = get_rendition(config, number);
@@ -117,109 +83,6 @@ Json describe_epoch_changes(const pb::ChannelConfig& config, const Replies& repl
   return changes;
 }
 
-// Collects why a channel is not in full service. Its state is the worst effect of a problem.
-class Diagnosis {
- public:
-  Diagnosis(const pb::ChannelConfig& config, const Replies& replies)
-      : config_(config), replies_(replies), frames_(merge_statuses(config, replies, kFrameLog)) {
-    if (!check_replicas()) return;  // Without a quorum, every lease is vacant as a consequence.
-    check_ingest();
-    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-      check_rendition(number);
-    }
-  }
-
-  [[nodiscard]] std::string_view get_state() const {
-    if (worst_impact_ >= kShed) return kImpactNames.at(worst_impact_);
-    return frames_.latest->tail().state().frames().open() ? "live" : "off_air";
-  }
-  [[nodiscard]] const Json& get_problems() const { return problems_; }
-
- private:
-  enum Impact : std::uint8_t { kDegraded, kShed, kStalled };
-  static constexpr std::array kImpactNames = {"degraded", "shed", "stalled"};
-
-  void add_problem(Impact impact, const Error& error) {
-    worst_impact_ = std::max(worst_impact_, impact);
-    problems_.push_back({{"code", error.get_code()},
-                         {"impact", kImpactNames.at(impact)},
-                         {"message", error.get_message()}});
-  }
-
-  // Returns true if a quorum can accept frames.
-  bool check_replicas() {
-    std::set<NodeId> usable;
-    for (const NodeId& node_id : get_members(config_.membership())) {
-      const auto reply = replies_.find(node_id);
-      if (reply == replies_.end()) {
-        add_problem(kDegraded, Error("replica_unreachable", "replica {} does not answer", node_id));
-      } else if (!reply->second.disk_error().empty()) {
-        add_problem(kDegraded, Error("replica_disk", "the disk of replica {} is unavailable: {}",
-                                     node_id, reply->second.disk_error()));
-      } else if (reply->second.active()) {
-        usable.insert(node_id);
-      } else {
-        add_problem(kDegraded,
-                    Error(reply->second.intact() ? "replica_reconciling" : "replica_empty",
-                          "replica {} has {}, and votes once both other replicas have answered it",
-                          node_id, reply->second.intact() ? "restarted" : "no data"));
-      }
-    }
-    if (has_quorum(config_.membership(), [&](const NodeId& id) { return usable.contains(id); })) {
-      return true;
-    }
-    add_problem(kStalled, Error("no_quorum",
-                                "{} replicas are usable, expected at least 2; restore the others, "
-                                "or run `vmesh channel recover` if their data is lost",
-                                usable.size()));
-    return false;
-  }
-
-  void check_ingest() {
-    const pb::LogSummary& tail = frames_.latest->tail();
-    if (!tail.state().frames().open()) return;
-    Duration frame_age = Duration::max();
-    for (const auto& [node_id, reply] : replies_) {
-      if (!reply.active()) continue;
-      frame_age = std::min<Duration>(frame_age, std::chrono::milliseconds(reply.frame_age_ms()));
-    }
-    if (frame_age < kMaxFrameAge) return;
-    add_problem(kStalled, Error(frames_.lease_live ? "broadcaster_silent" : "broadcaster_gone",
-                                "the last frame arrived {:.1f} s ago at {}, and the broadcaster {}",
-                                to_seconds(frame_age), tail.epoch_start().holder(),
-                                frames_.lease_live ? "is still connected" : "has not reconnected"));
-  }
-
-  void check_rendition(LogNumber number) {
-    const pb::RenditionConfig& rendition = get_rendition(config_, number);
-    const LogView view = merge_statuses(config_, replies_, number);
-    const pb::LogSummary& tail = view.latest->tail();
-    const Sequence input_sequence = frames_.latest->tail().state().frames().next_sequence();
-    if (!view.lease_live) {
-      add_problem(
-          kStalled,
-          Error("no_primary", "none of candidates=[{}] holds the lease of {} after epoch={}",
-                fmt::join(rendition.candidates(), ","), rendition.name(), tail.epoch()));
-    } else if (view.live_edge->paused()) {
-      add_problem(kShed, Error("cpu_overload",
-                               "{} is paused: its primary {} lacks CPU, no standby has spare "
-                               "cores, or it is still catching up",
-                               rendition.name(), tail.epoch_start().holder()));
-    } else if (view.live_edge->next_sequence() + kMaxSegmentLag < input_sequence) {
-      add_problem(
-          kStalled,
-          Error("rendition_lagging", "{} is {} segments behind its input on {}", rendition.name(),
-                input_sequence - view.live_edge->next_sequence(), tail.epoch_start().holder()));
-    }
-  }
-
-  const pb::ChannelConfig& config_;
-  const Replies& replies_;
-  LogView frames_;
-  Impact worst_impact_ = kDegraded;
-  Json problems_ = Json::array();
-};
-
 }  // namespace
 
 std::string format_channel_status(const pb::ChannelConfig& config, const Replies& replies) {
@@ -241,9 +104,7 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
                                              ? describe_replica(replies.at(node_id))
                                              : Json{{"state", "unreachable"}};
   }
-  const Diagnosis diagnosis(config, replies);
-  channel["state"] = diagnosis.get_state();
-  channel["problems"] = diagnosis.get_problems();
+  channel.update(diagnose_channel(config, replies));
   channel["epoch_changes"] = describe_epoch_changes(config, replies);
   return channel.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

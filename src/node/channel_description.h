@@ -1,15 +1,13 @@
 #pragma once
 
-#include <map>
 #include <string>
 
-#include "core/ids.h"
-#include "proto/log.pb.h"
+#include "node/log_view.h"
 
 namespace vmesh::node {
 
-// Returns the JSON of `channel show`. `replies` has at least one status, each with every log.
+// Returns the JSON of `channel show`. Requires at least one reply.
 [[nodiscard]] std::string format_channel_status(const pb::ChannelConfig& config,
-                                                const std::map<NodeId, pb::ReplicaStatus>& replies);
+                                                const Replies& replies);
 
 }  // namespace vmesh::node

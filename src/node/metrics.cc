@@ -92,8 +92,9 @@ std::string Metrics::format_text() const {
     sample.counter.value = static_cast<double>(count);
   }
   for (const PolledMetric& metric : state_->polled_metrics) {
-    if (families.back().name != metric.name)
+    if (families.back().name != metric.name) {
       families.push_back({metric.name, metric.help, metric.type});
+    }
     families.back().metric.push_back(metric.read_sample());
   }
   return prometheus::TextSerializer().Serialize(families);

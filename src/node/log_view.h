@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "core/ids.h"
+#include "proto/log.pb.h"
+
+namespace vmesh::node {
+
+// The statuses that a channel's replicas reported. Each has every log of the channel.
+using Replies = std::map<NodeId, pb::ReplicaStatus>;
+
+// The most recent state of one log. It points into the replies.
+struct LogView {
+  const pb::LogStatus* latest = nullptr;  // The status with the most recent tail.
+  const pb::LiveEdge* live_edge = nullptr;
+  bool lease_live = false;
+};
+
+// Requires at least one reply.
+[[nodiscard]] LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies,
+                                     LogNumber number);
+
+}  // namespace vmesh::node
