@@ -76,7 +76,7 @@ void add_https_ca_option(CLI::App& command, std::string& path) {
 
 std::filesystem::path get_https_ca_path(const ClusterOptions& options, const std::string& path) {
   if (!path.empty() || options.directory.empty()) return path;
-  return cluster::get_authority_paths(options.directory).certificate_file;
+  return cluster::get_https_authority_paths(options.directory).certificate_file;
 }
 
 void print_json(const Json& document) {

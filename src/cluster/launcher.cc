@@ -91,7 +91,7 @@ Manifest load_cluster(const fs::path& directory,
 
 std::vector<fs::path> list_created_paths(const fs::path& directory, const Manifest& manifest) {
   if (manifest.processes.empty()) return {};  // Planning failed, so nothing there is the cluster's.
-  const security::CredentialPaths https_paths = get_authority_paths(directory);
+  const security::CredentialPaths https_paths = get_https_authority_paths(directory);
   std::vector<fs::path> paths{https_paths.certificate_file, https_paths.private_key_file,
                               get_authority_directory(directory),
                               get_admin_credentials_directory(directory)};
@@ -114,9 +114,9 @@ Manifest plan_new_cluster(const fs::path& directory,
 }
 
 // Starts the selected processes that are not running, and appends them to `started`.
-void spawn_missing(const fs::path& directory, Manifest& manifest,
-                   const std::function<bool(const Process&)>& is_selected,
-                   std::vector<Process>& started) {
+void spawn_stopped_processes(const fs::path& directory, Manifest& manifest,
+                             const std::function<bool(const Process&)>& is_selected,
+                             std::vector<Process>& started) {
   raise_descriptor_limit();
   const auto running = find_running(manifest.processes);
   for (Process& process : manifest.processes) {
@@ -132,6 +132,12 @@ void spawn_missing(const fs::path& directory, Manifest& manifest,
   write_manifest(directory, manifest);
 }
 
+std::vector<Process> attach_admin_credentials(const fs::path& directory,
+                                              const std::vector<Process>& processes) {
+  return attach_credentials(processes, std::make_shared<security::MutualTlsContext>(
+                                           get_admin_credentials_directory(directory)));
+}
+
 // In a new cluster, nodes start after etcd has a leader, so that their first registration succeeds.
 // In an existing one, an etcd member that controllers have replaced exits, and only the
 // controllers' readiness shows that etcd has a quorum.
@@ -139,14 +145,12 @@ void start_processes(const fs::path& directory, Manifest& manifest, bool is_new,
                      MonotonicTime deadline, std::vector<Process>& started) {
   const auto is_node = [](const Process& process) { return process.role == kNodeRole; };
   send_signal(manifest.processes, SIGCONT);
-  spawn_missing(directory, manifest, std::not_fn(is_node), started);
+  spawn_stopped_processes(directory, manifest, std::not_fn(is_node), started);
   if (is_new) wait_for_etcd(manifest.processes, started, deadline);
-  spawn_missing(directory, manifest, is_node, started);
+  spawn_stopped_processes(directory, manifest, is_node, started);
   std::vector<Process> required = started;
   std::erase_if(required, [](const Process& process) { return process.role == kEtcdRole; });
-  const auto credentials =
-      std::make_shared<security::MutualTlsContext>(get_admin_credentials_directory(directory));
-  wait_for_cluster(attach_credentials(manifest.processes, credentials), required, deadline);
+  wait_for_cluster(attach_admin_credentials(directory, manifest.processes), required, deadline);
 }
 
 }  // namespace
@@ -186,11 +190,10 @@ void restart_processes(const fs::path& directory, const std::vector<Process>& pr
   const DirectoryLock lock(directory);
   Manifest manifest = read_own_manifest(directory);
   const auto is_selected = [&](const Process& process) {
-    return std::any_of(processes.begin(), processes.end(),
-                       [&](const Process& selected) { return selected.id == process.id; });
+    return std::ranges::count(processes, process.id, &Process::id) > 0;
   };
   std::vector<Process> started;
-  spawn_missing(directory, manifest, is_selected, started);
+  spawn_stopped_processes(directory, manifest, is_selected, started);
 }
 
 std::vector<std::string> add_nodes(const fs::path& directory, const std::string& cabinet,
@@ -216,12 +219,10 @@ std::vector<std::string> add_nodes(const fs::path& directory, const std::string&
   write_configuration(directory, manifest);
   write_manifest(directory, manifest);
   std::vector<Process> started;
-  spawn_missing(
+  spawn_stopped_processes(
       directory, manifest,
       [&](const Process& process) { return std::ranges::count(ids, process.id) > 0; }, started);
-  const auto credentials =
-      std::make_shared<security::MutualTlsContext>(get_admin_credentials_directory(directory));
-  wait_for_cluster(attach_credentials(started, credentials), started,
+  wait_for_cluster(attach_admin_credentials(directory, started), started,
                    MonotonicClock::now() + kDefaultStartTimeout);
   return ids;
 }

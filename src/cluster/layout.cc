@@ -28,21 +28,10 @@ constexpr int kEtcdPeerPort = 2380;
 constexpr int kHttpThreadCount = 2;
 
 // cluster.json repeats these, so an option must not change them.
-constexpr std::array<std::string_view, 15> kAssignedKeys = {"id",
-                                                            "cabinet",
-                                                            "slot",
-                                                            "host",
-                                                            "advertise_host",
-                                                            "peer_port",
-                                                            "http_port",
-                                                            "https_port",
-                                                            "ingest_port",
-                                                            "rtmp_port",
-                                                            "srt_port",
-                                                            "admin_port",
-                                                            "data_directory",
-                                                            "ingest_tls_port",
-                                                            "rtmps_port"};
+constexpr auto kAssignedKeys = std::to_array<std::string_view>(
+    {"id", "cabinet", "slot", "host", "advertise_host", "data_directory", "peer_port", "http_port",
+     "https_port", "ingest_port", "ingest_tls_port", "rtmp_port", "rtmps_port", "srt_port",
+     "admin_port"});
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);
@@ -143,7 +132,7 @@ void write_process_config(const Process& process, toml::table table,
   for (const std::string& option : options) apply_option(table, option);
   std::ostringstream text;
   text << table << '\n';
-  write_text_file(get_config_path(process), text.str());
+  security::replace_file(get_config_path(process), text.str(), {.is_synced = false});
 }
 
 void create_authorities(const fs::path& directory) {
@@ -151,7 +140,7 @@ void create_authorities(const fs::path& directory) {
   security::create_cluster_authority(authority_directory);
   security::issue_cluster_credentials(authority_directory, {{security::Role::kAdmin, "admin"}},
                                       get_admin_credentials_directory(directory));
-  security::write_credentials(get_authority_paths(directory),
+  security::write_credentials(get_https_authority_paths(directory),
                               security::create_authority("vmesh local cluster HTTPS"));
 }
 
@@ -160,6 +149,42 @@ void write_cluster_credentials(const fs::path& directory, const Process& process
   security::issue_cluster_credentials(get_authority_directory(directory),
                                       {{role, process.id}, {process.host}},
                                       process.get_credentials_directory());
+}
+
+toml::table create_controller_table(const Manifest& manifest) {
+  toml::array etcd_endpoints;
+  // A controller that replaces a lost member runs it at its own address.
+  for (const std::string_view role : {kEtcdRole, kControllerRole}) {
+    for (const Process& process : filter_by_role(manifest.processes, role)) {
+      etcd_endpoints.push_back(format_url(process, kEtcdClientPort));
+    }
+  }
+  return toml::table{{"etcd_endpoints", etcd_endpoints}, {"etcd_command", find_etcd()}};
+}
+
+toml::array list_controllers(const Manifest& manifest) {
+  toml::array controllers;
+  for (const Process& process : filter_by_role(manifest.processes, kControllerRole)) {
+    controllers.push_back(
+        toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
+  }
+  return controllers;
+}
+
+void write_node_files(const Process& node, const security::Credentials& https_authority,
+                      const toml::array& controllers, const std::vector<std::string>& options) {
+  const security::CredentialPaths https_paths{node.get_directory() / "https.pem",
+                                              node.get_directory() / "https.key"};
+  security::write_credentials(https_paths,
+                              security::issue_certificate(https_authority, {node.id, {node.host}}));
+  write_process_config(
+      node,
+      toml::table{{"slot", get_slot(node)},
+                  {"http_threads", kHttpThreadCount},
+                  {"https_certificate_file", https_paths.certificate_file.string()},
+                  {"https_private_key_file", https_paths.private_key_file.string()},
+                  {"controllers", controllers}},
+      options);
 }
 
 }  // namespace
@@ -204,40 +229,17 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
 
 void write_configuration(const fs::path& directory, const Manifest& manifest) {
   if (!fs::exists(get_manifest_path(directory))) create_authorities(directory);
-  const security::Credentials authority =
-      security::read_credentials(get_authority_paths(directory));
-  toml::array etcd_endpoints;
-  // A controller that replaces a lost member runs it at its own address.
-  for (const std::string_view role : {kEtcdRole, kControllerRole}) {
-    for (const Process& process : filter_by_role(manifest.processes, role)) {
-      etcd_endpoints.push_back(format_url(process, kEtcdClientPort));
-    }
-  }
-  toml::array controllers;
-  for (const Process& process : filter_by_role(manifest.processes, kControllerRole)) {
-    controllers.push_back(
-        toml::table{{"id", process.id}, {"host", process.host}, {"peer_port", kPeerPort}});
-  }
+  const security::Credentials https_authority =
+      security::read_credentials(get_https_authority_paths(directory));
+  const toml::table controller_table = create_controller_table(manifest);
+  const toml::array controllers = list_controllers(manifest);
   for (const Process& process : manifest.processes) {
     if (!fs::create_directories(process.get_directory())) continue;
     write_cluster_credentials(directory, process);
     if (process.role == kControllerRole) {
-      write_process_config(
-          process, toml::table{{"etcd_endpoints", etcd_endpoints}, {"etcd_command", find_etcd()}},
-          manifest.spec.controller_options);
+      write_process_config(process, controller_table, manifest.spec.controller_options);
     } else if (process.role == kNodeRole) {
-      const security::CredentialPaths https_paths{process.get_directory() / "https.pem",
-                                                  process.get_directory() / "https.key"};
-      security::write_credentials(
-          https_paths, security::issue_certificate(authority, {process.id, {process.host}}));
-      write_process_config(
-          process,
-          toml::table{{"slot", get_slot(process)},
-                      {"http_threads", kHttpThreadCount},
-                      {"https_certificate_file", https_paths.certificate_file.string()},
-                      {"https_private_key_file", https_paths.private_key_file.string()},
-                      {"controllers", controllers}},
-          manifest.spec.node_options);
+      write_node_files(process, https_authority, controllers, manifest.spec.node_options);
     }
   }
 }

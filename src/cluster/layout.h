@@ -21,7 +21,7 @@ inline constexpr std::uint16_t kEtcdClientPort = 2379;
                                     const ClusterSpec& spec);
 
 // Creates the directory and configuration file of each process that has none. Throws Error
-// "bad_option" or "io_error".
+// "bad_option", or as storage::File does.
 void write_configuration(const std::filesystem::path& directory, const Manifest& manifest);
 
 }  // namespace vmesh::cluster

@@ -71,7 +71,7 @@ std::filesystem::path get_admin_credentials_directory(const std::filesystem::pat
   return directory / "admin-credentials";
 }
 
-security::CredentialPaths get_authority_paths(const std::filesystem::path& directory) {
+security::CredentialPaths get_https_authority_paths(const std::filesystem::path& directory) {
   return {directory / "https-ca.pem", directory / "https-ca.key"};
 }
 
@@ -103,27 +103,19 @@ Manifest read_manifest(const std::filesystem::path& directory) {
 }
 
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
-  Json document = {{"version", kManifestVersion},
-                   {"https_ca_file",
-                    get_authority_paths(std::filesystem::canonical(directory)).certificate_file},
-                   {"cabinet_sizes", manifest.spec.cabinet_sizes},
-                   {"subnet", manifest.spec.subnet},
-                   {"node_options", manifest.spec.node_options},
-                   {"controller_options", manifest.spec.controller_options}};
+  Json document = {
+      {"version", kManifestVersion},
+      {"https_ca_file",
+       get_https_authority_paths(std::filesystem::canonical(directory)).certificate_file},
+      {"cabinet_sizes", manifest.spec.cabinet_sizes},
+      {"subnet", manifest.spec.subnet},
+      {"node_options", manifest.spec.node_options},
+      {"controller_options", manifest.spec.controller_options}};
   for (const Process& process : manifest.processes) {
     document["processes"].push_back(encode_process(process));
   }
-  const std::filesystem::path temporary_path = directory / "cluster.json.tmp";
-  write_text_file(temporary_path, document.dump(2) + "\n");
-  std::filesystem::rename(temporary_path, get_manifest_path(directory));
-}
-
-void write_text_file(const std::filesystem::path& path, std::string_view text) {
-  std::ofstream file(path);
-  if (!(file << text << std::flush)) {
-    throw Error("io_error", "cannot write {}: {}", path.string(),
-                std::generic_category().message(errno));
-  }
+  security::replace_file(get_manifest_path(directory), document.dump(2) + "\n",
+                         {.is_synced = false});
 }
 
 std::vector<Process> filter_by_role(std::vector<Process> processes, std::string_view role) {

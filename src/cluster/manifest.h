@@ -76,16 +76,14 @@ struct Manifest {
     const std::filesystem::path& directory);
 
 // The certificate authority that signs the certificates that nodes present to viewers.
-[[nodiscard]] security::CredentialPaths get_authority_paths(const std::filesystem::path& directory);
+[[nodiscard]] security::CredentialPaths get_https_authority_paths(
+    const std::filesystem::path& directory);
 
 // Throws Error "no_cluster" or "bad_manifest".
 [[nodiscard]] Manifest read_manifest(const std::filesystem::path& directory);
 
 // Replaces cluster.json atomically.
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest);
-
-// Throws Error "io_error".
-void write_text_file(const std::filesystem::path& path, std::string_view text);
 
 [[nodiscard]] std::vector<Process> filter_by_role(std::vector<Process> processes,
                                                   std::string_view role);
