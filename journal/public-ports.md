@@ -56,3 +56,18 @@ It answers `EPERM` and does not kill, because a library may probe a file, such a
 Sanitizers get three concessions: reports go to standard error, since a file cannot be opened later; the process ends with
 `_Exit`, since the leak check reads `/proc`; and there is no memory limit, which would count shadow memory. The filter is the
 same in every build.
+
+## Confinement of the SRT gateway
+
+The gateway does not parse MPEG-TS; each session's demultiplexer does, under the filter above. But it runs libsrt on every
+datagram before any key is checked, as the user who owns the node's private key.
+
+| Option | Result |
+| --- | --- |
+| The decoder's seccomp filter | Not usable. The gateway connects to its node and starts demultiplexers, whose loader opens libraries, and a filter cannot read a path |
+| That filter, with a separate unconfined process that starts children and passes sockets | Not built: a new protocol and process |
+| Landlock | Chosen: 70 lines, inherited by the children, and no privilege |
+
+The readable paths come from `dl_iterate_phdr`, since a child is the same program. Rules bind to inodes, so a rule for each
+library would break new sessions after a library upgrade; the rules name their directories. The program's own directory is not
+listed, because credentials may be beside it. A kernel without Landlock only warns: refusing would stop SRT where it worked.

@@ -16,6 +16,7 @@
 
 #include "client/broadcaster.h"
 #include "client/media_input.h"
+#include "codec/confinement.h"
 #include "core/channel.h"
 #include "http/file_descriptor.h"
 #include "source/publish_address.h"
@@ -210,6 +211,10 @@ class Gateway {
 
 void run_srt_gateway(const std::string& host, std::uint16_t ingest_port) {
   std::signal(SIGPIPE, SIG_IGN);
+  if (codec::confine_gateway(ingest_port) == 0) {
+    fmt::print(stderr,
+               "vmesh-media: the kernel has no Landlock, so the SRT gateway is not confined\n");
+  }
   Gateway({.id = host, .host = host, .ingest_port = ingest_port}).run();
 }
 

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
 #include <functional>
@@ -53,6 +55,45 @@ TEST(ConfinementDeathTest, RunsThreadsAndWritesToAnOpenDescriptor) {
     return size;
   };
   expect_errno(write_from_thread, 0);
+}
+
+// Runs `call` on a thread that is confined as a gateway for `tcp_port`, and expects it to fail with
+// `expected_errno`, or to succeed if that is 0. Needs Landlock ABI `required_version`.
+void expect_gateway_errno(int required_version, std::uint16_t tcp_port,
+                          const std::function<long()>& call, int expected_errno) {
+  int version = 0;
+  int actual_errno = 0;
+  std::thread([&] {
+    version = confine_gateway(tcp_port);
+    actual_errno = call() == -1 ? errno : 0;
+  }).join();
+  if (version < required_version) GTEST_SKIP() << "the Landlock ABI version is " << version;
+  EXPECT_EQ(actual_errno, expected_errno);
+}
+
+TEST(GatewayConfinementTest, ReadsItsProgramButCannotReadOrDeleteAnotherFile) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "node.key";
+  test::write_file(path, "secret");
+  expect_gateway_errno(
+      1, 1, [] { return ::close(::open("/proc/self/exe", O_RDONLY)); }, 0);
+  expect_gateway_errno(
+      1, 1, [&] { return ::open(path.c_str(), O_RDONLY); }, EACCES);
+  expect_gateway_errno(
+      1, 1, [&] { return ::unlink(path.c_str()); }, EACCES);
+}
+
+TEST(GatewayConfinementTest, ConnectsOnlyToItsPort) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io_context;
+  const tcp::acceptor acceptor(io_context, {boost::asio::ip::address_v4::loopback(), 0});
+  const tcp::endpoint endpoint = acceptor.local_endpoint();
+  tcp::socket socket(io_context, tcp::v4());
+  const auto connect_socket = [&] {
+    return ::connect(socket.native_handle(), endpoint.data(), endpoint.size());
+  };
+  expect_gateway_errno(4, endpoint.port() - 1, connect_socket, EACCES);
+  expect_gateway_errno(4, endpoint.port(), connect_socket, 0);
 }
 
 }  // namespace
