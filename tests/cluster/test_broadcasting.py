@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import pytest
 
+from support.cluster import list_descendants
 from support.video import (
     create_video_channel,
     decode_indexes,
@@ -58,7 +59,7 @@ def fetch_media(cluster, rendition, last_sequence):
     return join_segments(segments[: last_sequence + 1])
 
 
-def check_content(cluster, clip, last_sequence, frame_count):
+def check_saved_clip(cluster, clip, last_sequence, frame_count):
     """The first pictures appear once, with contiguous audio at the clip's offset from them."""
     for rendition in ("72p", "source"):
         data = fetch_media(cluster, rendition, last_sequence)
@@ -76,7 +77,8 @@ def check_content(cluster, clip, last_sequence, frame_count):
 
 
 def read_logs(cluster):
-    return "".join(path.read_text() for path in cluster.directory.glob("*/*.[lj][os]*[gl]"))
+    paths = [*cluster.directory.glob("*/log.jsonl"), *cluster.directory.glob("*/output.log")]
+    return "".join(path.read_text() for path in paths)
 
 
 def check_keys_are_secret(cluster, *keys):
@@ -100,7 +102,7 @@ def test_saves_each_frame_of_ffmpeg(cluster, channel, clip_path, start_ffmpeg, p
     # An SRT sender closes while the receiver still buffers the last frames.
     child = start_ffmpeg(protocol, cluster.nodes[1], channel, *options, query="latency=1500000&")
     cluster.vmesh.wait_for_command(child)
-    check_content(cluster, clip, 2, 150)
+    check_saved_clip(cluster, clip, 2, 150)
     check_keys_are_secret(cluster, channel.stream_key)
 
 
@@ -128,7 +130,7 @@ def test_session_ends_promptly_when_the_publisher_is_killed(
     fetch_playlist(cluster.nodes[0], "final/source", 1)
     child.kill()
     wait_until(
-        lambda: cluster.run_json_command("channel", "show", "final")["ingest"] is None,
+        lambda: cluster.show_channel("final")["ingest"] is None,
         "the end of the session",
         timeout_s=8,  # Below the session timeout.
     )
@@ -174,7 +176,7 @@ def test_looped_file_loses_no_frame_when_the_ingest_node_is_lost(cluster, channe
     options = ["--input", clip_path, "--loop", "--frames=240", "--json"]
     child = start_publish(cluster, channel, *options)
     fetch_playlist(cluster.nodes[0], "final/source", 0)
-    ingest = cluster.run_json_command("channel", "show", "final")["ingest"]
+    ingest = cluster.show_channel("final")["ingest"]
     with cluster.inject_fault("partition", cluster.get_cabinet(ingest)):
         summary = json.loads(cluster.vmesh.wait_for_command(child).splitlines()[-1])
     assert summary["acknowledged_count"] == 240 and summary["attempt_count"] > 1
@@ -190,7 +192,7 @@ def test_publish_reads_a_container(cluster, channel, clip_path, container):
         cluster.vmesh.path, "publish", "final", "--key", channel.stream_key, "--dir",
         cluster.directory, "--input", clip_path if container == "matroska" else "-", data=data,
     )
-    check_content(cluster, clip, 1, 90)
+    check_saved_clip(cluster, clip, 1, 90)
 
 
 def test_publish_names_an_unusable_input(cluster, channel, clip_path):
@@ -219,17 +221,13 @@ def test_pipe_continues_through_timestamp_jumps_and_a_new_size(cluster, channel,
 
 def test_workers_are_confined_and_no_process_or_metric_has_the_key(cluster, channel, clip_path,
                                                                    start_ffmpeg):
-    def list_children(pid):
-        output = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True, text=True).stdout
-        return [entry for child in output.split() for entry in [child, *list_children(child)]]
-
     generate_clip(clip_path, 4)
     start_ffmpeg("srt", cluster.nodes[1], channel, input_options=["-stream_loop", "-1"])
     fetch_playlist(cluster.nodes[0], "final/72p", 0)
     confined = set()
     for node in cluster.nodes:
         assert channel.stream_key not in cluster.fetch_metrics(node)
-        for pid in list_children(node["pid"]):
+        for pid in list_descendants(node["pid"]):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 arguments = Path(f"/proc/{pid}/cmdline").read_text()
                 assert channel.stream_key not in arguments

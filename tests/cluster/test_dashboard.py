@@ -35,7 +35,7 @@ def test_dashboard_gives_cluster_data_only_to_requests_with_its_token(cluster, d
 
 def get_source_primary(cluster):
     """Unlike the other renditions, the source is neither shed nor moved for lack of CPU."""
-    return cluster.run_json_command("channel", "show", "final")["renditions"]["source"]["primary"]
+    return cluster.show_channel("final")["renditions"]["source"]["primary"]
 
 
 def test_dashboard_shows_cabinet_loss_and_failover(browser, cluster, stream, dashboard_url):

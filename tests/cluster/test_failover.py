@@ -52,7 +52,7 @@ def test_second_version_from_a_deposed_primary_is_rejected(
     zombie = cluster.get_role_holder(stream.channel, "primary")
     with cluster.inject_fault("partition", cluster.get_cabinet(zombie)):
         stream.wait_for_progress(segment_count=2)
-    rendition = cluster.run_json_command("channel", "show", "final")["renditions"]["720p"]
+    rendition = cluster.show_channel("final")["renditions"]["720p"]
     assert rendition["primary"] != zombie
 
     def select_events(node_id, event):

@@ -12,7 +12,7 @@ from support.waiting import wait_until
 REPOSITORY = Path(__file__).parents[2]
 
 
-def fetch_admin(process, path):
+def fetch_public_route(process, path):
     return fetch_url(f"http://{process['host']}:9090{path}")
 
 
@@ -24,14 +24,14 @@ def test_drained_and_terminated_nodes_hand_over_their_work(cluster, stream):
     cluster.run_command("node", "drain", *holders)
 
     def have_others_taken_over():
-        state = cluster.run_json_command("channel", "show", name)
+        state = cluster.show_channel(name)
         owners = {state["ingest"], *(item["primary"] for item in state["renditions"].values())}
         return not owners & {None, *holders}
 
     wait_until(have_others_taken_over, f"no role at {holders}")
     stream.wait_for_progress()
     for node in map(cluster.get_process, holders):
-        assert json.loads(fetch_admin(node, "/readyz").body)["code"] == "draining"
+        assert json.loads(fetch_public_route(node, "/readyz").body)["code"] == "draining"
         join = fetch_definitive(node, f"{name}/index.m3u8").body.decode()
         assert "720p" in join and f"//{node['host']}:" not in join
         url = f"http://{node['host']}:{node['http_port']}/live/{name}/720p/playlist.m3u8"
@@ -44,7 +44,7 @@ def test_drained_and_terminated_nodes_hand_over_their_work(cluster, stream):
     assert cluster.read_events(node["id"], "drain_started")
     cluster.start()
     for node in cluster.nodes:
-        wait_until(lambda: fetch_admin(node, "/readyz").status == 200, f"{node['id']} ready")
+        wait_until(lambda: fetch_public_route(node, "/readyz").status == 200, f"{node['id']} ready")
     broadcaster.finish()
     stream.verify()
 
@@ -72,7 +72,7 @@ def test_cabinet_is_added_and_another_removed_without_loss(unstarted_cluster, cr
 def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster):
     exported = set()
     for process_id in ("c1-n1", "c1-controller"):
-        text = fetch_admin(cluster.get_process(process_id), "/metrics").body.decode()
+        text = fetch_public_route(cluster.get_process(process_id), "/metrics").body.decode()
         exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
         exported.update(re.findall(r'\w+="\w+"', text))
         assert set(re.findall(r'(\w+)="', text)) <= {"event", "cause", "le"}

@@ -97,7 +97,7 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
     browser, cluster, clip, lost_role
 ):
     channel = create_video_channel(cluster)
-    primary = cluster.run_json_command("channel", "show", "final")["renditions"]["144p"]["primary"]
+    primary = cluster.show_channel("final")["renditions"]["144p"]["primary"]
     ingest, entry = [node for node in cluster.nodes if node["id"] != primary][:2]
     publisher = LivePublisher(channel, ingest, clip).start()
     segments = {

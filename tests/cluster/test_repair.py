@@ -74,7 +74,7 @@ def test_recover_needs_a_lost_quorum_and_keeps_the_survivors_segments(cluster, s
             shutil.rmtree(node["data_directory"])
 
     def has_two_empty_replicas():
-        state = cluster.run_json_command("channel", "show", name)
+        state = cluster.show_channel(name)
         return [problem["code"] for problem in state["problems"]].count("replica_empty") == 2
 
     wait_until(has_two_empty_replicas, "two empty replicas")
@@ -87,5 +87,5 @@ def test_recover_needs_a_lost_quorum_and_keeps_the_survivors_segments(cluster, s
             for sequence, expected in record.segments.items():
                 response = fetch_definitive(node, f"{record.path}/{sequence}.seg")
                 assert (response.status, response.body) == (200, expected.body)
-    state = cluster.run_json_command("channel", "show", name)
+    state = cluster.show_channel(name)
     assert state["renditions"]["720p"]["next_sequence"] == 1_000_000_000

@@ -43,7 +43,7 @@ def test_join_offers_each_rendition_at_two_nodes(stream):
 def test_roles_span_three_cabinets(cluster, stream):
     stream.start_broadcaster()
     stream.wait_for_progress()
-    state = cluster.run_json_command("channel", "show", "final")
+    state = cluster.show_channel("final")
     assert set(state["renditions"]) == set(BITRATES)
     groups = [[item["primary"], *item["standbys"]] for item in state["renditions"].values()]
     for group in [state["replicas"], *groups]:

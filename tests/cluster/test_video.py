@@ -3,12 +3,12 @@
 import os
 import shutil
 import signal
-import subprocess
 from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
 
+from support.cluster import list_descendants
 from support.ingest import IngestConnection, MessageType, create_frame, create_hello
 from support.video import (
     RENDITIONS,
@@ -57,7 +57,7 @@ def fetch_renditions(cluster, last_sequence):
 
 
 def show_rendition(cluster, name):
-    return cluster.run_json_command("channel", "show", "final")["renditions"][name]
+    return cluster.show_channel("final")["renditions"][name]
 
 
 def fetch_index(cluster):
@@ -209,20 +209,36 @@ def test_rendition_returns_inside_a_gop_after_a_long_pause(cluster, create_clip)
     assert decode_indexes(join_segments(segments)) == list(range(8, 24))
 
 
-def find_workers(node):
-    result = subprocess.run(["pgrep", "-P", str(node["pid"])], capture_output=True)
-    return list(map(int, result.stdout.split()))
-
-
-def test_decoder_crash_is_concealed_until_the_next_keyframe_and_reported(
-    cluster, channel, create_clip
+def test_decoder_crash_is_concealed_and_reported_and_does_not_affect_another_channel(
+    unstarted_cluster, create_clip
 ):
-    publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(7))).start()
-    fetch_playlist(cluster.nodes[0], "final/144p", 0)
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+    clip, node = create_clip(7), cluster.nodes[0]
+    frames = create_frames(clip)
+    other_names = ("108p", "90p", "72p")  # One for each node.
+    ladder = ",".join(f"{name}:80000:1000" for name in other_names)
+    other_channel = create_video_channel(cluster, "other", ladder)
+    channel = create_video_channel(cluster)
+    other_publisher = Publisher(other_channel, node, frames).start()
+    for name in other_names:
+        fetch_playlist(node, f"other/{name}", 0)
     before = show_rendition(cluster, "144p")
-    for pid in find_workers(cluster.get_process(before["primary"])):
-        os.kill(pid, signal.SIGABRT)
-    publisher.join()
+    primary_pid = cluster.get_process(before["primary"])["pid"]
+    other_pids = set(list_descendants(primary_pid))
+
+    def generate_frames_around_crash():
+        yield from frames[:90]
+        fetch_playlist(node, "final/144p", 0)
+        for pid in set(list_descendants(primary_pid)) - other_pids:
+            os.kill(pid, signal.SIGABRT)
+        yield from frames[90:]
+
+    publish_frames(cluster, channel, generate_frames_around_crash())
+    other_publisher.join()
+    for name in other_names:
+        check_content(clip, fetch_playlist(node, f"other/{name}", 3))
+    other_renditions = cluster.show_channel("other")["renditions"].values()
+    assert not any("last_error" in rendition for rendition in other_renditions)
     indexes = decode_indexes(join_segments(fetch_renditions(cluster, 3)["144p"]))
     assert all(index in (expected, 0) for expected, index in enumerate(indexes))
     assert indexes.count(0) > 1 and len(indexes) == 210 and indexes[180:] == list(range(180, 210))
@@ -232,13 +248,16 @@ def test_decoder_crash_is_concealed_until_the_next_keyframe_and_reported(
 
 
 def test_workers_exit_after_the_session(cluster, channel, create_clip):
+    def has_workers():
+        return any(list_descendants(node["pid"]) for node in cluster.nodes)
+
     publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(3))).start()
-    wait_until(lambda: any(map(find_workers, cluster.nodes)), "a worker")
+    wait_until(has_workers, "a worker")
     publisher.join()
-    wait_until(lambda: not any(map(find_workers, cluster.nodes)), "the exit of the workers")
+    wait_until(lambda: not has_workers(), "the exit of the workers")
 
 
-def test_missing_worker_program_is_reported_and_spares_the_source(
+def test_missing_worker_program_is_reported_and_does_not_affect_the_source(
     vmesh, unstarted_cluster, create_clip, tmp_path
 ):
     worker_path = vmesh.path.with_name("vmesh-media")
@@ -259,8 +278,12 @@ def test_undecodable_gop_repeats_a_picture_and_is_reported(cluster, channel, cre
         packet["data"] = (40).to_bytes(4) + b"\x65" + bytes([0, 1] * 19) + b"\x80"
     publish_frames(cluster, channel, create_frames(clip))
     indexes = decode_indexes(join_segments(fetch_renditions(cluster, 2)["144p"]))
-    assert indexes == [*range(60), *[59] * 60, *range(120, 180)]
-    assert "cannot decode a packet" in show_rendition(cluster, "144p")["last_error"]
+    rendition = show_rendition(cluster, "144p")
+    # A successor that takes over inside that GOP has no previous picture. It emits black, index 0.
+    repeat_count = 60 if rendition["epoch_cause"] == "first_lease" else indexes.count(59) - 1
+    concealed = [59] * repeat_count + [0] * (60 - repeat_count)
+    assert indexes == [*range(60), *concealed, *range(120, 180)]
+    assert "cannot decode a packet" in rendition["last_error"]
 
 
 def test_gop_over_20_s_is_refused_with_its_cause(cluster, channel, create_clip):

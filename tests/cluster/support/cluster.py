@@ -30,6 +30,12 @@ def create_tls_context(authority_file, identity_file=None):
     return context
 
 
+def list_descendants(pid):
+    output = subprocess.run(["pgrep", "-P", str(pid)], capture_output=True).stdout
+    children = map(int, output.split())
+    return [entry for child in children for entry in [child, *list_descendants(child)]]
+
+
 class Vmesh:
     """Runs the program. Sanitizer reports of it and its descendants go to `report_directory`."""
 
@@ -114,23 +120,26 @@ class Cluster:
         result = self.run_json_command("channel", "create", name, "--divergent", "--ladder", LADDER)
         return Channel(result["channel"], result["stream_key"])
 
+    def show_channel(self, name):
+        return self.run_json_command("channel", "show", name)
+
     def get_role_holder(self, channel, role):
         """`role` is ingest, replica, or primary (of 720p)."""
 
         def find_holder():
-            state = self.run_json_command("channel", "show", channel.name)
+            state = self.show_channel(channel.name)
             holders = dict(ingest=state["ingest"], replica=state["replicas"][0])
             return holders.get(role, state["renditions"]["720p"]["primary"])
 
         return wait_until(find_holder, f"a holder of role={role} in channel {channel.name}")
 
     def get_replicas(self, channel):
-        state = self.run_json_command("channel", "show", channel.name)
+        state = self.show_channel(channel.name)
         return [self.get_process(node_id) for node_id in state["replicas"]]
 
     def wait_for_active_replicas(self, channel):
         def are_active():
-            states = self.run_json_command("channel", "show", channel.name)["replica_states"]
+            states = self.show_channel(channel.name)["replica_states"]
             return all(state.get("state") == "active" for state in states.values())
 
         wait_until(are_active, f"three active replicas of channel {channel.name}")
