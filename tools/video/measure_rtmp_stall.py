@@ -7,7 +7,6 @@ kill with a new keyframe, as OBS does: to another vmesh node, or to the restarte
 
 import argparse
 import contextlib
-import json
 import os
 import re
 import signal
@@ -71,10 +70,8 @@ def measure_nginx(directory: Path, clip: Path, fault_time_s: float, resume_s: fl
 
 
 def measure_vmesh(cluster: Cluster, clip: Path, fault_time_s: float, resume_s: float) -> float:
-    cluster.run_command("cluster", "up", "--cabinets", 6, "--nodes-per-cabinet", 1)
-    try:
-        channel = cluster.run_command("channel", "create", "video", "--codec", "h264", "--json")
-        path = "/live/video?key=" + json.loads(channel)["stream_key"]
+    with cluster.start_channel() as stream_key:
+        path = f"/live/video?key={stream_key}"
         nodes = cluster.get_nodes()
 
         def run_fault() -> None:
@@ -88,8 +85,6 @@ def measure_vmesh(cluster: Cluster, clip: Path, fault_time_s: float, resume_s: f
         return measure_stall(
             lambda: fetch_resource(nodes[2], "source/playlist.m3u8").decode(), run_fault
         )
-    finally:
-        cluster.run_command("cluster", "down")
 
 
 def main() -> None:

@@ -22,6 +22,7 @@ from typing import Any
 
 FPS = 30
 SEGMENT_S = 2
+MAX_ATTEMPT_COUNT = 100
 LADDER = {"720p": ("1280:720", 3_000_000), "480p": ("854:480", 1_500_000),
           "360p": ("640:360", 750_000)}
 FFMPEG = ["ffmpeg", "-nostdin", "-nostats", "-y"]
@@ -71,15 +72,22 @@ class Cluster:
                     print(line)
 
     @contextlib.contextmanager
-    def publish_clip(self, clip: Path) -> Iterator[None]:
+    def start_channel(self) -> Iterator[str]:
+        """Run the cluster inside the block, and yield the stream key."""
         self.run_command("cluster", "up", "--cabinets", 6, "--nodes-per-cabinet", 1)
-        with contextlib.ExitStack() as stack:
-            stack.callback(self.print_overload_events)
-            stack.callback(self.run_command, "cluster", "down")
+        try:
             channel = self.run_command("channel", "create", "video", "--codec", "h264", "--json")
+            yield json.loads(channel)["stream_key"]
+        finally:
+            self.run_command("cluster", "down")
+            self.print_overload_events()
+
+    @contextlib.contextmanager
+    def publish_clip(self, clip: Path) -> Iterator[None]:
+        with self.start_channel() as stream_key, contextlib.ExitStack() as stack:
             publisher = subprocess.Popen(
                 [self.vmesh, "publish", "video", "--input", clip, "--dir", self.directory],
-                env=os.environ | {"VMESH_STREAM_KEY": json.loads(channel)["stream_key"]},
+                env=os.environ | {"VMESH_STREAM_KEY": stream_key},
                 stdout=subprocess.DEVNULL,
             )
             stack.callback(publisher.wait)
@@ -89,7 +97,7 @@ class Cluster:
 
 def fetch_resource(node: Any, path: str) -> bytes:
     url = f"http://{node['host']}:{node['http_port']}/live/video/{path}"
-    for _ in range(100):
+    for _ in range(MAX_ATTEMPT_COUNT):
         try:
             with urllib.request.urlopen(url, timeout=10) as response:
                 return bytes(response.read())
@@ -97,7 +105,7 @@ def fetch_resource(node: Any, path: str) -> bytes:
             if error.code != 503:
                 raise
             time.sleep(0.05)
-    raise SystemExit(f"{url} keeps answering 503")
+    raise SystemExit(f"{url} answered 503 to {MAX_ATTEMPT_COUNT} requests")
 
 
 def follow_rendition(node: Any, name: str, segment_count: int) -> tuple[bytes, list[float]]:
@@ -155,7 +163,7 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
         for option in format_encoder_options(name, bitrate_bps) + [f"{work_directory}/{name}.mp4"]
     ]
     command = [*FFMPEG, *"-v error -re -filter_threads 1 -threads 1 -i".split(), str(clip)]
-    with cluster.publish_clip(clip), subprocess.Popen(command + outputs) as peer:
+    with cluster.publish_clip(clip), subprocess.Popen(command + outputs) as ffmpeg:
         nodes = cluster.get_nodes()
         time.sleep(SEGMENT_S)
         groups = {"nodes": [node["pid"] for node in nodes]}
@@ -171,7 +179,7 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
                 name: (sum(map(get_cpu_seconds, pids)) - before[name]) / interval_s
                 for name, pids in groups.items()
             }
-        usage = os.wait4(peer.pid, 0)[2]  # With one thread, ffmpeg is slower than real time.
+        usage = os.wait4(ffmpeg.pid, 0)[2]  # With one thread, ffmpeg is slower than real time.
         cores["ffmpeg"] = (usage.ru_utime + usage.ru_stime) / seconds
     ratio = (cores["workers"] + cores["nodes"]) / cores["ffmpeg"]
     print("cores:", *(f"{name}={value:.2f}" for name, value in cores.items()), f"{ratio=:.2f}")
@@ -181,9 +189,10 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
         path.write_bytes(data)
         psnr, bitrate_bps = measure_quality(path, clip, name)
         run_program(*FFMPEG, "-i", clip, *format_encoder_options(name, bitrate_bps), path)
-        peer_psnr, peer_bps = measure_quality(path, clip, name)
-        print(f"{name}: {psnr:.2f} dB at {bitrate_bps // 1000} kbit/s, continuous {peer_psnr:.2f} "
-              f"dB at {peer_bps // 1000} kbit/s, max_segment_delay_s={max(delays[1:]):.3f}")
+        ffmpeg_psnr, ffmpeg_bps = measure_quality(path, clip, name)
+        print(f"{name}: {psnr:.2f} dB at {bitrate_bps // 1000} kbit/s, "
+              f"continuous {ffmpeg_psnr:.2f} dB at {ffmpeg_bps // 1000} kbit/s, "
+              f"max_segment_delay_s={max(delays[1:]):.3f}")
 
 
 def measure_failover(cluster: Cluster, clip: Path, seconds: int, fault_time_s: float) -> float:
