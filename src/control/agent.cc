@@ -43,6 +43,10 @@ void Agent::resolve_channel(const std::string& name, std::function<void(Resoluti
   lookup_.resolve_channel(name, std::move(callback));
 }
 
+void Agent::confirm_channel(const std::string& name, std::function<void(Resolution)> callback) {
+  lookup_.confirm_channel(name, std::move(callback));
+}
+
 void Agent::handle_message(const NodeId& source, const pb::Message& message) {
   const pb::ControlMessage& control = message.control();
   if (control.has_report_response()) {

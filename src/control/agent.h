@@ -22,6 +22,7 @@ class Agent : public ChannelResolver {
         std::function<pb::NodeReport()> create_report);
 
   void resolve_channel(const std::string& name, std::function<void(Resolution)> callback) override;
+  void confirm_channel(const std::string& name, std::function<void(Resolution)> callback) override;
   void handle_message(const NodeId& source, const pb::Message& message);
   void handle_tick();  // At least every 250 ms.
 

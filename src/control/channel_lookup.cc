@@ -22,13 +22,24 @@ void ChannelLookup::resolve_channel(const std::string& name,
                                     std::function<void(Resolution)> callback) {
   if (!is_valid_name(name)) return callback(Resolution::kUnknown);  // Also an archive's name.
   if (is_initialized(name)) return callback(Resolution::kFound);
+  add_waiter(name, /*needs_response=*/false, std::move(callback));
+}
+
+void ChannelLookup::confirm_channel(const std::string& name,
+                                    std::function<void(Resolution)> callback) {
+  if (!is_valid_name(name)) return callback(Resolution::kUnknown);
+  add_waiter(name, /*needs_response=*/true, std::move(callback));
+}
+
+void ChannelLookup::add_waiter(const std::string& name, bool needs_response,
+                               std::function<void(Resolution)> callback) {
   if (waiter_count_ >= kMaxWaiterCount ||
       (lookups_.size() >= kMaxLookupCount && !lookups_.contains(name))) {
     return callback(Resolution::kUnavailable);
   }
   Lookup& lookup = lookups_[name];
   lookup.waiters.push_back(
-      {next_token_, context_.get_time() + kLookupTimeout, std::move(callback)});
+      {next_token_, needs_response, context_.get_time() + kLookupTimeout, std::move(callback)});
   ++waiter_count_;
   if (lookup.waiters.size() == 1) send_request(name, lookup);
 }
@@ -36,15 +47,14 @@ void ChannelLookup::resolve_channel(const std::string& name,
 void ChannelLookup::handle_response(const pb::LookupResponse& response) {
   const std::string& name = response.name();
   if (response.token() >= next_token_) return;
-  if (is_initialized(name)) {
-    return complete_waiters(name, Resolution::kFound, [](const Waiter&) { return true; });
-  }
+  const bool found = is_initialized(name);
   const auto is_answered = [&](const Waiter& waiter) {
-    return waiter.min_token <= response.token();
+    return waiter.min_token <= response.token() || (found && !waiter.needs_response);
   };
   const auto lookup = lookups_.find(name);
   if (lookup == lookups_.end() || !is_answered(lookup->second.waiters.front())) return;
   if (!is_answered(lookup->second.waiters.back())) send_request(name, lookup->second);
+  if (found) return complete_waiters(name, Resolution::kFound, is_answered);
   // An uninitialized channel is being created or recovered.
   const bool exists = context_.get_directory().find_channel(name) != nullptr;
   complete_waiters(name, exists ? Resolution::kUnavailable : Resolution::kUnknown, is_answered);
@@ -60,9 +70,12 @@ void ChannelLookup::handle_tick() {
     send_request(name, lookup);
   }
   for (const std::string& name : names) {
-    const bool found = is_initialized(name);
-    complete_waiters(name, found ? Resolution::kFound : Resolution::kUnavailable,
-                     [&](const Waiter& waiter) { return found || waiter.deadline <= now; });
+    if (is_initialized(name)) {
+      complete_waiters(name, Resolution::kFound,
+                       [](const Waiter& waiter) { return !waiter.needs_response; });
+    }
+    complete_waiters(name, Resolution::kUnavailable,
+                     [&](const Waiter& waiter) { return waiter.deadline <= now; });
   }
 }
 

@@ -13,14 +13,15 @@
 
 namespace vmesh::control {
 
-// Resolves channel names that the directory lacks. Callers of one name share requests, but each
+// Looks up channel names at a controller. Callers of one name share requests, but each
 // accepts only the response to a request that was sent after its call.
 class ChannelLookup {
  public:
   ChannelLookup(Context& context, ControllerSelector& controllers);
 
-  // See ChannelResolver::resolve_channel.
+  // See ChannelResolver.
   void resolve_channel(const std::string& name, std::function<void(Resolution)> callback);
+  void confirm_channel(const std::string& name, std::function<void(Resolution)> callback);
   // The directory must already hold response.entries.
   void handle_response(const pb::LookupResponse& response);
   void handle_tick();
@@ -28,6 +29,7 @@ class ChannelLookup {
  private:
   struct Waiter {
     std::uint64_t min_token = 0;
+    bool needs_response = false;  // If true, an entry in the directory does not complete it.
     MonotonicTime deadline;
     std::function<void(Resolution)> callback;
   };
@@ -38,6 +40,8 @@ class ChannelLookup {
   };
 
   [[nodiscard]] bool is_initialized(const std::string& name) const;
+  void add_waiter(const std::string& name, bool needs_response,
+                  std::function<void(Resolution)> callback);
   void send_request(const std::string& name, Lookup& lookup);
   // Completes the leading waiters of `name` that satisfy `predicate`.
   void complete_waiters(const std::string& name, Resolution resolution,

@@ -21,6 +21,11 @@ class ChannelResolver {
   // otherwise within 1 s.
   virtual void resolve_channel(const std::string& name,
                                std::function<void(Resolution)> callback) = 0;
+
+  // Like resolve_channel, but waits for a controller's answer even if the directory has the
+  // channel. With kFound, the directory's entry is at least as new as the store's at the call.
+  virtual void confirm_channel(const std::string& name,
+                               std::function<void(Resolution)> callback) = 0;
 };
 
 }  // namespace vmesh

@@ -6,10 +6,21 @@ void IngestService::handle_client_message(IngestMessage message) {
   const ConnectionId connection_id = message.connection_id;
   Session& session = sessions_.try_emplace(connection_id, context_, connection_id).first->second;
   if (const std::optional<std::string> name = session.handle_client_message(std::move(message))) {
-    resolver_.resolve_channel(*name, [this, connection_id](Resolution resolution) {
-      const auto entry = sessions_.find(connection_id);
-      if (entry != sessions_.end()) entry->second.handle_resolution(resolution);
-    });
+    resolve_channel(connection_id, *name);
+  }
+}
+
+void IngestService::resolve_channel(ConnectionId connection_id, const std::string& name) {
+  const auto forward_resolution = [this, connection_id](Resolution resolution) {
+    const auto entry = sessions_.find(connection_id);
+    if (entry != sessions_.end()) entry->second.handle_resolution(resolution);
+  };
+  // A key that the directory's entry rejects may be newer than that entry.
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(name);
+  if (config != nullptr && !sessions_.at(connection_id).has_stream_key(*config)) {
+    resolver_.confirm_channel(name, forward_resolution);
+  } else {
+    resolver_.resolve_channel(name, forward_resolution);
   }
 }
 

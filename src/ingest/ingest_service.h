@@ -27,6 +27,8 @@ class IngestService {
   [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
 
  private:
+  void resolve_channel(ConnectionId connection_id, const std::string& name);
+
   template <typename Visitor>
   void visit_owners(Visitor visitor) {
     for (auto& [connection_id, session] : sessions_) visitor(session);

@@ -73,7 +73,8 @@ void Session::handle_resolution(Resolution resolution) {
     refuse(Error("unknown_channel", "channel {} does not exist",
                  describe_client_name(hello_.channel)));
   } else if (config == nullptr || resolution == Resolution::kUnavailable) {
-    refuse(Error("unavailable", "no controller confirmed whether channel {} exists",
+    refuse(Error("unavailable",
+                 "no controller confirmed the existence and stream key of channel {}",
                  describe_client_name(hello_.channel)));
   } else if (!check_stream_key(*config)) {
     return;
@@ -89,8 +90,12 @@ void Session::handle_resolution(Resolution resolution) {
   }
 }
 
+bool Session::has_stream_key(const pb::ChannelConfig& config) const {
+  return hash_stream_key(hello_.stream_key) == config.stream_key_hash();
+}
+
 bool Session::check_stream_key(const pb::ChannelConfig& config) {
-  if (hash_stream_key(hello_.stream_key) == config.stream_key_hash()) return true;
+  if (has_stream_key(config)) return true;
   refuse(Error("unauthorized", "stream_key is not the current key of channel {}", hello_.channel));
   return false;
 }

@@ -26,6 +26,7 @@ class Session : public FrameLogOwner {
   void handle_resolution(Resolution resolution);
   void handle_disconnect() { connected_ = false; }
 
+  [[nodiscard]] bool has_stream_key(const pb::ChannelConfig& config) const;
   // Refuses the broadcaster unless its key is that of `config`. Returns false in that case.
   bool check_stream_key(const pb::ChannelConfig& config);
 

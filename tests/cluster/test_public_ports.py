@@ -68,7 +68,7 @@ def test_rotated_key_disconnects_the_publisher_and_outlasts_etcd(cluster):
         for process in cluster.processes:
             if process["role"] == "etcd":
                 stack.enter_context(cluster.inject_fault("pause", [process]))
-        assert get_result(cluster.nodes[0], old, 2) == "unauthorized"
+        assert get_result(cluster.nodes[0], old, 2) == "unavailable"
         wait_until(lambda: get_result(cluster.nodes[0], new, 3) == "ready", "a new session")
 
 

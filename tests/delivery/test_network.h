@@ -43,6 +43,9 @@ class FakeResolver : public ChannelResolver {
                        std::function<void(Resolution)> callback) override {
     callback(resolution);
   }
+  void confirm_channel(const std::string& name, std::function<void(Resolution)> callback) override {
+    resolve_channel(name, std::move(callback));
+  }
   Resolution resolution = Resolution::kUnknown;
 };
 

@@ -6,6 +6,7 @@ namespace vmesh::test {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 class SessionTest : public testing::Test, public ScriptedCluster {
  protected:
@@ -26,6 +27,23 @@ class SessionTest : public testing::Test, public ScriptedCluster {
     return describe_last_reply();
   }
 
+  // Sends a HELLO with the key "other", and answers the node's lookup with `config`.
+  std::string send_hello_with_other_key() {
+    pb::Message reply;
+    pb::LookupResponse& response = *reply.mutable_control()->mutable_lookup_response();
+    drop_filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+      const pb::ControlMessage& control = send.message.control();
+      if (control.has_lookup_request()) response.set_token(control.lookup_request().token());
+      return false;
+    };
+    EXPECT_EQ(send_modified_hello("\"key\"", "\"other\""), "none");
+    drop_filter = nullptr;
+    response.set_name(config.name());
+    *response.mutable_entries()->add_channels() = config;
+    deliver_input("d", PeerMessage{"controller", reply});
+    return describe_last_reply();
+  }
+
   std::string get_first_segment() { return nodes["a"].segments.at({{kChannelId, 1}, 0})->body(); }
 };
 
@@ -40,7 +58,22 @@ TEST_F(SessionTest, InvalidHelloFieldIsNamedInError) {
 }
 
 TEST_F(SessionTest, WrongStreamKeyIsUnauthorized) {
-  EXPECT_THAT(send_modified_hello("\"key\"", "\"other\""), HasSubstr("unauthorized"));
+  EXPECT_THAT(send_hello_with_other_key(), HasSubstr("unauthorized"));
+}
+
+TEST_F(SessionTest, StreamKeyThatIsNewerThanTheDirectoryIsAccepted) {
+  config.set_stream_key_hash(hash_stream_key("other"));
+  config.set_version(config.version() + 1);
+  EXPECT_THAT(send_hello_with_other_key(), Not(HasSubstr("unauthorized")));
+  publish_config();
+  advance_time(300ms);
+  EXPECT_EQ(describe_last_reply(), "READY 0");
+}
+
+TEST_F(SessionTest, UnconfirmedStreamKeyMismatchIsRetryable) {
+  send_modified_hello("\"key\"", "\"other\"");
+  advance_time(1s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("unavailable"));
 }
 
 TEST_F(SessionTest, KeyRotationRefusesThePublisherAndKeepsItsFrames) {
