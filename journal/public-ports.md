@@ -71,3 +71,4 @@ datagram before any key is checked, as the user who owns the node's private key.
 The readable paths come from `dl_iterate_phdr`, since a child is the same program. Rules bind to inodes, so a rule for each
 library would break new sessions after a library upgrade; the rules name their directories. The program's own directory is not
 listed, because credentials may be beside it. A kernel without Landlock only warns: refusing would stop SRT where it worked.
+For the same inode reason, a gateway whose program an upgrade has replaced starts its children from `/proc/self/exe`.

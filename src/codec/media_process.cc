@@ -28,11 +28,18 @@ std::vector<char*> create_environment() {
   return variables;
 }
 
+std::string find_media_program() {
+  constexpr const char* kOwnProgram = "/proc/self/exe";
+  std::filesystem::path path = std::filesystem::read_symlink(kOwnProgram);
+  // An upgrade has replaced the file, and confine_gateway permits only the original.
+  if (path.filename() == "vmesh-media (deleted)") return kOwnProgram;
+  return path.replace_filename("vmesh-media");
+}
+
 }  // namespace
 
 pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output) {
-  const std::string path =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("vmesh-media");
+  const std::string path = find_media_program();
   arguments.insert(arguments.begin(), path);
   Spawner spawner;
   spawner.duplicate_descriptor(input, STDIN_FILENO);

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -163,6 +164,21 @@ def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):
     url = f"srt://{node['host']}:{node['srt_port']}?streamid={stream_id}"
     run_program("ffmpeg", "-v", "error", "-re", "-i", clip_path, *"-c copy -f mpegts".split(), url)
     assert decode_indexes(fetch_media(cluster, "source", 0)) == list(range(60))
+
+
+def test_srt_gateway_accepts_a_session_after_its_program_is_replaced(
+    unstarted_cluster, tmp_path, clip_path, start_ffmpeg
+):
+    cluster, build_directory = unstarted_cluster, unstarted_cluster.vmesh.path.parent
+    cluster.vmesh.path = Path(shutil.copy(cluster.vmesh.path, tmp_path))
+    media_program = Path(shutil.copy(build_directory / "vmesh-media", tmp_path))
+    channel = create_video_channel(cluster.start())
+    generate_clip(clip_path, 3)
+    cluster.vmesh.wait_for_command(start_ffmpeg("srt", cluster.nodes[1], channel))
+    fetch_playlist(cluster.nodes[0], "final/source", 1)
+    Path(shutil.copy(media_program, tmp_path / "upgrade")).replace(media_program)
+    cluster.vmesh.wait_for_command(start_ffmpeg("srt", cluster.nodes[1], channel))
+    fetch_playlist(cluster.nodes[0], "final/source", 2)
 
 
 def start_publish(cluster, channel, *options):
