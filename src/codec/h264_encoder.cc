@@ -1,6 +1,7 @@
 #include "codec/h264_encoder.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <limits>
 
 #include "codec/fmp4.h"
@@ -87,8 +88,10 @@ class H264Encoder final : public Encoder {
          job.media.frame_time() >= state_.failure_time() + kMinConcealedDuration)) {
       state_.clear_failure_time();
     }
-    const std::int64_t offset =
-        job.media.time_offset() * job.media.config().audio().sample_rate() / kTicksPerSecond;
+    // In two parts, because time_offset * sample_rate can overflow.
+    const auto [seconds, ticks] = std::div(job.media.time_offset(), kTicksPerSecond);
+    const std::int64_t sample_rate = job.media.config().audio().sample_rate();
+    const std::int64_t offset = seconds * sample_rate + ticks * sample_rate / kTicksPerSecond;
     for (const pb::AudioPacket& packet : frame.audio()) {
       add_sample(*state_.mutable_audio(), packet.pts() + offset, packet.data().size(),
                  packet.sample_count());

@@ -38,5 +38,19 @@ TEST(H264EncoderTest, SuccessorDoesNotDecodeUntilAKeyframeOneSecondAfterAFailure
               ::testing::StartsWith("decoder_error"));
 }
 
+TEST(H264EncoderTest, ConvertsALargeTimeOffsetToAudioSamples) {
+  constexpr std::int64_t kOffsetSeconds = 4'000'000'000;
+  EncoderJob job = create_job(kOffsetSeconds * kTicksPerSecond);
+  job.ends_segment = false;
+  job.media.set_time_offset(kOffsetSeconds * kTicksPerSecond);
+  job.media.mutable_config()->mutable_audio()->set_sample_rate(48'000);
+  pb::MediaFrame frame = test::create_video_frame(0, 3000, true);
+  frame.add_audio()->set_sample_count(1024);
+  job.frame = {.payload = frame.SerializeAsString()};
+  pb::H264State state;
+  ASSERT_TRUE(state.ParseFromString(create_h264_encoder({})->encode(job).state));
+  EXPECT_EQ(state.audio().first_time(), kOffsetSeconds * 48'000);
+}
+
 }  // namespace
 }  // namespace vmesh::codec
