@@ -20,7 +20,7 @@ class IngestService {
   void handle_message(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
-  // `orphans` are the frame logs that this node's replicas want finalized.
+  // `orphans` are the frame logs for which this node's replicas request finalization.
   void handle_tick(const std::vector<log::OrphanedFrameLog>& orphans);
   void add_heartbeats(log::HeartbeatBatch& batch);
 

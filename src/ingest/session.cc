@@ -196,7 +196,7 @@ void Session::advance_drain(const pb::FrameState& state) {
   if (!get_context().is_draining() || phase_ != Phase::kStreaming) return drain_start_.reset();
   const MonotonicTime now = get_context().get_time();
   if (!drain_start_) drain_start_ = {state.next_sequence(), now};
-  // The reconnection then delays only the first frames of a segment, which nobody waits for.
+  // The reconnection then delays only the first frames of a segment, which no viewer requests yet.
   if (state.next_sequence() > drain_start_->first || now - drain_start_->second >= kDrainTimeout) {
     refuse(create_draining_error());
   }

@@ -56,7 +56,7 @@ class FrameBuilder {
 
   std::optional<Ticks> last_video_time_;  // Of input, including dropped packets.
   std::optional<Ticks> last_audio_time_;
-  std::optional<Ticks> keyframe_wait_time_;  // Of the first picture dropped for want of a keyframe.
+  std::optional<Ticks> keyframe_wait_time_;  // Of the first picture dropped before a keyframe.
   AacFormat input_audio_format_;
 
   Ticks origin_ = 0;                       // The input time of output time 0.

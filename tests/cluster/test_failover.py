@@ -49,11 +49,11 @@ def test_second_version_from_a_deposed_primary_is_rejected(
     stream = create_stream("final")
     broadcaster = stream.start_broadcaster()
     stream.wait_for_progress()
-    zombie = cluster.get_role_holder(stream.channel, "primary")
-    with cluster.inject_fault("partition", cluster.get_cabinet(zombie)):
+    deposed_id = cluster.get_role_holder(stream.channel, "primary")
+    with cluster.inject_fault("partition", cluster.get_cabinet(deposed_id)):
         stream.wait_for_progress(segment_count=2)
     rendition = cluster.show_channel("final")["renditions"]["720p"]
-    assert rendition["primary"] != zombie
+    assert rendition["primary"] != deposed_id
 
     def select_events(node_id, event):
         events = cluster.read_events(node_id, event)
@@ -66,14 +66,15 @@ def test_second_version_from_a_deposed_primary_is_rejected(
     def find_second_versions():
         return [
             entry
-            for entry in select_events(zombie, "segment_encoded")
+            for entry in select_events(deposed_id, "segment_encoded")
             if get_etag(entry["sequence"]) not in (None, entry["detail"])
         ]
 
-    second_versions = wait_until(find_second_versions, f"a second version at {zombie}")
+    second_versions = wait_until(find_second_versions, f"a second version at {deposed_id}")
     assert all(entry["epoch"] < rendition["epoch"] for entry in second_versions)
     # The logged digest is comparable with an ETag: they are equal for a segment before the fault.
-    assert get_etag(0) in [entry["detail"] for entry in select_events(zombie, "segment_encoded")]
+    encoded_events = select_events(deposed_id, "segment_encoded")
+    assert get_etag(0) in [entry["detail"] for entry in encoded_events]
     for event in ("stale_append_rejected", "stale_output_rejected"):
         rejecting_nodes = wait_until(
             lambda: [node for node in stream.nodes if select_events(node["id"], event)], event

@@ -44,16 +44,16 @@ def test_revoked_replica_is_replaced_and_stays_refused_without_etcd(unstarted_cl
         "--controller-option", "replica_timeout=3s", cabinet_sizes="1,1,1,1"
     )
     channel = cluster.create_channel("final")
-    stolen, other, _ = cluster.get_replicas(channel)
+    revoked, other, _ = cluster.get_replicas(channel)
     controller = cluster.get_process("c1-controller")
     assert "unknown_process" in cluster.run_command(
         "credentials", "revoke", "c9-n9", expected_status=1
     )
-    assert cluster.run_json_command("credentials", "revoke", stolen["id"])["controller_count"] == 4
+    assert cluster.run_json_command("credentials", "revoke", revoked["id"])["controller_count"] == 4
 
     def is_replaced():
         response = cluster.fetch_admin(other, "/v1/channels/final")
-        return response.status == 200 and stolen["id"] not in json.loads(response.body)["replicas"]
+        return response.status == 200 and revoked["id"] not in json.loads(response.body)["replicas"]
 
     wait_until(is_replaced, "the replacement of the revoked replica")
 
@@ -66,5 +66,5 @@ def test_revoked_replica_is_replaced_and_stays_refused_without_etcd(unstarted_cl
         cluster.run_command("fault", "kill", "--node", f"c{number}-controller")
     for process in (controller, other):
         cluster.run_command("fault", "restart", "--node", process["id"])
-        expected_ids = [stolen["id"], "former-admin"]
+        expected_ids = [revoked["id"], "former-admin"]
         wait_until(lambda: get_revoked_ids(cluster, process) == expected_ids, "both revocations")
