@@ -15,6 +15,7 @@ independently of the protocol code.
 | Simulator, P9, 1 of the first 1,200 seeds | A hung encoder measures as a CPU capacity of 0, so the top rendition pauses. A paused rendition is exempt from the progress timeout, and stalled for over 4 s | Starvation requires some encoder progress. Seeds 3815 and 4143 |
 | Simulator, P19, seed 13893 | A replica reported a complete backfill while the write of its newest segment kept failing. That exemption is meant for segments whose records are in its log. The loss of the next disk then took the last copy | The exemption ends at the log's base |
 | Simulator, P18, seed 18665 | After healing, a controller removed a reporting primary from the candidates in the same tick in which it cleared the node's mark of down | A recent report outranks the mark |
+| Simulator, P19, seed 104130 | All three replicas had synced a segment's records, and one had also written its file and trimmed them. The other two had missed the commit. They copied its base, which was of a later epoch and so told them nothing about their own records, and discarded those. The first replica's disk was then rolled back, and the segment was gone. A second window lay beside it: even records known to be committed were discarded before their file was synced | The base lists the ends of its last 16 epochs, so a lagging replica commits its records, and it adopts the base only after their files are synced. Matching digests against the base's playlist window was rejected: it covers only 12 s. `ReplicaTest` |
 | Reading a trace | With `chunk_duration = 2s`, replicas deposed each healthy primary once per segment. No check noticed | The configuration is refused. The simulator now forbids moves after recovery |
 
 The checker had one false alarm: after a stall, a burst of segments passed through the playlist

@@ -7,6 +7,13 @@ namespace vmesh::log {
 namespace {
 
 constexpr std::size_t kRecordOverheadBytes = 512;
+constexpr int kMaxBaseEpochEnds = 16;
+
+void add_epoch_end(google::protobuf::RepeatedPtrField<pb::EpochEnd>& ends, Position position) {
+  pb::EpochEnd& end = *ends.Add();
+  end.set_epoch(position.epoch);
+  end.set_index(position.index);
+}
 
 }  // namespace
 
@@ -49,9 +56,13 @@ void RecordLog::advance_commit(Position committed) {
 void RecordLog::trim(LogIndex index, pb::LiveEdge live_edge) {
   *base_.mutable_summary() = summarize(index);
   *base_.mutable_live_edge() = std::move(live_edge);
-  while (!records_.empty() && records_.front().index() <= index) {
-    byte_count_ -= get_record_size(records_.front());
-    records_.pop_front();
+  auto& epoch_ends = *base_.mutable_epoch_ends();
+  for (; !records_.empty() && records_.front().index() <= index; records_.pop_front()) {
+    const pb::Record& record = records_.front();
+    byte_count_ -= get_record_size(record);
+    if (record.epoch() == record.previous_epoch()) continue;
+    if (epoch_ends.size() == kMaxBaseEpochEnds) epoch_ends.DeleteSubrange(0, 1);
+    add_epoch_end(epoch_ends, {record.previous_epoch(), record.index() - 1});
   }
 }
 
@@ -97,17 +108,13 @@ std::optional<LogIndex> RecordLog::find_epoch_end(Epoch epoch) const {
 
 pb::CopyRequest RecordLog::create_copy_request() const {
   pb::CopyRequest request;
-  const auto add_epoch_end = [&](Position position) {
-    if (!request.epoch_ends().empty() && request.epoch_ends().rbegin()->epoch() == position.epoch) {
-      return;
-    }
-    pb::CopyRequest::EpochEnd& end = *request.add_epoch_ends();
-    end.set_epoch(position.epoch);
-    end.set_index(position.index);
+  auto& ends = *request.mutable_epoch_ends();
+  const auto add_position = [&](Position position) {
+    if (ends.empty() || ends.rbegin()->epoch() != position.epoch) add_epoch_end(ends, position);
   };
   std::for_each(records_.rbegin(), records_.rend(),
-                [&](const pb::Record& record) { add_epoch_end(get_position(record)); });
-  add_epoch_end(get_position(base_.summary()));
+                [&](const pb::Record& record) { add_position(get_position(record)); });
+  add_position(get_position(base_.summary()));
   return request;
 }
 
@@ -120,7 +127,7 @@ pb::CopyReply RecordLog::create_copy_reply(const pb::CopyRequest& request,
   reply.set_commit_index(commit_index_);
 
   std::optional<LogIndex> common_index;
-  for (const pb::CopyRequest::EpochEnd& end : request.epoch_ends()) {
+  for (const pb::EpochEnd& end : request.epoch_ends()) {
     if (const std::optional<LogIndex> own_end = find_epoch_end(end.epoch())) {
       common_index = std::min(*own_end, end.index());
       break;

@@ -75,6 +75,10 @@ void RenditionStore::complete_confirmations() {
   }
 }
 
+bool RenditionStore::is_archived() const {
+  return archive_.is_synced_from(records_.get_base().live_edge().next_sequence());
+}
+
 void RenditionStore::handle_tick() {
   archive_.handle_tick();
   while (!boundaries_.empty() &&

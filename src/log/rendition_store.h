@@ -25,6 +25,9 @@ class RenditionStore {
   void confirm_live_edge(ConfirmCallback callback);
   void handle_tick();
 
+  // True if the archive has synced every segment that the committed records hold.
+  [[nodiscard]] bool is_archived() const;
+
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return assembler_.get_live_edge(); }
   [[nodiscard]] SegmentArchive& get_archive() { return archive_; }
   [[nodiscard]] const SegmentArchive& get_archive() const { return archive_; }

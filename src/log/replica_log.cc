@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "core/channel.h"
 #include "core/defects.h"
 
@@ -200,14 +202,9 @@ void ReplicaLog::handle_copy_reply(const NodeId& source, const pb::CopyReply& re
   if (peer_tail.epoch > lease_.get_promised_epoch()) lease_.observe_epoch(peer_tail.epoch, {});
   persist_fence_change();
 
-  if (reply.has_base()) {
-    const Position base = get_position(reply.base().summary());
-    advance_commit(base);
-    if (base.index > records_.get_commit_index()) {
-      records_.reset(reply.base());
-      append_time_ = context_.get_time();
-      write_header();
-    }
+  if (reply.has_base() && !adopt_base(reply.base())) {
+    deferred_copy_source_ = source;
+    return;
   }
   for (const pb::Record& record : reply.records()) {
     if (!has_space_for(record) || !append_record(record)) break;
@@ -225,6 +222,17 @@ void ReplicaLog::handle_copy_reply(const NodeId& source, const pb::CopyReply& re
   }
 }
 
+bool ReplicaLog::adopt_base(const pb::LogBase& base) {
+  for (const pb::EpochEnd& end : base.epoch_ends()) advance_commit(get_position(end));
+  advance_commit(get_position(base.summary()));
+  if (base.summary().index() <= records_.get_commit_index()) return true;
+  if (store_ && !store_->is_archived()) return false;
+  records_.reset(base);
+  append_time_ = context_.get_time();
+  write_header();
+  return true;
+}
+
 void ReplicaLog::handle_peer_status(const pb::LogStatus& status) {
   advance_commit({status.commit_epoch(), status.commit_index()});
   if (store_) store_->get_archive().expire_below(status.retention_floor());
@@ -238,6 +246,10 @@ void ReplicaLog::merge_fence(const pb::Fence& fence) {
 void ReplicaLog::handle_tick() {
   if (!store_) return;
   store_->handle_tick();
+  if (!deferred_copy_source_.empty() && store_->is_archived()) {
+    copy_deadline_ = kDistantPast;
+    request_copy(std::exchange(deferred_copy_source_, {}));
+  }
   if (store_->get_archive().get_retention_floor() != persisted_retention_floor_) write_header();
 }
 

@@ -67,6 +67,9 @@ class ReplicaLog {
   [[nodiscard]] bool append_record(const pb::Record& record);
   void append_early_records();
   void advance_commit(Position committed);
+  // Continues after a peer's `base`. Returns false while the records that this would discard are
+  // this replica's only durable copy of a saved segment.
+  [[nodiscard]] bool adopt_base(const pb::LogBase& base);
   void send_append_reply(const NodeId& writer, Epoch epoch, pb::AppendReply::Result result,
                          std::uint64_t round);
   void persist_fence_change();
@@ -83,6 +86,7 @@ class ReplicaLog {
   std::map<LogIndex, pb::Record> early_records_;
   MonotonicTime append_time_;
   MonotonicTime copy_deadline_ = kDistantPast;  // In the future while a copy request is pending.
+  NodeId deferred_copy_source_;                 // Set while adopt_base waits for the archive.
   LogIndex last_index_in_old_files_ = 0;
   Sequence persisted_retention_floor_ = 0;
   Throttle rejection_throttle_;

@@ -122,6 +122,10 @@ bool SegmentArchive::is_synced_below(Sequence sequence) const {
   return unsynced_.empty() || unsynced_.begin()->first >= sequence;
 }
 
+bool SegmentArchive::is_synced_from(Sequence sequence) const {
+  return unsynced_.lower_bound(sequence) == unsynced_.end();
+}
+
 void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
   pb::SequenceRange* range = nullptr;

@@ -44,6 +44,8 @@ class SegmentArchive {
   [[nodiscard]] std::optional<Sequence> find_first_from(Sequence sequence) const;
   // True if every added segment below `sequence` is durable.
   [[nodiscard]] bool is_synced_below(Sequence sequence) const;
+  // The same for the segments that are not below `sequence`.
+  [[nodiscard]] bool is_synced_from(Sequence sequence) const;
   [[nodiscard]] std::size_t get_unsynced_count() const { return unsynced_.size(); }
 
   // Sets retention_floor and stored_segments.

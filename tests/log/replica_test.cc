@@ -42,6 +42,26 @@ class ReplicaTest : public testing::Test, public ScriptedCluster {
     send_frames(frame_count);
   }
 
+  // Node c syncs the records of the first segment, and misses their commit and the next epoch,
+  // until its peers have trimmed both. Backfill cannot supply a segment afterwards.
+  void isolate_replica_before_first_commit() {
+    drop_filter = [this, has_segment = false](const NodeId&, const SendMessage& send) mutable {
+      if (has_segment) isolated_nodes = {"c"};
+      for (const pb::Record& record : send.message.log().append_request().records()) {
+        has_segment |= send.destination == "c" && record.chunk().ends_segment();
+      }
+      return false;
+    };
+    start_stream(25);
+    start_node("x");
+    send_frames(60);
+    ASSERT_TRUE(nodes["c"].segments.empty());
+    drop_filter = [](const NodeId&, const SendMessage& send) {
+      return send.message.log().has_backfill_reply();
+    };
+    isolated_nodes.clear();
+  }
+
   // Node d replaces node c.
   void begin_joint_phase() {
     config.mutable_membership()->set_number(2);
@@ -228,6 +248,24 @@ TEST_F(ReplicaTest, CorruptSegmentIsBackfilled) {
   advance_time(1s);
   EXPECT_EQ(send_request("a", message).backfill_reply().segment().body(),
             nodes["b"].segments.at(kFirstSegment)->body());
+}
+
+TEST_F(ReplicaTest, LaggingReplicaKeepsItsSegmentOfEarlierEpoch) {
+  isolate_replica_before_first_commit();
+  advance_time(1s);
+  EXPECT_EQ(get_log_status("c", kSourceLog).tail().epoch(), 2);
+  EXPECT_TRUE(nodes["c"].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, LaggingReplicaKeepsRecordsUntilTheirSegmentIsSynced) {
+  isolate_replica_before_first_commit();
+  nodes["c"].fails_segment_writes = true;
+  advance_time(1s);
+  EXPECT_EQ(get_log_status("c", kSourceLog).tail().epoch(), 1);
+  nodes["c"].fails_segment_writes = false;
+  advance_time(1100ms);
+  EXPECT_EQ(get_log_status("c", kSourceLog).tail().epoch(), 2);
+  EXPECT_TRUE(nodes["c"].segments.contains(kFirstSegment));
 }
 
 TEST_F(ReplicaTest, BackfillObeysRepairRate) {

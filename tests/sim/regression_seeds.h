@@ -6,10 +6,11 @@ namespace vmesh::sim {
 
 // Seeds that once failed. journal/simulator.md describes each bug.
 inline constexpr std::uint64_t kRegressionSeeds[] = {
-    3815,   // A hung encoder was taken for CPU starvation.
-    4143,   // The same.
-    13893,  // A backfill counted as complete before its newest segment was synced.
-    18665,  // A controller unassigned a live primary that was still marked down.
+    3815,    // A hung encoder was taken for CPU starvation.
+    4143,    // The same.
+    13893,   // A backfill counted as complete before its newest segment was synced.
+    18665,   // A controller unassigned a live primary that was still marked down.
+    104130,  // Replicas adopted a peer's base, and discarded the records of a saved segment.
 };
 
 }  // namespace vmesh::sim

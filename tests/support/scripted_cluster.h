@@ -42,6 +42,7 @@ struct ScriptedNode {
   std::unique_ptr<node::NodeCore> core;  // Null after a crash.
   bool syncs_automatically = true;
   bool fails_syncs = false;
+  bool fails_segment_writes = false;
   bool encoder_hangs = false;
   bool encoder_fails = false;
 
@@ -247,8 +248,10 @@ class ScriptedCluster {
                      ++node.trim_count;
                    },
                    [&](StoreSegment& store) {
-                     node.segments[store.key] = store.segment;
-                     queue_.emplace_back(node_id, SegmentStored{store.key});
+                     const bool fails = node.fails_segment_writes;
+                     if (!fails) node.segments[store.key] = store.segment;
+                     queue_.emplace_back(node_id,
+                                         SegmentStored{store.key, fails ? "injected failure" : ""});
                    },
                    [&](LoadSegment& load) {
                      queue_.emplace_back(node_id, SegmentLoaded{load.key, node.segments[load.key]});
