@@ -16,7 +16,7 @@ constexpr Duration kSweepInterval = 200ms;
 // Returns the negative reply to a Subscribe or a FetchRequest.
 pb::DeliveryMessage create_refusal(const pb::DeliveryMessage& request) {
   if (request.has_fetch_request()) {
-    return create_fetch_reply(request.fetch_request(), nullptr, false);
+    return create_fetch_reply(request.fetch_request(), false);
   }
   pb::DeliveryMessage reply;
   reply.mutable_notice()->set_token(request.subscribe().token());
@@ -43,8 +43,9 @@ DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
                                  log::SavedSegments& saved_segments)
     : context_(context),
       resolver_(resolver),
-      origin_(context, saved_segments),
-      streams_(context),
+      sender_(context),
+      origin_(context, sender_, saved_segments),
+      streams_(context, sender_),
       admission_(context),
       responder_(context, streams_, admission_),
       join_router_(context, streams_, admission_) {}
@@ -110,6 +111,7 @@ void DeliveryService::handle_tick() {
     for (const LogId log_id : busy_streams) update_stream(log_id);
   }
   join_router_.handle_tick();
+  sender_.handle_tick();
 }
 
 bool DeliveryService::is_busy() const { return !busy_streams_.empty() || join_router_.is_busy(); }
@@ -165,10 +167,7 @@ void DeliveryService::handle_stream_message(const NodeId& source, const pb::Chan
   const pb::DeliveryMessage& body = message.delivery();
   const bool is_demand = (body.has_subscribe() && !body.subscribe().cancel()) ||
                          body.has_barrier_request() || body.has_fetch_request();
-  if (is_demand && body.sender_tier() != pb::DeliveryMessage::TIER_OTHER_CABINET &&
-      body.sender_tier() <= streams_.get_route(config).tier) {
-    // The sender's directory differs from this node's, and forwarding could form a cycle. Even
-    // creating a stream could: a new stream subscribes to the sender.
+  if (is_demand && could_form_cycle(config, log_id, body.sender_tier())) {
     if (!body.has_barrier_request()) send_message(context_, source, log_id, create_refusal(body));
     return;
   }
@@ -178,6 +177,18 @@ void DeliveryService::handle_stream_message(const NodeId& source, const pb::Chan
   stream->handle_message(source, std::move(message));
   update_stream(log_id);
   join_router_.handle_live_edge(log_id.channel_id);
+}
+
+// The sender's directory or feeder assignment may differ from this node's. Even creating a stream
+// could then form a cycle: a new stream subscribes to the sender.
+bool DeliveryService::could_form_cycle(const pb::ChannelConfig& config, LogId log_id,
+                                       Tier sender_tier) {
+  if (sender_tier == pb::DeliveryMessage::TIER_LEAF) {
+    const Stream* stream = streams_.find_stream(log_id);
+    return stream == nullptr || stream->has_feeder();
+  }
+  return sender_tier != pb::DeliveryMessage::TIER_OTHER_CABINET &&
+         sender_tier <= streams_.get_route(config).tier;
 }
 
 void DeliveryService::update_stream(LogId log_id) {

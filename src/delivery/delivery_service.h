@@ -48,10 +48,13 @@ class DeliveryService {
                          MonotonicTime arrival_time);
   void handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
                              pb::Message message);
+  [[nodiscard]] bool could_form_cycle(const pb::ChannelConfig& config, LogId log_id,
+                                      Tier sender_tier);
   void update_stream(LogId log_id);
 
   Context& context_;
   ChannelResolver& resolver_;
+  SegmentSender sender_;
   Origin origin_;
   StreamTable streams_;
   Admission admission_;

@@ -98,10 +98,12 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
   Stream& stream = streams_.get_stream(config, name.number);
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   const bool follows_live_edge =
-      request.kind == ViewerRequest::Kind::kPlaylist
-          ? !is_withdrawn(config, name.number, admission_.get_withdrawn_count())
-          : live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0));
-  if (follows_live_edge && name.generation != kUnknownGeneration) {
+      request.kind == ViewerRequest::Kind::kPlaylist ||
+      (live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0)));
+  if (is_withdrawn(config, name.number, admission_.get_withdrawn_count())) {
+    stream.cancel_segment_demand();
+    stream.demand_notices();
+  } else if (follows_live_edge && name.generation != kUnknownGeneration) {
     stream.demand_segments();
   } else {
     stream.demand_notices();

@@ -36,14 +36,12 @@ pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
   return message;
 }
 
-pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request,
-                                       const SegmentPointer& segment, bool expired) {
+pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request, bool expired) {
   pb::DeliveryMessage message;
   pb::FetchReply& reply = *message.mutable_fetch_reply();
   reply.set_token(request.token());
   reply.set_sequence(request.sequence());
   reply.set_expired(expired);
-  if (segment) *reply.mutable_segment() = *segment;
   return message;
 }
 

@@ -23,8 +23,7 @@ void send_message(Context& context, const NodeId& destination, LogId log_id,
 [[nodiscard]] pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
                                                        const pb::LiveEdge& live_edge);
 
-// `segment` may be null.
-[[nodiscard]] pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request,
-                                                     const SegmentPointer& segment, bool expired);
+// The reply has no segment.
+[[nodiscard]] pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request, bool expired);
 
 }  // namespace vmesh::delivery

@@ -10,8 +10,8 @@ constexpr Duration kReadTimeout = 5s;
 
 }  // namespace
 
-Origin::Origin(Context& context, log::SavedSegments& saved_segments)
-    : context_(context), saved_segments_(saved_segments) {
+Origin::Origin(Context& context, SegmentSender& sender, log::SavedSegments& saved_segments)
+    : context_(context), sender_(sender), saved_segments_(saved_segments) {
   saved_segments_.set_listener(
       [this](LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
         publish_change(log_id, live_edge, segment);
@@ -47,7 +47,7 @@ void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subs
   const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
   const Sequence next_sequence = live_edge == nullptr ? 0 : live_edge->next_sequence();
   Publication& publication =
-      publications_.try_emplace(log_id, Publication{{context_, log_id}, next_sequence})
+      publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_sequence})
           .first->second;
   publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
 }
@@ -64,7 +64,7 @@ void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::Barrie
 void Origin::handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request) {
   const SegmentKey key{log_id, request.sequence()};
   if (reads_.size() >= kMaxReadCount && !reads_.contains(key)) {
-    send_message(context_, source, log_id, create_fetch_reply(request, nullptr, false));
+    send_message(context_, source, log_id, create_fetch_reply(request, false));
     return;
   }
   const auto [entry, inserted] = reads_.try_emplace(key, Read{.start_time = context_.get_time()});
@@ -79,8 +79,7 @@ void Origin::finish_read(SegmentKey key, const log::SegmentRead& result) {
   if (read.empty()) return;
   const bool expired = result.status == log::SegmentRead::Status::kExpired;
   for (const auto& [node_id, request] : read.mapped().requests) {
-    send_message(context_, node_id, key.log_id,
-                 create_fetch_reply(request, result.segment, expired));
+    sender_.send_fetch_reply(node_id, key.log_id, request, result.segment, expired);
   }
 }
 
@@ -94,7 +93,7 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
   if (first_offered > next_sequence) subscribers.skip_pushes(first_offered);
   next_sequence = live_edge.next_sequence();
   subscribers.publish_live_edge(live_edge);
-  if (segment) subscribers.publish_segment(live_edge, *segment);
+  if (segment) subscribers.publish_segment(live_edge, segment);
 }
 
 }  // namespace vmesh::delivery

@@ -12,7 +12,7 @@ namespace vmesh::delivery {
 // request. `saved_segments` must run no callback after this object is destroyed.
 class Origin {
  public:
-  Origin(Context& context, log::SavedSegments& saved_segments);
+  Origin(Context& context, SegmentSender& sender, log::SavedSegments& saved_segments);
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
@@ -37,6 +37,7 @@ class Origin {
   void publish_change(LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment);
 
   Context& context_;
+  SegmentSender& sender_;
   log::SavedSegments& saved_segments_;
   std::map<LogId, Publication> publications_;
   std::map<SegmentKey, Read> reads_;  // Concurrent fetches of a segment share one read.

@@ -17,6 +17,7 @@ struct Source {
     kRegular,    // Always subscribed.
     kFallback,   // Subscribed while no regular source is responsive.
     kFetchOnly,  // A retiring replica, which may hold old segments.
+    kFeeder,     // An edge that a relay assigned. Not part of a Route.
   };
 
   NodeId node_id;

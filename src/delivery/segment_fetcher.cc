@@ -1,6 +1,7 @@
 #include "delivery/segment_fetcher.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace vmesh::delivery {
 namespace {
@@ -13,6 +14,10 @@ constexpr Duration kUnmonitoredTimeout = 250ms;
 // For a healthy source. It grows with transfer times, so that a slow link carries no duplicates.
 constexpr Duration kMinAttemptTimeout = 700ms;
 constexpr Duration kMaxAttemptTimeout = 3s;
+// Every path inside a cabinet begins at the same relay, so a second one only adds to its queue. A
+// healthy relay or feeder is asked again for this long, and sends no segment twice that it has
+// queued.
+constexpr Duration kLocalSourceTimeout = 2500ms;
 
 }  // namespace
 
@@ -79,10 +84,27 @@ bool SegmentFetcher::has_attempt_failed(Sequence sequence, const Fetch& fetch) c
          age >= std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout);
 }
 
-bool SegmentFetcher::start_attempt(Sequence sequence, Fetch& fetch) {
+std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& fetch) const {
   std::vector<const Upstream::Link*> links = upstream_.rank_links();
   std::erase_if(links,
                 [&](const auto* link) { return fetch.refused_tokens.contains(link->token); });
+  const auto is_available = [&](const Upstream::Link* link) {
+    return link->subscribed && upstream_.is_healthy(*link);
+  };
+  if (std::none_of(links.begin(), links.end(), is_available)) return links;
+  // Such a source is only slow. Copies from the replicas would spread its overload to their
+  // uplinks.
+  std::erase_if(links, std::not_fn(is_available));
+  const Source& best = links.front()->source;
+  if (best.is_local && !best.is_origin &&
+      context_.get_time() - fetch.start_time < kLocalSourceTimeout) {
+    links.resize(1);
+  }
+  return links;
+}
+
+bool SegmentFetcher::start_attempt(Sequence sequence, Fetch& fetch) {
+  const std::vector<const Upstream::Link*> links = list_candidates(fetch);
   if (links.empty()) return false;
   auto next = std::find_if(links.begin(), links.end(), [&](const auto* link) {
     return !fetch.asked_tokens.contains(link->token);

@@ -50,6 +50,8 @@ class SegmentFetcher {
   };
 
   [[nodiscard]] bool has_attempt_failed(Sequence sequence, const Fetch& fetch) const;
+  // Returns the sources that `fetch` may ask now, best first.
+  [[nodiscard]] std::vector<const Upstream::Link*> list_candidates(const Fetch& fetch) const;
   // Returns false if every source has refused.
   bool start_attempt(Sequence sequence, Fetch& fetch);
   void finish_fetch(FetchResult result);

@@ -39,14 +39,16 @@ bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
 
 }  // namespace
 
-Stream::Stream(Context& context, SegmentCache& cache, LogId log_id, const Route& route)
+Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
+               const Route& route)
     : context_(context),
       cache_(cache),
+      sender_(sender),
       log_id_(log_id),
       upstream_(context, log_id),
       barrier_(context, upstream_),
       fetcher_(context, upstream_),
-      subscribers_(context, log_id) {
+      subscribers_(context, sender, log_id) {
   set_route(route);
   context_.report({.severity = Severity::kDebug, .name = "stream_opened", .log_id = log_id_});
 }
@@ -162,7 +164,7 @@ void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& 
   if (!segment && fetcher_.start_fetch(request.sequence(), false)) {
     fetch_waiters_[request.sequence()][source] = request;
   } else {
-    send_message(context_, source, log_id_, create_fetch_reply(request, segment, false));
+    sender_.send_fetch_reply(source, log_id_, request, segment, false);
   }
 }
 
@@ -227,7 +229,7 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
   for (const pb::SegmentInfo& info : live_edge.window()) {
     if (info.sequence() < first_new) continue;
     if (const SegmentPointer segment = find_segment(info.sequence())) {
-      subscribers_.publish_segment(live_edge, *segment);
+      subscribers_.publish_segment(live_edge, segment);
     } else {
       fetcher_.start_fetch(info.sequence(), true);
     }
@@ -271,15 +273,14 @@ void Stream::forward_result(const FetchResult& result) {
   bool pushed = false;
   if (result.is_live && result.segment && live_edge_ &&
       find_window_entry(*live_edge_, result.sequence) != nullptr) {
-    subscribers_.publish_segment(*live_edge_, *result.segment);
+    subscribers_.publish_segment(*live_edge_, result.segment);
     pushed = true;
   }
   const auto waiters = fetch_waiters_.extract(result.sequence);
   if (waiters.empty()) return;
   for (const auto& [node_id, request] : waiters.mapped()) {
     if (pushed && subscribers_.is_pushed(node_id, result.sequence)) continue;
-    send_message(context_, node_id, log_id_,
-                 create_fetch_reply(request, result.segment, result.expired));
+    sender_.send_fetch_reply(node_id, log_id_, request, result.segment, result.expired);
   }
 }
 

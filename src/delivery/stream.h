@@ -22,7 +22,8 @@ namespace vmesh::delivery {
 // in a FetchResult matches its digest.
 class Stream {
  public:
-  Stream(Context& context, SegmentCache& cache, LogId log_id, const Route& route);
+  Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
+         const Route& route);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 
@@ -33,6 +34,8 @@ class Stream {
   // Each keeps the stream subscribed for 10 s: to notices, or to notices and segments.
   void demand_notices();
   void demand_segments();
+  // Undoes demand_segments. Pushes continue only while other nodes subscribe to them.
+  void cancel_segment_demand() { segment_demand_time_ = kDistantPast; }
   // Keeps the stream subscribed to notices for the duration of one join.
   void demand_live_edge();
   // Records that this node admitted a viewer of the channel.
@@ -56,6 +59,7 @@ class Stream {
   // True while a timer needs ticks 10 ms apart.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_demand() const;
+  [[nodiscard]] bool has_feeder() const { return upstream_.has_feeder(); }
 
  private:
   struct BarrierWaiter {
@@ -86,6 +90,7 @@ class Stream {
 
   Context& context_;
   SegmentCache& cache_;
+  SegmentSender& sender_;
   LogId log_id_;
   pb::Membership membership_;
   Upstream upstream_;

@@ -11,8 +11,8 @@ namespace vmesh::delivery {
 // Owns a node's streams and their cache, and keeps their routes current.
 class StreamTable {
  public:
-  explicit StreamTable(Context& context)
-      : context_(context), cache_(context.get_settings().cache_bytes) {}
+  StreamTable(Context& context, SegmentSender& sender)
+      : context_(context), sender_(sender), cache_(context.get_settings().cache_bytes) {}
 
   // Each creates its entry on first use. `config` is the directory's.
   [[nodiscard]] const Route& get_route(const pb::ChannelConfig& config);
@@ -41,6 +41,7 @@ class StreamTable {
   [[nodiscard]] Channel& get_channel(const pb::ChannelConfig& config);
 
   Context& context_;
+  SegmentSender& sender_;
   SegmentCache cache_;
   std::map<ChannelId, Channel> channels_;
 };

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "core/digest.h"
 #include "delivery/messages.h"
-#include "delivery/push_message.h"
 
 namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kSubscriptionLifetime = 8s;
 constexpr std::size_t kMaxSubscriberCount = 4096;
+constexpr std::size_t kMinDirectEdgeCount = 3;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
     if (entry != subscribers_.end() && entry->second.token == request.token()) {
       set_push(entry->second, false);
       subscribers_.erase(entry);
+      release_leaves(source);
     }
     return;
   }
@@ -31,6 +33,13 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
   subscriber.renewal_time = context_.get_time();
   subscriber.audience = request.audience();
   set_push(subscriber, request.push());
+  subscriber.accepts_feeder = request.push() && request.accepts_feeder();
+  if (!subscriber.accepts_feeder) {
+    subscriber.feeder_id.clear();
+    release_leaves(source);
+  } else if (subscriber.feeder_id.empty()) {
+    subscriber.feeder_id = select_feeder(source);
+  }
 
   pb::DeliveryMessage message = create_notice(subscriber, live_edge);
   pb::Notice& notice = *message.mutable_notice();
@@ -49,12 +58,11 @@ void SubscriberTable::publish_live_edge(const pb::LiveEdge& live_edge) {
   }
 }
 
-void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge, const pb::Segment& segment) {
+void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge,
+                                      const SegmentPointer& segment) {
   for (const auto& [node_id, subscriber] : subscribers_) {
-    if (!is_pushed(node_id, segment.info().sequence())) continue;
-    pb::DeliveryMessage message = create_push_message(live_edge, segment);
-    message.mutable_push()->set_token(subscriber.token);
-    send_message(context_, node_id, log_id_, std::move(message));
+    if (!is_pushed(node_id, segment->info().sequence())) continue;
+    sender_.send_push(node_id, log_id_, subscriber.token, live_edge, segment);
   }
 }
 
@@ -72,6 +80,7 @@ void SubscriberTable::remove_expired() {
       continue;
     }
     set_push(entry->second, false);
+    release_leaves(entry->first);
     entry = subscribers_.erase(entry);
   }
 }
@@ -91,12 +100,15 @@ std::uint32_t SubscriberTable::get_audience() const {
 
 pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,
                                                    const pb::LiveEdge* live_edge) {
-  if (subscriber.push && !subscriber.first_push_sequence && live_edge != nullptr) {
+  if (!subscriber.feeder_id.empty()) {
+    subscriber.first_push_sequence.reset();
+  } else if (subscriber.push && !subscriber.first_push_sequence && live_edge != nullptr) {
     subscriber.first_push_sequence = live_edge->next_sequence();
   }
   pb::DeliveryMessage message;
   pb::Notice& notice = *message.mutable_notice();
   notice.set_token(subscriber.token);
+  notice.set_feeder_id(subscriber.feeder_id);
   notice.set_next_log_index(get_next_log_index(live_edge));
   if (subscriber.first_push_sequence) {
     notice.set_first_push_sequence(*subscriber.first_push_sequence);
@@ -109,6 +121,33 @@ void SubscriberTable::set_push(Subscriber& subscriber, bool push) {
   push_count_ = push ? push_count_ + 1 : push_count_ - 1;
   subscriber.push = push;
   subscriber.first_push_sequence.reset();
+}
+
+NodeId SubscriberTable::select_feeder(const NodeId& node_id) const {
+  std::map<std::string_view, std::size_t> leaf_counts;
+  for (const auto& [id, subscriber] : subscribers_) {
+    if (subscriber.feeder_id == node_id) return {};
+    if (!subscriber.feeder_id.empty()) {
+      ++leaf_counts[subscriber.feeder_id];
+    } else if (subscriber.accepts_feeder && id != node_id) {
+      leaf_counts.try_emplace(id);
+    }
+  }
+  if (leaf_counts.size() < kMinDirectEdgeCount) return {};
+  // Each rendition breaks ties differently, so that one edge is not the busiest feeder of all.
+  const auto get_rank = [&](const auto& entry) {
+    return std::pair{entry.second, compute_hash(entry.first, log_id_.channel_id + log_id_.number)};
+  };
+  const auto& [feeder_id, leaf_count] = *std::min_element(
+      leaf_counts.begin(), leaf_counts.end(),
+      [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+  return leaf_count < leaf_counts.size() ? NodeId(feeder_id) : NodeId();
+}
+
+void SubscriberTable::release_leaves(const NodeId& feeder_id) {
+  for (auto& [node_id, subscriber] : subscribers_) {
+    if (subscriber.feeder_id == feeder_id) subscriber.feeder_id.clear();
+  }
 }
 
 }  // namespace vmesh::delivery

@@ -4,14 +4,20 @@
 #include <optional>
 
 #include "core/context.h"
+#include "delivery/segment_sender.h"
 #include "proto/delivery.pb.h"
 
 namespace vmesh::delivery {
 
 // The subscribers of one rendition at a replica or a relay. A subscription lapses unless renewed.
+//
+// A relay pushes to about the square root of its edges, and assigns each other edge one of those as
+// its feeder. Invariant: a subscriber's feeder is a subscriber that has `accepts_feeder` and no
+// feeder.
 class SubscriberTable {
  public:
-  SubscriberTable(Context& context, LogId log_id) : context_(context), log_id_(log_id) {}
+  SubscriberTable(Context& context, SegmentSender& sender, LogId log_id)
+      : context_(context), sender_(sender), log_id_(log_id) {}
 
   // Applies `request` and answers it. `live_edge` is null if the publisher has none yet.
   void handle_subscribe(const NodeId& source, const pb::Subscribe& request,
@@ -20,7 +26,7 @@ class SubscriberTable {
   // Sends a notice to every subscriber.
   void publish_live_edge(const pb::LiveEdge& live_edge);
   // Sends `segment` to every subscriber for which is_pushed is true.
-  void publish_segment(const pb::LiveEdge& live_edge, const pb::Segment& segment);
+  void publish_segment(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
   // Makes later notices state that no segment below `sequence` will be pushed.
   void skip_pushes(Sequence sequence);
 
@@ -37,15 +43,22 @@ class SubscriberTable {
     std::uint64_t token = 0;
     MonotonicTime renewal_time;
     bool push = false;
+    bool accepts_feeder = false;  // Implies `push`.
+    NodeId feeder_id;             // Empty unless another edge supplies the segments.
     std::uint32_t audience = 0;
-    std::optional<Sequence> first_push_sequence;  // Empty without `push` or a live edge.
+    std::optional<Sequence> first_push_sequence;  // Empty unless this node pushes.
   };
 
   [[nodiscard]] static pb::DeliveryMessage create_notice(Subscriber& subscriber,
                                                          const pb::LiveEdge* live_edge);
   void set_push(Subscriber& subscriber, bool push);
+  // Returns the feeder for `node_id`, or an empty id if this node should push to it.
+  [[nodiscard]] NodeId select_feeder(const NodeId& node_id) const;
+  // Makes this node push to the subscribers whose feeder is `feeder_id`.
+  void release_leaves(const NodeId& feeder_id);
 
   Context& context_;
+  SegmentSender& sender_;
   LogId log_id_;
   std::map<NodeId, Subscriber> subscribers_;
   std::size_t push_count_ = 0;

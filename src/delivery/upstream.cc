@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/channel.h"
 #include "delivery/messages.h"
 
 namespace vmesh::delivery {
@@ -20,12 +21,29 @@ constexpr Duration kMaxReplyTimeout = 1s;
 constexpr Duration kLagTolerance = 50ms;
 // The push returns to a preferred source after it has been healthy for this long.
 constexpr Duration kDemotionDuration = 6s;
+// Longer than the relay keeps the subscription of a dead feeder.
+constexpr Duration kFeederRetryInterval = 10s;
+// The first request to a feeder usually waits for two connections to be established.
+constexpr Duration kInitialFeederRoundTripTime = 200ms;
+
+// Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
+// relay would overload it.
+bool has_failed(const Upstream::Link& feeder, MonotonicTime now) {
+  return !feeder.connected ||
+         (feeder.unanswered_since && now - *feeder.unanswered_since >= kMaxReplyTimeout);
+}
 
 }  // namespace
 
 void Upstream::set_route(const Route& route) {
+  const bool had_feeder = has_feeder();
   std::vector<Link> old_links = std::exchange(links_, {});
-  for (const Source& source : route.sources) {
+  std::vector<Source> sources = route.sources;
+  if (had_feeder && !sources.empty() && route.tier == pb::DeliveryMessage::TIER_EDGE &&
+      !contains_node(route.relays, old_links.front().source.node_id)) {
+    sources.insert(sources.begin(), old_links.front().source);
+  }
+  for (const Source& source : sources) {
     const auto old_link = std::find_if(old_links.begin(), old_links.end(), [&](const Link& link) {
       return link.source.node_id == source.node_id && link.source.is_origin == source.is_origin;
     });
@@ -61,6 +79,7 @@ void Upstream::handle_notice(const pb::Notice& notice) {
   }
   if (!notice.is_reply()) link.announcement_time = context_.get_time();
   link.connected = notice.connected();
+  link.feeder_id = notice.feeder_id();
   link.next_log_index = notice.next_log_index();
   if (link.next_log_index >= next_log_index_) link.lagging_since.reset();
   link.first_push_sequence.reset();
@@ -72,19 +91,18 @@ void Upstream::update(bool push) {
   using_fallback_ = std::none_of(links_.begin(), links_.end(), [&](const Link& link) {
     return link.source.role == Source::Role::kRegular && is_responsive(link);
   });
-  const Link* best_link = nullptr;
   for (Link& link : links_) {
     if (!is_healthy(link)) link.unhealthy_time = now;
-    if (!is_enabled(link)) {
-      cancel_subscription(link);
-    } else if (best_link == nullptr || compute_penalty(link) < compute_penalty(*best_link)) {
-      best_link = &link;
-    }
+    if (!is_enabled(link)) cancel_subscription(link);
   }
+  update_feeder(push);
+  const Link* push_link = select_push_link();
   for (Link& link : links_) {
     if (!is_enabled(link)) continue;
-    const bool link_push = push && &link == best_link;
+    const bool link_push =
+        push && (&link == push_link || link.source.role == Source::Role::kFeeder);
     if (!link.subscribed || link.push_requested != link_push ||
+        link.accepts_feeder != (link_push && accepts_feeder(link)) ||
         now - link.request_time >= get_renewal_interval(link)) {
       send_subscribe(link, link_push);
     }
@@ -101,7 +119,11 @@ void Upstream::probe_link(std::uint64_t token) {
 
 void Upstream::send_request(const Link& link, pb::DeliveryMessage request) {
   request.set_to_origin(link.source.is_origin);
-  if (link.source.is_local) request.set_sender_tier(tier_);
+  if (link.source.role == Source::Role::kFeeder) {
+    request.set_sender_tier(pb::DeliveryMessage::TIER_LEAF);
+  } else if (link.source.is_local) {
+    request.set_sender_tier(tier_);
+  }
   send_message(context_, link.source.node_id, log_id_, std::move(request));
 }
 
@@ -152,13 +174,14 @@ bool Upstream::is_responsive(const Link& link) const {
 }
 
 bool Upstream::is_enabled(const Link& link) const {
-  return link.source.role == Source::Role::kRegular ||
+  return link.source.role == Source::Role::kRegular || link.source.role == Source::Role::kFeeder ||
          (link.source.role == Source::Role::kFallback && using_fallback_);
 }
 
 int Upstream::compute_penalty(const Link& link) const {
   if (!is_healthy(link)) return 3;
   if (!is_enabled(link)) return 2;
+  if (link.source.role == Source::Role::kFeeder) return 0;
   return context_.get_time() - link.unhealthy_time < kDemotionDuration ? 1 : 0;
 }
 
@@ -169,7 +192,47 @@ Duration Upstream::get_renewal_interval(const Link& link) const {
   return is_live && !has_stale_audience ? kLiveRenewalInterval : kRenewalInterval;
 }
 
+bool Upstream::accepts_feeder(const Link& link) const {
+  return tier_ == pb::DeliveryMessage::TIER_EDGE && link.source.role == Source::Role::kRegular &&
+         context_.get_time() - feeder_failure_time_ >= kFeederRetryInterval;
+}
+
+const Upstream::Link* Upstream::select_push_link() const {
+  const Link* best_link = nullptr;
+  for (const Link& link : links_) {
+    if (!is_enabled(link) || link.source.role == Source::Role::kFeeder) continue;
+    if (best_link == nullptr || compute_penalty(link) < compute_penalty(*best_link)) {
+      best_link = &link;
+    }
+  }
+  return best_link;
+}
+
+void Upstream::update_feeder(bool push) {
+  if (has_feeder() && has_failed(links_.front(), context_.get_time())) {
+    feeder_failure_time_ = context_.get_time();
+    context_.report({.severity = Severity::kDebug,
+                     .name = "feeder_failed",
+                     .log_id = log_id_,
+                     .detail = "feeder=" + links_.front().source.node_id});
+  }
+  const Link* relay = select_push_link();
+  NodeId feeder_id =
+      push && relay != nullptr && accepts_feeder(*relay) ? relay->feeder_id : NodeId();
+  if (has_feeder()) {
+    if (links_.front().source.node_id == feeder_id) return;
+    cancel_subscription(links_.front());
+    links_.erase(links_.begin());
+  }
+  if (feeder_id.empty()) return;
+  Source source{.node_id = std::move(feeder_id), .role = Source::Role::kFeeder, .is_local = true};
+  links_.insert(links_.begin(), {.source = std::move(source),
+                                 .token = context_.generate_token(),
+                                 .round_trip_time = kInitialFeederRoundTripTime});
+}
+
 void Upstream::send_subscribe(Link& link, bool push) {
+  link.accepts_feeder = push && accepts_feeder(link);
   link.audience = audience_;
   if (link.push_requested != push) link.first_push_sequence.reset();
   link.subscribed = true;
@@ -180,7 +243,11 @@ void Upstream::send_subscribe(Link& link, bool push) {
   request.mutable_subscribe()->set_token(link.token);
   request.mutable_subscribe()->set_next_log_index(next_log_index_);
   request.mutable_subscribe()->set_push(push);
-  if (push) request.mutable_subscribe()->set_audience(audience_);
+  request.mutable_subscribe()->set_accepts_feeder(link.accepts_feeder);
+  // The relay still receives a leaf's audience, so the feeder must not add it.
+  if (push && link.source.role != Source::Role::kFeeder) {
+    request.mutable_subscribe()->set_audience(audience_);
+  }
   send_request(link, std::move(request));
 }
 

@@ -14,6 +14,9 @@ namespace vmesh::delivery {
 // Every subscribed source sends notices, and at most one pushes segments. A source is unhealthy if
 // it leaves a renewal unanswered, reports no path to a replica, or lags behind another source's
 // notice. The push then moves to the next source.
+//
+// The relay that an edge asks to push may name a feeder, which then pushes in its stead. An edge
+// whose feeder fails declines feeders for a while, and the relay pushes again.
 class Upstream {
  public:
   struct Link {
@@ -21,6 +24,8 @@ class Upstream {
     std::uint64_t token = 0;  // Identifies the link in requests and replies.
     bool subscribed = false;
     bool push_requested = false;
+    bool accepts_feeder = false;  // As of request_time.
+    NodeId feeder_id;             // From the last notice.
     bool connected = true;
     std::optional<Sequence> first_push_sequence;
     LogIndex next_log_index = 0;
@@ -44,6 +49,7 @@ class Upstream {
   // Requires that find_link(notice.token()) is not null.
   void handle_notice(const pb::Notice& notice);
   // Sends the subscription requests that are due. `push` asks one source for segments.
+  // Invalidates pointers to links.
   void update(bool push);
   // Renews the subscription early, so that a dead source is detected within the reply timeout.
   void probe_link(std::uint64_t token);
@@ -59,6 +65,9 @@ class Upstream {
   [[nodiscard]] bool is_connected() const;
   // True if no regular source was responsive at the last update.
   [[nodiscard]] bool is_using_fallback() const { return using_fallback_; }
+  [[nodiscard]] bool has_feeder() const {
+    return !links_.empty() && links_.front().source.role == Source::Role::kFeeder;
+  }
   [[nodiscard]] LogIndex get_next_log_index() const { return next_log_index_; }
 
  private:
@@ -67,13 +76,18 @@ class Upstream {
   [[nodiscard]] int compute_penalty(const Link& link) const;
   [[nodiscard]] Link* find_mutable_link(std::uint64_t token);
   [[nodiscard]] Duration get_renewal_interval(const Link& link) const;
+  [[nodiscard]] bool accepts_feeder(const Link& link) const;
+  // Returns the link that should push or name a feeder. Null if no link is enabled.
+  [[nodiscard]] const Link* select_push_link() const;
+  void update_feeder(bool push);
   void send_subscribe(Link& link, bool push);
   void cancel_subscription(Link& link);
 
   Context& context_;
   LogId log_id_;
   Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
-  std::vector<Link> links_;
+  std::vector<Link> links_;  // A feeder is first.
+  MonotonicTime feeder_failure_time_ = kDistantPast;
   LogIndex next_log_index_ = 0;
   std::uint32_t audience_ = 0;
   bool using_fallback_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/channel.h"
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {
@@ -147,6 +148,78 @@ TEST(RelayTreeTest, ServesColdRequestsWhileAnyCabinetIsIsolated) {
   EXPECT_LT(worst_latency, 300ms);
 }
 
+// Returns how many segments each node sends for one new segment that all of `node_ids` watch.
+std::map<NodeId, int> count_sent_segments(TestNetwork& network,
+                                          const std::vector<NodeId>& node_ids) {
+  std::map<NodeId, int> counts;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (send.lane == Lane::kBulk) ++counts[source];
+    return true;
+  };
+  EXPECT_LT(network.measure_delivery(node_ids), 20ms);
+  network.filter = nullptr;
+  return counts;
+}
+
+// The nodes of cabinet c3, which has no replica.
+std::vector<NodeId> list_last_cabinet(const TestNetwork& network) {
+  std::vector<NodeId> node_ids = network.get_node_ids();
+  std::erase_if(node_ids, [](const NodeId& node_id) { return !node_id.starts_with("c3"); });
+  return node_ids;
+}
+
+void expect_bounded_fan_out(TestNetwork& network, const std::vector<NodeId>& node_ids) {
+  int total_count = 0;
+  for (const auto& [node_id, count] : count_sent_segments(network, node_ids)) {
+    EXPECT_LE(count, 8) << node_id;
+    total_count += count;
+  }
+  EXPECT_EQ(total_count, node_ids.size());
+}
+
+TEST(RelayTreeTest, BoundsFanOutInCabinetOfFortyNodes) {
+  TestNetwork network(4, 40);
+  expect_bounded_fan_out(network, list_last_cabinet(network));
+  EXPECT_EQ(network.inbound_segment_counts["c3"], 1);
+}
+
+TEST(RelayTreeTest, DeliversWithoutTimeoutAndRestoresFanOutWhenFeederOrRelayDies) {
+  for (const bool is_relay_lost : {false, true}) {
+    TestNetwork network(4, 40);
+    std::vector<NodeId> node_ids = list_last_cabinet(network);
+    const NodeId feeder_id = count_sent_segments(network, node_ids).rbegin()->first;
+    ASSERT_THAT(get_route(network, feeder_id).relays, testing::Not(testing::Contains(feeder_id)));
+    const NodeId victim_id = is_relay_lost ? "c3-n0" : feeder_id;
+    std::erase(node_ids, victim_id);
+    network.dead_nodes = {victim_id};
+    for (int index = 0; index < 10; ++index) EXPECT_LT(network.measure_delivery(node_ids), 150ms);
+    expect_bounded_fan_out(network, node_ids);
+  }
+}
+
+TEST(RelayTreeTest, CountsAudienceOfLeafOnce) {
+  TestNetwork network(4, 12);
+  for (int index = 0; index < 3; ++index) network.measure_delivery(list_last_cabinet(network));
+  std::uint32_t audience = 0;
+  for (const NodeId& node_id : get_members(network.config.membership())) {
+    audience += network.get_node(node_id).service.get_audience(kLogId);
+  }
+  EXPECT_EQ(audience, 12U);
+}
+
+TEST(RelayTreeTest, AsksNoReplicaWhileRelayIsOnlySlow) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  const MonotonicTime release_time = network.get_time() + 5s;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    return !source.starts_with("c3") || send.lane != Lane::kBulk ||
+           network.get_time() > release_time;
+  };
+  network.inbound_segment_counts.clear();
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 4s);
+  EXPECT_EQ(network.inbound_segment_counts["c3"], 1);
+}
+
 TEST(RelayTreeTest, FallsBackToReplicasWhenBothRelaysAreDead) {
   TestNetwork network(4, 3);
   network.save_segments();
@@ -170,7 +243,7 @@ TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
 }
 
 TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
-  TestNetwork network(12, 3);
+  TestNetwork network(12, 7);
   network.measure_delivery(network.get_node_ids());
   EXPECT_GT(network.get_node("c5-n2").service.get_cache_size_bytes(), 0U);
   network.run_for(12s);

@@ -1,0 +1,78 @@
+#include "delivery/segment_sender.h"
+
+#include <algorithm>
+
+#include "delivery/messages.h"
+
+namespace vmesh::delivery {
+namespace {
+
+// Viewers keep a quarter of the uplink, and replication needs about a tenth.
+constexpr double kUplinkShare = 0.65;
+constexpr Duration kBurstDuration = 25ms;
+// A transfer's deadline is this many of its own durations after it was queued.
+constexpr int kDeadlineFactor = 16;
+// The receiver's fetch has ended by then.
+constexpr Duration kMaxQueueDuration = 5s;
+constexpr std::size_t kMaxTransferCount = 8192;
+
+}  // namespace
+
+void SegmentSender::send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
+                              const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
+  pb::DeliveryMessage message;
+  message.mutable_push()->set_token(token);
+  *message.mutable_push()->mutable_live_edge() = live_edge;
+  queue_transfer({destination, log_id, segment->info().sequence(), token}, std::move(message),
+                 segment);
+}
+
+void SegmentSender::send_fetch_reply(const NodeId& destination, LogId log_id,
+                                     const pb::FetchRequest& request, const SegmentPointer& segment,
+                                     bool expired) {
+  pb::DeliveryMessage message = create_fetch_reply(request, expired);
+  if (!segment) return send_message(context_, destination, log_id, std::move(message));
+  queue_transfer({destination, log_id, request.sequence(), request.token()}, std::move(message),
+                 segment);
+}
+
+void SegmentSender::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  while (!schedule_.empty() && drain_time_ <= now + kBurstDuration) {
+    auto entry = transfers_.extract(schedule_.extract(schedule_.begin()).mapped());
+    auto& [message, segment, queue_time] = entry.mapped();
+    if (now - queue_time > kMaxQueueDuration) continue;
+    drain_time_ = std::max(drain_time_, now) + compute_duration(*segment);
+    send_segment(entry.key(), std::move(message), *segment);
+  }
+  if (!schedule_.empty()) context_.request_tick(drain_time_ - kBurstDuration / 2);
+}
+
+void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
+                                   const SegmentPointer& segment) {
+  const MonotonicTime now = context_.get_time();
+  // A relay that is also a replica subscribes to itself.
+  if (key.destination == context_.get_node_id()) {
+    return send_segment(key, std::move(message), *segment);
+  }
+  if (transfers_.size() >= kMaxTransferCount) return;
+  const auto [entry, inserted] =
+      transfers_.try_emplace(std::move(key), Transfer{std::move(message), segment, now});
+  if (inserted) schedule_.emplace(now + kDeadlineFactor * compute_duration(*segment), entry);
+  handle_tick();
+}
+
+void SegmentSender::send_segment(const TransferKey& key, pb::DeliveryMessage message,
+                                 const pb::Segment& segment) {
+  *(message.has_push() ? message.mutable_push()->mutable_segment()
+                       : message.mutable_fetch_reply()->mutable_segment()) = segment;
+  send_message(context_, key.destination, key.log_id, std::move(message));
+}
+
+Duration SegmentSender::compute_duration(const pb::Segment& segment) const {
+  const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
+  if (uplink_bps == 0) return {};
+  return from_seconds(8 * static_cast<double>(segment.body().size()) / (kUplinkShare * uplink_bps));
+}
+
+}  // namespace vmesh::delivery

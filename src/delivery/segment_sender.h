@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <tuple>
+
+#include "core/context.h"
+#include "proto/delivery.pb.h"
+
+namespace vmesh::delivery {
+
+// Paces the segments that this node sends to other nodes' caches, so that the uplink keeps room for
+// replication, heartbeats and viewers. With Settings::self.uplink_bps = 0, nothing waits.
+//
+// A short segment overtakes a long one, so the lowest rendition is the least delayed. A waiting
+// segment shares its body with the cache, and is queued at most once per destination.
+class SegmentSender {
+ public:
+  explicit SegmentSender(Context& context) : context_(context) {}
+
+  // `live_edge` lists `segment`.
+  void send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
+                 const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  // A reply whose `segment` is null never waits.
+  void send_fetch_reply(const NodeId& destination, LogId log_id, const pb::FetchRequest& request,
+                        const SegmentPointer& segment, bool expired);
+  // Sends the segments that are due, and requests a tick for the next one.
+  void handle_tick();
+
+ private:
+  struct TransferKey {
+    NodeId destination;
+    LogId log_id;
+    Sequence sequence = 0;
+    std::uint64_t token = 0;  // The receiver accepts only the token of its current link.
+
+    friend bool operator<(const TransferKey& left, const TransferKey& right) {
+      return std::tie(left.token, left.sequence, left.log_id, left.destination) <
+             std::tie(right.token, right.sequence, right.log_id, right.destination);
+    }
+  };
+  struct Transfer {
+    pb::DeliveryMessage message;  // A push or a fetch reply, without its segment.
+    SegmentPointer segment;
+    MonotonicTime queue_time;
+  };
+  using TransferMap = std::map<TransferKey, Transfer>;
+
+  void queue_transfer(TransferKey key, pb::DeliveryMessage message, const SegmentPointer& segment);
+  void send_segment(const TransferKey& key, pb::DeliveryMessage message,
+                    const pb::Segment& segment);
+  [[nodiscard]] Duration compute_duration(const pb::Segment& segment) const;
+
+  Context& context_;
+  TransferMap transfers_;
+  std::multimap<MonotonicTime, TransferMap::iterator> schedule_;  // Earliest deadline first.
+  MonotonicTime drain_time_ = kDistantPast;  // When the segments sent so far have used their time.
+};
+
+}  // namespace vmesh::delivery
