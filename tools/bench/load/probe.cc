@@ -8,6 +8,8 @@ constexpr Seconds kHedgeDelay = 0.3;
 constexpr Seconds kRotationInterval = 0.7;
 constexpr Seconds kRequestTimeout = 8;
 constexpr Seconds kRetention = 600;
+constexpr Seconds kListingInterval = 0.5;
+constexpr Seconds kListingTimeout = 2;
 
 }  // namespace
 
@@ -21,11 +23,15 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
       verifier_(verifier),
       channel_(channel),
       sessions_(sessions),
-      config_{rendition_index == 0 ? 0 : channel.bitrates_bps[rendition_index], channel.fps},
+      is_source_(rendition_index == 0),
+      config_{is_source_ ? 0 : channel.bitrates_bps[rendition_index], channel.fps},
       stream_(&context.history.get_stream(channel.name, channel.rendition_names[rendition_index])),
       requesters_{{{*this, context}, {*this, context}}},
       newest_requester_(requesters_.data()),
-      hedge_timer_(context.loop, [this] { handle_hedge_timer(); }) {
+      hedge_timer_(context.loop, [this] { handle_hedge_timer(); }),
+      listing_client_(context.loop, context.plan.source_address),
+      listing_timer_(context.loop, [this] { poll_listing(); }) {
+  if (is_source_) listing_timer_.schedule_after(kListingInterval);
   start_requester(requesters_[0], {});
   requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
   hedge_timer_.schedule_at(get_due_time() + kHedgeDelay);
@@ -73,7 +79,7 @@ Url Probe::get_playlist_url(const Requester& requester) const {
 
 void Probe::request_playlist(Requester& requester) {
   requester.retry_timer.cancel();
-  if (playlist_ && next_sequence_ >= 0 && next_sequence_ < playlist_->get_end_sequence()) {
+  if (std::exchange(requester.skips_playlist, false) || has_listed_segment()) {
     return request_segment(requester);
   }
   Url url = get_playlist_url(requester);
@@ -86,7 +92,11 @@ void Probe::request_playlist(Requester& requester) {
 
 // `is_successor` is false if the other requester received playlist_ during this request.
 void Probe::handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor) {
-  if (response.status != 200) return handle_failure(requester, "playlist", response);
+  if (response.status != 200) {
+    requester.skips_playlist = is_source_ && response.status == 503 && is_behind() &&
+                               context_.loop.get_time() > context_.plan.duration_s;
+    return handle_failure(requester, "playlist", response);
+  }
   const auto playlist = context_.history.record_playlist(*stream_, response,
                                                          is_successor ? playlist_.get() : nullptr);
   if (playlist && (!playlist_ || playlist->get_end_sequence() > playlist_->get_end_sequence())) {
@@ -96,15 +106,15 @@ void Probe::handle_playlist(Requester& requester, const HttpResponse& response, 
   if (next_sequence_ < 0 && playlist_) {
     next_sequence_ = playlist_->first_sequence;
   }
-  if (next_sequence_ < 0 || !playlist_ || next_sequence_ >= playlist_->get_end_sequence()) {
-    return requester.retry_timer.schedule_after(0.02);
-  }
+  if (!has_listed_segment()) return requester.retry_timer.schedule_after(0.02);
   request_segment(requester);
 }
 
 void Probe::request_segment(Requester& requester) {
+  const MediaPlaylist no_playlist;
+  const MediaPlaylist& playlist = playlist_ ? *playlist_ : no_playlist;
   requester.client.fetch(
-      {.url = playlist_->get_segment_url(get_playlist_url(requester), next_sequence_),
+      {.url = playlist.get_segment_url(get_playlist_url(requester), next_sequence_),
        .timeout = kRequestTimeout},
       [this, &requester](HttpResponse& response) { handle_segment(requester, response); });
 }
@@ -156,6 +166,29 @@ void Probe::handle_hedge_timer() {
   newest_requester_ = &other;
   hedge_time_ = now;
   hedge_timer_.schedule_after(kRotationInterval);
+}
+
+void Probe::poll_listing() {
+  if (!has_listed_segment() || !is_behind()) return listing_timer_.schedule_after(kListingInterval);
+  listing_client_.fetch({.url = get_playlist_url(*newest_requester_), .timeout = kListingTimeout},
+                        [this](HttpResponse& response) {
+                          if (response.status == 200) {
+                            context_.history.record_playlist(*stream_, response, nullptr);
+                          } else {
+                            context_.history.record_failure("probe", "playlist", *stream_, -1,
+                                                            response);
+                          }
+                          listing_timer_.schedule_after(kListingInterval);
+                        });
+}
+
+// True if playlist_ proves that segment next_sequence_ exists.
+bool Probe::has_listed_segment() const {
+  return playlist_ && next_sequence_ >= 0 && next_sequence_ < playlist_->get_end_sequence();
+}
+
+bool Probe::is_behind() const {
+  return next_sequence_ >= 0 && context_.loop.get_time() > get_due_time() + kSegmentDuration;
 }
 
 Probe::Requester& Probe::get_other(const Requester& requester) {

@@ -11,6 +11,10 @@ namespace vmesh::bench {
 // Fetches every segment of one rendition in order, with blocking reloads. When a segment is
 // 300 ms overdue or a fetch stalls that long, also asks a node in another cabinet, and stays with
 // the node that delivers first.
+//
+// Every source segment must be listed in time and verified, even one that was saved while the
+// source was withdrawn. So a source probe that is behind polls the playlist beside its fetches, and
+// after the load has ended it requests segments by number if their playlist is refused.
 class Probe {
  public:
   Probe(const Context& context, Verifier& verifier, const ChannelPlan& channel,
@@ -40,6 +44,7 @@ class Probe {
     Timer retry_timer;
     Endpoint endpoint;
     bool is_active = false;
+    bool skips_playlist = false;  // The next request is for the segment, by number.
     int failure_count = 0;
   };
 
@@ -50,6 +55,9 @@ class Probe {
   void handle_segment(Requester& requester, HttpResponse& response);
   void handle_failure(Requester& requester, std::string_view request, const HttpResponse& response);
   void handle_hedge_timer();
+  void poll_listing();
+  [[nodiscard]] bool has_listed_segment() const;
+  [[nodiscard]] bool is_behind() const;
   [[nodiscard]] Url get_playlist_url(const Requester& requester) const;
   [[nodiscard]] Requester& get_other(const Requester& requester);
   [[nodiscard]] Seconds get_due_time() const;
@@ -58,12 +66,15 @@ class Probe {
   Verifier& verifier_;
   const ChannelPlan& channel_;
   const std::deque<Session>& sessions_;
+  bool is_source_;
   EncoderConfig config_;
   Stream* stream_;
   std::string query_;
   std::array<Requester, 2> requesters_;
   Requester* newest_requester_;
   Timer hedge_timer_;
+  HttpClient listing_client_;
+  Timer listing_timer_;
   std::shared_ptr<const MediaPlaylist> playlist_;
   std::int64_t next_sequence_ = 0;  // Negative until the first playlist of a new name.
   Seconds media_time_ = -kNever;    // Scheduled send time of the last fetched frame.
