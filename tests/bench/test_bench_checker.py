@@ -1,10 +1,15 @@
 """Each kind of violation in a constructed history must fail the run."""
 
+import json
+from datetime import datetime, timezone
+
 import pytest
 from history_builder import HistoryBuilder
 
+from vmesh_bench.history import History, read_remote_logs
+from vmesh_bench.node_logs import AUDITED_EVENTS
 from vmesh_bench.report import INFINITE
-from vmesh_bench.scenario import PASS_KEYS
+from vmesh_bench.scenario import PASS_KEYS, validate_scenario
 
 STREAM = {"channel": "a", "rendition": "720p", "host": "h7"}
 INGEST = {"channel": "a", "session_id": ord("a"), "host": "h1"}
@@ -238,3 +243,38 @@ def test_run_is_invalid_when_harness_fell_short(history, reason):
     report = history.create_report()
     assert not report["valid"] and not report["passed"]
     assert reason in report["invalid_reasons"][0]
+
+
+def replace_events_with_remote_logs(history, directory):
+    """Move the audited records into log files, as if they were copied from other hosts."""
+    for index in range(1, 8):
+        (directory / f"n{index}").mkdir()
+    for record in [item for item in history.records if item["type"] in AUDITED_EVENTS]:
+        time = datetime.fromtimestamp(record["time_s"], timezone.utc)
+        event = record | {"event": record["type"], "time": time.strftime("%Y-%m-%dT%H:%M:%S.%fZ")}
+        with (directory / record["node"] / "log.jsonl").open("a") as file:
+            file.write(json.dumps(event) + "\n")
+    for record_type in (*AUDITED_EVENTS, "logs_collected"):
+        history.remove_records(record_type)
+
+
+def add_remote_logs(history, directory):
+    scenario = validate_scenario(history.document)
+    history.records += read_remote_logs(History(scenario, history.records), directory)
+
+
+@pytest.mark.parametrize("sync_delay_s, violates", [(0, False), (0.04, False), (0.07, True)])
+def test_remote_logs_audit_syncs_beyond_clock_skew(history, tmp_path, sync_delay_s, violates):
+    history.find_record("segment_synced")["time_s"] += sync_delay_s
+    replace_events_with_remote_logs(history, tmp_path)
+    add_remote_logs(history, tmp_path)
+    report = history.create_report()
+    assert report["valid"]
+    assert set(report["violation_counts"]) == ({"P1", "P2"} if violates else set())
+
+
+def test_missing_remote_log_invalidates_run(history, tmp_path):
+    replace_events_with_remote_logs(history, tmp_path)
+    (tmp_path / "n7").rmdir()
+    add_remote_logs(history, tmp_path)
+    assert not history.create_report()["valid"]

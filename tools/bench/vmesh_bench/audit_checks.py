@@ -42,10 +42,11 @@ def check_saved_before_served(timeline: Timeline) -> Violations:
     if not history["logs_collected"]:
         return
     saves, gaps = index_events(timeline, "segment_synced"), find_log_gaps(timeline)
+    skew_s = history["logs_collected"][0].get("skew_s", 0)
     for promise, record_type, verb in (("P1", "entry", "listed"), ("P2", "body", "served")):
         for key, time_s in history.get_first_times(record_type).items():
             times = saves.get((key[0], get_base_name(key[1]), key[2]), {})
-            nodes = {node for node, saved_s in times.items() if saved_s <= time_s}
+            nodes = {node for node, saved_s in times.items() if saved_s <= time_s + skew_s}
             if len(set(map(history.get_cabinet, nodes))) >= 2:
                 continue
             replicas = {node for roles in timeline.roles[key[0]] for node in roles["replicas"]}

@@ -1,7 +1,6 @@
 """Records the cluster's own view: channel roles, membership, resources and log events."""
 
 import contextlib
-import json
 import statistics
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,17 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Cluster
 from .common import BenchError, Json
 from .local_cluster import LocalCluster
+from .node_logs import read_log_records
 from .recorder import Recorder
 
 MIN_POLL_INTERVAL_S = 1.0
 MAX_CHANNEL_QUERIES_PER_S = 250
-AUDITED_EVENTS = (
-    "lease_requested",
-    "lease_acquired",
-    "segment_appended",
-    "segment_synced",
-    "checkpoint_received",
-)
 
 
 def list_incomplete_replicas(channel: Json) -> list[str]:
@@ -82,19 +75,11 @@ class Auditor:
 
 def record_log_events(local: LocalCluster, recorder: Recorder) -> None:
     """Copy the audited events from the nodes' logs into the history."""
+
+    def get_time_s(event: Json) -> float:
+        return float(event["monotonic_ns"]) / 1e9 - recorder.start_monotonic_s
+
     for node in local.cluster.nodes:
-        for path in local.get_directory(node["id"]).glob("log*.jsonl"):
-            for line in path.read_text(errors="replace").splitlines():
-                if not any(name in line for name in AUDITED_EVENTS):
-                    continue
-                with contextlib.suppress(ValueError):  # SIGKILL can truncate a line.
-                    event = json.loads(line)
-                    if event["event"] in AUDITED_EVENTS and "channel" in event:
-                        recorder.write_record(
-                            ("" if "rendition" in event else "frame_") + event["event"],
-                            time_s=event["monotonic_ns"] / 1e9 - recorder.start_monotonic_s,
-                            node=node["id"],
-                            **{key: event.get(key) for key in ("channel", "rendition")},
-                            **{key: event.get(key) for key in ("epoch", "sequence")},
-                        )
+        for record in read_log_records(local.get_directory(node["id"]), get_time_s):
+            recorder.write_record(record.pop("type"), **record)
     recorder.write_record("logs_collected")

@@ -10,6 +10,8 @@ SEGMENT_S = 2.0
 RETENTION_S = 600.0
 MAX_RECOVERY_S = 4.0
 FAULT_WINDOW_S = 5 * SEGMENT_S
+CLOCK_TOLERANCE_S = 0.05
+STOPPING_KINDS = ("crash", "power_loss")
 
 
 class BenchError(Exception):

@@ -3,10 +3,12 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
 from operator import itemgetter
 from pathlib import Path
 
-from .common import BenchError, Json, read_json
+from .common import CLOCK_TOLERANCE_S, STOPPING_KINDS, BenchError, Json, read_json
+from .node_logs import read_log_records
 from .scenario import load_scenario
 
 # (channel, rendition name as in URLs, sequence)
@@ -29,10 +31,7 @@ class History:
         self.scenario = scenario
         self.end_s: float = scenario["duration_s"] + scenario["drain_s"]
         self._records: dict[str, list[Json]] = defaultdict(list)
-        for record in records:
-            self._records[record["type"]].append(record)
-        for items in self._records.values():
-            items.sort(key=itemgetter("time_s"))
+        self.add_records(records)
         runs = self["run"]
         self.run: Json = runs[0] if runs else {"processes": [], "channels": []}
         self.processes: dict[str, Json] = {item["id"]: item for item in self.run["processes"]}
@@ -40,6 +39,12 @@ class History:
 
     def __getitem__(self, record_type: str) -> list[Json]:
         return self._records[record_type]
+
+    def add_records(self, records: Iterable[Json]) -> None:
+        for record in records:
+            self._records[record["type"]].append(record)
+        for items in self._records.values():
+            items.sort(key=itemgetter("time_s"))
 
     def get_cabinet(self, process_id: str) -> str:
         return str(self.processes.get(process_id, {}).get("cabinet"))
@@ -77,6 +82,27 @@ def apply_onsets(history: History, path: Path) -> None:
         raise BenchError(f"{path}: expected a list of {{id, onset_unix_s}}: {error!r}") from error
 
 
+def read_remote_logs(history: History, directory: Path) -> list[Json]:
+    """Return the records of the logs that were copied from other hosts to `directory`/NODE_ID."""
+
+    def get_time_s(event: Json) -> float:
+        time = datetime.fromisoformat(event["time"])
+        return float(time.timestamp() - history.run["start_unix_s"])
+
+    records: list[Json] = [{"type": "logs_collected", "time_s": 0, "skew_s": CLOCK_TOLERANCE_S}]
+    for node_id in (key for key, item in history.processes.items() if item["role"] == "node"):
+        if not (directory / node_id).is_dir():
+            reason = f"{directory / node_id} is missing: expected the log of every node"
+            records.append({"type": "invalid", "time_s": 0, "reason": reason})
+        events = read_log_records(directory / node_id, get_time_s)
+        records += [item for item in events if item["channel"] in history.channels]
+    return records + [
+        {"type": "kill", "time_s": item["onset_s"], "targets": item["targets"]}
+        for item in history["fault"]
+        if item["kind"] in STOPPING_KINDS
+    ]
+
+
 def load_history(directories: list[Path]) -> History:
     scenario = load_scenario(directories[0] / "scenario.json")
     # File names are unique per shard, so a copy in a second directory counts once.
@@ -85,4 +111,7 @@ def load_history(directories: list[Path]) -> History:
     history = History(scenario, records)
     for path in filter(Path.exists, [directory / "onsets.json" for directory in directories]):
         apply_onsets(history, path)
+    log_directory = directories[0] / "logs"
+    if scenario["platform"] == "multi_host" and log_directory.is_dir():
+        history.add_records(read_remote_logs(history, log_directory))
     return history

@@ -86,6 +86,8 @@ def list_notes(history: History) -> list[str]:
     if not history["logs_collected"]:
         notes.append("no node logs: P1 is not checked, and P11 and P12 use polled roles")
         notes.append("no node logs: P7 is not timed while the source is withdrawn")
+    elif skew_s := history["logs_collected"][0].get("skew_s"):
+        notes.append(f"logs of other hosts: P1 and P2 allow {skew_s * 1e3:.0f} ms of clock skew")
     if history.scenario["duration_s"] <= RETENTION_S:
         notes.append("max_rss_growth_pct: from half of duration_s, which is under one retention")
     return list(dict.fromkeys(notes))

@@ -3,14 +3,13 @@
 import hashlib
 from collections import defaultdict
 
-from .common import RETENTION_S, SEGMENT_S, Json
+from .common import CLOCK_TOLERANCE_S, RETENTION_S, SEGMENT_S, Json
 from .history import History, SegmentKey, get_segment_key
 from .violations import Violation, Violations, format_segment
 
 MALFORMED_STATUS = -2
 DURATION_TOLERANCE_S = 0.002
 # Clients on different hosts observe with slightly different clocks.
-CLOCK_TOLERANCE_S = 0.05
 
 
 def check_bodies(history: History) -> Violations:

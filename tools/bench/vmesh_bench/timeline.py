@@ -6,14 +6,13 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from operator import itemgetter
 
-from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
+from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, STOPPING_KINDS, Json
 from .history import History, get_base_name, get_segment_key
 
 Interval = tuple[float, float]
 RenditionKey = tuple[str, str]  # (channel, rendition name without its generation)
 
 OVERLOAD_CODES = ("overloaded", "rendition_shed")
-STOPPING_KINDS = ("crash", "power_loss")
 # Offers are sampled once a second, and the segment in progress is withdrawn too.
 WITHDRAWAL_MARGIN_S = 1 + SEGMENT_S
 
