@@ -35,8 +35,8 @@ nlohmann::json parse_ladder(std::string_view text) {
     if (fields.size() != 3 || !is_valid_name(fields[0])) {
       throw Error("bad_ladder",
                   "entry is \"{}\", expected name:bitrate_bps:cpu_us_per_frame with a name that "
-                  "matches [a-z0-9][a-z0-9_-]{{0,62}}",
-                  entry);
+                  "matches {}",
+                  entry, kNamePattern);
     }
     ladder.push_back({{"name", fields[0]},
                       {"bitrate_bps", parse_field(entry, "bitrate_bps", fields[1])},

@@ -23,7 +23,6 @@ constexpr std::uint64_t kMinBitrateBps = 1000;
 constexpr std::uint64_t kMaxBitrateBps = 100'000'000;
 constexpr std::uint64_t kMaxCpuUsPerFrame = 1'000'000;
 constexpr std::size_t kMaxQuotedLength = 80;
-constexpr std::string_view kNamePattern = "[a-z0-9][a-z0-9_-]{0,62}";
 constexpr std::string_view kDefaultLadder = R"([
     {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
     {"name": "480p", "bitrate_bps": 1500000, "cpu_us_per_frame": 8000},

@@ -13,8 +13,9 @@
 namespace vmesh {
 
 inline constexpr std::string_view kSourceRenditionName = "source";
+inline constexpr std::string_view kNamePattern = "[a-z0-9][a-z0-9_-]{0,62}";
 
-// True if `name` matches [a-z0-9][a-z0-9_-]{0,62}.
+// True if `name` matches kNamePattern.
 [[nodiscard]] bool is_valid_name(std::string_view name);
 
 // The names are "synthetic" and "h264".

@@ -36,6 +36,20 @@ std::optional<Value> parse_value(std::string_view text) {
   }
 }
 
+// `line_number` starts at 1.
+std::string get_line(std::string_view text, std::size_t line_number) {
+  std::istringstream stream{std::string(text)};
+  std::string line;
+  for (std::size_t index = 0; index < line_number; ++index) std::getline(stream, line);
+  return line;
+}
+
+std::string replace_control_characters(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return character < ' '; }, ' ');
+  return text;
+}
+
 }  // namespace
 
 std::optional<Duration> parse_duration(std::string_view text) {
@@ -59,6 +73,11 @@ struct TomlTable::State {
   toml::table table;
   Overrides overrides;
   std::set<std::string, std::less<>> known_keys;
+
+  // Returns the end of an error message about `key`, whose type is not a string.
+  [[nodiscard]] std::string_view get_quote_hint(std::string_view key) const {
+    return table[key].is_string() && !overrides.contains(key) ? ", without quotes" : "";
+  }
 
   // Returns nothing if the key is absent and has no default, or has a value of another type.
   template <typename Value>
@@ -99,8 +118,11 @@ TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::pa
     return TomlTable(std::make_shared<State>(
         State{.path = path, .table = toml::parse(text), .overrides = std::move(overrides)}));
   } catch (const toml::parse_error& error) {
-    throw Error("bad_config", "{}:{}:{}: {}", path.string(), error.source().begin.line,
-                error.source().begin.column, error.description());
+    const toml::source_position position = error.source().begin;
+    const std::string cause =
+        fmt::format("{}, in the line: {:.100}", error.description(), get_line(text, position.line));
+    throw Error("bad_config", "{}:{}:{}: {}", path.string(), position.line, position.column,
+                replace_control_characters(cause));
   }
 }
 
@@ -113,7 +135,7 @@ std::string TomlTable::get_string(std::string_view key, std::optional<std::strin
 std::string TomlTable::get_name(std::string_view key) {
   auto value = state_->get_value<std::string>(key, {});
   if (!value || !is_valid_name(*value)) {
-    reject_value(key, "a string that matches [a-z0-9][a-z0-9_-]{0,62}");
+    reject_value(key, fmt::format("a string that matches {}", kNamePattern));
   }
   return *value;
 }
@@ -135,7 +157,7 @@ std::filesystem::path TomlTable::get_path(std::string_view key) {
 
 bool TomlTable::get_boolean(std::string_view key, bool default_value) {
   const auto value = state_->get_value<bool>(key, default_value);
-  if (!value) reject_value(key, "true or false");
+  if (!value) reject_value(key, fmt::format("true or false{}", state_->get_quote_hint(key)));
   return *value;
 }
 
@@ -143,7 +165,8 @@ std::int64_t TomlTable::get_integer(std::string_view key, std::int64_t default_v
                                     std::int64_t minimum, std::int64_t maximum) {
   const auto value = state_->get_value<std::int64_t>(key, default_value);
   if (!value || *value < minimum || *value > maximum) {
-    reject_value(key, fmt::format("an integer from {} to {}", minimum, maximum));
+    reject_value(key, fmt::format("an integer from {} to {}{}", minimum, maximum,
+                                  state_->get_quote_hint(key)));
   }
   return *value;
 }
@@ -156,7 +179,8 @@ double TomlTable::get_number(std::string_view key, double default_value, double 
                              double maximum) {
   const auto value = state_->get_value<double>(key, default_value);
   if (value && *value >= minimum && *value <= maximum) return *value;
-  reject_value(key, fmt::format("a number from {} to {}", minimum, maximum));
+  reject_value(
+      key, fmt::format("a number from {} to {}{}", minimum, maximum, state_->get_quote_hint(key)));
 }
 
 Duration TomlTable::get_duration(std::string_view key, Duration default_value) {

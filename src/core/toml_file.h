@@ -35,7 +35,7 @@ class TomlTable {
 
   [[nodiscard]] std::string get_string(std::string_view key,
                                        std::optional<std::string> default_value = {});
-  // The value matches [a-z0-9][a-z0-9_-]{0,62}.
+  // The value matches kNamePattern.
   [[nodiscard]] std::string get_name(std::string_view key);
   // The first choice is the default.
   [[nodiscard]] std::string get_choice(std::string_view key,

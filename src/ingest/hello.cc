@@ -70,7 +70,7 @@ Hello parse_hello(std::string_view body) {
               .codec = get_codec(json)};
   if (hello.codec == pb::CODEC_SYNTHETIC) hello.fps = get_fps(json);
   if (!is_valid_name(hello.channel)) {
-    throw Error("unknown_channel", "HELLO field channel does not match [a-z0-9][a-z0-9_-]{{0,62}}");
+    throw Error("unknown_channel", "HELLO field channel does not match {}", kNamePattern);
   }
   return hello;
 }

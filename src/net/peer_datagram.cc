@@ -4,6 +4,7 @@
 #include "core/error.h"
 #include "core/little_endian.h"
 #include "net/peer_framing.h"
+#include "security/secret.h"
 
 namespace vmesh::net {
 namespace {

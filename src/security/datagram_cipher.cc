@@ -1,7 +1,6 @@
 #include "security/datagram_cipher.h"
 
 #include <openssl/err.h>
-#include <openssl/rand.h>
 
 #include <stdexcept>
 
@@ -18,15 +17,6 @@ const unsigned char* to_bytes(std::string_view text) {
 }
 
 }  // namespace
-
-std::string generate_random_bytes(std::size_t size) {
-  std::string bytes(size, '\0');
-  if (RAND_bytes_ex(get_accelerated_library().context,
-                    reinterpret_cast<unsigned char*>(bytes.data()), size, 0) != 1) {
-    throw std::runtime_error("RAND_bytes failed: " + take_openssl_error());
-  }
-  return bytes;
-}
 
 DatagramCipher::DatagramCipher() : context_(EVP_CIPHER_CTX_new()) {
   const OpenSslPointer<EVP_CIPHER> cipher(

@@ -14,9 +14,6 @@
 
 namespace vmesh::security {
 
-// Returns bytes from OpenSSL's generator. Thread-safe.
-[[nodiscard]] std::string generate_random_bytes(std::size_t size);
-
 class DatagramCipher {
  public:
   static constexpr std::size_t kKeySize = 16;

@@ -9,7 +9,7 @@ namespace vmesh::security {
 void RevocationList::add_id(const std::string& id) {
   if (contains(id)) return;
   if (!is_valid_name(id)) {
-    throw Error("bad_name", "id=\"{:.80}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", id);
+    throw Error("bad_name", "id=\"{:.80}\", expected {}", id, kNamePattern);
   }
   if (ids_.size() >= kMaxIdCount) {
     throw Error("too_many_revocations", "cannot add id={}: the limit is {}", id, kMaxIdCount);

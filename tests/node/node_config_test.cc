@@ -62,10 +62,16 @@ TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
         {"log_level = 'all'", ": log_level is 'all', expected one of \"info\""},
         {"storage_limit_mib = 1", ": storage_limit_mib is 1, expected 0, or more than"},
         {"htp_port = 1", ": unknown key htp_port, expected one of"},
+        {"slot = '1'", ": slot is '1', expected an integer from 0 to 65535, without quotes"},
         {"slot = ", ":6:"}}) {
     EXPECT_THAT(test::get_error_text([text = line] { return parse_config(text); }),
                 HasSubstr(std::string("bad_config: /etc/vmesh/node.toml") + expected));
   }
+}
+
+TEST(NodeConfigTest, SyntaxErrorQuotesTheLineWithoutControlCharacters) {
+  EXPECT_THAT(test::get_error_text([] { return parse_config("retention = 60s\r\nslot = 1"); }),
+              testing::EndsWith("in the line: retention = 60s "));
 }
 
 TEST(NodeConfigTest, ErrorNamesCommandLineForInvalidOverride) {
