@@ -35,6 +35,7 @@ constexpr Duration kCutOffset = 7800ms;
 constexpr Duration kHealOffset = 15s;
 constexpr Duration kDeliveryTimeout = 60s;
 constexpr Duration kPollInterval = 100ms;
+constexpr std::string_view kCpuAdvice = "stop other busy processes, and run the demo again";
 
 // A cluster in a temporary directory. The destructor stops and deletes it.
 class TemporaryCluster {
@@ -147,7 +148,7 @@ class Demo {
   // Returns early if both clients have finished. Rethrows a client's failure.
   void follow_owners_until(MonotonicTime deadline) {
     while (MonotonicClock::now() < deadline && !clients_.empty()) {
-      print_owner_changes();
+      poll_channel();
       cluster::sleep_unless_interrupted(std::min(kPollInterval, deadline - MonotonicClock::now()));
       cluster::throw_if_interrupted();
       for (std::future<void>& client : clients_) {
@@ -157,7 +158,7 @@ class Demo {
     }
   }
 
-  void print_owner_changes() {
+  void poll_channel() {
     Json channel;
     try {
       channel = admin_.get_channel(broadcast_.channel);
@@ -165,21 +166,41 @@ class Demo {
       return print_line(fmt::format("channel state is unavailable: {}", error.what()));
     }
     for (const auto& [name, rendition] : channel.at("renditions").items()) {
-      const bool is_known = owners_.contains(name);
-      if (!rendition.at("primary").is_string()) continue;
-      if (is_known && rendition.at("epoch") <= owners_[name]["epoch"]) continue;
-      print_line(fmt::format("{:6} {} {} (epoch {}), standbys {}", name,
-                             is_known ? "TAKEN OVER by" : "owned by",
-                             format_value(rendition["primary"]), format_value(rendition["epoch"]),
-                             format_value(rendition.at("standbys"))));
-      owners_[name] = rendition;
+      print_owner_change(name, rendition);
+      if (rendition.at("name") == name) continue;
+      // The viewer follows the old name, which gets no further segment.
+      throw Error("cpu_overload", "{} lacked CPU, skipped segments, and continues as {}; {}", name,
+                  format_value(rendition.at("name")), kCpuAdvice);
+    }
+    print_cpu_problems(channel.at("problems"));
+  }
+
+  void print_owner_change(const std::string& name, const Json& rendition) {
+    const bool is_known = owners_.contains(name);
+    // At epoch 0, the placed primary has no lease yet.
+    if (rendition.at("epoch") <= (is_known ? owners_[name]["epoch"] : Json(0))) return;
+    const bool has_moved = is_known && rendition.at("primary") != owners_[name]["primary"];
+    print_line(fmt::format("{:6} {} {} (epoch {}), standbys {}", name,
+                           has_moved ? "TAKEN OVER by" : "owned by",
+                           format_value(rendition["primary"]), format_value(rendition["epoch"]),
+                           format_value(rendition.at("standbys"))));
+    owners_[name] = rendition;
+  }
+
+  void print_cpu_problems(const Json& problems) {
+    for (const Json& problem : problems) {
+      if (problem.at("code") != "cpu_overload" && problem.at("code") != "rendition_lagging")
+        continue;
+      const std::string message = problem.at("message");
+      if (cpu_problems_.insert(message).second) print_line("WARNING: " + message);
     }
   }
 
   void check_result(const std::string& old_primary, const std::string& new_primary) const {
     if (!clients_.empty()) {
-      throw Error("demo_failed", "segments are missing {} s after the last frame",
-                  to_seconds(kDeliveryTimeout));
+      throw Error("demo_failed", "segments are missing {} s after the last frame; {}",
+                  to_seconds(kDeliveryTimeout),
+                  cpu_problems_.empty() ? "no encoder lacked CPU" : kCpuAdvice);
     }
     if (verified_frame_count_ != broadcast_.frame_count * rendition_count_) {
       throw Error("demo_failed",
@@ -196,7 +217,8 @@ class Demo {
   client::BroadcastConfig broadcast_;
   client::WatchConfig watch_;
   std::size_t rendition_count_ = 0;
-  Json owners_ = Json::object();  // The last printed state of each rendition.
+  Json owners_ = Json::object();        // The last printed state of each rendition.
+  std::set<std::string> cpu_problems_;  // The printed messages.
   std::atomic<bool> is_stopping_ = false;
 
   // The viewer writes these, and run reads them after it has finished.
