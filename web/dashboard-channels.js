@@ -40,7 +40,9 @@ function createPrimaryLabel({ name, primary, epoch, state }, hasMoved) {
 }
 
 export function createChannelRows(channels, failovers) {
-  const moved = new Set(failovers.filter(isRecent).map((f) => `${f.channel}/${f.rendition}`));
+  const moved = new Set(
+    failovers.filter(isRecent).map(({ channel, rendition }) => `${channel}/${rendition}`),
+  );
   return channels.map((channel) =>
     createRow([
       createElement("button", "", channel.name),
@@ -87,7 +89,7 @@ export function createChannelDetails(channel) {
     String(rendition.epoch),
     formatLiveEdge(rendition.next_sequence),
   ]);
-  const changes = (channel.epoch_changes ?? []).map((change) => [
+  const changes = channel.epoch_changes.map((change) => [
     change.unix_time_ms > 0 ? formatTime(change.unix_time_ms) : "–",
     change.rendition ?? "ingest",
     String(change.epoch),
@@ -95,7 +97,7 @@ export function createChannelDetails(channel) {
     formatCode(change.cause),
   ]);
   return [
-    ...(channel.problems ?? []).map((problem) => createElement("p", "warning", problem.message)),
+    ...channel.problems.map((problem) => createElement("p", "warning", problem.message)),
     createTable(
       ["Codec", "Ingest", "Replicas"],
       [[channel.codec, channel.ingest ?? "off air", replicas.join(", ")]],

@@ -53,6 +53,30 @@ void run_create(const ChannelOptions& options) {
   if (options.codec == "h264") print_urls(options, result.at("stream_key"));
 }
 
+void print_owners(const Json& channel) {
+  const auto get_field = [](const Json& object, const char* key) {
+    return format_value(object.value(key, Json()));
+  };
+  fmt::print("channel {}  {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
+             get_field(channel, "state"), get_field(channel, "ingest"),
+             get_field(channel, "replicas"));
+  std::vector<std::vector<std::string>> rows = {
+      {"RENDITION", "STATE", "PRIMARY", "STANDBYS", "EPOCH", "NEXT_SEQUENCE", "EPOCH_CAUSE"}};
+  for (const auto& [name, rendition] : channel.at("renditions").items()) {
+    rows.push_back({rendition.value("name", name)});
+    for (const char* key :
+         {"state", "primary", "standbys", "epoch", "next_sequence", "epoch_cause"}) {
+      rows.back().push_back(get_field(rendition, key));
+    }
+  }
+  print_table(rows);
+  for (const auto& [name, rendition] : channel.at("renditions").items()) {
+    for (const char* key : {"unlisted_reason", "last_error"}) {
+      if (rendition.contains(key)) fmt::print("{} {}: {}\n", name, key, get_field(rendition, key));
+    }
+  }
+}
+
 void print_epoch_changes(const Json& changes) {
   std::vector<std::vector<std::string>> rows = {
       {"TIME (UTC)", "LOG", "EPOCH", "FROM", "TO", "SEQUENCE", "CAUSE"}};
@@ -72,7 +96,7 @@ void print_epoch_changes(const Json& changes) {
 void run_show(const ChannelOptions& options) {
   const Json channel = options.create_client().get_channel(options.name);
   if (options.prints_json) return print_json(channel);
-  print_channel(channel);
+  print_owners(channel);
   for (const Json& problem : channel.at("problems")) {
     fmt::print("{} ({}): {}\n", format_value(problem.at("impact")),
                format_value(problem.at("code")), format_value(problem.at("message")));

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <memory>
 
 #include "cli/commands.h"
@@ -68,24 +69,36 @@ struct RevokeOptions : ClusterOptions {
   bool is_unregistered = false;
 };
 
+void check_revocable_process(const std::vector<cluster::Process>& processes,
+                             const std::string& id) {
+  const auto process = std::ranges::find(processes, id, &cluster::Process::id);
+  if (process == processes.end()) {
+    throw Error("unknown_process",
+                "the cluster has no process with id={}; for an administrator or a removed process, "
+                "add --unregistered",
+                id);
+  }
+  if (process->role == cluster::kEtcdRole) {
+    throw Error("bad_option",
+                "id={} is an etcd member, and etcd does not read revocations; see docs/security.md",
+                id);
+  }
+}
+
 void run_revoke(const RevokeOptions& options) {
   const client::AdminClient admin = options.create_client();
   if (!is_valid_name(options.id)) {
-    throw Error("bad_name", "id=\"{}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", options.id);
+    throw Error("bad_name", "id=\"{}\", expected {}", options.id, kNamePattern);
   }
   if (options.id == admin.get_identity().id) {
     throw Error("bad_option", "id={} is that of the credentials in use; issue others and use those",
                 options.id);
   }
-  if (!options.is_unregistered &&
-      get_process(admin.list_processes(), options.id).role == cluster::kEtcdRole) {
-    throw Error("bad_option",
-                "id={} is an etcd member, and etcd does not read revocations; see docs/security.md",
-                options.id);
-  }
+  if (!options.is_unregistered) check_revocable_process(admin.list_processes(), options.id);
   const std::size_t controller_count = admin.revoke_credentials(options.id).size();
-  if (options.prints_json)
+  if (options.prints_json) {
     return print_json({{"id", options.id}, {"controller_count", controller_count}});
+  }
   fmt::print("Revoked {}. {} controllers have stored that, and pass it on.\n", options.id,
              controller_count);
 }

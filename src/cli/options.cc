@@ -7,14 +7,16 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "core/toml_file.h"
+#include "net/public_tls.h"
 
 namespace vmesh::cli {
 
 using client::Json;
 
 client::AdminClient ClusterOptions::create_client() const {
-  if (addresses.empty())
+  if (addresses.empty()) {
     return client::AdminClient(std::filesystem::path(directory), credentials_directory);
+  }
   const char* default_path = std::getenv("VMESH_CREDENTIALS");
   if (credentials_directory.empty() && default_path == nullptr) {
     throw Error("bad_option",
@@ -32,6 +34,14 @@ std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& te
   return addresses;
 }
 
+void add_addresses_option(CLI::App& command, const std::string& flag,
+                          std::vector<std::string>& addresses, const std::string& description) {
+  command.add_option(flag, addresses, description)
+      ->type_name("HOST:PORT,...")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+}
+
 CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_flag("--json", options.prints_json, "Print JSON");
   command.add_option("--credentials", options.credentials_directory,
@@ -39,10 +49,7 @@ CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
                      "$VMESH_CREDENTIALS with --address)");
   CLI::App* group = command.add_option_group("Cluster");
   group->add_option("--dir", options.directory, "Directory of a local cluster");
-  group->add_option("--address", options.addresses, "Admin addresses of controllers")
-      ->type_name("HOST:PORT,...")
-      ->allow_extra_args(false)
-      ->delimiter(',');
+  add_addresses_option(*group, "--address", options.addresses, "Admin addresses of controllers");
   group->require_option(1);
   return group;
 }
@@ -50,7 +57,7 @@ CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
 CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std::string& name) {
   return command.add_option(flag, name, "Name of the channel")->check([](const std::string& text) {
     if (is_valid_name(text)) return std::string();
-    return fmt::format("bad_name: channel=\"{}\", expected [a-z0-9][a-z0-9_-]{{0,62}}", text);
+    return fmt::format("bad_name: channel=\"{}\", expected {}", text, kNamePattern);
   });
 }
 
@@ -68,15 +75,18 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
 
 void add_https_ca_option(CLI::App& command, std::string& path) {
   command
-      .add_option(
-          "--https-ca-file", path,
-          "Authority of the nodes' public certificates (default: that of --dir, or the system's)")
+      .add_option("--https-ca-file", path,
+                  "Authority of the nodes' public certificates (default: that of --dir, or the "
+                  "system's); implies --tls")
       ->check(CLI::ExistingFile);
 }
 
-std::filesystem::path get_https_ca_path(const ClusterOptions& options, const std::string& path) {
-  if (!path.empty() || options.directory.empty()) return path;
-  return cluster::get_https_authority_paths(options.directory).certificate_file;
+std::shared_ptr<boost::asio::ssl::context> create_tls_context(const ClusterOptions& options,
+                                                              std::filesystem::path https_ca_path) {
+  if (https_ca_path.empty() && !options.directory.empty()) {
+    https_ca_path = cluster::get_https_authority_paths(options.directory).certificate_file;
+  }
+  return net::create_public_tls_context(https_ca_path);
 }
 
 void print_json(const Json& document) {
@@ -106,30 +116,6 @@ void print_table(const std::vector<std::vector<std::string>>& rows) {
       line += fmt::format("{:{}}", row[index], widths[index]);
     }
     fmt::print("{}\n", line);
-  }
-}
-
-void print_channel(const Json& channel) {
-  const auto get_field = [](const Json& object, const char* key) {
-    return format_value(object.value(key, Json()));
-  };
-  fmt::print("channel {}  {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
-             get_field(channel, "state"), get_field(channel, "ingest"),
-             get_field(channel, "replicas"));
-  std::vector<std::vector<std::string>> rows = {
-      {"RENDITION", "STATE", "PRIMARY", "STANDBYS", "EPOCH", "NEXT_SEQUENCE", "EPOCH_CAUSE"}};
-  for (const auto& [name, rendition] : channel.at("renditions").items()) {
-    rows.push_back({rendition.value("name", name)});
-    for (const char* key :
-         {"state", "primary", "standbys", "epoch", "next_sequence", "epoch_cause"}) {
-      rows.back().push_back(get_field(rendition, key));
-    }
-  }
-  print_table(rows);
-  for (const auto& [name, rendition] : channel.at("renditions").items()) {
-    for (const char* key : {"unlisted_reason", "last_error"}) {
-      if (rendition.contains(key)) fmt::print("{} {}: {}\n", name, key, get_field(rendition, key));
-    }
   }
 }
 

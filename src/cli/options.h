@@ -2,6 +2,8 @@
 
 // Options and output that several subcommands share.
 
+#include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,14 +36,16 @@ CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std:
 CLI::Option* add_duration_option(CLI::App& command, const std::string& flag,
                                  std::optional<Duration>& duration, const std::string& description);
 
+void add_addresses_option(CLI::App& command, const std::string& flag,
+                          std::vector<std::string>& addresses, const std::string& description);
 [[nodiscard]] std::vector<net::HttpAddress> parse_addresses(const std::vector<std::string>& texts);
 
-// Prints `document` on one line.
 void add_https_ca_option(CLI::App& command, std::string& path);
-// Returns `path` or, if that is empty, the authority of the local cluster, if `options` names one.
-[[nodiscard]] std::filesystem::path get_https_ca_path(const ClusterOptions& options,
-                                                      const std::string& path);
+// Trusts `https_ca_path` or, if that is empty, the authority of the local cluster or the system.
+[[nodiscard]] std::shared_ptr<boost::asio::ssl::context> create_tls_context(
+    const ClusterOptions& options, std::filesystem::path https_ca_path);
 
+// Prints `document` on one line.
 void print_json(const client::Json& document);
 
 // Formats a string without quotes, null as "-", and an array as a comma-separated list.
@@ -49,8 +53,5 @@ void print_json(const client::Json& document);
 
 // Prints rows with aligned columns.
 void print_table(const std::vector<std::vector<std::string>>& rows);
-
-// Prints the result of AdminClient::get_channel.
-void print_channel(const client::Json& channel);
 
 }  // namespace vmesh::cli

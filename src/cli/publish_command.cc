@@ -10,7 +10,6 @@
 #include "cli/options.h"
 #include "client/broadcaster.h"
 #include "client/media_input.h"
-#include "client/public_tls.h"
 #include "cluster/interrupt.h"
 #include "core/error.h"
 #include "ingest/protocol.h"
@@ -44,9 +43,10 @@ std::vector<cluster::Process> list_nodes(const PublishOptions& options) {
 }
 
 bool uses_tls(const PublishOptions& options, const std::vector<cluster::Process>& nodes) {
+  if (options.uses_tls) return *options.uses_tls;
+  if (!options.https_ca_path.empty()) return true;
   const auto has_tls = [](const cluster::Process& node) { return node.ingest_tls_port != 0; };
-  return options.uses_tls.value_or(options.node_addresses.empty() &&
-                                   std::ranges::any_of(nodes, has_tls));
+  return options.node_addresses.empty() && std::ranges::any_of(nodes, has_tls);
 }
 
 // An error never quotes the content of the file.
@@ -89,8 +89,7 @@ void run_publish(const PublishOptions& options) {
   }
   config.nodes = list_nodes(options);
   if (uses_tls(options, config.nodes)) {
-    config.tls_context =
-        client::create_public_tls_context(get_https_ca_path(options, options.https_ca_path));
+    config.tls_context = create_tls_context(options, options.https_ca_path);
   }
   config.start_time = MonotonicClock::now();
   config.should_stop = cluster::is_interrupted;
@@ -127,8 +126,10 @@ void add_publish_command(CLI::App& app) {
       ->envname("VMESH_STREAM_KEY");
   command.add_option("--key-file", options->key_path, "File with the stream key; overrides --key")
       ->check(CLI::ExistingFile);
-  command.add_flag("--tls,!--no-tls", options->uses_tls,
-                   "Use TLS (default: if the cluster offers it, and not with --node)");
+  // add_flag would treat the optional as a counter, and initialize it to false.
+  command.add_flag_function(
+      "--tls,!--no-tls", [options](std::int64_t count) { options->uses_tls = count > 0; },
+      "Use TLS (default: if the cluster offers it, and not with --node)");
   add_https_ca_option(command, options->https_ca_path);
   command.add_option("--bitrate", config.bitrate_bps, "Bits per second")->capture_default_str();
   command.add_option("--fps", config.fps, "Frames per second")
@@ -145,11 +146,8 @@ void add_publish_command(CLI::App& app) {
                            ->type_name("FILE")
                            ->excludes("--bitrate", "--fps", "--duration");
   command.add_flag("--loop", options->loops, "Repeat the input file")->needs(input);
-  add_cluster_options(command, *options)
-      ->add_option("--node", options->node_addresses, "Ingest addresses in different cabinets")
-      ->type_name("HOST:PORT,...")
-      ->allow_extra_args(false)
-      ->delimiter(',');
+  add_addresses_option(*add_cluster_options(command, *options), "--node", options->node_addresses,
+                       "Ingest addresses in different cabinets");
   command.callback([options] { run_publish(*options); });
 }
 

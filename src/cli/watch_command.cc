@@ -16,11 +16,16 @@ struct WatchOptions : ClusterOptions {
   client::WatchConfig config;
   std::vector<std::string> node_addresses;
   std::optional<Duration> duration;
+  bool has_tls_flag = false;
+  std::string https_ca_path;
+
+  [[nodiscard]] bool uses_tls() const { return has_tls_flag || !https_ca_path.empty(); }
 };
 
 std::vector<net::HttpAddress> list_nodes(const WatchOptions& options) {
-  if (options.node_addresses.empty()) return options.create_client().list_viewer_addresses();
-  return parse_addresses(options.node_addresses);
+  if (!options.node_addresses.empty()) return parse_addresses(options.node_addresses);
+  return options.create_client().list_viewer_addresses(
+      options.uses_tls() ? &cluster::Process::https_port : &cluster::Process::http_port);
 }
 
 void print_segment(const client::VerifiedSegment& verified, bool prints_json) {
@@ -40,6 +45,7 @@ void print_segment(const client::VerifiedSegment& verified, bool prints_json) {
 void run_watch(const WatchOptions& options) {
   client::WatchConfig config = options.config;
   config.nodes = list_nodes(options);
+  if (options.uses_tls()) config.tls_context = create_tls_context(options, options.https_ca_path);
   const MonotonicTime start_time = MonotonicClock::now();
   config.should_stop = [&] {
     return cluster::is_interrupted() ||
@@ -75,11 +81,10 @@ void add_watch_command(CLI::App& app) {
   command.add_option("--segments", config.segment_count, "End after this many per rendition")
       ->check(CLI::PositiveNumber);
   add_duration_option(command, "--duration", options->duration, "End after this time");
-  add_cluster_options(command, *options)
-      ->add_option("--node", options->node_addresses, "HTTP addresses in different cabinets")
-      ->type_name("HOST:PORT,...")
-      ->allow_extra_args(false)
-      ->delimiter(',');
+  command.add_flag("--tls", options->has_tls_flag, "Use HTTPS");
+  add_https_ca_option(command, options->https_ca_path);
+  add_addresses_option(*add_cluster_options(command, *options), "--node", options->node_addresses,
+                       "HTTP or HTTPS addresses in different cabinets");
   command.callback([options] { run_watch(*options); });
 }
 

@@ -82,9 +82,7 @@ Json AdminClient::get_channel(const std::string& name,
   return parse_response(net::send_hedged_request(addresses, {.target = "/v1/channels/" + name}));
 }
 
-Json AdminClient::list_channels() const {
-  return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/channels"}));
-}
+Json AdminClient::list_channels() const { return fetch_from_controllers("/v1/channels"); }
 
 void AdminClient::delete_channel(const std::string& name) const {
   send_mutation({.method = "DELETE", .target = "/v1/channels/" + name});
@@ -125,9 +123,7 @@ void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
                  .body = Json{{"nodes", node_ids}, {"lifecycle", lifecycle}}.dump()});
 }
 
-Json AdminClient::get_overview() const {
-  return parse_response(net::send_hedged_request(controllers_, {.target = "/v1/cluster"}));
-}
+Json AdminClient::get_overview() const { return fetch_from_controllers("/v1/cluster"); }
 
 Json AdminClient::list_primaries(const net::HttpAddress& controller) const {
   return parse_response(net::send_request({controller.host, controller.port, credentials_},
@@ -160,11 +156,23 @@ std::vector<Process> AdminClient::list_shuffled_nodes() const {
   return nodes;
 }
 
-std::vector<net::HttpAddress> AdminClient::list_viewer_addresses() const {
+std::vector<net::HttpAddress> AdminClient::list_viewer_addresses(
+    std::uint16_t Process::*port) const {
   std::vector<net::HttpAddress> addresses;
-  for (const Process& node : list_shuffled_nodes())
-    addresses.push_back({node.get_public_host(), node.http_port});
+  for (const Process& node : list_shuffled_nodes()) {
+    addresses.push_back({node.get_public_host(), node.*port});
+  }
   return addresses;
+}
+
+Json AdminClient::fetch_from_controllers(const std::string& target) const {
+  const net::ClientResponse response = net::send_hedged_request(controllers_, {.target = target});
+  if (response.status == 404) {
+    throw Error("bad_address",
+                "address={} has no route {}, expected the admin_port of a controller",
+                net::format_http_address(response.address), target);
+  }
+  return parse_response(response);
 }
 
 // A mutation is not idempotent, so only the search for a ready controller is hedged.

@@ -58,10 +58,12 @@ class AdminClient {
   [[nodiscard]] std::vector<cluster::Process> list_processes() const;
   // Returns the nodes in a random order that cycles through the cabinets.
   [[nodiscard]] std::vector<cluster::Process> list_shuffled_nodes() const;
-  // Returns the HTTP addresses of list_shuffled_nodes().
-  [[nodiscard]] std::vector<net::HttpAddress> list_viewer_addresses() const;
+  // Returns the public host and `port` of each of list_shuffled_nodes().
+  [[nodiscard]] std::vector<net::HttpAddress> list_viewer_addresses(
+      std::uint16_t cluster::Process::*port = &cluster::Process::http_port) const;
 
  private:
+  [[nodiscard]] Json fetch_from_controllers(const std::string& target) const;
   Json send_mutation(net::ClientRequest request) const;
   [[nodiscard]] std::vector<net::HttpAddress> list_node_addresses() const;
 

@@ -3,8 +3,8 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
-#include "client/public_tls.h"
 #include "core/error.h"
+#include "net/public_tls.h"
 
 namespace vmesh::client {
 
@@ -15,7 +15,7 @@ using boost::system::error_code;
 IngestConnection::IngestConnection(const std::string& host, std::uint16_t port,
                                    asio::ssl::context* tls_context) {
   if (tls_context != nullptr) {
-    require_host(tls_stream_.emplace(socket_, *tls_context).native_handle(), host);
+    net::require_host(tls_stream_.emplace(socket_, *tls_context).native_handle(), host);
   }
   const auto endpoints = tcp::resolver(io_context_).resolve(host, std::to_string(port), error_);
   if (error_) return;
@@ -35,10 +35,12 @@ void IngestConnection::handle_established(error_code error) {
 }
 
 void IngestConnection::throw_failure() {
-  const long result = tls_stream_ ? SSL_get_verify_result(tls_stream_->native_handle()) : X509_V_OK;
-  if (result == X509_V_OK) throw Error("disconnected", "{}", error_.message());
-  throw Error("bad_certificate", "cannot verify the server's certificate: {}",
-              X509_verify_cert_error_string(result));
+  if (tls_stream_) {
+    if (const auto reason = net::find_verification_error(tls_stream_->native_handle())) {
+      throw Error("bad_certificate", "{}", *reason);
+    }
+  }
+  throw Error("disconnected", "{}", error_.message());
 }
 
 void IngestConnection::send_message(std::uint8_t type, std::string_view body) {

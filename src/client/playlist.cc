@@ -10,7 +10,7 @@ namespace vmesh::client {
 namespace {
 
 constexpr std::string_view kSequenceTag = "#EXT-X-MEDIA-SEQUENCE:";
-constexpr std::string_view kScheme = "http://";
+constexpr std::string_view kSchemeEnd = "://";
 
 // Omits empty lines.
 std::vector<std::string> split_lines(std::string_view text) {
@@ -36,8 +36,9 @@ Variant parse_variant(std::string_view url) {
   if (variant.rendition.empty() || !url.ends_with("/playlist.m3u8")) {
     throw Error("bad_playlist", "variant URL is {}, expected RENDITION/playlist.m3u8", url);
   }
-  if (url.starts_with(kScheme)) {
-    variant.address = net::parse_http_address(url.substr(0, url.find('/', kScheme.size())));
+  if (const std::size_t scheme_size = url.find(kSchemeEnd); scheme_size != std::string_view::npos) {
+    url.remove_prefix(scheme_size + kSchemeEnd.size());
+    variant.address = net::parse_http_address(url.substr(0, url.find('/')));
   }
   return variant;
 }
@@ -63,6 +64,9 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
       if (error != std::errc{} || end != value.end()) {
         throw Error("bad_playlist", "cannot parse {}", line);
       }
+    } else if (line.starts_with("#EXT-X-MAP:")) {
+      throw Error("codec_mismatch",
+                  "the channel has codec=h264, expected synthetic; open /play/CHANNEL at a node");
     } else if (line[0] != '#') {
       if (line.substr(0, line.find('?')) != fmt::format("{}.seg", playlist.get_end_sequence())) {
         throw Error("bad_playlist", "sequence={} has URI {}", playlist.get_end_sequence(), line);

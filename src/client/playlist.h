@@ -28,7 +28,7 @@ struct MediaPlaylist {
 
 [[nodiscard]] std::vector<Variant> parse_multivariant_playlist(std::string_view text);
 
-// Also checks that the URI of segment N is N.seg.
+// Also checks that the URI of segment N is N.seg. Throws Error "codec_mismatch" for real video.
 [[nodiscard]] MediaPlaylist parse_media_playlist(std::string_view text);
 
 }  // namespace vmesh::client

@@ -36,9 +36,16 @@ bool is_ok_or_missing(const net::ClientResponse& response) {
 // The nodes that a viewer may ask, with the current one first.
 class NodeList {
  public:
-  void add_address(const net::HttpAddress& address) {
-    if (find_address(address) == addresses_.end()) addresses_.push_back(address);
+  // `preferred_addresses` precede config.nodes.
+  NodeList(const WatchConfig& config, const std::vector<net::HttpAddress>& preferred_addresses) {
+    for (const auto* addresses : {&preferred_addresses, &config.nodes}) {
+      for (const net::HttpAddress& address : *addresses) {
+        if (std::ranges::count(addresses_, address) != 0) continue;
+        addresses_.emplace_back(address).public_tls_context = config.tls_context;
+      }
+    }
   }
+
   [[nodiscard]] const net::HttpAddress& get_current() const { return addresses_.at(0); }
   void rotate() { std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end()); }
 
@@ -48,18 +55,13 @@ class NodeList {
     net::ClientResponse response = net::send_hedged_request({addresses_.begin(), hedge_end},
                                                             {.target = target, .timeout = timeout},
                                                             kStallTimeout, is_ok_or_missing);
-    const auto next = is_ok_or_missing(response) ? find_address(response.address) : hedge_end;
+    const auto next =
+        is_ok_or_missing(response) ? std::ranges::find(addresses_, response.address) : hedge_end;
     std::rotate(addresses_.begin(), next, addresses_.end());
     return response;
   }
 
  private:
-  std::vector<net::HttpAddress>::iterator find_address(const net::HttpAddress& address) {
-    return std::find_if(addresses_.begin(), addresses_.end(), [&](const net::HttpAddress& known) {
-      return known.host == address.host && known.port == address.port;
-    });
-  }
-
   std::vector<net::HttpAddress> addresses_;
 };
 
@@ -183,8 +185,7 @@ class RenditionViewer {
 };
 
 std::vector<Variant> join_channel(const WatchConfig& config) {
-  NodeList nodes;
-  for (const net::HttpAddress& address : config.nodes) nodes.add_address(address);
+  NodeList nodes(config, {});
   const MonotonicTime deadline = MonotonicClock::now() + kJoinTimeout;
   while (true) {
     const auto response = nodes.fetch("/live/" + config.channel + "/index.m3u8", kFetchTimeout);
@@ -210,12 +211,11 @@ std::vector<RenditionViewer> create_viewers(const WatchConfig& config) {
   std::vector<RenditionViewer> viewers;
   for (const auto& [name, variants] : offered) {
     if (!is_selected(name)) continue;
-    NodeList nodes;
+    std::vector<net::HttpAddress> addresses;
     for (const Variant& variant : variants) {
-      if (variant.address) nodes.add_address(*variant.address);
+      if (variant.address) addresses.push_back(*variant.address);
     }
-    for (const net::HttpAddress& address : config.nodes) nodes.add_address(address);
-    viewers.emplace_back(config, variants.front(), std::move(nodes));
+    viewers.emplace_back(config, variants.front(), NodeList(config, addresses));
   }
   return viewers;
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,9 @@ struct VerifiedSegment {
 
 struct WatchConfig {
   std::string channel;
-  std::vector<net::HttpAddress> nodes;  // HTTP addresses, neighbors in different cabinets.
+  std::vector<net::HttpAddress> nodes;  // Viewer addresses, neighbors in different cabinets.
+  // If set, every request uses HTTPS, whatever the scheme of a playlist's URL.
+  std::shared_ptr<boost::asio::ssl::context> tls_context;
   std::vector<std::string> renditions;  // Empty selects all that the join offers.
   std::uint64_t segment_count = std::numeric_limits<std::uint64_t>::max();  // Per rendition.
   // Called from several threads.

@@ -10,6 +10,7 @@
 #include <charconv>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "core/error.h"
@@ -57,7 +58,8 @@ std::string format_http_address(const HttpAddress& address) {
 struct HttpClient::Pool {
   asio::io_context* io_context = nullptr;
   std::optional<asio::ip::address> source_address;
-  using Key = std::pair<std::string, security::MutualTlsPointer>;
+  using Key =
+      std::tuple<std::string, security::MutualTlsPointer, std::shared_ptr<asio::ssl::context>>;
   std::map<Key, std::vector<std::unique_ptr<HttpStream>>> idle_connections;
   bool closed = false;
 };
@@ -95,7 +97,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
  private:
-  [[nodiscard]] Pool::Key get_pool_key() const { return {authority_, address_.credentials}; }
+  [[nodiscard]] Pool::Key get_pool_key() const {
+    return {authority_, address_.credentials, address_.public_tls_context};
+  }
 
   void resolve_host() {
     ErrorCode parse_error;
@@ -132,11 +136,16 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void start_tls() {
-    if (!address_.credentials) return write_request();
-    stream_->start_tls(address_.credentials, security::MutualTlsSession::Side::kClient,
-                       [self = shared_from_this()](const std::string& error) {
-                         error.empty() ? self->write_request() : self->fail("TLS failed: " + error);
-                       });
+    const auto handler = [self = shared_from_this()](const std::string& error) {
+      error.empty() ? self->write_request() : self->fail("TLS failed: " + error);
+    };
+    if (address_.credentials) {
+      stream_->start_tls(address_.credentials, security::MutualTlsSession::Side::kClient, handler);
+    } else if (address_.public_tls_context) {
+      stream_->start_public_tls(*address_.public_tls_context, address_.host, handler);
+    } else {
+      write_request();
+    }
   }
 
   void write_request() {

@@ -13,6 +13,9 @@
 
 namespace boost::asio {
 class io_context;
+namespace ssl {
+class context;
+}  // namespace ssl
 }  // namespace boost::asio
 
 namespace vmesh::net {
@@ -22,6 +25,8 @@ struct HttpAddress {
   std::uint16_t port = 0;
   // If set, requests use mutual TLS, and the server needs a certificate of the same authority.
   security::MutualTlsPointer credentials;
+  // If set, requests use HTTPS, and the server's certificate must name `host`. See public_tls.h.
+  std::shared_ptr<boost::asio::ssl::context> public_tls_context;
 
   bool operator==(const HttpAddress& other) const {
     return host == other.host && port == other.port;

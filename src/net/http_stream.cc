@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "net/public_tls.h"
 #include "net/tls_handshake.h"
 
 namespace vmesh::net {
@@ -16,6 +17,19 @@ void HttpStream::start_tls(security::MutualTlsPointer credentials, MutualTlsSess
                         session_ = std::move(session);
                         on_finished(error);
                       });
+}
+
+void HttpStream::start_public_tls(boost::asio::ssl::context& context, const std::string& host,
+                                  std::function<void(const std::string& error)> on_finished) {
+  public_stream_ = std::make_unique<boost::asio::ssl::stream<Socket&>>(*socket_, context);
+  require_host(public_stream_->native_handle(), host);
+  public_stream_->async_handshake(
+      boost::asio::ssl::stream_base::client,
+      [this, on_finished = std::move(on_finished)](boost::system::error_code error) {
+        if (!error) return on_finished("");
+        on_finished(
+            find_verification_error(public_stream_->native_handle()).value_or(error.message()));
+      });
 }
 
 std::string HttpStream::describe_error(boost::system::error_code error) const {

@@ -3,6 +3,7 @@
 #include <boost/asio/compose.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
 #include <functional>
 #include <memory>
@@ -12,8 +13,8 @@
 
 namespace vmesh::net {
 
-// A TCP connection for Beast that is plain until start_tls. It must outlive its pending operation,
-// of which it has at most one. Not thread-safe.
+// A TCP connection for Beast that is plain until start_tls or start_public_tls. It must outlive its
+// pending operation, of which it has at most one. Not thread-safe.
 class HttpStream {
  public:
   using Socket = boost::asio::ip::tcp::socket;
@@ -25,10 +26,13 @@ class HttpStream {
   // `on_finished` receives an empty string on success. It is not called after the socket closes.
   void start_tls(security::MutualTlsPointer credentials, security::MutualTlsSession::Side side,
                  std::function<void(const std::string& error)> on_finished);
+  // Starts TLS as a client without a certificate, which requires the server's to name `host`.
+  void start_public_tls(boost::asio::ssl::context& context, const std::string& host,
+                        std::function<void(const std::string& error)> on_finished);
 
   [[nodiscard]] Socket& get_socket() { return *socket_; }
   [[nodiscard]] executor_type get_executor() { return socket_->get_executor(); }
-  // Returns null on a plain connection.
+  // Returns null without mutual TLS.
   [[nodiscard]] const security::Identity* find_peer_identity() const {
     return session_ ? &session_->get_peer_identity() : nullptr;
   }
@@ -37,6 +41,7 @@ class HttpStream {
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler handler) {
+    if (public_stream_) return public_stream_->async_read_some(buffers, std::move(handler));
     if (!session_) return socket_->async_read_some(buffers, std::move(handler));
     auto step = [this, buffers, has_started = false](auto& self,
                                                      boost::system::error_code error = {}) mutable {
@@ -55,6 +60,7 @@ class HttpStream {
 
   template <typename Buffers, typename Handler>
   void async_write_some(const Buffers& buffers, Handler handler) {
+    if (public_stream_) return public_stream_->async_write_some(buffers, std::move(handler));
     if (!session_) return socket_->async_write_some(buffers, std::move(handler));
     std::string plaintext(std::min(boost::asio::buffer_size(buffers), kMaxWriteSize), '\0');
     boost::asio::buffer_copy(boost::asio::buffer(plaintext), buffers);
@@ -74,6 +80,7 @@ class HttpStream {
   [[nodiscard]] boost::system::error_code read_records();
 
   std::shared_ptr<Socket> socket_;
+  std::unique_ptr<boost::asio::ssl::stream<Socket&>> public_stream_;
   std::unique_ptr<security::MutualTlsSession> session_;
   std::string plaintext_;  // Received, and not yet read.
   std::string records_;    // Being sent.

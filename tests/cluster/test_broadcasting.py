@@ -82,14 +82,6 @@ def read_logs(cluster):
     return "".join(path.read_text() for path in paths)
 
 
-def check_keys_are_secret(cluster, *keys):
-    """No log, configuration or data file of the cluster holds a key."""
-    for path in cluster.directory.rglob("*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            content = path.read_bytes()
-            assert not any(key.encode() in content for key in keys), path
-
-
 @pytest.mark.parametrize(
     "protocol, offset_s",
     [("rtmps", 0), ("rtmp", 2**24 / 1000 - 2), ("srt", 0), ("srt", 2**33 / 90_000 - 4)],
@@ -104,7 +96,7 @@ def test_saves_each_frame_of_ffmpeg(cluster, channel, clip_path, start_ffmpeg, p
     child = start_ffmpeg(protocol, cluster.nodes[1], channel, *options, query="latency=1500000&")
     cluster.vmesh.wait_for_command(child)
     check_saved_clip(cluster, clip, 2, 150)
-    check_keys_are_secret(cluster, channel.stream_key)
+    cluster.check_keys_are_secret(channel.stream_key)
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
@@ -155,7 +147,7 @@ def test_refusals_name_the_cause_and_never_a_key(
         if protocol == "rtmp":
             assert cause in stderr.lower()
         wait_until(lambda: cause in read_logs(cluster).lower(), f"{cause} in a log")
-    check_keys_are_secret(cluster, channel.stream_key, wrong_key)
+    cluster.check_keys_are_secret(channel.stream_key, wrong_key)
 
 
 def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):

@@ -1,6 +1,7 @@
 """The vmesh command, as an operator uses it."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -67,6 +68,9 @@ def test_failed_commands_leave_the_cluster_running(vmesh, cluster, tmp_path):
         ("fault kill", "bad_option"),
     ]:
         assert expected_code in cluster.run_command(*arguments.split(), expected_status=1)
+    remote = ["--address=127.77.1.1:9090", "--credentials", cluster.directory / "admin-credentials"]
+    error = vmesh.run_command("cluster", "status", *remote, expected_status=1)
+    assert "expected the admin_port of a controller" in error
     other = tmp_path / "other"
     assert "--subnet" in vmesh.run_command("cluster", "up", "--dir", other, expected_status=1)
     other.mkdir()
@@ -150,6 +154,7 @@ def demo_directory(vmesh, tmp_path):
 def test_demo_shows_a_takeover_and_verifies_every_segment(vmesh, demo_directory):
     output = vmesh.run_command("demo")
     assert "720p   TAKEN OVER by" in output
+    assert not re.search(r"\(epoch 0\)|TAKEN OVER by \S+ \(epoch 1\)", output)
     assert "PASS: 660 frames acknowledged, 44 segments verified" in output
 
 

@@ -61,4 +61,6 @@ def test_dashboard_shows_cabinet_loss_and_failover(browser, cluster, stream, das
         )
         browser.find_element("#channels button").click()
         browser.wait_for_text("#detail tr", f"source\tlive\t{successor}")
+        browser.wait_for_text("#detail tr", f"{primary['id']} → {successor}\tlease expired")
+        browser.wait_for_text("#detail tr", "\tingest\t1\t– → ")
     assert browser.list_script_errors() == []

@@ -75,10 +75,14 @@ def wait_for_segment(browser, sequence):
     wait_until(has_started, f"playback of segment {sequence}")
 
 
-def list_steering_hosts(browser):
-    urls = browser.driver.execute_script(
+def list_requested_urls(browser):
+    return browser.driver.execute_script(
         "return performance.getEntriesByType('resource').map((entry) => entry.name)"
     )
+
+
+def list_steering_hosts(browser):
+    urls = list_requested_urls(browser)
     return {urlsplit(url).hostname for url in urls if "/steering.json" in url}
 
 
@@ -125,6 +129,22 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
                 fetch_body(ingest, f"final/{name}/playlist.m3u8?_HLS_msn={sequence}")
                 bodies.append(fetch_body(ingest, f"final/{name}/{sequence}.m4s"))
             check_content(clip, [first._replace(body=b"".join(bodies))], publisher.sent_count)
+
+
+def test_player_over_https_leaves_a_drained_node(browser, cluster, clip, tmp_path):
+    channel, entry = create_video_channel(cluster), cluster.nodes[0]
+    options = ["--key", channel.stream_key, "--input", tmp_path / "clip.mp4", "--loop"]
+    child = cluster.vmesh.start_command("publish", "final", *options, "--dir", cluster.directory)
+    fetch_playlist(entry, "final/source", INITIAL_SEGMENT_COUNT - 1)
+    browser.driver.get(f"https://{entry['host']}:{entry['https_port']}/play/final")
+    browser.wait_for_text("#status", "Live")
+    (drained_id,) = browser.get_texts("#node")
+    cluster.run_command("node", "drain", drained_id)
+    wait_until(lambda: browser.get_texts("#node") != [drained_id], "another pathway")
+    assert {urlsplit(url).scheme for url in list_requested_urls(browser)} == {"https"}
+    assert browser.list_script_errors() == []
+    child.terminate()
+    cluster.vmesh.wait_for_command(child)
 
 
 def test_player_and_ffmpeg_cross_a_discontinuity_of_a_source_with_b_frames(

@@ -41,6 +41,31 @@ def test_publish_uses_tls_only_with_a_verified_node(cluster, tmp_path):
     assert "IP address mismatch" in cluster.vmesh.run_command(*command, expected_status=1)
 
 
+def test_publish_by_default_and_watch_with_tls_verify_nodes_and_log_no_key(unstarted_cluster):
+    cluster = unstarted_cluster.start("--node-option", "log_level=debug", cabinet_sizes="1,1,1")
+    key = cluster.create_channel("final").stream_key
+    publish = ["publish", "final", "--key", key, "--frames=10", "--bitrate=100000"]
+    watch = ["watch", "final", "--tls", "--segments=1", "--rendition=720p"]
+    # With --address, the commands trust only the system's authorities.
+    cluster.vmesh.environment["VMESH_CREDENTIALS"] = str(cluster.directory / "admin-credentials")
+    remote = ["--address", "127.77.1.251:9090"]
+    for command in (publish, watch):
+        error = cluster.vmesh.run_command(*command, *remote, expected_status=1)
+        assert "cannot verify the server's certificate" in error
+    assert "10 frames are committed" in cluster.run_command(*publish)
+    assert ":8443, verified" in cluster.run_command(*watch)
+    assert "10 frames are committed" in cluster.vmesh.run_command(*publish, *remote, "--no-tls")
+
+    wrong_key = key[::-1]
+    for arguments, code in [
+        (["final", "--key", wrong_key], "unauthorized"),
+        ([key, "--key", "final"], "unknown_channel"),
+    ]:
+        assert code in cluster.run_command("publish", *arguments, expected_status=1)
+    cluster.stop()
+    cluster.check_keys_are_secret(key, wrong_key)
+
+
 def test_rotated_key_disconnects_the_publisher_and_outlasts_etcd(cluster):
     old = cluster.create_channel("final")
 

@@ -77,6 +77,11 @@ def test_missing_listed_segment_fails(run_watch, files):
     assert "segment_lost" in run_watch(1)
 
 
+def test_video_channel_is_refused_with_its_codec(run_watch, files):
+    files["720p/playlist.m3u8"] = b'#EXTM3U\n#EXT-X-MAP:URI="init.mp4"\n#EXTINF:2.000,\n0.m4s\n'
+    assert "codec_mismatch: the channel has codec=h264" in run_watch(1)
+
+
 def test_playlist_that_goes_backwards_fails(run_watch, files):
     files["720p/playlist.m3u8?_HLS_msn=2"] = format_playlist(1)
     assert "playlist_regressed" in run_watch(1)

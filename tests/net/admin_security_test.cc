@@ -2,6 +2,8 @@
 
 #include "net/admin_server.h"
 #include "net/http_client.h"
+#include "security/certificates.h"
+#include "storage/file.h"
 #include "support/io_thread.h"
 #include "support/test_authority.h"
 
@@ -95,6 +97,43 @@ TEST_F(AdminSecurityTest, SendsNothingToNodeInPlaceOfController) {
   request_.server_role = Role::kController;
   EXPECT_THAT(send_request(get_address(Role::kAdmin), request_).error,
               HasSubstr("no certificate with role=controller"));
+}
+
+// Each step of the procedure in docs/security.md must work with its predecessor.
+TEST(AuthorityReplacementTest, ConnectsAdjacentStepsAndFinallyRefusesTheOldAuthority) {
+  test::TestAuthority old_authority;
+  test::TestAuthority new_authority;
+  const std::string old_pem = storage::read_file(old_authority.get_directory() / "ca.pem");
+  const std::string new_pem = storage::read_file(new_authority.get_directory() / "ca.pem");
+  const auto issue_credentials = [](test::TestAuthority& issuer, const std::string& trusted_pem) {
+    const std::filesystem::path directory = issuer.issue_files(Role::kAdmin, "a");
+    security::replace_file(directory / "ca.pem", trusted_pem, {.is_synced = false});
+    return std::make_shared<security::MutualTlsContext>(directory);
+  };
+  const std::vector<security::MutualTlsPointer> steps = {
+      issue_credentials(old_authority, old_pem),
+      issue_credentials(old_authority, old_pem + new_pem),
+      issue_credentials(new_authority, old_pem + new_pem),
+      issue_credentials(new_authority, new_pem)};
+  const auto can_connect = [&](std::size_t client_step, std::size_t server_step) {
+    test::IoThread thread;
+    std::unique_ptr<AdminServer> server;
+    const std::uint16_t port = thread.run_function([&] {
+      server = std::make_unique<AdminServer>(
+          thread.get_io_context(),
+          AdminServerOptions{.host = "127.0.0.1", .credentials = steps[server_step]});
+      return server->get_port();
+    });
+    const int status =
+        send_request({"127.0.0.1", port, steps[client_step]}, {.timeout = 30s}).status;
+    thread.run_function([&] { server.reset(); });
+    return status != 0;
+  };
+  for (std::size_t step = 1; step < steps.size(); ++step) {
+    EXPECT_TRUE(can_connect(step - 1, step)) << step;
+    EXPECT_TRUE(can_connect(step, step - 1)) << step;
+  }
+  EXPECT_FALSE(can_connect(1, 3));
 }
 
 }  // namespace

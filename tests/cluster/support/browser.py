@@ -44,6 +44,7 @@ class Browser:
 def start_browser(profile_directory):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True  # A local cluster has a private authority.
     sandbox_flags = ["--no-sandbox"] if os.geteuid() == 0 else []
     for flag in [*CHROMIUM_FLAGS, *sandbox_flags, f"--user-data-dir={profile_directory}"]:
         options.add_argument(flag)

@@ -156,6 +156,13 @@ class Cluster:
         lines = (self.directory / process_id / "log.jsonl").read_text().split("\n")[:-1]
         return [entry for entry in map(json.loads, lines) if entry.get("event") == event]
 
+    def check_keys_are_secret(self, *keys):
+        """No log, configuration or data file of the cluster holds a key."""
+        for path in self.directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                content = path.read_bytes()
+                assert not any(key.encode() in content for key in keys), path
+
     def fetch_admin(self, process, path, method="GET", body=None, credentials="admin-credentials"):
         """`credentials` is a directory, relative to that of the cluster."""
         directory = self.directory / credentials

@@ -3,9 +3,10 @@
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
-namespace vmesh::client {
+namespace vmesh::net {
 
 // Returns a client context for the public ports of nodes. It trusts the PEM certificates in
 // `authority_file` or, if that is empty, the system's. Throws Error("bad_certificate").
@@ -15,4 +16,7 @@ namespace vmesh::client {
 // Makes the handshake fail unless the certificate names `host`, an IP address or a DNS name.
 void require_host(SSL* session, const std::string& host);
 
-}  // namespace vmesh::client
+// Returns why `session` rejected the server's certificate, if it did.
+[[nodiscard]] std::optional<std::string> find_verification_error(const SSL* session);
+
+}  // namespace vmesh::net

@@ -1,9 +1,9 @@
-#include "client/public_tls.h"
+#include "net/public_tls.h"
 
 #include "core/error.h"
 #include "security/openssl.h"
 
-namespace vmesh::client {
+namespace vmesh::net {
 
 namespace ssl = boost::asio::ssl;
 
@@ -29,4 +29,11 @@ void require_host(SSL* session, const std::string& host) {
   }
 }
 
-}  // namespace vmesh::client
+std::optional<std::string> find_verification_error(const SSL* session) {
+  const long result = SSL_get_verify_result(session);
+  if (result == X509_V_OK) return std::nullopt;
+  return fmt::format("cannot verify the server's certificate: {}",
+                     X509_verify_cert_error_string(result));
+}
+
+}  // namespace vmesh::net
