@@ -24,6 +24,9 @@ constexpr std::int64_t kAlignmentTolerance = 10 * kTicksPerMillisecond;
 constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
 constexpr std::int64_t kMaxCompositionOffset = 10 * kTicksPerSecond;
 constexpr std::int64_t kMaxTime = std::int64_t{1} << 45U;  // 12 years.
+// Exceeds any pause that a session survives. A longer gap is a timestamp jump, which would move the
+// dates of all later segments into the future.
+constexpr std::int64_t kMaxGapDuration = 30 * kTicksPerSecond;
 // A takeover decodes the GOP again, from the replicas' memory.
 constexpr std::int64_t kMaxGopDuration = 20 * kTicksPerSecond;
 constexpr std::uint64_t kMaxGopByteCount = 48 << 20;
@@ -170,6 +173,10 @@ class FrameStep {
     if (time_ + duration_ - media_.end_time() > kMaxSegmentDuration) {
       // No segment can cover this gap. It does not count towards the GOP's duration.
       begin_discontinuity();
+      const std::int64_t excess =
+          std::max<std::int64_t>(time_ - media_.end_time() - kMaxGapDuration, 0);
+      media_.set_time_offset(media_.time_offset() - excess);
+      time_ -= excess;
       media_.set_keyframe_time(media_.keyframe_time() + time_ - media_.end_time());
       media_.set_end_time(time_);
     }

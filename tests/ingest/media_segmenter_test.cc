@@ -109,6 +109,17 @@ TEST(MediaSegmenterTest, ForwardJumpBecomesADiscontinuity) {
   EXPECT_EQ(recorder.state.discontinuity_sequence(), 1);
 }
 
+TEST(MediaSegmenterTest, ForwardJumpAdvancesTheTimelineByAtMost30Seconds) {
+  Recorder recorder;
+  recorder.add_frames(30, {0});
+  const std::int64_t start_time = recorder.state.media().segment_start_time();
+  recorder.add_frame(create_video_frame(3600 * kSecond, kFrameDuration, false));
+  recorder.add_frame(create_video_frame(3600 * kSecond + kFrameDuration, kFrameDuration, false));
+  const std::int64_t end_time = start_time + recorder.durations.at(0);
+  EXPECT_EQ(recorder.state.media().frame_time(), end_time + 30 * kSecond + kFrameDuration);
+  EXPECT_EQ(recorder.state.discontinuity_sequence(), 1);
+}
+
 TEST(MediaSegmenterTest, IrregularTimesNeverGiveADurationThatRoundsAboveTheTarget) {
   std::mt19937_64 random(1);
   const auto draw_duration = [&] { return 1 + random() % (random() % 20 == 0 ? 300'000 : 9000); };
