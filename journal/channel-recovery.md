@@ -37,6 +37,16 @@ looked active. The decision now always follows the query.
 The newest segments of an archive never leave a playlist, so they never expire by themselves. The controller drops the archive
 after `archive_retention`.
 
+## The session that was live
+
+An independent history check found that the new generation did not know the old session. A broadcaster that was still
+reconnecting got `READY 0`, and a client that obeys `READY` then published the same frame indexes twice (P21).
+
+- **Refuse every unseen session whose attempt is above 1.** A new session's first attempt can fail too.
+- **Chosen: the survivor reports its last session**, the archived generation lists it, and ingest answers `session_closed`. Reports
+  carry it only while a replica has no live writer, so a healthy channel's report is unchanged. With no survivor, nobody knows
+  the session, and the protocol tells the client to treat a `READY` below its last `ACK` as the end.
+
 ## Retiring replicas
 
 The cap of three bounded the record. But four replacements without a finished backfill are exactly the case in which the

@@ -273,6 +273,12 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
                                          config.name(), kMaxArchiveCount))};
   }
   operation.target = create_recovery_record(stored);
+  pb::ArchivedGeneration& archive =
+      *operation.target->mutable_config()->mutable_archives()->rbegin();
+  for (const NodeId& node_id : replicas) {
+    const pb::ReplicaReport& report = get_report(node_id);
+    if (report.has_last_session()) *archive.add_sessions() = report.last_session();
+  }
   return std::nullopt;
 }
 

@@ -22,6 +22,17 @@ bool is_retryable(std::string_view code) {
   return code == "unavailable" || code == "overloaded" || code == "fenced";
 }
 
+// Returns the last known next_frame_index of `session_id`, if `channel recover` ended that session.
+std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& config,
+                                                       std::uint64_t session_id) {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    for (const pb::ClosedSession& session : archive.sessions()) {
+      if (session.session_id() == session_id) return session.next_frame_index();
+    }
+  }
+  return std::nullopt;
+}
+
 void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
   state.set_segment_byte_count(state.segment_byte_count() + size);
   if (state.segment_byte_count() > kMaxGopSize) {
@@ -82,6 +93,8 @@ void Session::handle_resolution(Resolution resolution) {
     refuse(Error("codec_mismatch",
                  "the stream has codec={}, but channel {} was created with --codec {}",
                  get_codec_name(hello_.codec), hello_.channel, get_codec_name(config->codec())));
+  } else if (const auto end = find_archived_session_end(*config, hello_.session_id)) {
+    refuse_closed(*end);
   } else {
     pb::SessionClaim claim;
     claim.set_session_id(hello_.session_id);

@@ -344,6 +344,13 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   report.set_intact(intact_);
   report.set_reconciled_membership_number(reconciled_membership_number_);
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
+  const ReplicaLog& log = *logs_[kFrameLog];
+  const RecordLog& records = log.get_records();
+  const pb::FrameState& state = records.get_state(records.get_tail().index).frames();
+  if (state.fps() != 0 && !(is_active() && log.get_lease().is_live())) {
+    report.mutable_last_session()->set_session_id(state.session_id());
+    report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
+  }
   return report;
 }
 

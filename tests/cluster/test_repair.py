@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+from support.ingest import IngestConnection, create_hello
 from support.viewer import fetch_definitive
 from support.waiting import wait_until
 
@@ -89,3 +90,6 @@ def test_recover_needs_a_lost_quorum_and_keeps_the_survivors_segments(cluster, s
                 assert (response.status, response.body) == (200, expected.body)
     state = cluster.show_channel(name)
     assert state["renditions"]["720p"]["next_sequence"] == 1_000_000_000
+    with IngestConnection(survivor) as connection:
+        connection.send_bytes(create_hello(stream.channel, broadcaster.session_id, 1000))
+        assert connection.receive_error()["code"] == "session_closed"
