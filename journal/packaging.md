@@ -41,6 +41,18 @@ What it found:
 - `vmesh watch` on an H.264 channel reported `bad_playlist`, and `cluster status` at a node's port `not_found`. Both now name the cause.
 - The native broadcasts of this run were believed to use TLS, and did not: see [input files](input-files.md).
 
+A second installation used `git clone`, `./run build` and `sudo cmake --install build` as an ordinary user of another Debian 12 tree.
+With the checkout deleted, the README's commands and both demos passed.
+
+## The runbook and the alerts
+
+The procedures ran command by command on a local cluster, which Prometheus 2.42 scraped with every `for` shortened to 3 s. All 17
+rules evaluate, `promtool` accepts the rules and both processes' metrics, and none fires on a healthy or a drained cluster. The six
+for lost quorums, replicas, nodes, etcd members, repair and scrapes fired on their faults; the other eleven were not provoked.
+
+The runbook says to restore etcd's quorum, but `cluster status` then showed a dead member as `up`: controllers probed the members only
+after a successful read. They now also probe after a failed one, and act on nothing that they learn that way.
+
 ## Replacing the authority
 
 The three steps of `docs/security.md` ran on a local cluster of four cabinets, for both authorities, under a broadcast and an HTTPS

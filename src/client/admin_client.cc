@@ -14,6 +14,7 @@ using cluster::Process;
 
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kMutationTimeout = 30s;
+constexpr Duration kStoreReadTimeout = 7s;  // A controller reports an unavailable etcd after 5 s.
 constexpr std::size_t kMaxQueriedNodeCount = 8;
 
 bool is_ok(const net::ClientResponse& response) { return response.status == 200; }
@@ -82,7 +83,9 @@ Json AdminClient::get_channel(const std::string& name,
   return parse_response(net::send_hedged_request(addresses, {.target = "/v1/channels/" + name}));
 }
 
-Json AdminClient::list_channels() const { return fetch_from_controllers("/v1/channels"); }
+Json AdminClient::list_channels() const {
+  return fetch_from_controllers({.target = "/v1/channels", .timeout = kStoreReadTimeout});
+}
 
 void AdminClient::delete_channel(const std::string& name) const {
   send_mutation({.method = "DELETE", .target = "/v1/channels/" + name});
@@ -123,7 +126,7 @@ void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
                  .body = Json{{"nodes", node_ids}, {"lifecycle", lifecycle}}.dump()});
 }
 
-Json AdminClient::get_overview() const { return fetch_from_controllers("/v1/cluster"); }
+Json AdminClient::get_overview() const { return fetch_from_controllers({.target = "/v1/cluster"}); }
 
 Json AdminClient::list_primaries(const net::HttpAddress& controller) const {
   return parse_response(net::send_request({controller.host, controller.port, credentials_},
@@ -165,12 +168,12 @@ std::vector<net::HttpAddress> AdminClient::list_viewer_addresses(
   return addresses;
 }
 
-Json AdminClient::fetch_from_controllers(const std::string& target) const {
-  const net::ClientResponse response = net::send_hedged_request(controllers_, {.target = target});
+Json AdminClient::fetch_from_controllers(const net::ClientRequest& request) const {
+  const net::ClientResponse response = net::send_hedged_request(controllers_, request);
   if (response.status == 404) {
     throw Error("bad_address",
                 "address={} has no route {}, expected the admin_port of a controller",
-                net::format_http_address(response.address), target);
+                net::format_http_address(response.address), request.target);
   }
   return parse_response(response);
 }

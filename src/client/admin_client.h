@@ -63,7 +63,7 @@ class AdminClient {
       std::uint16_t cluster::Process::*port = &cluster::Process::http_port) const;
 
  private:
-  [[nodiscard]] Json fetch_from_controllers(const std::string& target) const;
+  [[nodiscard]] Json fetch_from_controllers(const net::ClientRequest& request) const;
   Json send_mutation(net::ClientRequest request) const;
   [[nodiscard]] std::vector<net::HttpAddress> list_node_addresses() const;
 

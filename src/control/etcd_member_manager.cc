@@ -75,9 +75,9 @@ void EtcdMemberManager::handle_tick(bool can_declare_failures) {
   is_polling_ = true;
   // In etcd 3.4 the member list is a local read, so a linearizable read must precede it.
   client_.read_revision([this](const EtcdClient::Response& response) {
-    is_polling_ = response.error.empty();
-    if (is_polling_) return list_members(response.endpoint);
-    for (EtcdMember& member : members_) member.is_leader = false;
+    if (response.error.empty()) return list_members(response.endpoint);
+    is_polling_ = has_members();
+    if (is_polling_) probe_members(members_, std::nullopt);
   });
 }
 
@@ -94,7 +94,7 @@ void EtcdMemberManager::list_members(const net::HttpAddress& endpoint) {
 }
 
 void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
-                                      const net::HttpAddress& endpoint) {
+                                      const std::optional<net::HttpAddress>& endpoint) {
   struct Poll {
     std::vector<EtcdMember> members;
     std::size_t pending_count = 0;
@@ -104,7 +104,8 @@ void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
   const auto finish_probe = [this, poll, endpoint] {
     if (--poll->pending_count != 0) return;
     members_ = poll->members;
-    finish_poll(endpoint);
+    is_polling_ = false;
+    if (endpoint) finish_poll(*endpoint);
   };
   for (EtcdMember& member : poll->members) {
     const std::optional<net::HttpAddress> address = parse_etcd_url(member.client_url);
@@ -113,17 +114,18 @@ void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
       continue;
     }
     client_.call_method(*address, "maintenance/status", Json::object(), kRequestTimeout,
-                        [&member, finish_probe](const EtcdClient::Response& response) {
+                        [&member, finish_probe,
+                         has_quorum = endpoint.has_value()](const EtcdClient::Response& response) {
                           const std::uint64_t leader_id = get_etcd_integer(response.body, "leader");
-                          member.is_healthy = response.error.empty() && leader_id != 0;
-                          member.is_leader = leader_id == member.id;
+                          member.is_healthy =
+                              response.error.empty() && (leader_id != 0 || !has_quorum);
+                          member.is_leader = has_quorum && leader_id == member.id;
                           finish_probe();
                         });
   }
 }
 
 void EtcdMemberManager::finish_poll(const net::HttpAddress& endpoint) {
-  is_polling_ = false;
   run_guarded([&] { save_endpoints(); });
   if (!local_member_) return;
   run_guarded([&] {

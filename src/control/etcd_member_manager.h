@@ -32,7 +32,9 @@ class EtcdMemberManager {
 
  private:
   void list_members(const net::HttpAddress& endpoint);
-  void probe_members(std::vector<EtcdMember> members, const net::HttpAddress& endpoint);
+  // `endpoint` is empty if etcd has no quorum. The result is then only reported, never acted on.
+  void probe_members(std::vector<EtcdMember> members,
+                     const std::optional<net::HttpAddress>& endpoint);
   void finish_poll(const net::HttpAddress& endpoint);
   void execute_action(const EtcdAction& action, const net::HttpAddress& endpoint);
   void load_endpoints();

@@ -64,8 +64,9 @@ void MutualTlsSession::handle_failure(int result) {
   if (cause == SSL_ERROR_WANT_READ) return;
   error_ = cause == SSL_ERROR_ZERO_RETURN ? "the peer closed the session" : take_openssl_error();
   ERR_clear_error();
-  if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
-    error_ += std::string(": ") + X509_verify_cert_error_string(verdict);
+  if (const long verify_result = SSL_get_verify_result(session_.get());
+      verify_result != X509_V_OK) {
+    error_ += std::string(": ") + X509_verify_cert_error_string(verify_result);
   }
 }
 

@@ -69,6 +69,19 @@ def test_cabinet_is_added_and_another_removed_without_loss(unstarted_cluster, cr
     stream.verify()
 
 
+def test_status_names_the_lost_etcd_members_without_a_quorum(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+
+    def list_etcd_health():
+        processes = cluster.run_json_command("cluster", "status")["processes"]
+        return [process["health"] for process in processes if process["role"] == "etcd"]
+
+    wait_until(lambda: sorted(list_etcd_health()) == ["leader", "up", "up"], "three members")
+    for process_id in ("c1-etcd", "c2-etcd"):
+        cluster.run_command("fault", "kill", "--node", process_id)
+    wait_until(lambda: list_etcd_health() == ["down", "down", "up"], "only c3-etcd up")
+
+
 def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster):
     exported = set()
     for process_id in ("c1-n1", "c1-controller"):
