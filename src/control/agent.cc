@@ -15,9 +15,14 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kRegistrationInterval = 200ms;
 constexpr Duration kResponseTimeout = 500ms;
 constexpr Duration kProbeInterval = 5s;
-// After this many silent controllers, all are probed at once: a walk through many lost ones would
-// outlast node_timeout.
+// After this many silent controllers, several are probed at once: a walk through many lost ones
+// would outlast node_timeout. Their number doubles, because each costs two handshakes.
 constexpr std::size_t kSearchFailoverCount = 2;
+constexpr std::size_t kFirstSearchSize = 4;
+constexpr std::size_t kSearchRoundCount = 6;
+// While the store is down every controller is degraded, and a walk would connect to them all.
+constexpr std::size_t kMaxPromptDegradedCount = 3;
+constexpr Duration kDegradedWalkInterval = 10s;
 constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
@@ -68,7 +73,11 @@ void Agent::handle_tick() {
     controllers_.select_next();
     // Once every controller has failed, reports continue at the normal interval.
     if (++failover_count_ < controllers_.get_count()) request_report();
-    if (failover_count_ == kSearchFailoverCount) controllers_.send_to_all(create_probe());
+    if (failover_count_ >= kSearchFailoverCount &&
+        failover_count_ < kSearchFailoverCount + kSearchRoundCount) {
+      controllers_.send_to_next(create_probe(),
+                                kFirstSearchSize << (failover_count_ - kSearchFailoverCount));
+    }
   }
   if (now >= next_report_time_) send_report();
   if (failover_count_ == 0 && probe_throttle_.try_acquire(now, kProbeInterval)) {
@@ -117,11 +126,22 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
   if (!controllers_.is_selected(source)) return;
   failover_time_.reset();
   if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.
+  if (!response.degraded()) degraded_count_ = 0;
   if (advances && response.has_more()) {
     send_report();
   } else if (response.degraded()) {
-    controllers_.select_next();
+    leave_degraded_controller();
   }
+}
+
+void Agent::leave_degraded_controller() {
+  const MonotonicTime now = context_.get_time();
+  if (degraded_count_ >= kMaxPromptDegradedCount && now - degraded_time_ < kDegradedWalkInterval) {
+    return;
+  }
+  ++degraded_count_;
+  degraded_time_ = now;
+  controllers_.select_next();
 }
 
 void Agent::apply_entries(const pb::DirectoryEntries& entries) {
@@ -134,16 +154,31 @@ void Agent::apply_entries(const pb::DirectoryEntries& entries) {
 void Agent::load_snapshot(const std::string& directory_snapshot) {
   pb::DirectorySnapshot snapshot;
   if (!snapshot.ParseFromString(directory_snapshot) ||
-      snapshot.format_version() != kSnapshotFormatVersion) {
+      snapshot.format_version() != kSnapshotFormatVersion || !load_entries(snapshot.entries())) {
     context_.report({.severity = Severity::kWarning,
                      .name = "directory_snapshot_discarded",
                      .detail = fmt::format("format_version={}, expected a well-formed version {}",
                                            snapshot.format_version(), kSnapshotFormatVersion)});
     return;
   }
-  apply_entries(snapshot.entries());
   revision_ = snapshot.revision();
   saved_version_sum_ = sum_versions();
+}
+
+bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
+  Directory& directory = context_.get_directory();
+  pb::NodeInfo node;
+  for (const std::string& bytes : entries.nodes()) {
+    if (!node.ParseFromString(bytes)) return false;
+    directory.update_node(node);
+  }
+  pb::ChannelConfig config;
+  for (const std::string& bytes : entries.channels()) {
+    if (!config.ParseFromString(bytes)) return false;
+    directory.update_channel(config);
+  }
+  for (const pb::NodeInfo& info : entries.controllers()) controllers_.update_controller(info);
+  return true;
 }
 
 std::uint64_t Agent::sum_versions() const {
@@ -160,10 +195,12 @@ void Agent::save_snapshot_if_changed() {
   pb::DirectorySnapshot snapshot;
   snapshot.set_format_version(kSnapshotFormatVersion);
   snapshot.set_revision(revision_);
-  pb::DirectoryEntries* entries = snapshot.mutable_entries();
+  pb::DirectorySnapshot::Entries* entries = snapshot.mutable_entries();
   const Directory& directory = context_.get_directory();
-  for (const auto& [id, node] : directory.get_nodes()) *entries->add_nodes() = node;
-  for (const auto& [name, config] : directory.get_channels()) *entries->add_channels() = config;
+  for (const auto& [id, node] : directory.get_nodes()) entries->add_nodes(node.get_bytes());
+  for (const auto& [name, config] : directory.get_channels()) {
+    entries->add_channels(config.get_bytes());
+  }
   for (const auto& [id, node] : controllers_.get_learned()) *entries->add_controllers() = node;
   std::string bytes = snapshot.SerializeAsString();
   next_save_time_ += std::min(

@@ -33,9 +33,12 @@ class Agent : public ChannelResolver {
 
  private:
   void load_snapshot(const std::string& directory_snapshot);
+  // Returns false at the first malformed entry.
+  [[nodiscard]] bool load_entries(const pb::DirectorySnapshot::Entries& entries);
   void save_snapshot_if_changed();
   // Returns a value that rises whenever an entry of the snapshot changes, from any source.
   [[nodiscard]] std::uint64_t sum_versions() const;
+  void leave_degraded_controller();
   void apply_entries(const pb::DirectoryEntries& entries);
   void send_report();
   [[nodiscard]] pb::Message create_report_message(Revision revision) const;
@@ -50,6 +53,8 @@ class Agent : public ChannelResolver {
   MonotonicTime next_report_time_ = kDistantPast;
   std::optional<MonotonicTime> failover_time_;  // Set while a report is unanswered.
   std::size_t failover_count_ = 0;              // Since the last response.
+  std::size_t degraded_count_ = 0;              // Consecutive controllers left for being degraded.
+  MonotonicTime degraded_time_;                 // When the last of them was left.
   Throttle probe_throttle_;
 
   std::uint64_t saved_version_sum_ = 0;

@@ -6,6 +6,11 @@
 #include "core/channel.h"
 
 namespace vmesh::control {
+namespace {
+
+constexpr std::size_t kMaxPreferredCount = 3;
+
+}  // namespace
 
 ControllerSelector::ControllerSelector(Context& context) : context_(context) {
   for (const pb::NodeInfo& controller : context.get_settings().controllers) {
@@ -56,8 +61,10 @@ void ControllerSelector::select(const NodeId& controller_id) {
   if (entry != ranking_.end()) selected_index_ = static_cast<std::size_t>(entry - ranking_.begin());
 }
 
-void ControllerSelector::send_to_all(const pb::Message& message) {
-  for (const NodeId& controller_id : ranking_) context_.send(controller_id, message);
+void ControllerSelector::send_to_next(const pb::Message& message, std::size_t count) {
+  for (std::size_t offset = 0; offset < std::min(count, ranking_.size()); ++offset) {
+    send(message, offset);
+  }
 }
 
 void ControllerSelector::send(const pb::Message& message, std::size_t offset) {
@@ -66,7 +73,7 @@ void ControllerSelector::send(const pb::Message& message, std::size_t offset) {
 }
 
 void ControllerSelector::send_to_preferred(const pb::Message& message) {
-  for (std::size_t index = 0; index < selected_index_; ++index) {
+  for (std::size_t index = 0; index < std::min(selected_index_, kMaxPreferredCount); ++index) {
     context_.send(ranking_[index], message);
   }
 }

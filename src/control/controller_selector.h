@@ -27,9 +27,10 @@ class ControllerSelector {
 
   // Sends to the controller `offset` ranks after the selected one, if any controller is known.
   void send(const pb::Message& message, std::size_t offset = 0);
-  // Sends to every controller that ranks above the selected one.
+  // Sends to the first three controllers, as far as they rank above the selected one.
   void send_to_preferred(const pb::Message& message);
-  void send_to_all(const pb::Message& message);
+  // Sends to the selected controller and those after it, `count` in all.
+  void send_to_next(const pb::Message& message, std::size_t count);
 
  private:
   void add_to_ranking(const NodeId& controller_id);

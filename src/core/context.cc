@@ -3,6 +3,11 @@
 #include "core/channel.h"
 
 namespace vmesh {
+namespace {
+
+constexpr Duration kConnectingDuration = 750ms;
+
+}  // namespace
 
 std::int64_t Context::get_unix_time_ms() const {
   const auto& [sample_time, unix_time_ms] = wall_clock_sample_;
@@ -12,6 +17,17 @@ std::int64_t Context::get_unix_time_ms() const {
 bool Context::is_draining() const {
   const pb::NodeInfo* self = directory_.find_node(get_node_id());
   return is_stopping_ || (self != nullptr && self->lifecycle() != pb::LIFECYCLE_ACTIVE);
+}
+
+void Context::record_handshake(const NodeId& peer) {
+  std::erase_if(handshake_times_,
+                [&](const auto& entry) { return now_ - entry.second >= kConnectingDuration; });
+  handshake_times_[peer] = now_;
+}
+
+bool Context::is_connecting(const NodeId& peer) const {
+  const auto entry = handshake_times_.find(peer);
+  return entry != handshake_times_.end() && now_ - entry->second < kConnectingDuration;
 }
 
 pb::Message Context::create_message(LogId log_id) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <random>
 #include <string>
 #include <utility>
@@ -46,6 +47,11 @@ class Context {
   void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
   [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
 
+  void record_handshake(const NodeId& peer);
+  // True shortly after record_handshake. The peer's host is then reachable, but a reply may wait
+  // for a handshake in each direction, so silence is no sign of a failure.
+  [[nodiscard]] bool is_connecting(const NodeId& peer) const;
+
   // Returns a non-zero random number.
   [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
 
@@ -70,6 +76,7 @@ class Context {
   MonotonicTime now_;
   MonotonicTime tick_request_ = MonotonicTime::max();
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
+  std::map<NodeId, MonotonicTime> handshake_times_;
   bool is_stopping_ = false;
   Statistics statistics_;
   std::vector<Effect> effects_;

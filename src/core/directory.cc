@@ -32,6 +32,10 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
 }  // namespace
 
 bool Directory::update_channel(const pb::ChannelConfig& config) {
+  const pb::ChannelConfig* known = find_channel(config.id());
+  if (known != nullptr && !config.deleted() && get_log_count(config) != get_log_count(*known)) {
+    return false;
+  }
   if (!replace_channel(config)) return false;
   update_archives(config);
   return true;
@@ -42,15 +46,16 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
     replace_channel(create_archive_config(config, archive));
     // An entry of this version may have arrived before the configuration that it replaces.
     const std::string name = config.name() + '@' + std::to_string(archive.generation());
-    if (!channels_.at(name).deleted()) channels_by_id_[archive.id()] = &channels_.at(name);
+    if (find_channel(name) != nullptr) channels_by_id_[archive.id()] = &channels_.at(name);
   }
   // An archive with a lower version is one that `config` no longer lists.
   const std::string prefix = config.name() + '@';
   for (auto entry = channels_.lower_bound(prefix);
        entry != channels_.end() && entry->first.starts_with(prefix); ++entry) {
-    if (entry->second.deleted()) continue;
+    const pb::ChannelConfig& archive_config = entry->second.get_message();
+    if (archive_config.deleted()) continue;
     pb::ChannelConfig tombstone;
-    tombstone.set_id(entry->second.id());
+    tombstone.set_id(archive_config.id());
     tombstone.set_name(entry->first);
     tombstone.set_version(config.version());
     tombstone.set_deleted(true);
@@ -61,11 +66,12 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
 bool Directory::replace_channel(const pb::ChannelConfig& config) {
   const auto [entry, inserted] = channels_.try_emplace(config.name());
   if (!inserted) {
-    if (config.version() <= entry->second.version()) return false;
-    channels_by_id_.erase(entry->second.id());
-    changed_channels_.insert(entry->second.id());
+    const pb::ChannelConfig& known = entry->second.get_message();
+    if (config.version() <= known.version()) return false;
+    channels_by_id_.erase(known.id());
+    changed_channels_.insert(known.id());
   }
-  entry->second = config;
+  entry->second.set_message(config);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
   ++channel_change_count_;
   changed_channels_.insert(config.id());
@@ -76,7 +82,7 @@ bool Directory::update_node(const pb::NodeInfo& node) {
   const pb::NodeInfo* known = find_node(node.id());
   if (known != nullptr && node.version() <= known->version()) return false;
   remove_node(node.id());
-  nodes_[node.id()] = node;
+  nodes_[node.id()].set_message(node);
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
   changed_nodes_.insert(node.id());
   ++node_change_count_;
@@ -86,7 +92,8 @@ bool Directory::update_node(const pb::NodeInfo& node) {
 void Directory::remove_node(const NodeId& node_id) {
   const auto node = nodes_.find(node_id);
   if (node == nodes_.end()) return;
-  if (const auto cabinet = cabinets_.find(node->second.cabinet()); cabinet != cabinets_.end()) {
+  const auto cabinet = cabinets_.find(node->second.get_message().cabinet());
+  if (cabinet != cabinets_.end()) {
     cabinet->second.erase(node_id);
     if (cabinet->second.empty()) cabinets_.erase(cabinet);
   }
@@ -97,12 +104,14 @@ void Directory::remove_node(const NodeId& node_id) {
 
 const pb::ChannelConfig* Directory::find_channel(ChannelId channel_id) const {
   const auto entry = channels_by_id_.find(channel_id);
-  return entry == channels_by_id_.end() ? nullptr : entry->second;
+  return entry == channels_by_id_.end() ? nullptr : &entry->second->get_message();
 }
 
 const pb::ChannelConfig* Directory::find_channel(std::string_view name) const {
   const auto entry = channels_.find(name);
-  return entry == channels_.end() || entry->second.deleted() ? nullptr : &entry->second;
+  if (entry == channels_.end()) return nullptr;
+  const pb::ChannelConfig& config = entry->second.get_message();
+  return config.deleted() ? nullptr : &config;
 }
 
 const pb::ChannelConfig* Directory::find_archive(const pb::ChannelConfig& config,
@@ -115,7 +124,21 @@ const pb::ChannelConfig* Directory::find_archive(const pb::ChannelConfig& config
 
 const pb::NodeInfo* Directory::find_node(const NodeId& node_id) const {
   const auto node = nodes_.find(node_id);
-  return node == nodes_.end() ? nullptr : &node->second;
+  return node == nodes_.end() ? nullptr : &node->second.get_message();
+}
+
+void Directory::release_channel(ChannelId channel_id) {
+  const auto entry = channels_by_id_.find(channel_id);
+  if (entry != channels_by_id_.end()) entry->second->release();
+}
+
+void Directory::release_node(const NodeId& node_id) {
+  if (const auto node = nodes_.find(node_id); node != nodes_.end()) node->second.release();
+}
+
+void Directory::release_unused_entries() {
+  for (auto& [name, config] : channels_) config.release_if_unused();
+  for (auto& [node_id, node] : nodes_) node.release_if_unused();
 }
 
 std::vector<ChannelId> Directory::take_changed_channels() { return take_all(changed_channels_); }

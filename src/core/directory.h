@@ -8,18 +8,19 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/compact_message.h"
 #include "core/ids.h"
 #include "proto/directory.pb.h"
 
 namespace vmesh {
 
 // A process's copy of the cluster's nodes and channels. Entries only move to higher versions, so
-// updates may arrive in any order and from any source. Returned pointers are valid until the next
-// update.
+// updates may arrive in any order and from any source. Only the entries in use are parsed. Returned
+// pointers are valid until the next update or release.
 class Directory {
  public:
-  using ChannelMap = std::map<std::string, pb::ChannelConfig, std::less<>>;
-  using NodeMap = std::map<NodeId, pb::NodeInfo>;
+  using ChannelMap = std::map<std::string, CompactMessage<pb::ChannelConfig>, std::less<>>;
+  using NodeMap = std::map<NodeId, CompactMessage<pb::NodeInfo>>;
   using CabinetMap = std::map<std::string, std::set<NodeId>>;
 
   Directory() = default;
@@ -28,6 +29,8 @@ class Directory {
 
   // Each returns false, and changes nothing, unless the argument's version is the highest so far.
   // Each of config.archives becomes a channel of its own, whose name no URL can contain.
+  // State machines are sized for a channel's logs, so a configuration that changes the number of
+  // renditions of a known id is refused too.
   bool update_channel(const pb::ChannelConfig& config);
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
@@ -39,6 +42,11 @@ class Directory {
   // Returns the archived generation of `config` that `sequence` belongs to, or null.
   [[nodiscard]] const pb::ChannelConfig* find_archive(const pb::ChannelConfig& config,
                                                       Sequence sequence) const;
+
+  // Each frees parsed messages: of one entry, or of those not looked up since the last call.
+  void release_channel(ChannelId channel_id);
+  void release_node(const NodeId& node_id);
+  void release_unused_entries();
 
   // By name. Includes the tombstones of deleted channels.
   [[nodiscard]] const ChannelMap& get_channels() const { return channels_; }
@@ -64,7 +72,7 @@ class Directory {
 
   ChannelMap channels_;
   // Points into channels_, and excludes deleted channels. Nearly every message needs a lookup.
-  std::unordered_map<ChannelId, const pb::ChannelConfig*> channels_by_id_;
+  std::unordered_map<ChannelId, CompactMessage<pb::ChannelConfig>*> channels_by_id_;
   NodeMap nodes_;
   CabinetMap cabinets_;
   std::uint64_t node_change_count_ = 0;

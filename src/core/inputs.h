@@ -27,6 +27,11 @@ struct PeerMessage {
   pb::Message message;
 };
 
+// The host of `peer` has accepted a connection, whose TLS handshake delays the messages to it.
+struct PeerHandshakeStarted {
+  NodeId peer;
+};
+
 struct WalSynced {
   std::uint64_t entry_number = 0;  // This and all earlier entries since RotateWal are durable.
 };
@@ -79,8 +84,9 @@ struct ResourceSample {
 // Asks the node to hand over its work. The host exits once NodeCore::can_exit.
 struct StopRequest {};
 
-using Input = std::variant<Tick, PeerMessage, WalSynced, WalFailed, SegmentStored, SegmentLoaded,
-                           EncoderFinished, IngestMessage, IngestClosed, ViewerRequest,
-                           ChannelStatusRequest, ResourceSample, StopRequest>;
+using Input =
+    std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
+                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, ViewerRequest,
+                 ChannelStatusRequest, ResourceSample, StopRequest>;
 
 }  // namespace vmesh

@@ -167,7 +167,9 @@ void Session::advance() {
   if (connected_ && writer != nullptr) advance_stream(*writer);
   if (writer != nullptr) check_writer(*writer);
   if (!connected_ && (writer == nullptr || writer->is_all_committed())) return finish();
-  if (connected_ && get_context().get_time() - send_time_ >= kKeepaliveInterval) send(kKeepalive);
+  if (!connected_) return;
+  if (get_context().get_time() - send_time_ >= kKeepaliveInterval) send(kKeepalive);
+  get_context().request_tick(send_time_ + kKeepaliveInterval);
 }
 
 void Session::advance_acquisition(const log::Candidate& candidate) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/busy_tick.h"
 #include "core/channel.h"
 #include "core/digest.h"
 
@@ -89,6 +90,7 @@ void Backfill::handle_tick() {
   std::erase_if(transfers_, [&](const auto& entry) {
     return now >= entry.second.deadline || !inventories_.contains(entry.second.segment.source);
   });
+  if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
   if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
       !environment_.wal.has_spare_space()) {
     return;

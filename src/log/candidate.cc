@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/busy_tick.h"
 #include "core/channel.h"
 #include "log/incarnations.h"
 
@@ -126,10 +127,9 @@ void Candidate::handle_tick() {
       withdraw();
     }
   }
-  if ((request_ || is_probing()) &&
-      send_throttle_.try_acquire(context_.get_time(), kResendInterval)) {
-    send_request();
-  }
+  if (!request_ && !is_probing()) return;
+  request_busy_tick(context_);
+  if (send_throttle_.try_acquire(context_.get_time(), kResendInterval)) send_request();
 }
 
 void Candidate::send_request() {

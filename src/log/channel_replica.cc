@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/busy_tick.h"
 #include "core/channel.h"
 #include "core/defects.h"
 #include "log/incarnations.h"
@@ -189,7 +190,7 @@ void ChannelReplica::handle_tick() {
   advance_reconciliation();
   for (const auto& log : logs_) log->handle_tick();
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) send_peer_status();
-  if (!is_active()) return;
+  if (!is_active()) return request_busy_tick(context_);
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
@@ -217,7 +218,11 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   const MonotonicTime progress_time =
       std::max({progress.idle_time, log.get_append_time(), lease.get_grant_time()});
   lease.set_stalled(now - progress_time > context_.get_settings().progress_timeout);
-  if (lease.is_live()) context_.request_tick(lease.get_vacancy_time());
+  if (lease.is_live()) {
+    context_.request_tick(lease.get_vacancy_time());
+  } else {
+    request_busy_tick(context_);
+  }
 
   for (const NodeId& standby : lease.take_due_standbys(get_rendition(config_, number))) {
     pb::Message message = context_.create_message(log.get_id());

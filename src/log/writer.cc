@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/busy_tick.h"
 #include "core/channel.h"
 #include "core/defects.h"
 #include "log/incarnations.h"
@@ -182,6 +183,7 @@ void Writer::observe_promise(Epoch promised_epoch) {
   highest_promise_ = std::max(highest_promise_, promised_epoch);
   if (has_seen_higher_epoch() && !final_status_ && !ignores_deposition()) {
     final_status_ = Status::kSuperseded;
+    request_busy_tick(context_);
     context_.report(
         {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "superseded"});
   }
@@ -195,7 +197,11 @@ void Writer::handle_tick() {
       !ignores_deposition()) {
     context_.report(
         {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "expired"});
+    request_busy_tick(context_);
     return release("lease_expired");
+  }
+  if (!uncommitted_.empty() || now - renewal_time_ >= context_.get_settings().lease_duration / 4) {
+    request_busy_tick(context_);
   }
   for (auto& [node_id, replica] : replicas_) {
     const bool waiting =

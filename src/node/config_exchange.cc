@@ -12,11 +12,8 @@ constexpr Duration kResendInterval = 40ms;
 bool ConfigExchange::handle_message(const NodeId& source, const pb::Message& message) {
   if (message.has_config()) {
     const pb::ChannelConfig& update = message.config();
-    // State machines are sized for a channel's logs when they are created.
     const pb::ChannelConfig* known = context_.get_directory().find_channel(update.id());
-    if (known == nullptr ||
-        (update.name() == known->name() &&
-         (update.deleted() || get_log_count(update) == get_log_count(*known)))) {
+    if (known == nullptr || update.name() == known->name()) {
       context_.get_directory().update_channel(update);
     }
     return false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/agent.h"
+#include "core/busy_tick.h"
 #include "core/channel.h"
 #include "core/overloaded.h"
 #include "delivery/delivery_service.h"
@@ -17,8 +18,21 @@ namespace vmesh::node {
 namespace {
 
 constexpr Duration kMinTickInterval = 1ms;
-constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kIdleTickInterval = 250ms;
+constexpr Duration kDirectoryReleaseInterval = 5s;
+
+// True if a tick may have to continue what the input starts in a log.
+bool concerns_logs(const pb::Message& message) {
+  return !message.has_delivery() && !message.log().has_heartbeat() &&
+         !message.log().has_heartbeat_reply();
+}
+
+bool concerns_logs(const Input& input) {
+  if (const auto* peer = std::get_if<PeerMessage>(&input)) return concerns_logs(peer->message);
+  return !std::holds_alternative<Tick>(input) && !std::holds_alternative<ViewerRequest>(input) &&
+         !std::holds_alternative<ResourceSample>(input) &&
+         !std::holds_alternative<PeerHandshakeStarted>(input);
+}
 
 }  // namespace
 
@@ -39,6 +53,7 @@ class NodeCore::Services {
   std::vector<Effect> handle(Input input, MonotonicTime now) {
     context_.set_time(now);
     apply_directory_changes();
+    has_log_input_ |= concerns_logs(input);
     dispatch(std::move(input));
     std::vector<Effect> effects;
     // Messages to this node are handled here, and may cause further effects.
@@ -49,6 +64,7 @@ class NodeCore::Services {
       for (Effect& effect : batch) {
         auto* send = std::get_if<SendMessage>(&effect);
         if (send != nullptr && send->destination == context_.get_node_id()) {
+          has_log_input_ |= concerns_logs(send->message);
           handle_message(send->destination, std::move(send->message));
           continue;
         }
@@ -60,11 +76,13 @@ class NodeCore::Services {
   }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const bool busy = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy() ||
-                      delivery_.is_busy() || channel_status_.is_busy() || context_.is_stopping();
-    return std::max(context_.get_time(),
-                    std::clamp(context_.get_tick_request(), tick_time_ + kMinTickInterval,
-                               tick_time_ + (busy ? kBusyTickInterval : kIdleTickInterval)));
+    const bool has_logs = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy();
+    const bool is_busy = (has_logs && has_log_input_) || delivery_.is_busy() ||
+                         channel_status_.is_busy() || context_.is_stopping();
+    MonotonicTime time = std::min(context_.get_tick_request(),
+                                  tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
+    if (has_logs) time = std::min(time, next_heartbeat_time_);
+    return std::max({time, tick_time_ + kMinTickInterval, context_.get_time()});
   }
 
   [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
@@ -76,12 +94,14 @@ class NodeCore::Services {
   [[nodiscard]] std::optional<Error> find_readiness_error() const {
     if (!is_ready()) return Error("not_ready", "the process has not joined the cluster");
     if (context_.is_draining()) return Error("draining", "the node is drained or stopping");
-    for (const auto& [name, config] : context_.get_directory().get_channels()) {
-      if (config.initialized() &&
-          contains_node(config.membership().replicas(), context_.get_node_id()) &&
-          replicas_.find_live_edge({config.id(), kSourceLog}) == nullptr) {
+    pb::NodeReport report;
+    replicas_.fill_report(report);
+    for (const pb::ReplicaReport& replica : report.replicas()) {
+      const pb::ChannelConfig* config = context_.get_directory().find_channel(replica.channel_id());
+      if (!replica.active() && config != nullptr && config->initialized() &&
+          contains_node(config->membership().replicas(), context_.get_node_id())) {
         return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
-                     config.id());
+                     config->id());
       }
     }
     return std::nullopt;
@@ -102,6 +122,7 @@ class NodeCore::Services {
         Overloaded{
             [&](Tick&) { handle_tick(); },
             [&](PeerMessage& peer) { handle_message(peer.source, std::move(peer.message)); },
+            [&](PeerHandshakeStarted& started) { context_.record_handshake(started.peer); },
             [&](WalSynced& synced) { replicas_.get_wal().handle_synced(synced); },
             [&](WalFailed& failed) { replicas_.get_wal().handle_failed(failed); },
             [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },
@@ -131,12 +152,14 @@ class NodeCore::Services {
     Directory& directory = context_.get_directory();
     for (const NodeId& node_id : directory.take_changed_nodes()) {
       if (const pb::NodeInfo* node = directory.find_node(node_id)) context_.emit(UpdatePeer{*node});
+      directory.release_node(node_id);
     }
     for (const ChannelId channel_id : directory.take_changed_channels()) {
       replicas_.handle_channel_change(channel_id);
       transcoders_.handle_channel_change(channel_id);
       ingest_.handle_channel_change(channel_id);
       delivery_.handle_channel_change(channel_id);
+      directory.release_channel(channel_id);  // Most changes concern other nodes.
     }
   }
 
@@ -195,6 +218,10 @@ class NodeCore::Services {
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
     context_.clear_tick_request();
+    has_log_input_ = false;
+    if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
+      context_.get_directory().release_unused_entries();
+    }
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();
@@ -223,6 +250,8 @@ class NodeCore::Services {
   DrainMonitor drain_{context_};
   MonotonicTime tick_time_ = kDistantPast;
   MonotonicTime next_heartbeat_time_;
+  bool has_log_input_ = false;  // Since the last tick.
+  Throttle release_throttle_;
 };
 
 NodeCore::NodeCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,

@@ -131,6 +131,9 @@ void Primary::handle_tick() {
       context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
     append_chunk();
   }
+  if (chunk_start_time_) {
+    context_.request_tick(*chunk_start_time_ + context_.get_settings().chunk_duration);
+  }
   if (reader_ && !skipping_ && encoded_.paused() && get_backlog() <= kCaughtUpBacklog) {
     encoded_.set_paused(false);
     append_chunk();

@@ -37,6 +37,38 @@ TEST(AgentTest, SynchronizesDirectoryOfSeveralPagesAfterLosingItsDisk) {
   EXPECT_EQ(node.context->get_directory().get_channels().size(), kChannelCount);
 }
 
+TEST(AgentTest, IgnoresPushThatChangesRenditionCountOfKnownChannel) {
+  TestCluster cluster(3, 1, 1);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(2s);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  pb::Message message;
+  pb::ChannelConfig& update = *message.mutable_control()->mutable_push()->add_channels() = config;
+  update.set_version(config.version() + 1);
+  update.mutable_renditions()->RemoveLast();
+  TestCluster::Node& node = cluster.get_node("c1-n1");
+  node.agent->handle_message("c1-controller", message);
+  EXPECT_EQ(node.context->get_directory().find_channel("final")->renditions_size(),
+            config.renditions_size());
+}
+
+TEST(AgentTest, KeepsOnlyUsedDirectoryEntriesParsed) {
+  TestCluster cluster(3, 1, 1);
+  ASSERT_EQ(cluster.create_channel("used").status, 200);
+  ASSERT_EQ(cluster.create_channel("unused").status, 200);
+  cluster.run_for(2s);
+  Directory& directory = cluster.get_node("c1-n1").context->get_directory();
+  directory.release_unused_entries();
+  ASSERT_NE(directory.find_channel("used"), nullptr);
+  directory.release_unused_entries();
+  EXPECT_TRUE(directory.get_channels().at("used").is_parsed());
+  EXPECT_FALSE(directory.get_channels().at("unused").is_parsed());
+
+  const pb::ChannelConfig expected = cluster.get_stored_config("unused");
+  EXPECT_EQ(directory.find_channel(expected.id())->SerializeAsString(),
+            expected.SerializeAsString());
+}
+
 TEST(AgentTest, RestartsFromSnapshotWithoutControllers) {
   TestCluster cluster(3, 2, 1);
   ASSERT_EQ(cluster.create_channel("final").status, 200);
@@ -60,6 +92,24 @@ TEST(AgentTest, ResolvesNewChannelAtEveryNodeWhileOneControllerIsDown) {
     EXPECT_EQ(resolve_within_one_second(cluster, node_id, "other"), Resolution::kUnknown);
     cluster.set_isolated("c2-controller", false);
   }
+}
+
+TEST(AgentTest, ReportsToFewControllersWhileStoreIsDownAndThenReturns) {
+  constexpr int kControllerCount = 20;
+  TestCluster cluster(kControllerCount, 1, kControllerCount);
+  std::ignore = cluster.take_report_counts();
+  cluster.run_for(10s);
+  const std::map<NodeId, int> steady_counts = cluster.take_report_counts();
+  cluster.set_store_available(false);
+  cluster.run_for(30s);
+  EXPECT_LE(cluster.get_node("c1-n1").contacted_ids.size(), kControllerCount / 2);
+
+  cluster.set_store_available(true);
+  cluster.run_for(15s);
+  std::ignore = cluster.take_report_counts();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.take_report_counts().size(), steady_counts.size());
+  EXPECT_EQ(cluster.get_event_count("node_down"), 0);
 }
 
 TEST(AgentTest, NeverConfirmsAbsenceWhileStoreIsDown) {

@@ -151,6 +151,7 @@ void TestCluster::execute_node_effects(Node& node) {
 
 void TestCluster::send_message(const NodeId& source, SendMessage send) {
   if (isolated_ids_.contains(source) || isolated_ids_.contains(send.destination)) return;
+  if (nodes_.contains(source)) nodes_.at(source).contacted_ids.insert(send.destination);
   if (send.message.control().has_report_request()) ++report_counts_[send.destination];
   inputs_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});
 }
@@ -159,7 +160,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
   const NodeId& node_id = node.settings.self.id();
   pb::NodeReport report;
   report.set_disk_unavailable(node.disk_unavailable);
-  for (const auto& [name, config] : node.context->get_directory().get_channels()) {
+  for (const auto& [name, entry] : node.context->get_directory().get_channels()) {
+    const pb::ChannelConfig& config = entry.get_message();
     if (is_member(config.membership(), node_id)) {
       pb::ReplicaReport* replica = report.add_replicas();
       replica->set_channel_id(config.id());

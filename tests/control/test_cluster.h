@@ -25,6 +25,7 @@ class TestCluster {
     std::unique_ptr<Agent> agent;
     std::string snapshot;
     int save_count = 0;
+    std::set<NodeId> contacted_ids;  // The destinations of its messages.
     bool activates = true;
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;

@@ -84,6 +84,10 @@ TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
 
 TEST(JoinOrderTest, OmitsTranscodedRenditionsAboveAPausedOne) {
   TestNetwork network(4, 3);
+  // The ladder of an existing channel cannot change.
+  network.config.set_deleted(true);
+  network.update_config();
+  network.config.set_deleted(false);
   for (const char* name : {"240p", "144p"}) network.config.add_renditions()->set_name(name);
   network.update_config();
   for (const NodeId& replica : network.config.membership().replicas()) {
