@@ -1,8 +1,6 @@
 #include "codec/encoder_pool.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -38,12 +36,6 @@ void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
     while (MonotonicClock::now() < end_time) {
     }
   }
-}
-
-// On Linux the nice value belongs to the thread.
-void lower_thread_priority(int nice_increment) {
-  const auto thread_id = static_cast<id_t>(gettid());
-  setpriority(PRIO_PROCESS, thread_id, getpriority(PRIO_PROCESS, thread_id) + nice_increment);
 }
 
 struct EncoderSlot {

@@ -1,6 +1,7 @@
 #include "core/system.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -19,6 +20,12 @@ Duration read_cpu_time(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// On Linux the nice value belongs to the thread.
+void lower_thread_priority(int nice_increment) {
+  const auto thread_id = static_cast<id_t>(gettid());
+  setpriority(PRIO_PROCESS, thread_id, getpriority(PRIO_PROCESS, thread_id) + nice_increment);
 }
 
 std::uint64_t raise_descriptor_limit() {

@@ -16,6 +16,9 @@ namespace vmesh {
 // `clock` is CLOCK_PROCESS_CPUTIME_ID or CLOCK_THREAD_CPUTIME_ID.
 [[nodiscard]] Duration read_cpu_time(clockid_t clock);
 
+// Raises the nice value of the calling thread.
+void lower_thread_priority(int nice_increment);
+
 // Raises the soft RLIMIT_NOFILE, which child processes inherit, to the hard one. Returns the
 // resulting limit.
 std::uint64_t raise_descriptor_limit();

@@ -168,9 +168,11 @@ bool Upstream::is_connected() const {
 }
 
 bool Upstream::is_responsive(const Link& link) const {
+  // Leaving a source for a slow handshake would start more handshakes.
   const Duration timeout = std::clamp(3 * link.round_trip_time, kMinReplyTimeout, kMaxReplyTimeout);
   return link.connected &&
-         (!link.unanswered_since || context_.get_time() - *link.unanswered_since < timeout);
+         (!link.unanswered_since || context_.get_time() - *link.unanswered_since < timeout ||
+          context_.is_connecting(link.source.node_id));
 }
 
 bool Upstream::is_enabled(const Link& link) const {

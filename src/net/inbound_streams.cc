@@ -5,7 +5,6 @@
 
 #include "core/error.h"
 #include "net/peer_authorization.h"
-#include "net/tls_handshake.h"
 
 namespace vmesh::net {
 
@@ -58,8 +57,12 @@ void InboundStreams::close_idle_connections(MonotonicTime now,
     return now >= deadline && socket.available(ignored_error) == 0;
   };
   std::erase_if(pending_connections_, [&](const auto& entry) {
-    if (now < entry.second.deadline) return false;
-    report_rejection(entry.second.remote_endpoint, "handshake_timeout: no handshake arrived");
+    const PendingConnection& pending = entry.second;
+    if (!pending.state->has_timed_out(*pending.socket, now, kHandshakeTimeout) &&
+        now - pending.state->send_time < kMaxFlightDuration) {
+      return false;
+    }
+    report_rejection(pending.remote_endpoint, "handshake_timeout: no handshake arrived");
     return true;
   });
   std::erase_if(connections_, [&](const auto& entry) {
@@ -89,10 +92,10 @@ void InboundStreams::add_connection(tcp::socket socket) {
   }
   const std::uint64_t number = next_connection_number_++;
   const auto shared_socket = std::make_shared<tcp::socket>(std::move(socket));
-  pending_connections_[number] = {shared_socket, remote_endpoint,
-                                  MonotonicClock::now() + kHandshakeTimeout};
+  const PendingConnection& pending =
+      pending_connections_[number] = {shared_socket, remote_endpoint};
   start_tls_handshake(shared_socket, credentials_, MutualTlsSession::Side::kServer,
-                      std::bind_front(&InboundStreams::adopt_session, this, number));
+                      std::bind_front(&InboundStreams::adopt_session, this, number), pending.state);
 }
 
 void InboundStreams::adopt_session(std::uint64_t number, std::unique_ptr<MutualTlsSession> session,
@@ -110,7 +113,7 @@ void InboundStreams::adopt_session(std::uint64_t number, std::unique_ptr<MutualT
   }
   const auto connection = std::make_shared<Connection>(
       Connection{number, std::move(*pending.socket), pending.remote_endpoint, std::move(session),
-                 StreamDecoder(identity.id, own_id_), pending.deadline});
+                 StreamDecoder(identity.id, own_id_), MonotonicClock::now() + kHandshakeTimeout});
   connections_.emplace(number, connection);
   read_input(connection);
 }

@@ -10,6 +10,7 @@
 #include "net/peer_framing.h"
 #include "net/peer_transport.h"
 #include "net/tcp_listener.h"
+#include "net/tls_handshake.h"
 #include "security/mutual_tls_session.h"
 
 namespace vmesh::net {
@@ -23,7 +24,9 @@ class InboundStreams {
   // Connections that have not authenticated yet.
   static constexpr std::size_t kMaxPendingCount = 4096;
   static constexpr std::size_t kMaxPendingCountPerHost = 128;
+  // For each flight of the peer. The longer limit applies while its bytes keep arriving.
   static constexpr Duration kHandshakeTimeout = 5s;
+  static constexpr Duration kMaxFlightDuration = 20s;
 
   struct Handlers {
     std::function<void(const pb::PeerHandshake&, security::Role)> on_handshake;
@@ -51,7 +54,7 @@ class InboundStreams {
   struct PendingConnection {
     std::shared_ptr<boost::asio::ip::tcp::socket> socket;
     boost::asio::ip::tcp::endpoint remote_endpoint;
-    MonotonicTime deadline;
+    std::shared_ptr<HandshakeState> state = std::make_shared<HandshakeState>();
   };
   struct Connection;
 

@@ -8,7 +8,6 @@
 #include "net/peer_authorization.h"
 #include "net/peer_framing.h"
 #include "net/tcp_state.h"
-#include "net/tls_handshake.h"
 
 namespace vmesh::net {
 namespace {
@@ -21,8 +20,11 @@ constexpr Duration kDialInterval = 250ms;
 constexpr Duration kActiveDialInterval = 30ms;  // While traffic arrives from the peer.
 constexpr Duration kStallCheckInterval = 5ms;
 constexpr Duration kDropEventInterval = 10s;
-constexpr Duration kHandshakeTimeout = 5s;
-// A younger connection is not replaced for a slow handshake or for an unknown key.
+constexpr Duration kHandshakeTimeout = 10s;
+// Applies while traffic arrives from the peer. A busy peer is more likely than a lost flight, and a
+// redial would add to its load. See journal/fleet-scale.md.
+constexpr Duration kActiveHandshakeTimeout = 2s;
+// A younger connection is not replaced for an unknown key.
 constexpr Duration kMinConnectionAge = 500ms;
 constexpr int kMaxBackoffExponent = 3;
 // Bounds the time that one write occupies the core thread.
@@ -74,6 +76,11 @@ void OutboundStream::send_frame(std::string frame, MonotonicTime now) {
   }
 }
 
+void OutboundStream::mark_urgent() {
+  is_urgent_ = true;
+  if (handshake_state_) handshake_state_->is_urgent = true;
+}
+
 void OutboundStream::keep_connected(MonotonicTime now) {
   last_use_time_ = now;
   if (!socket_) continue_dialing(now);
@@ -107,7 +114,8 @@ bool OutboundStream::needs_connection(MonotonicTime now) const {
 bool OutboundStream::is_stalled(MonotonicTime now) {
   // In a handshake the retransmissions may be the peer's, which TCP_INFO does not show. The limit
   // doubles, so that a busy peer or a long path still completes one.
-  if (!session_ && now - connect_time_ > kMinConnectionAge * (1 << failure_count_)) return true;
+  const Duration timeout = kActiveHandshakeTimeout * (1 << failure_count_);
+  if (handshake_state_ && handshake_state_->has_timed_out(*socket_, now, timeout)) return true;
   if (!may_be_stalled_ || !stall_check_throttle_.try_acquire(now, kStallCheckInterval))
     return false;
   const TcpState state = get_tcp_state(socket_->native_handle());
@@ -124,7 +132,8 @@ void OutboundStream::start_attempt(MonotonicTime now, Duration min_interval) {
 void OutboundStream::continue_dialing(MonotonicTime now) {
   drop_stale_frames(now);
   dialer_.cancel_expired_attempts(now);
-  if (socket_ && now - connect_time_ > kHandshakeTimeout) {
+  if (handshake_state_ && handshake_state_->has_timed_out(*socket_, now, kHandshakeTimeout)) {
+    back_off(now);
     close_socket(Severity::kDebug, "peer_disconnected", "the TLS handshake timed out");
   }
   if (!socket_ && needs_connection(now)) start_attempt(now, kDialInterval);
@@ -144,12 +153,18 @@ void OutboundStream::adopt_socket(TcpDialer::Socket socket) {
   connect_time_ = MonotonicClock::now();
   may_be_stalled_ = true;
   ++environment_.statistics.connection_count;
+  handshake_state_ = std::make_shared<HandshakeState>(HandshakeState{.is_urgent = is_urgent_});
   start_tls_handshake(socket_, environment_.credentials, MutualTlsSession::Side::kClient,
-                      std::bind_front(&OutboundStream::adopt_session, this));
+                      std::bind_front(&OutboundStream::adopt_session, this), handshake_state_);
+  // A redial follows an outage, which is no reason to wait longer for the peer.
+  if (!std::exchange(has_connected_, true)) {
+    environment_.report_handshake(handshake_.destination_id());
+  }
 }
 
 void OutboundStream::adopt_session(std::unique_ptr<MutualTlsSession> session,
                                    const std::string& error) {
+  handshake_state_.reset();
   if (!session) return handle_disconnect(error);
   const security::Identity& identity = session->get_peer_identity();
   if (identity.id != handshake_.destination_id() || !is_peer_role(identity.role)) {
@@ -179,12 +194,17 @@ void OutboundStream::read_input() {
   socket_->async_wait(tcp::socket::wait_read, bind_to_socket([this] { read_input(); }));
 }
 
+// One failure may be a restart. More are probably a refusal, and each costs both sides CPU time.
+bool OutboundStream::is_refused() const { return !is_acknowledged_ && failure_count_ > 0; }
+
+void OutboundStream::back_off(MonotonicTime now) {
+  if (is_refused()) next_dial_time_ = now + kDialInterval * (1 << (failure_count_ - 1));
+}
+
 void OutboundStream::handle_disconnect(std::string_view cause) {
   const MonotonicTime now = MonotonicClock::now();
-  // One failure may be a restart. More are probably a refusal, and each costs both sides CPU time.
-  const bool is_refused = !is_acknowledged_ && failure_count_ > 0;
-  if (is_refused) next_dial_time_ = now + kDialInterval * (1 << (failure_count_ - 1));
-  if (is_refused && failure_event_throttle_.try_acquire(now, kDropEventInterval)) {
+  back_off(now);
+  if (is_refused() && failure_event_throttle_.try_acquire(now, kDropEventInterval)) {
     close_socket(Severity::kWarning, "peer_handshake_failed", cause);
   } else {
     close_socket(Severity::kDebug, "peer_disconnected", cause);
@@ -201,6 +221,7 @@ void OutboundStream::close_socket(Severity severity, std::string_view event_name
   socket_->close(ignored_error);
   socket_.reset();
   session_.reset();
+  handshake_state_.reset();
   --environment_.statistics.connection_count;
   if (!std::exchange(is_acknowledged_, false)) {
     failure_count_ = std::min(failure_count_ + 1, kMaxBackoffExponent);

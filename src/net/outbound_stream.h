@@ -8,6 +8,7 @@
 #include "net/peer_datagram.h"
 #include "net/peer_transport.h"
 #include "net/tcp_dialer.h"
+#include "net/tls_handshake.h"
 #include "security/mutual_tls_session.h"
 
 namespace vmesh::net {
@@ -19,6 +20,7 @@ struct StreamEnvironment {
   PeerStatistics& statistics;
   std::function<void(Event)> report_event;
   security::MutualTlsPointer credentials;
+  std::function<void(const NodeId&)> report_handshake;
   std::string plaintext;  // Scratch space of one write, like `records`.
   std::string records;
 };
@@ -42,6 +44,9 @@ class OutboundStream : public std::enable_shared_from_this<OutboundStream> {
 
   // Frames queued by one handler of the event loop share a write.
   void send_frame(std::string frame, MonotonicTime now);
+
+  // The stream carries leases or logs, so its handshakes precede those of other streams.
+  void mark_urgent();
 
   // Connects even if no frame waits, so that the first frame of a failover needs no handshake.
   void keep_connected(MonotonicTime now);
@@ -74,6 +79,8 @@ class OutboundStream : public std::enable_shared_from_this<OutboundStream> {
   void adopt_socket(TcpDialer::Socket socket);
   void adopt_session(std::unique_ptr<security::MutualTlsSession> session, const std::string& error);
   void read_input();
+  [[nodiscard]] bool is_refused() const;
+  void back_off(MonotonicTime now);
   void handle_disconnect(std::string_view cause);
   void close_socket(Severity severity, std::string_view event_name, std::string_view cause);
   void write_frames();
@@ -97,6 +104,9 @@ class OutboundStream : public std::enable_shared_from_this<OutboundStream> {
 
   TcpDialer::Socket socket_;                             // Null without a connection.
   std::unique_ptr<security::MutualTlsSession> session_;  // Null until the TLS handshake ends.
+  std::shared_ptr<HandshakeState> handshake_state_;      // Not null during the TLS handshake.
+  bool is_urgent_ = false;
+  bool has_connected_ = false;
   MonotonicTime connect_time_ = kDistantPast;
   bool is_acknowledged_ = false;
   std::string unsent_records_;

@@ -28,6 +28,7 @@ struct Peer {
   tcp::endpoint endpoint;
   std::string cabinet;
   bool is_learned = true;  // Known only from its own traffic, and forgotten when idle.
+  bool is_urgent = false;  // It has exchanged leases or logs with this process.
   MonotonicTime last_use_time = kDistantPast;
   std::array<std::shared_ptr<OutboundStream>, 2> streams;  // kStream and kBulk. Null until used.
   security::Role role = security::Role::kNode;  // From the certificate of its last connection.
@@ -60,8 +61,10 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                           std::bind_front(&Implementation::handle_message, this),
                           std::bind_front(&Implementation::report_event, this)}),
         port_(inbound_streams_.get_port()),
-        environment_{io_context, asio::ip::make_address(options_.bind_host), statistics_,
-                     std::bind_front(&Implementation::report_event, this), options_.credentials},
+        environment_{
+            io_context,           asio::ip::make_address(options_.bind_host),
+            statistics_,          std::bind_front(&Implementation::report_event, this),
+            options_.credentials, std::bind_front(&Implementation::report_handshake, this)},
         datagram_socket_(io_context, {environment_.local_address, port_},
                          std::bind_front(&Implementation::handle_datagram, this)),
         emulator_(std::random_device()()),
@@ -100,6 +103,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return;
     }
     Packet packet{destination, lane, encode_message(message)};
+    // Status queries concern no lease.
+    entry->second.is_urgent |= message.has_log() && !message.log().has_status_request() &&
+                               !message.log().has_status_reply();
     const bool is_in_own_cabinet = entry->second.cabinet == options_.self.cabinet();
     const MonotonicTime now = MonotonicClock::now();
     const auto release_time = emulator_.get_next_release_time();
@@ -165,6 +171,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     if (emulator_.get_faults().drops_outbound && !is_exempt(peer)) return;
     peer.last_use_time = now;
     OutboundStream& stream = get_stream(packet.destination, peer, packet.lane);
+    if (peer.is_urgent && packet.lane != Lane::kBulk) stream.mark_urgent();
     DatagramSealer* sealer = stream.find_datagram_sealer();
     if (packet.lane != Lane::kDatagram || sealer == nullptr) {
       return stream.send_frame(std::move(packet.bytes), now);
@@ -337,6 +344,11 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   void report_event(Event event) {
     post_action([this, event = std::move(event)] { on_event_(event); });
+  }
+
+  void report_handshake(const NodeId& peer) {
+    if (options_.on_handshake_started)
+      post_action([this, peer] { options_.on_handshake_started(peer); });
   }
 
   // For failures that can repeat with every message.

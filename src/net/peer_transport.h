@@ -25,6 +25,8 @@ struct PeerTransportOptions {
   // Replaces a connection in retransmission backoff as soon as its peer is heard again. Turned off
   // only to measure its effect: see journal/stream-redial.md.
   bool redials_stalled_streams = true;
+  // Called when a peer's host accepts the first connection of a lane. May be empty.
+  std::function<void(const NodeId& peer)> on_handshake_started;
 };
 
 struct PeerStatistics {

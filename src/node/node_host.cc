@@ -45,7 +45,9 @@ NodeHost::NodeHost(const NodeConfig& config)
           {.self = config.settings.self,
            .bind_host = config.process.bind_host,
            .credentials = credentials_,
-           .revocations = &process_.get_revocations().get_list()},
+           .revocations = &process_.get_revocations().get_list(),
+           .on_handshake_started =
+               [this](const NodeId& peer) { handle_input(PeerHandshakeStarted{peer}); }},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },

@@ -230,6 +230,19 @@ TEST(RelayTreeTest, FallsBackToReplicasWhenBothRelaysAreDead) {
   EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
 }
 
+TEST(RelayTreeTest, DefersFallbackToReplicasWhileHandshakesWithRelaysRun) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  network.dead_nodes = {"c3-n0", "c3-n1"};
+  for (const NodeId& relay : network.dead_nodes) {
+    network.get_node("c3-n2").context.record_handshake(relay);
+  }
+  const TimedResponse response = network.get_playlist("c3-n2");
+  EXPECT_EQ(response.next_sequence, 1U);
+  EXPECT_GT(response.latency, 600ms);
+  EXPECT_LT(response.latency, 900ms);
+}
+
 TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
   TestNetwork network(4, 3);
   network.save_segments();

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "net/handshake_queue.h"
 #include "net/outbound_stream.h"
 #include "net/peer_framing.h"
 #include "net/test_peer.h"
@@ -186,6 +187,30 @@ TEST_F(PeerTransportTest, RedialsStreamInBackoffWhenPeerIsHeardAgain) {
   ASSERT_TRUE(wait_for_messages(*receiver, 2));
   EXPECT_THAT(receiver->numbers, ElementsAre(1, 3));
   EXPECT_EQ(receiver->transport.get_statistics().connection_count, 2);
+}
+
+TEST_F(PeerTransportTest, KeepsHandshakeWithBusyPeerThatIsHeard) {
+  // The receiver supplies the traffic of "b", while the sender dials a paused transport of that id.
+  boost::asio::io_context paused_context;
+  TestPeer busy_peer(paused_context, create_peer_options("b", test::kLoopbackHost));
+  sender.transport.update_peer(busy_peer.info);
+  receiver->transport.update_peer(sender.info);
+  const MonotonicTime start_time = MonotonicClock::now();
+  send_number(Lane::kStream, 1);
+  run_for(700ms);
+  receiver->transport.send("a", Lane::kStream, create_numbered_message(0));
+  ASSERT_TRUE(wait_for_messages(sender, 1));
+  if (MonotonicClock::now() - start_time >= 2s) GTEST_SKIP() << "the handshake timeout has passed";
+  EXPECT_EQ(sender.transport.get_statistics().redial_count, 0);
+}
+
+TEST(HandshakeQueueTest, ReturnsUrgentThenStartedThenNewStepsInArrivalOrder) {
+  HandshakeQueue<int> queue;
+  queue.push_step(HandshakePriority::kNew, 3);
+  queue.push_step(HandshakePriority::kStarted, 2);
+  queue.push_step(HandshakePriority::kNew, 4);
+  queue.push_step(HandshakePriority::kUrgent, 1);
+  for (int expected = 1; expected <= 4; ++expected) EXPECT_EQ(queue.pop_step(), expected);
 }
 
 TEST_F(PeerTransportTest, KeepsStreamToPeerThatIsMerelySlowToRead) {
