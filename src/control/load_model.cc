@@ -13,6 +13,10 @@ constexpr double kEncoderBudgetFraction = 0.75;
 // What a primary costs besides its encoder. It also spreads source renditions evenly.
 constexpr Microcores kPrimaryOverhead = 10'000;
 
+NodeHealth get_takeover_health(const LoadModel::Node& node) {
+  return node.is_draining ? std::max(node.health, NodeHealth::kSilent) : node.health;
+}
+
 }  // namespace
 
 Microcores get_rendition_cost(const pb::ChannelRecord& record,
@@ -38,8 +42,8 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
   const auto [node_index, is_new] = node_indexes_.try_emplace(info.id(), nodes_.size());
   if (is_new) nodes_.push_back({.id = info.id(), .id_hash = compute_hash(info.id())});
   Node& node = nodes_[node_index->second];
-  if (!is_new && --cabinets_[node.cabinet_index].node_counts[node.health] == 0) {
-    cabinets_[node.cabinet_index].node_counts.erase(node.health);
+  if (!is_new && --cabinets_[node.cabinet_index].node_counts[get_takeover_health(node)] == 0) {
+    cabinets_[node.cabinet_index].node_counts.erase(get_takeover_health(node));
   }
 
   node.cabinet_index = cabinet_indexes_.try_emplace(info.cabinet(), cabinets_.size()).first->second;
@@ -49,7 +53,8 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
       std::max<Microcores>(1, static_cast<Microcores>(info.cores() * kEncoderBudgetFraction * 1e6));
   node.health = health;
   node.disk_unavailable = disk_unavailable;
-  ++cabinets_[node.cabinet_index].node_counts[health];
+  node.is_draining = info.lifecycle() != pb::LIFECYCLE_ACTIVE;
+  ++cabinets_[node.cabinet_index].node_counts[get_takeover_health(node)];
 }
 
 void LoadModel::set_channel(const pb::ChannelRecord& record) {

@@ -43,6 +43,7 @@ class LoadModel {
     Microcores budget = 0;
     NodeHealth health = NodeHealth::kSilent;
     bool disk_unavailable = false;
+    bool is_draining = false;  // An operator has drained it, or is removing it.
 
     Microcores primary_load = 0;
     int standby_count = 0;
@@ -65,6 +66,7 @@ class LoadModel {
   // Returns kDown for an unknown node.
   [[nodiscard]] NodeHealth get_health(const NodeId& node_id) const;
   // Counts the cabinets besides `cabinet_index` that have a node no worse than `worst_health`.
+  // Draining nodes decline takeovers, so they count as silent.
   [[nodiscard]] int count_other_cabinets(std::size_t cabinet_index, NodeHealth worst_health) const;
   // By cabinet index: the number of renditions that move there if `lost_cabinet_index` is lost.
   [[nodiscard]] std::vector<int> get_takeover_counts(std::size_t lost_cabinet_index) const;

@@ -44,7 +44,9 @@ class TakeoverSpread {
   [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
   [[nodiscard]] int get_target_count() const { return target_count_; }
   [[nodiscard]] int get_max_count() const { return max_count_; }
-  [[nodiscard]] bool is_full(const Node& node) const { return get_count(node) >= max_count_; }
+  [[nodiscard]] bool is_full(const Node& node) const {
+    return node.is_draining || get_count(node) >= max_count_;
+  }
   [[nodiscard]] double get_takeover_overload(const Node& node, Microcores added_load) const {
     return get_overload(node, node.get_takeover(cabinet_index_).load + added_load);
   }
@@ -324,8 +326,7 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
   const bool fits = best->health == NodeHealth::kHealthy &&
                     spread.get_count(*best) < spread.get_target_count() &&
                     spread.get_takeover_overload(*best, cost) == 0;
-  const bool restores_bound =
-      count > spread.get_max_count() && spread.get_count(*best) < spread.get_max_count();
+  const bool restores_bound = count > spread.get_max_count() && !spread.is_full(*best);
   return fits || restores_bound ? std::optional(best->id) : std::nullopt;
 }
 

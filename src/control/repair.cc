@@ -19,6 +19,8 @@ constexpr double kReusePenalty = 0.75;
 constexpr Duration kPenaltyHalfLife = 20s;
 
 constexpr Duration kJointPhaseTimeout = 40s;
+// By then the reports of a replica whose silence aborted a move have expired.
+constexpr Duration kMinMoveInterval = 3s;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 
@@ -44,7 +46,7 @@ RepairStep advance_membership(pb::Membership& membership, std::string_view name,
 
 std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
                                             const ChannelReports& reports,
-                                            Duration membership_age) {
+                                            const MembershipObservation& observation) {
   pb::Membership& membership = *record.mutable_config()->mutable_membership();
   const NodeId old_member = find_difference(membership.replicas(), membership.next_replicas());
   const NodeId new_member = find_difference(membership.next_replicas(), membership.replicas());
@@ -65,7 +67,15 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
     return model.get_health(id) == NodeHealth::kDown ||
            (id == new_member && model.find_node(id)->disk_unavailable);
   });
-  if (!is_blocked && membership_age < kJointPhaseTimeout) return std::nullopt;
+  // While the old member works, the old set has a quorum without one other member. The joint one
+  // has none, so the channel is stalled.
+  const bool is_stalled = reports.get_replica(record.config().id(), old_member).active() &&
+                          std::ranges::any_of(membership.replicas(), [&](const NodeId& id) {
+                            return id != old_member && observation.is_unresponsive(id);
+                          });
+  if (!is_blocked && !is_stalled && observation.membership_age < kJointPhaseTimeout) {
+    return std::nullopt;
+  }
   membership.clear_next_replicas();
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
@@ -103,6 +113,7 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
   // A suppressed first standby stays if the healthy cabinets are at the takeover bound.
   const bool retains_standby = holder != nullptr && previous.size() > 1 && previous[0] == *holder &&
                                model.get_health(previous[1]) == NodeHealth::kSuppressed &&
+                               !model.find_node(previous[1])->is_draining &&
                                !has_healthy_standby_capacity(model, *holder);
   // A deposed primary ranks last: it may be on a link that flaps.
   if (holder != nullptr && !previous.empty() && previous.front() != *holder) {
@@ -207,14 +218,14 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
   pb::ChannelConfig& config = *record.mutable_config();
   pb::Membership& membership = *config.mutable_membership();
   if (!membership.next_replicas().empty()) {
-    return leave_joint_phase(record, model, reports, observation.membership_age);
+    return leave_joint_phase(record, model, reports, observation);
   }
   for (const NodeId& node_id : membership.replicas()) {
     if (!observation.is_lost(node_id)) continue;
     if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
   }
   for (const NodeId& node_id : membership.replicas()) {
-    if (!observation.is_leaving(node_id)) continue;
+    if (observation.membership_age < kMinMoveInterval || !observation.is_leaving(node_id)) continue;
     if (auto step = move_replica(config, model, reports, node_id)) return step;
   }
   const auto has_backfilled = [&](const NodeId& node_id) {

@@ -91,6 +91,23 @@ TEST_F(LifecycleTest, RemovesNodeOnlyAfterItsSegmentsAreCopied) {
             4);
 }
 
+TEST_F(LifecycleTest, MovesEveryStandbyOffSeveralCabinetsThatAreBeingRemoved) {
+  create_channels(40);
+  const std::vector<NodeId> removed_ids{"c4-n1", "c5-n1"};
+  ASSERT_EQ(set_lifecycle(removed_ids, "removing").status, 200);
+  cluster.run_for(20s);
+  int standby_count = 0;
+  for (int index = 0; index < channel_count; ++index) {
+    const pb::ChannelConfig config = cluster.get_stored_config(std::to_string(index));
+    for (const pb::RenditionConfig& rendition : config.renditions()) {
+      for (int rank = 1; rank < rendition.candidates_size(); ++rank) {
+        standby_count += contains_node(removed_ids, rendition.candidates(rank)) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_EQ(standby_count, 0);
+}
+
 TEST_F(LifecycleTest, FillsReturnedNodeGraduallyAfterRebalanceDelayAndThenStops) {
   cluster.set_isolated("c5-n1", true);
   cluster.run_for(10s);

@@ -258,7 +258,8 @@ TEST(MembershipRepairTest, IgnoresReconciliationUnderEarlierMembership) {
   ChannelReports reports;
   for (const LoadModel::Node& node : fleet.model.get_nodes())
     reports.add_replica(node.id, report, {});
-  MembershipObservation observation{[&](const NodeId& id) { return id == old_member; }};
+  MembershipObservation observation{.is_lost = [&](const NodeId& id) { return id == old_member; },
+                                    .is_unresponsive = [](const NodeId&) { return false; }};
   ASSERT_TRUE(update_membership(record, fleet.model, reports, observation));
   EXPECT_FALSE(update_membership(record, fleet.model, reports, observation));
 

@@ -30,10 +30,32 @@ class RepairServiceTest : public testing::Test {
     EXPECT_TRUE(wait_for_membership(2, 30s));
     return get_membership().next_replicas(0);
   }
+  // Starts removing old_member, which keeps running. The new member does not activate.
+  void start_planned_move() {
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      cluster.get_node(id).activates = is_member(get_membership(), id);
+    }
+    const nlohmann::json body = {{"nodes", {old_member}}, {"lifecycle", "removing"}};
+    cluster.start_request("c1-controller",
+                          {.kind = ControlRequest::Kind::kSetLifecycle, .body = body.dump()});
+    EXPECT_TRUE(wait_for_membership(2, 10s));
+  }
 
   TestCluster cluster{6, 2, 6};
   NodeId old_member;
 };
+
+TEST_F(RepairServiceTest, AbortsPlannedMoveWithinLeaseAndRepairIntervalIfAnotherReplicaFails) {
+  start_planned_move();
+  cluster.run_for(5s);
+  ASSERT_EQ(get_membership().number(), 2);  // A slow new member alone is no reason to abort.
+
+  cluster.set_isolated(get_membership().replicas(1), true);
+  ASSERT_TRUE(wait_for_membership(3, 1100ms));
+  EXPECT_TRUE(get_membership().next_replicas().empty());
+  cluster.run_for(15s);
+  EXPECT_EQ(get_membership().number(), 3);
+}
 
 TEST_F(RepairServiceTest, WritesNothingInSteadyState) {
   const Revision revision = cluster.get_store().get_revision();
