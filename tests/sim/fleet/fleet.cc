@@ -10,7 +10,6 @@ namespace vmesh::sim::fleet {
 namespace {
 
 constexpr Duration kCabinetDelay = 100us;
-constexpr std::size_t kMaxControllerCount = 8;
 
 }  // namespace
 
@@ -45,7 +44,7 @@ Fleet::Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t s
     : cabinet_count_(scenario.topology.cabinet_count), thread_count_(thread_count) {
   Random random(seed);
   Settings settings = scenario.node_settings;
-  for (std::size_t index = 0; index < std::min(cabinet_count_, kMaxControllerCount); ++index) {
+  for (std::size_t index = 0; index < cabinet_count_; ++index) {
     settings.controllers.push_back(create_controller_info(index));
   }
   for (std::size_t index = 0; index < cabinet_count_; ++index) {
@@ -94,7 +93,7 @@ Shard& Fleet::get_shard(Address address) const {
 
 void Fleet::lose_cabinet(std::size_t cabinet_index) {
   shards_[cabinet_index]->is_lost_ = true;
-  if (cabinet_index < controllers_.size()) shards_[cabinet_count_ + cabinet_index]->is_lost_ = true;
+  shards_[cabinet_count_ + cabinet_index]->is_lost_ = true;
 }
 
 void Fleet::run_for(Duration duration) {

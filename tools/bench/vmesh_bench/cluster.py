@@ -47,6 +47,7 @@ class Cluster:
         self._tls_context = load_credentials(manifest_path.parent / "admin-credentials")
         # The targets of each active fault, whose view of the cluster may be stale.
         self.impaired: dict[str, list[str]] = {}
+        self._status_node_ids: dict[str, str] = {}  # By channel: the node that last answered.
 
     def list_processes(self, role: str) -> list[Json]:
         return [process for process in self.processes.values() if process["role"] == role]
@@ -101,7 +102,21 @@ class Cluster:
         return self.send_request(random.choice(candidates), path, timeout_s=1)
 
     def get_channel_state(self, name: str) -> Json:
-        state: Json = self.query_any("node", f"/v1/channels/{name}")
+        """Ask the same node about a channel while it answers.
+
+        Each further node would connect to the three replicas, and on a large cluster those
+        handshakes would cost more than the channel.
+        """
+        path, node_id = f"/v1/channels/{name}", self._status_node_ids.pop(name, None)
+        healthy_ids = self.list_healthy_ids("node")
+        if healthy_ids:
+            if node_id is None or node_id not in healthy_ids:
+                node_id = random.choice(healthy_ids)
+            with contextlib.suppress(BenchError):
+                state: Json = self.send_request(node_id, path, timeout_s=1)
+                self._status_node_ids[name] = node_id
+                return state
+        state = self.query_any("node", path, attempt_count=2)
         return state
 
     def create_channel(self, channel: Channel) -> str:
