@@ -100,6 +100,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The credentials of {{ $labels.instance }} expire in {{ $value | humanizeDuration }}"
+      - alert: VmeshHttpsCertificateExpiring
+        expr: vmesh_https_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
       - alert: VmeshScrapeFailed
         expr: up{job="vmesh"} == 0
         for: 5m

@@ -102,7 +102,7 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
     server_core, *load_cores = sorted(os.sched_getaffinity(0))[-10:]
     run_command("ip", "link", "set", "lo", "up")
     run_command("ip", "route", "change", "local", "127.0.0.0/8", "dev", "lo", "table", "local",
-                "congctl", options.congestion_control)
+                "src", "127.0.0.1", "congctl", options.congestion_control)
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     root = directory / "root"
     root.mkdir()

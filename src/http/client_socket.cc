@@ -30,6 +30,11 @@ std::size_t ClientSocket::read_bytes(std::span<char> buffer) {
 
 std::size_t ClientSocket::write_bytes(std::string_view header, std::string_view body) {
   if (closed_ || !writable_) return 0;
+  if (header.empty() || body.empty()) {  // The kernel need not copy and check a msghdr.
+    const std::string_view data = header.empty() ? body : header;
+    return handle_write_result(
+        send(descriptor_.get_value(), data.data(), data.size(), MSG_NOSIGNAL), data.size());
+  }
   std::array<iovec, 2> parts{{{const_cast<char*>(header.data()), header.size()},
                               {const_cast<char*>(body.data()), body.size()}}};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};

@@ -32,6 +32,8 @@ class ClientSocket {
   void shut_down_output() const;
 
   [[nodiscard]] bool is_readable() const { return !closed_ && (readable_ || input_ended_); }
+  // True once the client has closed its side, even if input remains.
+  [[nodiscard]] bool has_input_ended() const { return closed_ || input_ended_; }
 
   // True after an error, or once a read has reached the end of the input.
   [[nodiscard]] bool is_closed() const { return closed_; }

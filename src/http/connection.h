@@ -67,6 +67,8 @@ class Connection {
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
+  // True if advance may perform a key exchange, which costs as much as 30 requests.
+  [[nodiscard]] bool needs_key_exchange() const;
 
   void handle_events(std::uint32_t epoll_events) { socket_.handle_events(epoll_events); }
 

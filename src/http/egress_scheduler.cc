@@ -10,10 +10,8 @@ constexpr std::size_t kWriteOverheadSize = 132;
 
 }  // namespace
 
-std::size_t EgressScheduler::request_bytes(WaiterId waiter_id, FlowKey flow_key,
-                                           MonotonicTime now) {
-  if (positions_.empty() && acquire_credit(now)) return quantum_size_;
-  if (positions_.contains(waiter_id)) return 0;
+void EgressScheduler::add_waiter(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now) {
+  if (positions_.contains(waiter_id)) return;
   FlowQueue& queue = get_queue(flow_key.is_urgent);
   const auto [entry, is_new_flow] = queue.flows_by_body.try_emplace(flow_key.body);
   if (is_new_flow) entry->second = queue.flows.insert(queue.flows.end(), {flow_key});
@@ -21,7 +19,6 @@ std::size_t EgressScheduler::request_bytes(WaiterId waiter_id, FlowKey flow_key,
   positions_[waiter_id] = {entry->second, waiter_ids.insert(waiter_ids.end(), waiter_id),
                            arrivals_.insert(arrivals_.end(), {waiter_id, now}),
                            grants_.insert(grants_.end(), {waiter_id, now})};
-  return 0;
 }
 
 void EgressScheduler::remove_waiter(WaiterId waiter_id) {
@@ -45,6 +42,10 @@ std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime 
   }
   if (!acquire_credit(now)) return std::nullopt;
   if (!get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
+  if (!was_turn_urgent_) {
+    was_turn_overdue_ = !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay;
+    if (was_turn_overdue_) return create_grant(arrivals_.front().id, quantum_size_, now);
+  }
   std::list<Flow>& flows = get_queue(was_turn_urgent_).flows;
   flows.splice(flows.end(), flows, flows.begin());
   return create_grant(flows.back().waiter_ids.front(), quantum_size_, now);

@@ -17,8 +17,10 @@ namespace vmesh::http {
 //
 // Connections that send the same segment form a flow, and are served in order of arrival. Flows
 // take turns, so the many viewers of one live edge delay neither another channel nor a viewer that
-// is behind, and so has less buffer. Urgent flows get every second turn. Every waiter also gets a
-// few bytes per kProgressInterval, so that its player does not time out.
+// is behind, and so has less buffer. Urgent flows get every second turn. Once the oldest waiter has
+// waited kOverdueDelay, it gets half of the other turns, so that many small flows cannot starve a
+// large one. Every waiter also gets a few bytes per kProgressInterval, so that its player does not
+// time out.
 class EgressScheduler {
  public:
   struct FlowKey {
@@ -30,6 +32,7 @@ class EgressScheduler {
     std::size_t size = 0;
   };
 
+  static constexpr Duration kOverdueDelay = 2s;  // The next segment's flows then compete.
   static constexpr Duration kProgressInterval = 400ms;
   static constexpr std::size_t kProgressSize = 256;
 
@@ -37,8 +40,8 @@ class EgressScheduler {
   explicit EgressScheduler(UplinkPacer& pacer)
       : pacer_(pacer), quantum_size_(pacer.get_quantum_size()) {}
 
-  // Returns how many bytes `waiter_id` may send at once. After 0, it is queued until remove_waiter.
-  [[nodiscard]] std::size_t request_bytes(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now);
+  // Queues `waiter_id` until remove_waiter. Ignores an id that is queued.
+  void add_waiter(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now);
   // Ignores an id that is not queued.
   void remove_waiter(WaiterId waiter_id);
   // The caller sends and charges each grant before it takes the next.
@@ -84,6 +87,7 @@ class EgressScheduler {
   FlowQueue urgent_queue_;
   FlowQueue normal_queue_;
   bool was_turn_urgent_ = false;
+  bool was_turn_overdue_ = false;    // Of the last turn that was not urgent.
   std::list<TimedWaiter> arrivals_;  // Oldest first.
   std::list<TimedWaiter> grants_;    // Each waiter's last grant or arrival, oldest first.
   std::unordered_map<WaiterId, Positions> positions_;

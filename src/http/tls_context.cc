@@ -103,6 +103,11 @@ OpenSslPointer<SSL> TlsContext::create_session(TlsProfile profile) const {
       SSL_new((profile == TlsProfile::kViewer ? viewer_context_ : ingest_context_).get()));
 }
 
+std::chrono::sys_seconds TlsContext::get_expiry_time() const {
+  const std::lock_guard lock(mutex_);
+  return security::read_expiry_time(viewer_context_.get());
+}
+
 void TlsContext::replace_contexts(SSL_CTX* source) {
   OpenSslPointer<SSL_CTX> viewer_context = create_viewer_context();
   OpenSslPointer<SSL_CTX> ingest_context = create_ingest_context();

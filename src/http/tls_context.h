@@ -40,6 +40,8 @@ class TlsContext {
   // Returns null if memory is exhausted.
   [[nodiscard]] security::OpenSslPointer<SSL> create_session(
       TlsProfile profile = TlsProfile::kViewer) const;
+  // Of the certificate that new connections get.
+  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
 
  private:
   void watch_files(const std::stop_token& stop_token);

@@ -68,6 +68,12 @@ void TlsSession::send_close_notify() {
   flush_records();
 }
 
+bool TlsSession::awaits_hello() const {
+  // Only a complete server flight, unlike a HelloRetryRequest, contains a Finished message.
+  char byte = 0;
+  return state_ == State::kHandshaking && SSL_get_finished(session_.get(), &byte, 1) == 0;
+}
+
 std::size_t TlsSession::read_records(std::span<char> buffer) {
   if (remaining_read_count_ == 0) {
     yielded_ = true;

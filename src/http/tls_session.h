@@ -48,6 +48,8 @@ class TlsSession final : private security::RecordStream {
   void send_close_notify();
 
   [[nodiscard]] State get_state() const { return state_; }
+  // True until the server has replied to a ClientHello, which is the expensive step.
+  [[nodiscard]] bool awaits_hello() const;
   // True if the socket has accepted all records.
   [[nodiscard]] bool is_flushed() const { return unsent_records_.empty(); }
   // True once after a read or a handshake step that stopped to let other connections run.

@@ -23,7 +23,12 @@ constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 // These bound one iteration of the loop, and so the delay of core requests and responses.
 constexpr std::size_t kMaxEventCount = 512;
 constexpr std::size_t kMaxAcceptCount = 64;
-constexpr std::size_t kMaxRunCount = 128;
+constexpr Duration kRequestTimeSlice = 2ms;
+constexpr Duration kHandshakeTimeSlice = 1ms;
+constexpr Duration kSegmentTimeSlice = 4ms;  // Under overload, admitted viewers keep most time.
+// Above this backlog the newest handshake runs first. In order of arrival, an overloaded worker
+// would serve each client just as it times out and reconnects, and so would serve none.
+constexpr std::size_t kMaxOrderedHandshakeCount = 256;
 
 Duration get_tick_interval(const ViewerServerOptions& options) {
   const Duration shortest_timeout =
@@ -114,14 +119,17 @@ void Worker::run_loop() {
     if (context_.now >= next_tick_time_) handle_tick();
     for (Listener& listener : listeners_) accept_connections(listener);
     distribute_responses();
-    run_connections();
+    run_handshakes();
+    run_requests();
     run_granted_connections();
     send_requests();
   }
 }
 
 int Worker::get_wait_timeout_ms() const {
-  if (!run_queue_.empty() || has_listener(Listener::State::kReadable)) return 0;
+  if (!request_queue_.empty() || !handshake_queue_.empty() ||
+      has_listener(Listener::State::kReadable))
+    return 0;
   if (!needs_ticks()) return -1;
   const MonotonicTime wake_time =
       std::min(next_tick_time_, context_.scheduler.get_next_grant_time());
@@ -222,31 +230,60 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
 void Worker::distribute_responses() {
   for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
     for (const WaiterId waiter : delivery.waiters) {
-      const auto key = static_cast<SlotKey>(waiter);
-      Slot* slot = slots_.find_value(key);
-      if (slot == nullptr || slot->connection.get_id() != waiter) continue;
+      Slot* slot = find_slot(waiter);
+      if (slot == nullptr) continue;
       slot->connection.set_response(delivery.response);
-      schedule_slot(key);
+      schedule_slot(static_cast<SlotKey>(waiter));
     }
   }
 }
 
-void Worker::schedule_slot(SlotKey key) {
-  if (!std::exchange(slots_.find_value(key)->queued, true)) run_queue_.push_back(key);
+Worker::Slot* Worker::find_slot(WaiterId id) {
+  Slot* slot = slots_.find_value(static_cast<SlotKey>(id));
+  return slot != nullptr && slot->connection.get_id() == id ? slot : nullptr;
 }
 
-void Worker::run_connections() {
-  for (std::size_t count = std::min(run_queue_.size(), kMaxRunCount); count > 0; --count) {
-    const SlotKey key = run_queue_.front();
-    run_queue_.pop_front();
-    // A grant may have finished the connection since it was queued.
-    Slot* slot = slots_.find_value(key);
-    if (slot != nullptr && std::exchange(slot->queued, false)) run_connection(key);
+void Worker::schedule_slot(SlotKey key) {
+  Slot& slot = *slots_.find_value(key);
+  const WaiterId id = slot.connection.get_id();
+  if (slot.connection.needs_key_exchange()) {
+    if (!std::exchange(slot.is_in_handshake_queue, true)) handshake_queue_.push_back(id);
+  } else if (!std::exchange(slot.is_in_request_queue, true)) {
+    request_queue_.push_back(id);
+  }
+}
+
+void Worker::run_handshakes() {
+  const MonotonicTime end_time = context_.now + kHandshakeTimeSlice;
+  while (!handshake_queue_.empty() && context_.now < end_time) {
+    const bool takes_oldest = handshake_queue_.size() <= kMaxOrderedHandshakeCount ||
+                              find_slot(handshake_queue_.front()) == nullptr;
+    const WaiterId id = takes_oldest ? handshake_queue_.front() : handshake_queue_.back();
+    takes_oldest ? handshake_queue_.pop_front() : handshake_queue_.pop_back();
+    if (Slot* slot = find_slot(id)) {
+      slot->is_in_handshake_queue = false;
+      run_connection(static_cast<SlotKey>(id));
+    }
+  }
+}
+
+void Worker::run_requests() {
+  const MonotonicTime end_time = context_.now + kRequestTimeSlice;
+  for (std::size_t count = request_queue_.size(); count > 0 && context_.now < end_time; --count) {
+    const WaiterId id = request_queue_.front();
+    request_queue_.pop_front();
+    Slot* slot = find_slot(id);
+    if (slot == nullptr) continue;
+    slot->is_in_request_queue = false;
+    const auto key = static_cast<SlotKey>(id);
+    // Its ClientHello may have arrived since it was queued.
+    slot->connection.needs_key_exchange() ? schedule_slot(key) : run_connection(key);
   }
 }
 
 void Worker::run_granted_connections() {
-  for (std::size_t count = 0; count < kMaxRunCount; ++count) {
+  const MonotonicTime end_time = context_.now + kSegmentTimeSlice;
+  while (context_.now < end_time) {
     const auto grant = context_.scheduler.take_grant(context_.now);
     if (!grant) break;
     const auto key = static_cast<SlotKey>(grant->waiter_id);
@@ -267,6 +304,7 @@ void Worker::run_connection(SlotKey key) {
     context_.scheduler.remove_waiter(connection.get_id());
     slots_.remove_value(key);
   }
+  context_.now = MonotonicClock::now();  // With an old time, the pacer would withhold credit.
 }
 
 void Worker::send_requests() {

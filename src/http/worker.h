@@ -29,6 +29,9 @@ inline constexpr std::size_t kMaxRefusedCount = 256;
 
 // One thread of the viewer server, with its epoll loop, listening sockets and connections. Its
 // request ids are congruent to `index` modulo options.thread_count. Public methods are thread-safe.
+//
+// Requests, TLS handshakes and segment bodies each have a queue and a time slice per iteration, so
+// a backlog of one kind neither starves another nor delays it by more than a few milliseconds.
 class Worker {
  public:
   // Starts the thread, frozen. Throws Error("listen_failed").
@@ -48,7 +51,8 @@ class Worker {
  private:
   struct Slot {
     Connection connection;
-    bool queued = false;  // The slot's key is in run_queue_.
+    bool is_in_request_queue = false;
+    bool is_in_handshake_queue = false;
   };
   using SlotKey = SlotMap<Slot>::Key;
 
@@ -64,8 +68,11 @@ class Worker {
   void accept_connections(Listener& listener);
   void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
+  // Returns null if the connection has been closed.
+  [[nodiscard]] Slot* find_slot(WaiterId id);
   void schedule_slot(SlotKey key);
-  void run_connections();
+  void run_handshakes();
+  void run_requests();
   void run_granted_connections();
   void run_connection(SlotKey key);
   void send_requests();
@@ -80,7 +87,9 @@ class Worker {
   std::vector<Listener> listeners_;
   ConnectionContext context_;
   SlotMap<Slot> slots_;
-  std::deque<SlotKey> run_queue_;
+  // Oldest first. Both can hold connections that have since been closed.
+  std::deque<WaiterId> request_queue_;
+  std::deque<WaiterId> handshake_queue_;
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
   bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;

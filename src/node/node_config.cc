@@ -119,9 +119,10 @@ NodeConfig read_node_config(TomlTable table) {
   settings.repair_bytes_per_second =
       read_mebibytes(table, "repair_mib_per_second", settings.repair_bytes_per_second, 1);
 
-  const auto core_count = static_cast<std::int64_t>(std::ceil(settings.self.cores()));
-  config.http_thread_count = static_cast<std::size_t>(
-      table.get_integer("http_threads", std::min(core_count, kMaxThreadCount), 1, kMaxThreadCount));
+  // Viewers fetch in bursts, during which a thread per core would starve the encoders.
+  const auto thread_count = static_cast<std::int64_t>(std::ceil(settings.self.cores() / 2));
+  config.http_thread_count = static_cast<std::size_t>(table.get_integer(
+      "http_threads", std::min(thread_count, kMaxThreadCount), 1, kMaxThreadCount));
   config.https_paths = read_https_paths(table);
   if (config.https_paths.certificate_file.empty()) {
     settings.self.clear_ingest_tls_port();

@@ -150,6 +150,11 @@ void NodeHost::add_metrics() {
   metrics.add_gauge("vmesh_viewer_queue_delay_seconds",
                     "Wait of the oldest response for the uplink.",
                     [this] { return to_seconds(viewer_server_.get_statistics().queue_delay); });
+  if (const http::TlsContext* tls = viewer_server_.find_tls_context()) {
+    metrics.add_gauge("vmesh_https_certificate_expiry_time_seconds",
+                      "Unix time at which the HTTPS certificate in use expires.",
+                      [tls] { return tls->get_expiry_time().time_since_epoch().count(); });
+  }
 }
 
 // Thread-safe.

@@ -113,9 +113,7 @@ void MutualTlsContext::check_identity(const Identity& expected) const {
 }
 
 std::chrono::sys_seconds MutualTlsContext::get_expiry_time() const {
-  std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
-  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+  return read_expiry_time(context_.get());
 }
 
 OpenSslPointer<SSL> MutualTlsContext::create_session() const {

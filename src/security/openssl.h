@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -29,5 +30,8 @@ using OpenSslPointer = std::unique_ptr<Type, OpenSslDeleter>;
 
 // Returns the reason of the calling thread's oldest OpenSSL error, and empties its error queue.
 [[nodiscard]] std::string take_openssl_error();
+
+// Requires that `context` has a certificate.
+[[nodiscard]] std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context);
 
 }  // namespace vmesh::security

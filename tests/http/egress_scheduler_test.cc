@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 namespace vmesh::http {
@@ -23,11 +24,8 @@ class TestWorker {
                       bool is_urgent = false) {
     unsent_sizes[waiter_id] = kSegmentSize;
     progress_times_[waiter_id] = now;
-    while (unsent_sizes.contains(waiter_id)) {
-      const std::size_t size = scheduler.request_bytes(waiter_id, {&segment, is_urgent}, now);
-      if (size == 0) break;
-      send_bytes(waiter_id, size, now);
-    }
+    scheduler.add_waiter(waiter_id, {&segment, is_urgent}, now);
+    send_grants(now);
   }
 
   void send_grants(MonotonicTime now) {
@@ -82,14 +80,14 @@ class EgressSchedulerTest : public testing::Test {
   MonotonicTime now;
 };
 
-TEST_F(EgressSchedulerTest, QueuesNothingOnAnUnlimitedUplink) {
+TEST_F(EgressSchedulerTest, DelaysNothingOnAnUnlimitedUplink) {
   UplinkPacer unlimited_pacer(0);
   TestWorker unlimited_worker(unlimited_pacer);
   start_hot_responses(unlimited_worker, 10'000);
   EXPECT_TRUE(unlimited_worker.unsent_sizes.empty());
 }
 
-TEST_F(EgressSchedulerTest, QueuesNothingForEvenlySpacedRequestsAtHalfTheRate) {
+TEST_F(EgressSchedulerTest, DelaysNothingForEvenlySpacedRequestsAtHalfTheRate) {
   for (WaiterId id = 0; id < 500; ++id) {
     worker.start_response(id, kHotSegment, now);
     ASSERT_TRUE(worker.unsent_sizes.empty()) << id;
@@ -127,6 +125,17 @@ TEST_F(EgressSchedulerTest, GivesUrgentViewersOfTheSameSegmentHalfOfTheRate) {
   run_for(1s);
   for (const WaiterId id : {40, 540}) EXPECT_FALSE(worker.unsent_sizes.contains(id)) << id;
   for (const WaiterId id : {55, 555}) EXPECT_TRUE(worker.unsent_sizes.contains(id)) << id;
+}
+
+TEST_F(EgressSchedulerTest, GivesAnOverdueSegmentHalfOfTheRateAgainstManyOthers) {
+  start_hot_responses(worker, 260);
+  run_for(2s);
+  ASSERT_GT(worker.unsent_sizes.size(), 60U);
+  const std::array<int, 500> other_segments{};
+  WaiterId id = 1000;
+  for (const int& segment : other_segments) worker.start_response(id++, segment, now);
+  run_for(2s);
+  EXPECT_GE(worker.unsent_sizes.begin()->first, 1000U);
 }
 
 TEST_F(EgressSchedulerTest, GivesEveryWaiterProgressWithinTheInterval) {

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <random>
 
 #include "http/viewer_server.h"
+#include "http/worker.h"
 #include "security/aes_gcm_provider.h"
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
@@ -18,6 +20,28 @@ using testing::HasSubstr;
 
 std::string format_request(std::string_view fields, std::string_view path = "720p/5.seg") {
   return fmt::format("GET /live/a/{} HTTP/1.1\r\nHost: test\r\n{}\r\n", path, fields);
+}
+
+std::string create_client_hello() {
+  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_client_method()));
+  const OpenSslPointer<SSL> session(SSL_new(context.get()));
+  SSL_set_bio(session.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_connect(session.get());
+  char* data = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(SSL_get_wbio(session.get()), &data));
+  return {data, size};
+}
+
+// Returns whether the server closes or resets the connection without sending a byte.
+bool is_closed_without_reply(TcpClient& client) {
+  try {
+    client.read_bytes(1);
+    return false;
+  } catch (const Error& error) {
+    return error.get_code() == "closed";
+  } catch (const boost::system::system_error&) {
+    return true;
+  }
 }
 
 // A blocking client with OpenSSL's own ciphers. Its receive buffer is small, which forces partial
@@ -60,26 +84,27 @@ class TlsClient {
 
 class HttpsServerTest : public testing::Test {
  protected:
-  void start_server(Duration handshake_timeout = 10s, std::uint64_t uplink_bps = 0,
-                    Duration ticket_key_lifetime = 1h) {
+  void start_server(ViewerServerOptions options = {}) {
     std::mt19937 random(1);
     for (char& byte : *segment_) byte = static_cast<char>(random());
     security::write_credentials({authority_file_, directory_.get_path() / "ca.key"}, authority_);
     security::write_credentials(paths_, security::issue_certificate(authority_, {"first"}));
-    server_ = std::make_unique<ViewerServer>(
-        ViewerServerOptions{
-            .host = test::kLoopbackHost,
-            .tls = {paths_, 10ms, [this](const std::string& error) { reload_errors_.push(error); },
-                    ticket_key_lifetime},
-            .uplink_bps = uplink_bps,
-            .handshake_timeout = handshake_timeout},
-        [this](const ViewerRequest& request) {
-          const bool is_join = request.kind == ViewerRequest::Kind::kJoin;
-          server_->execute({request.request_id, 200,
-                            is_join
-                                ? std::make_shared<std::string>(request.secure ? "secure" : "plain")
-                                : segment_});
-        });
+    options.host = test::kLoopbackHost;
+    options.tls.paths = paths_;
+    options.tls.reload_interval = 10ms;
+    options.tls.reload_handler = [this](const std::string& error) { reload_errors_.push(error); };
+    server_ = std::make_unique<ViewerServer>(options, [this](const ViewerRequest& request) {
+      if (request.kind != ViewerRequest::Kind::kJoin) {
+        return server_->execute({request.request_id, 200, segment_});
+      }
+      if (join_observer_) join_observer_();
+      server_->execute({request.request_id, 200,
+                        std::make_shared<std::string>(request.secure ? "secure" : "plain")});
+    });
+  }
+
+  bool wait_for_connection_count(std::uint64_t expected) {
+    return test::wait_until([&] { return server_->get_statistics().connection_count == expected; });
   }
 
   std::unique_ptr<TlsClient> connect_client(SSL_SESSION* session = nullptr) {
@@ -91,6 +116,11 @@ class HttpsServerTest : public testing::Test {
     return X509_NAME_oneline(
         X509_get_subject_name(SSL_get0_peer_certificate(connect_client()->get_tls())), text.data(),
         text.size());
+  }
+
+  std::chrono::days get_remaining_validity() {
+    return std::chrono::round<std::chrono::days>(server_->find_tls_context()->get_expiry_time() -
+                                                 std::chrono::system_clock::now());
   }
 
   void wait_for_reload_error(std::string_view expected) {
@@ -106,6 +136,7 @@ class HttpsServerTest : public testing::Test {
   security::Credentials authority_ = security::create_authority("authority");
   std::shared_ptr<std::string> segment_ = std::make_shared<std::string>(750'001, '\0');
   test::BlockingQueue<std::string> reload_errors_;
+  std::function<void()> join_observer_;  // Runs on the server's thread.
   std::unique_ptr<ViewerServer> server_;
 };
 
@@ -130,7 +161,7 @@ TEST_F(HttpsServerTest, AnswersPipelinedRangesThroughPartialWrites) {
 }
 
 TEST_F(HttpsServerTest, SendsPacedSegmentIntactOverTlsAndFromFile) {
-  start_server(10s, 50'000'000);
+  start_server({.uplink_bps = 50'000'000});
   EXPECT_TRUE(connect_client()
                   ->exchange_bytes(format_request("Connection: close\r\n"))
                   .ends_with(*segment_));
@@ -151,7 +182,7 @@ TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {
 }
 
 TEST_F(HttpsServerTest, RefusesTicketAfterKeyLifetimeAndKeepsCertificateWithoutFiles) {
-  start_server(10s, 0, 50ms);
+  start_server({.tls = {.ticket_key_lifetime = 50ms}});
   std::filesystem::remove(paths_.certificate_file);
   const auto first = connect_client();
   EXPECT_THAT(first->exchange_bytes(join_request_), EndsWith("secure"));
@@ -176,10 +207,14 @@ TEST_F(HttpsServerTest, KeepsCertificateUntilValidReplacementArrives) {
                   authority_, {.common_name = "expired", .validity = std::chrono::days(-1)}));
   wait_for_reload_error("has expired");
   EXPECT_EQ(get_certificate_subject(), "/CN=first");
-  security::write_credentials(paths_, security::issue_certificate(authority_, {"second"}));
+  EXPECT_EQ(get_remaining_validity(), std::chrono::days(825));
+  security::write_credentials(
+      paths_, security::issue_certificate(
+                  authority_, {.common_name = "second", .validity = std::chrono::days(7)}));
   while (!reload_errors_.pop().empty()) {
   }
   EXPECT_EQ(get_certificate_subject(), "/CN=second");
+  EXPECT_EQ(get_remaining_validity(), std::chrono::days(7));
   EXPECT_THAT(old_client->exchange_bytes(join_request_), EndsWith("secure"));
 }
 
@@ -195,10 +230,83 @@ TEST_F(HttpsServerTest, ExplainsPlainHttpAndClosesOnGarbage) {
 }
 
 TEST_F(HttpsServerTest, ClosesIncompleteHandshakeAfterTimeout) {
-  start_server(/*handshake_timeout=*/50ms);
+  start_server({.handshake_timeout = 50ms});
   TcpClient client(server_->get_https_port());
   client.send_bytes("\x16\x03\x01");
   EXPECT_EQ(client.read_until_closed(), "");
+}
+
+TEST_F(HttpsServerTest, DoesNotExtendHandshakeTimeoutForTricklingClient) {
+  start_server({.handshake_timeout = 100ms});
+  TcpClient client(server_->get_https_port());
+  // A record of 16 KiB, of which the loop sends a small part.
+  client.send_bytes(std::string_view("\x16\x03\x01\x40\x00", 5));
+  int sent_size = 0;
+  for (; sent_size < 1000 && !client.wait_for_input(10ms); ++sent_size) client.send_bytes("x");
+  EXPECT_LT(sent_size, 1000);
+  EXPECT_TRUE(is_closed_without_reply(client));
+}
+
+TEST_F(HttpsServerTest, SkipsKeyExchangeForClientThatHasClosed) {
+  start_server();
+  server_->set_frozen(true);
+  TcpClient client(server_->get_https_port());
+  client.send_bytes(create_client_hello());
+  client.shut_down_output();
+  server_->set_frozen(false);
+  EXPECT_TRUE(is_closed_without_reply(client));
+}
+
+TEST_F(HttpsServerTest, ServesAdmittedViewerAndNewestHandshakesAheadOfHandshakeBacklog) {
+  constexpr std::size_t kBacklogCount = 350;
+  std::deque<TcpClient> clients;
+  test::BlockingQueue<std::vector<bool>> observations;
+  join_observer_ = [&] {
+    std::vector<bool> replies;
+    replies.reserve(clients.size());
+    for (TcpClient& client : clients) replies.push_back(client.wait_for_input(0ms));
+    observations.push(std::move(replies));
+  };
+  start_server({.handshake_timeout = 60s});
+  TcpClient admitted(server_->get_port());
+  while (clients.size() < kBacklogCount) clients.emplace_back(server_->get_https_port());
+  ASSERT_TRUE(wait_for_connection_count(kBacklogCount + 1));
+  server_->set_frozen(true);
+  const std::string hello = create_client_hello();
+  for (TcpClient& client : clients) client.send_bytes(hello);
+  admitted.send_request("GET", "/live/a/index.m3u8");
+  server_->set_frozen(false);
+  const std::vector<bool> replies = observations.pop();
+  EXPECT_LT(std::ranges::count(replies, true), kBacklogCount / 2);
+  EXPECT_GT(std::count(replies.begin() + kBacklogCount / 2, replies.end(), true), 0);
+  EXPECT_EQ(admitted.read_response().body, "plain");
+  for (TcpClient& client : clients) EXPECT_EQ(client.read_bytes(1), "\x16");
+}
+
+TEST_F(HttpsServerTest, SharesConnectionLimitBetweenPortsAndKeepsServingAdmittedViewers) {
+  start_server({.thread_count = 2, .max_connection_count = 2, .handshake_timeout = 60s});
+  TcpClient plain_viewer(server_->get_port());
+  auto secure_viewer = connect_client();
+  ASSERT_TRUE(wait_for_connection_count(2));
+  EXPECT_THAT(connect_client()->exchange_bytes(join_request_), HasSubstr("limit of 2 viewer"));
+  ASSERT_TRUE(wait_for_connection_count(2));
+
+  std::deque<TcpClient> silent_clients;
+  while (silent_clients.size() < kMaxRefusedCount) {
+    silent_clients.emplace_back(server_->get_https_port());
+  }
+  ASSERT_TRUE(wait_for_connection_count(2 + kMaxRefusedCount));
+  for (const std::uint16_t port : {server_->get_port(), server_->get_https_port()}) {
+    EXPECT_EQ(TcpClient(port).read_until_closed(), "");
+  }
+  EXPECT_TRUE(plain_viewer.fetch_target("/live/a/720p/5.seg").body == *segment_);
+  EXPECT_TRUE(
+      secure_viewer->exchange_bytes(format_request("Connection: close\r\n")).ends_with(*segment_));
+
+  silent_clients.clear();
+  secure_viewer.reset();
+  ASSERT_TRUE(wait_for_connection_count(1));
+  EXPECT_THAT(connect_client()->exchange_bytes(join_request_), EndsWith("secure"));
 }
 
 TEST_F(HttpsServerTest, PlainPortSendsRangesOfPopularSegmentFromFile) {

@@ -1,7 +1,9 @@
 #include "http/viewer_server.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "support/blocking_queue.h"
@@ -294,6 +296,21 @@ TEST_F(ViewerServerTest, RefusesConnectionsAboveLimitWithRetryAfter) {
   EXPECT_EQ(response.status, 503);
   EXPECT_EQ(response.fields["Retry-After"], "1");
   EXPECT_EQ(admitted.fetch_target(kSegment).status, 200);
+}
+
+TEST_F(ViewerServerTest, LeavesHalfOfASmallDescriptorLimitToOtherUses) {
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit small_limit{200, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &small_limit), 0);
+  const std::uint16_t port = start_server();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  std::deque<TcpClient> admitted;
+  while (admitted.size() < 100) {
+    ASSERT_EQ(admitted.emplace_back(port).fetch_target(kSegment).status, 200);
+  }
+  EXPECT_THAT(TcpClient(port).fetch_target(kSegment).body, HasSubstr("limit of 100 viewer"));
+  for (TcpClient& client : admitted) EXPECT_EQ(client.fetch_target(kSegment).status, 200);
 }
 
 TEST_F(ViewerServerTest, TransfersNothingWhileFrozen) {
