@@ -10,6 +10,8 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <cstring>
 #include <system_error>
 #include <unordered_map>
 #include <utility>
@@ -48,6 +50,25 @@ void set_option(int descriptor, int level, int name, const Value& value) {
   }
 }
 
+// Like recv. Sets `age` to the time since the last byte arrived, if the kernel recorded it.
+ssize_t receive_with_age(int descriptor, iovec buffer, Seconds& age) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &buffer,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(descriptor, &message, 0);
+  if (size > 0 && message.msg_controllen > 0) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof(time));
+    age = std::chrono::duration<Seconds>(std::chrono::system_clock::now().time_since_epoch() -
+                                         std::chrono::seconds(time.tv_sec) -
+                                         std::chrono::nanoseconds(time.tv_nsec))
+              .count();
+  }
+  return size;
+}
+
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Listener& listener, const std::string& source_address,
@@ -63,6 +84,7 @@ void Connection::open(const Endpoint& endpoint) {
   descriptor_ = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor_ < 0) throw std::system_error(errno, std::system_category(), "socket");
   set_option(descriptor_, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // A small receive buffer makes the server see the slow downlink.
   if (receive_bytes_per_second_ > 0) set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, 128 << 10);
   if (source_address_ != INADDR_ANY) {
@@ -137,13 +159,15 @@ void Connection::receive() {
     const auto allowance = static_cast<std::size_t>(receive_bytes_per_second_ * kThrottleInterval);
     capacity = std::clamp<std::size_t>(allowance, 1, capacity);
   }
-  const ssize_t size = recv(descriptor_, buffer.data(), capacity, 0);
+  Seconds age = 0;
+  const ssize_t size = receive_with_age(descriptor_, {buffer.data(), capacity}, age);
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) {
     close();
     listener_.handle_close();
     return;
   }
+  arrival_time_ = loop_.get_time() - age;
   if (!unanswered_host_.empty()) {
     loop_.get_host_health().record_answer(std::exchange(unanswered_host_, {}));
   }

@@ -43,6 +43,8 @@ class Connection : private EventHandler {
   void abandon();
 
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+  // When the kernel received the data of the current handle_data, however late this process runs.
+  [[nodiscard]] Seconds get_arrival_time() const { return arrival_time_; }
   [[nodiscard]] std::size_t get_unsent_size() const {
     return unsent_.size() + (tls_ ? tls_->get_held_size() : 0);
   }
@@ -59,6 +61,7 @@ class Connection : private EventHandler {
   std::uint32_t source_address_;  // Network byte order.
   double receive_bytes_per_second_;
   Timer throttle_timer_;  // Pending while the receive rate limit suspends reads.
+  Seconds arrival_time_ = 0;
   int descriptor_ = -1;
   int abandoned_descriptor_ = -1;
   std::uint32_t events_ = 0;

@@ -57,8 +57,7 @@ class History {
                       std::int64_t sequence, const HttpResponse& response);
   // `is_admitted` is false if the viewer left before its first segment.
   void record_startup(const std::string& group, bool is_admitted, Seconds duration);
-  // `request` is a string literal. Failed requests count too.
-  void record_response_time(std::string_view request, Seconds duration) {
+  void record_response_time(const std::string& request, Seconds duration) {
     response_times_[request].add_sample(std::max(duration, 0.0));
   }
   Experience& get_experience(const std::string& group) { return experiences_[group]; }
@@ -88,7 +87,7 @@ class History {
   std::map<std::string, std::map<std::string, std::uint64_t>> traffic_;  // Channel, host, bytes.
   std::map<std::pair<std::int64_t, std::int64_t>, nlohmann::json> playlist_steps_;
   std::map<std::pair<std::string, bool>, Histogram> startups_;
-  std::map<std::string_view, Histogram> response_times_;
+  std::map<std::string, Histogram> response_times_;
   std::uint64_t playlist_count_ = 0;
   std::uint64_t segment_count_ = 0;
   std::uint64_t segment_bytes_ = 0;

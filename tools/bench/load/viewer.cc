@@ -152,7 +152,7 @@ void Viewer::request_join() {
 }
 
 void Viewer::handle_join(const HttpResponse& response) {
-  record_response_time("join", response.start_time);
+  record_response_time("join", response.status, response.start_time);
   if (response.status != 200) return handle_failure("join", response);
   const std::vector<RenditionState> previous =
       std::exchange(renditions_, std::vector<RenditionState>(renditions_.size()));
@@ -184,25 +184,28 @@ void Viewer::request_playlist() {
     request.blocking_wait = kMaxBlockingWait;
   }
   client_.fetch(std::move(request), [this, sequence](HttpResponse& response) {
-    record_reload_time(sequence, response.start_time);
+    record_reload_time(sequence, response);
     handle_playlist(response);
   });
 }
 
 // A blocking reload of `sequence` is timed from when that segment is due. Only the sequences of a
 // channel's first broadcast follow from the plan.
-void Viewer::record_reload_time(std::int64_t sequence, Seconds start_time) {
-  if (sequence < 0) return record_response_time("playlist", start_time);
+void Viewer::record_reload_time(std::int64_t sequence, const HttpResponse& response) {
+  if (sequence < 0) return record_response_time("playlist", response.status, response.start_time);
   const BroadcastPlan& broadcast = channel_->broadcasts.front();
   const auto fps = static_cast<double>(channel_->fps);
   const Seconds end_offset = static_cast<double>(sequence + 1) * kSegmentDuration;
   if (end_offset * fps > static_cast<double>(broadcast.frame_count)) return;
-  record_response_time("blocking_reload",
-                       std::max(start_time, broadcast.start_s + end_offset - 1 / fps));
+  record_response_time("blocking_reload", response.status,
+                       std::max(response.start_time, broadcast.start_s + end_offset - 1 / fps));
 }
 
-void Viewer::record_response_time(std::string_view request, Seconds start_time) {
+void Viewer::record_response_time(const std::string& request, int status, Seconds start_time) {
   context_.history.record_response_time(request, context_.loop.get_time() - start_time);
+  if (status != 200) return;
+  context_.history.record_response_time(request + "_arrival",
+                                        client_.get_connection().get_arrival_time() - start_time);
 }
 
 void Viewer::handle_playlist(const HttpResponse& response) {
@@ -238,7 +241,7 @@ void Viewer::request_segment() {
 }
 
 void Viewer::handle_segment(const HttpResponse& response) {
-  record_response_time("segment", response.start_time);
+  record_response_time("segment", response.status, response.start_time);
   if (response.status != 200) return handle_failure("segment", response);
   const Seconds now = context_.loop.get_time();
   const RenditionState& state = renditions_[rendition_index_];

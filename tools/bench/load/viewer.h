@@ -38,8 +38,8 @@ class Viewer {
   void handle_join(const HttpResponse& response);
   void request_playlist();
   void handle_playlist(const HttpResponse& response);
-  void record_reload_time(std::int64_t sequence, Seconds start_time);
-  void record_response_time(std::string_view request, Seconds start_time);
+  void record_reload_time(std::int64_t sequence, const HttpResponse& response);
+  void record_response_time(const std::string& request, int status, Seconds start_time);
   void request_segment();
   void handle_segment(const HttpResponse& response);
   void handle_failure(std::string_view request, const HttpResponse& response);
