@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/channel.h"
+#include "delivery/playlist.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -24,6 +25,10 @@ constexpr Duration kReservationLifetime = 2500ms;
 constexpr Duration kSaturatedQueueDelay = 4s;
 constexpr Duration kSaturatedBusyDuration = 8s;
 constexpr Duration kDrainedQueueDelay = 250ms;
+// Below this utilization the server threads cause the queue, not the pacer. They can be busy
+// without a pause and still keep up, so their queue counts only while it exceeds a segment's
+// duration.
+constexpr double kPacedUtilization = 0.80;
 // Recent refused joins that would take a fifth of the uplink count as a full uplink.
 constexpr double kRefusalWeight = 5;
 constexpr double kShedRewindShare = 0.03;
@@ -36,7 +41,9 @@ void Admission::handle_resource_sample(const ResourceSample& sample) {
   meter_.add_sample(context_.get_time(), sample.viewer_bytes_total + sample.peer_bytes_total);
   const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
   const MonotonicTime now = context_.get_time();
-  if (sample.viewer_queue_delay < kDrainedQueueDelay) drained_time_ = now;
+  const bool is_paced = compute_utilization(meter_.get_rate_bps()) >= kPacedUtilization;
+  if (sample.viewer_queue_delay < (is_paced ? kDrainedQueueDelay : kTargetDuration))
+    drained_time_ = now;
   if (sample.viewer_queue_delay >= kSaturatedQueueDelay ||
       now - drained_time_ >= kSaturatedBusyDuration) {
     saturation_time_ = now;

@@ -167,7 +167,23 @@ TEST_F(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
 
 TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+  set_utilization(0.82);
+  network.run_for(10s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   network.queue_delay = 1s;
+  network.run_for(10s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+}
+
+TEST_F(JoinRouterTest, ToleratesBusyServerThreadsUntilViewersFallBehind) {
+  set_utilization(0.6);
+  network.queue_delay = 1900ms;
+  for (int second = 0; second < 20; ++second) {
+    ASSERT_EQ(network.get_playlist(kEdge, {}, "source").status, 200) << second;
+    network.run_for(1s);
+  }
+  EXPECT_EQ(network.join_channel(kEdge).status, 200);
+  network.queue_delay = 2100ms;
   network.run_for(10s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
