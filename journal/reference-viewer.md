@@ -16,3 +16,10 @@ checks the second, and the cluster tests check both, since they know the ladder 
 
 `tests/cluster/test_watch.py` checks the checker: a mock node serves a flipped bit, a valid segment of another chain, a missing
 segment and a shrinking playlist, and each must fail with its own code.
+
+## The demo without enough CPU
+
+A rendition that pauses for over 8 s returns under a new name, which the viewer does not follow, so the demo waited out its 60 s
+timeout. Failing at the first pause would be wrong: a short one is backfilled, and the demo then passes. So it warns at a pause, and
+fails at the new name. Limited to 0.9 and 1.3 cores on a busy machine, it ended with `cpu_overload` after 16 and 15 s. It also failed
+on two cores that other processes shared. Two idle cores were not tried.
