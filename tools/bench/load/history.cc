@@ -6,7 +6,6 @@
 #include <utility>
 
 namespace vmesh::bench {
-namespace {
 
 using nlohmann::json;
 
@@ -14,8 +13,6 @@ std::string get_error_code(const HttpResponse& response) {
   const json body = json::parse(response.body, nullptr, false);
   return body.contains("code") && body["code"].is_string() ? body["code"].get<std::string>() : "";
 }
-
-}  // namespace
 
 History::History(EventLoop& loop, const Plan& plan)
     : loop_(loop),

@@ -12,6 +12,9 @@
 
 namespace vmesh::bench {
 
+// Returns the `code` of a JSON error body, or an empty string.
+[[nodiscard]] std::string get_error_code(const HttpResponse& response);
+
 // What one viewer group experienced in one second.
 struct Experience {
   std::uint64_t viewer_count = 0;  // At the end of the second.

@@ -93,8 +93,7 @@ void Probe::request_playlist(Requester& requester) {
 // `is_successor` is false if the other requester received playlist_ during this request.
 void Probe::handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor) {
   if (response.status != 200) {
-    requester.skips_playlist = is_source_ && response.status == 503 && is_behind() &&
-                               context_.loop.get_time() > context_.plan.duration_s;
+    requester.skips_playlist = get_error_code(response) == "overloaded" && is_behind();
     return handle_failure(requester, "playlist", response);
   }
   const auto playlist = context_.history.record_playlist(*stream_, response,

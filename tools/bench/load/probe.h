@@ -12,9 +12,9 @@ namespace vmesh::bench {
 // 300 ms overdue or a fetch stalls that long, also asks a node in another cabinet, and stays with
 // the node that delivers first.
 //
-// Every source segment must be listed in time and verified, even one that was saved while the
-// source was withdrawn. So a source probe that is behind polls the playlist beside its fetches, and
-// after the load has ended it requests segments by number if their playlist is refused.
+// Every segment must be verified, so while a full uplink withdraws the playlist, the probe requests
+// segments by number. A source probe that is behind polls the playlist beside its fetches, because
+// the time of each listing is checked.
 class Probe {
  public:
   Probe(const Context& context, Verifier& verifier, const ChannelPlan& channel,

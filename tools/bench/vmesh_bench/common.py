@@ -10,7 +10,7 @@ SEGMENT_S = 2.0
 RETENTION_S = 600.0
 MAX_RECOVERY_S = 4.0
 FAULT_WINDOW_S = 5 * SEGMENT_S
-CLOCK_TOLERANCE_S = 0.05
+CLOCK_TOLERANCE_S = 0.05  # Between the wall clocks of two hosts.
 STOPPING_KINDS = ("crash", "power_loss")
 
 

@@ -9,7 +9,6 @@ from .violations import Violation, Violations, format_segment
 
 MALFORMED_STATUS = -2
 DURATION_TOLERANCE_S = 0.002
-# Clients on different hosts observe with slightly different clocks.
 
 
 def check_bodies(history: History) -> Violations:
