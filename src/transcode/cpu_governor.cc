@@ -120,6 +120,8 @@ bool CpuGovernor::hand_over(Transcoder& transcoder) {
   const std::optional<NodeId> successor =
       transcoder.find_standby_with_capacity(primary.get_required_cores() / kMeasuredUtilization);
   if (!successor) return false;
+  const double cores = primary.get_required_cores();
+  for (auto& [log_id, other] : transcoders_) other.reduce_offer(*successor, cores);
   transcoder.release(kHandoverCause, *successor);
   return true;
 }

@@ -149,6 +149,12 @@ bool Transcoder::has_offered(const NodeId& standby, double cores) const {
          context_.get_time() - offer->second.time < kOfferLifetime;
 }
 
+void Transcoder::reduce_offer(const NodeId& standby, double cores) {
+  if (const auto offer = offers_.find(standby); offer != offers_.end()) {
+    offer->second.spare_cores -= cores;
+  }
+}
+
 std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores) const {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   for (const NodeId& standby : get_rendition(config, log_id_.number).candidates()) {

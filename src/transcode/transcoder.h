@@ -26,6 +26,8 @@ class Transcoder {
   [[nodiscard]] bool is_busy() const { return primary_ || candidate_->is_requesting(); }
   // Returns the first standby that recently offered at least `cores`.
   [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
+  // Subtracts `cores` from the current offer of `standby`, which another rendition has just taken.
+  void reduce_offer(const NodeId& standby, double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
   [[nodiscard]] const std::string& get_acquisition_cause() const { return acquisition_cause_; }
 
