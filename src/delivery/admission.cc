@@ -18,6 +18,9 @@ constexpr double kRefusalUtilization = 0.85;
 constexpr double kSheddableUtilization = 1.25;
 // A new viewer first fills its buffer, at a multiple of its bitrate.
 constexpr double kStartupFactor = 2;
+// Its first two segments share half of the uplink with those of the other new viewers.
+constexpr double kStartupCostS = 8;
+constexpr Duration kMaxStartupBacklog = 2s;
 // Time constant of a reservation: about the delay until a new viewer shows in the meter.
 constexpr Duration kReservationLifetime = 2500ms;
 // Pacing keeps the meter below 100%, so only the queue shows more demand: by its length, or by
@@ -72,10 +75,7 @@ pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
   if (context_.is_draining()) return reply;  // Not demand that shedding could meet.
   reply.set_admitted(has_room(request));
   reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
-  // Each withdrawal about halves the mean bitrate.
-  const double bitrate_bps = std::max(static_cast<double>(request.lowest_bitrate_bps()),
-                                      static_cast<double>(request.mean_bitrate_bps()) /
-                                          std::exp2(static_cast<double>(get_withdrawn_count())));
+  const double bitrate_bps = estimate_bitrate_bps(request);
   if (!reply.admitted()) {
     if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) {
       refused_utilization_ =
@@ -84,14 +84,19 @@ pb::AdmitReply Admission::admit_viewer(const pb::AdmitRequest& request) {
   } else if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
     // With every candidate busy, as many admitted viewers leave this node as arrive.
     reserved_bps_ += bitrate_bps;
+    startup_drain_time_ = std::max(startup_drain_time_, context_.get_time()) +
+                          from_seconds(kStartupCostS * compute_utilization(bitrate_bps));
   }
   return reply;
 }
 
 bool Admission::admit_rewind(std::uint64_t size) {
-  // Renditions return in steps of several seconds. Rewind need not wait for the last of them.
+  // Renditions return in steps of several seconds. Rewind need not wait for the last of them, and
+  // after it has only the limit at which shedding begins.
   const bool is_busy =
-      is_saturated() || compute_utilization(meter_.get_rate_bps()) >= kSpillUtilization;
+      is_saturated() ||
+      (get_withdrawn_count() > 0 ? compute_utilization(meter_.get_rate_bps()) >= kSpillUtilization
+                                 : estimate_demand() >= LoadShedder::kRewindUtilization);
   if (!is_refusing_rewind() || !is_busy) return true;
   if (context_.get_time() < next_rewind_time_) return false;
   next_rewind_time_ =
@@ -129,9 +134,20 @@ double Admission::estimate_demand() const {
                   is_saturated() ? 1 : std::min(utilization + refused_utilization_, 1.0));
 }
 
+// Viewers of a withdrawn rendition take the highest that remains, and each step doubles the
+// bitrate.
+double Admission::estimate_bitrate_bps(const pb::AdmitRequest& request) const {
+  const auto mean_bps = static_cast<double>(request.mean_bitrate_bps());
+  if (get_withdrawn_count() == 0) return mean_bps;
+  const auto step_count = static_cast<double>(max_withdrawn_count_ - get_withdrawn_count());
+  return std::min(mean_bps,
+                  static_cast<double>(request.lowest_bitrate_bps()) * std::exp2(step_count));
+}
+
 bool Admission::has_room(const pb::AdmitRequest& request) const {
   if (request.bound() == pb::AdmitRequest::BOUND_NONE) return true;
-  if (is_saturated()) return false;
+  if (is_saturated() || startup_drain_time_ - context_.get_time() > kMaxStartupBacklog)
+    return false;
   const double rate_bps = meter_.get_rate_bps();
   if (request.bound() != pb::AdmitRequest::BOUND_CAPACITY) {
     const bool is_packing = request.bound() == pb::AdmitRequest::BOUND_PACK;

@@ -34,6 +34,7 @@ class Admission {
   [[nodiscard]] bool is_saturated() const;
   [[nodiscard]] double compute_utilization(double rate_bps) const;
   [[nodiscard]] double estimate_demand() const;
+  [[nodiscard]] double estimate_bitrate_bps(const pb::AdmitRequest& request) const;
   [[nodiscard]] bool has_room(const pb::AdmitRequest& request) const;
 
   Context& context_;
@@ -48,6 +49,8 @@ class Admission {
   MonotonicTime decay_time_ = kDistantPast;
   MonotonicTime drained_time_ = context_.get_time();  // When responses last had almost no queue.
   MonotonicTime saturation_time_ = kDistantPast;      // When responses last waited too long.
+  // When the viewers admitted so far will have their first segments.
+  MonotonicTime startup_drain_time_ = kDistantPast;
   MonotonicTime next_rewind_time_ = kDistantPast;
 };
 

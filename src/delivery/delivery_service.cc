@@ -96,6 +96,7 @@ void DeliveryService::handle_channel_change(ChannelId channel_id) {
 
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
   admission_.handle_resource_sample(sample);
+  sender_.handle_resource_sample(sample);
 }
 
 void DeliveryService::handle_tick() {

@@ -23,6 +23,8 @@ class DeliveryService {
   void handle_request(const ViewerRequest& request);
   // If message.channel_id is set, the directory has that channel and message.log_number is valid.
   void handle_message(const NodeId& source, pb::Message message);
+  // `source` sent a heartbeat of a lease, or a reply to one.
+  void handle_heartbeat(const NodeId& source) { join_router_.handle_heartbeat(source); }
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
   void handle_resource_sample(const ResourceSample& sample);

@@ -26,12 +26,23 @@ constexpr Duration kRefusalLifetime = 500ms;
 // viewers.
 constexpr Duration kRefusalDelay = 600ms;
 constexpr Duration kSilenceLifetime = 3s;
+// A cabinet whose heartbeats have stopped is no backup, until the controllers have had the time to
+// suppress its nodes.
+constexpr Duration kHeartbeatTimeout = 300ms;
+constexpr Duration kHeartbeatLifetime = 8s;
 constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 constexpr int kRetryAfterSpreadS = 3;
 // A draining node spreads a channel's viewers over this many nodes.
 constexpr std::uint64_t kRedirectTargetCount = 4;
+
+// Draws from `avoided_cabinet` only if no third cabinet has a node.
+const pb::NodeInfo* draw_remote_node_avoiding(Context& context, const std::string& excluded_cabinet,
+                                              const std::string& avoided_cabinet) {
+  const pb::NodeInfo* node = draw_remote_node(context, excluded_cabinet, avoided_cabinet);
+  return node != nullptr ? node : draw_remote_node(context, excluded_cabinet);
+}
 
 }  // namespace
 
@@ -99,6 +110,12 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
   advance_join(reply.token());
 }
 
+void JoinRouter::handle_heartbeat(const NodeId& source) {
+  if (const pb::NodeInfo* node = context_.get_directory().find_node(source)) {
+    heartbeat_times_[node->cabinet()] = context_.get_time();
+  }
+}
+
 void JoinRouter::handle_live_edge(ChannelId channel_id) {
   if (!live_edge_waiters_.contains(channel_id)) return;
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
@@ -132,6 +149,8 @@ void JoinRouter::handle_tick() {
 void JoinRouter::remove_expired() {
   const MonotonicTime now = context_.get_time();
   std::erase_if(refusals_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::erase_if(heartbeat_times_,
+                [&](const auto& entry) { return now - entry.second >= kHeartbeatLifetime; });
   std::erase_if(join_rates_, [&](const auto& entry) {
     return now - entry.second.update_time >= 3 * kJoinRateTimeConstant;
   });
@@ -193,10 +212,16 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
     }
   }
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_SPILL});
+  for (int index = 0; index < kSpillCandidateCount; ++index) {
+    if (const pb::NodeInfo* node = draw_node(context_, self.cabinet())) {
+      candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
+    }
+  }
+  // A draining node depends on these, so one silent cabinet must not have them all.
   const pb::NodeInfo* node = nullptr;
-  for (int index = 0; index < 2 * kSpillCandidateCount; ++index) {
-    node = index < kSpillCandidateCount ? draw_node(context_, self.cabinet())
-                                        : draw_remote_node(context_, self.cabinet());
+  for (int index = 0; index < kSpillCandidateCount; ++index) {
+    node =
+        draw_remote_node_avoiding(context_, self.cabinet(), node != nullptr ? node->cabinet() : "");
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
   }
   if (is_admitted) {
@@ -214,12 +239,20 @@ bool JoinRouter::has_refused(const Candidate& candidate) const {
          context_.get_time() < entry->second.expiry_time;
 }
 
+std::string JoinRouter::find_silent_cabinet() const {
+  for (const auto& [cabinet, time] : heartbeat_times_) {
+    if (context_.get_time() - time >= kHeartbeatTimeout) return cabinet;
+  }
+  return {};
+}
+
 const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
                                               const pb::NodeInfo& target) {
   const pb::NodeInfo& self = context_.get_settings().self;
   if (target.cabinet() != self.cabinet() && !context_.is_draining()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
-  const pb::NodeInfo* node = draw_remote_node(context_, target.cabinet());
+  const pb::NodeInfo* node =
+      draw_remote_node_avoiding(context_, target.cabinet(), find_silent_cabinet());
   const auto rate = join_rates_.find(config.id());
   if (node == nullptr || (rate != join_rates_.end() && rate->second.count > kHotJoinCount)) {
     return node;
@@ -235,9 +268,14 @@ std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge* known = streams_.get_stream(config, number).find_live_edge();
     const pb::LiveEdge& live_edge = known != nullptr ? *known : pb::LiveEdge::default_instance();
+    // A player that gets the empty playlist of a new name waits a whole target duration.
+    const bool is_returning = live_edge.generation() > 0 && live_edge.window().empty() &&
+                              number + 1 < get_log_count(config) &&
+                              streams_.get_stream(config, kSourceLog).is_advancing();
+    const bool is_paused = live_edge.paused() || is_returning;
     // Primaries pause independently, but the ladder is only ever withdrawn from the top.
-    if (live_edge.paused()) variants.resize(source_count);
-    if (live_edge.paused() || is_withdrawn(config, number, withdrawn_count)) continue;
+    if (is_paused) variants.resize(source_count);
+    if (is_paused || is_withdrawn(config, number, withdrawn_count)) continue;
     if (std::optional<Variant> variant = create_variant(config, number, live_edge)) {
       variants.push_back(std::move(*variant));
     }

@@ -27,6 +27,7 @@ class JoinRouter {
   // Redirects a playlist request to another cabinet. Returns false if none has a stable node.
   [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
+  void handle_heartbeat(const NodeId& source);
   // Continues the joins of `channel_id` that wait for its live edges.
   void handle_live_edge(ChannelId channel_id);
   void handle_tick();
@@ -63,6 +64,8 @@ class JoinRouter {
   [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
                                                         bool is_admitted);
   [[nodiscard]] bool has_refused(const Candidate& candidate) const;
+  // Returns a cabinet whose heartbeats have just stopped, or an empty name.
+  [[nodiscard]] std::string find_silent_cabinet() const;
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
                                                   const pb::NodeInfo& target);
   [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,
@@ -81,6 +84,7 @@ class JoinRouter {
   std::map<std::uint64_t, Join> joins_;  // By token.
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;
   std::map<ChannelId, JoinRate> join_rates_;
+  std::map<std::string, MonotonicTime> heartbeat_times_;  // The last of each cabinet.
   std::map<NodeId, Refusal> refusals_;
   std::multimap<MonotonicTime, ViewerResponse> held_refusals_;  // By the time to send them.
 };

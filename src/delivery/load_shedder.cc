@@ -7,7 +7,6 @@ namespace {
 
 constexpr double kLowUtilization = 0.70;
 constexpr double kRestoreUtilization = 0.80;
-constexpr double kRewindUtilization = 0.85;
 constexpr double kWithdrawUtilization = 0.92;
 constexpr double kMaxLoadFactor = 2.5;
 constexpr double kLadderStepFactor = 2;

@@ -15,6 +15,8 @@ namespace vmesh::delivery {
 // that factor fits. A probe with exponential backoff covers a factor that was overestimated.
 class LoadShedder {
  public:
+  static constexpr double kRewindUtilization = 0.85;
+
   // `max_withdrawn_count` is the length of the longest ladder, less its lowest rendition.
   void update(MonotonicTime now, double utilization, std::size_t max_withdrawn_count);
 

@@ -85,6 +85,10 @@ std::uint64_t estimate_segment_size(const pb::RenditionConfig& rendition,
 // True if the committed log proves that `generation` never includes `sequence`.
 bool is_outside_generation(const pb::LiveEdge& live_edge, std::uint32_t generation,
                            Sequence sequence) {
+  const auto contains_sequence = [&](const pb::SequenceRange& range) {
+    return range.begin() <= sequence && sequence < range.end();
+  };
+  if (std::ranges::any_of(live_edge.skipped_ranges(), contains_sequence)) return true;
   return sequence < live_edge.first_sequence() ? generation >= live_edge.generation()
                                                : generation < live_edge.generation();
 }

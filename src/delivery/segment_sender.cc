@@ -1,17 +1,22 @@
 #include "delivery/segment_sender.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "delivery/messages.h"
 
 namespace vmesh::delivery {
 namespace {
 
-// Viewers keep a quarter of the uplink, and replication needs about a tenth.
-constexpr double kUplinkShare = 0.65;
+// Of all peer traffic. Viewers keep a quarter of the uplink, and the rest absorbs keyframes.
+constexpr double kPeerShare = 0.65;
+constexpr double kMinSegmentShare = 0.25;
+constexpr Duration kAverageTimeConstant = 2s;
 constexpr Duration kBurstDuration = 25ms;
 // A transfer's deadline is this many of its own durations after it was queued.
 constexpr int kDeadlineFactor = 16;
+// Keeps rewind and the first segments of joins from delaying the live edge.
+constexpr Duration kFetchDeadlineDelay = 1s;
 // The receiver's fetch has ended by then.
 constexpr Duration kMaxQueueDuration = 5s;
 constexpr std::size_t kMaxTransferCount = 8192;
@@ -36,6 +41,16 @@ void SegmentSender::send_fetch_reply(const NodeId& destination, LogId log_id,
                  segment);
 }
 
+void SegmentSender::handle_resource_sample(const ResourceSample& sample) {
+  const double elapsed_s =
+      to_seconds(context_.get_time() - std::exchange(sample_time_, context_.get_time()));
+  const double total =
+      static_cast<double>(sample.peer_bytes_total) - static_cast<double>(paced_bytes_total_);
+  const double time_constant_s = to_seconds(kAverageTimeConstant);
+  unpaced_bps_ = unpaced_bps_ * std::exp(-elapsed_s / time_constant_s) +
+                 8 * (total - std::exchange(unpaced_bytes_total_, total)) / time_constant_s;
+}
+
 void SegmentSender::handle_tick() {
   const MonotonicTime now = context_.get_time();
   while (!schedule_.empty() && drain_time_ <= now + kBurstDuration) {
@@ -43,6 +58,7 @@ void SegmentSender::handle_tick() {
     auto& [message, segment, queue_time] = entry.mapped();
     if (now - queue_time > kMaxQueueDuration) continue;
     drain_time_ = std::max(drain_time_, now) + compute_duration(*segment);
+    paced_bytes_total_ += segment->body().size();
     send_segment(entry.key(), std::move(message), *segment);
   }
   if (!schedule_.empty()) context_.request_tick(drain_time_ - kBurstDuration / 2);
@@ -58,7 +74,9 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
   if (transfers_.size() >= kMaxTransferCount) return;
   const auto [entry, inserted] =
       transfers_.try_emplace(std::move(key), Transfer{std::move(message), segment, now});
-  if (inserted) schedule_.emplace(now + kDeadlineFactor * compute_duration(*segment), entry);
+  if (!inserted) return;
+  const Duration delay = entry->second.message.has_push() ? 0s : kFetchDeadlineDelay;
+  schedule_.emplace(now + delay + kDeadlineFactor * compute_duration(*segment), entry);
   handle_tick();
 }
 
@@ -72,7 +90,9 @@ void SegmentSender::send_segment(const TransferKey& key, pb::DeliveryMessage mes
 Duration SegmentSender::compute_duration(const pb::Segment& segment) const {
   const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
   if (uplink_bps == 0) return {};
-  return from_seconds(8 * static_cast<double>(segment.body().size()) / (kUplinkShare * uplink_bps));
+  const double share =
+      std::clamp(kPeerShare - unpaced_bps_ / uplink_bps, kMinSegmentShare, kPeerShare);
+  return from_seconds(8 * static_cast<double>(segment.body().size()) / (share * uplink_bps));
 }
 
 }  // namespace vmesh::delivery

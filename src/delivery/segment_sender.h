@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "core/context.h"
+#include "core/inputs.h"
 #include "proto/delivery.pb.h"
 
 namespace vmesh::delivery {
@@ -12,7 +13,7 @@ namespace vmesh::delivery {
 // Paces the segments that this node sends to other nodes' caches, so that the uplink keeps room for
 // replication, heartbeats and viewers. With Settings::self.uplink_bps = 0, nothing waits.
 //
-// A short segment overtakes a long one, so the lowest rendition is the least delayed. A waiting
+// A push overtakes a fetch reply, and a short segment a long one. A waiting
 // segment shares its body with the cache, and is queued at most once per destination.
 class SegmentSender {
  public:
@@ -24,6 +25,8 @@ class SegmentSender {
   // A reply whose `segment` is null never waits.
   void send_fetch_reply(const NodeId& destination, LogId log_id, const pb::FetchRequest& request,
                         const SegmentPointer& segment, bool expired);
+  // Measures the other peer traffic, which lowers the rate for segments.
+  void handle_resource_sample(const ResourceSample& sample);
   // Sends the segments that are due, and requests a tick for the next one.
   void handle_tick();
 
@@ -55,6 +58,10 @@ class SegmentSender {
   TransferMap transfers_;
   std::multimap<MonotonicTime, TransferMap::iterator> schedule_;  // Earliest deadline first.
   MonotonicTime drain_time_ = kDistantPast;  // When the segments sent so far have used their time.
+  std::uint64_t paced_bytes_total_ = 0;
+  double unpaced_bytes_total_ = 0;  // At sample_time_. Falls while the transport holds segments.
+  double unpaced_bps_ = 0;          // An exponential average.
+  MonotonicTime sample_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::delivery

@@ -10,6 +10,8 @@ namespace {
 constexpr int kWindowSegmentCount = 6;
 constexpr std::uint64_t kMinWindowDurationUs = 6'000'000;  // HLS requires 3 target durations.
 constexpr int kMaxWindowSegmentCount = 256;  // Reached only by a series of very short sessions.
+// Every notice carries the ranges. An older one is answered like a segment that no replica has.
+constexpr int kMaxSkippedRangeCount = 16;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   step.live_edge_changed = changes_playlist(record) || record.has_epoch_start() ||
                            checkpoint.paused() != live_edge_.paused();
   if (checkpoint.generation() != live_edge_.generation()) {
+    add_skipped_range(checkpoint.next_sequence());
     live_edge_.set_generation(checkpoint.generation());
     live_edge_.set_first_sequence(checkpoint.next_sequence());
     live_edge_.clear_window();
@@ -77,6 +80,14 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   info.set_digest(compute_digest(body));
   if (last.chunk().has_segment_media()) *info.mutable_media() = last.chunk().segment_media();
   return segment;
+}
+
+void SegmentAssembler::add_skipped_range(Sequence end) {
+  auto& ranges = *live_edge_.mutable_skipped_ranges();
+  pb::SequenceRange& range = *ranges.Add();
+  range.set_begin(live_edge_.next_sequence());
+  range.set_end(end);
+  if (ranges.size() > kMaxSkippedRangeCount) ranges.DeleteSubrange(0, 1);
 }
 
 void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {

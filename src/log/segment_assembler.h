@@ -30,6 +30,7 @@ class SegmentAssembler {
 
  private:
   [[nodiscard]] SegmentPointer assemble_segment(const RecordLog& records) const;
+  void add_skipped_range(Sequence end);
   void add_to_window(const pb::SegmentInfo& info);
 
   pb::LiveEdge live_edge_;

@@ -73,7 +73,10 @@ TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
   };
   network.save_segments();
   for (int index = 0; index < 3; ++index) network.join_channel(kEdge);  // Packed onto a relay.
-  for (int index = 0; index < 20; ++index) network.join_channel(kEdge);
+  for (int index = 0; index < 20; ++index) {
+    network.join_channel(kEdge);
+    network.run_for(250ms);
+  }
   network.get_playlist(kEdge);
   network.get_playlist("c1-n2");  // A viewer that changed node counts without a join.
   network.run_for(4s);
@@ -119,6 +122,16 @@ TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
   EXPECT_LT(response.latency, 1s);
 }
 
+TEST_F(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
+  for (const char* node_id : {"c3-n0", "c3-n1", "c3-n2"})
+    network.get_node(node_id).context.begin_stop();
+  network.isolated_cabinets = {"c1"};
+  for (int index = 0; index < 60; ++index) {
+    EXPECT_EQ(network.join_channel(kEdge).status, 200);
+    network.run_for(250ms);
+  }
+}
+
 TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
   set_utilization(0.8, "c3");
   network.run_for(4s);
@@ -141,6 +154,35 @@ TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
   for (const auto& [node_id, count] : viewer_counts) {
     EXPECT_LE(count * 3'000'000ULL, TestNetwork::kUplinkBps) << node_id;
   }
+}
+
+TEST_F(JoinRouterTest, AdmitsOnlyViewersWhoseFirstSegmentsTakeAboutTwoSeconds) {
+  std::vector<RequestId> requests(100);
+  for (RequestId& request_id : requests) {
+    request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+  }
+  const auto admitted_count = std::ranges::count_if(requests, [&](RequestId request_id) {
+    const TimedResponse response = network.wait_for_response(request_id);
+    return response.status == 200 && get_target(response) == kEdge;
+  });
+  // The uplink alone would admit about 20.
+  EXPECT_THAT(admitted_count, testing::AllOf(testing::Ge(5), testing::Le(12)));
+}
+
+TEST_F(JoinRouterTest, AvoidsBackupInCabinetWhoseHeartbeatsHaveJustStopped) {
+  const auto count_backups_in_c1 = [&] {
+    int count = 0;
+    for (int index = 0; index < 20; ++index) {
+      count += static_cast<int>(get_backup(network.join_channel(kEdge)).starts_with("c1"));
+      network.run_for(250ms);
+    }
+    return count;
+  };
+  network.get_node(kEdge).service.handle_heartbeat("c1-n0");
+  network.run_for(300ms);
+  EXPECT_EQ(count_backups_in_c1(), 0);
+  network.run_for(3s);
+  EXPECT_GT(count_backups_in_c1(), 0);
 }
 
 TEST_F(JoinRouterTest, RefusesNothingBelowSeventyPercent) {

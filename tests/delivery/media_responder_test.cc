@@ -181,6 +181,23 @@ TEST_F(MediaResponderTest, KeepsSegmentsOfShedRenditionUnderTheirOwnName) {
   EXPECT_EQ(network.get_segment(kEdge, 50).status, 404);
 }
 
+TEST_F(MediaResponderTest, AnswersNotFoundForNumberThatAnEarlierGenerationSkipped) {
+  network.save_segments(3);
+  pb::SequenceRange& range = *network.live_edge.add_skipped_ranges();
+  range.set_begin(3);
+  range.set_end(20);
+  network.live_edge.set_generation(2);
+  network.live_edge.set_first_sequence(50);
+  network.live_edge.set_next_sequence(50);
+  network.live_edge.clear_window();
+  network.save_segments();
+  EXPECT_EQ(network.get_segment(kEdge, 2).status, 200);
+  for (const char* name : {"720p", "720p.2"}) {
+    EXPECT_EQ(network.get_segment(kEdge, 3, name).status, 404);
+    EXPECT_EQ(network.get_segment(kEdge, 19, name).status, 404);
+  }
+}
+
 TEST_F(MediaResponderTest, ListsResumedRenditionWhenResumeNoticeIsLost) {
   network.live_edge.set_paused(true);
   network.save_segments();

@@ -16,16 +16,19 @@ Settings create_settings() {
   return settings;
 }
 
+SegmentPointer create_segment(Sequence sequence, std::size_t size) {
+  auto segment = std::make_shared<pb::Segment>();
+  segment->mutable_info()->set_sequence(sequence);
+  segment->mutable_body()->resize(size);
+  return segment;
+}
+
 class SegmentSenderTest : public testing::Test {
  protected:
   void send_segment(const NodeId& destination, Sequence sequence, std::size_t size) {
-    pb::Segment segment;
-    segment.mutable_info()->set_sequence(sequence);
-    segment.mutable_body()->resize(size);
     pb::FetchRequest request;
     request.set_sequence(sequence);
-    sender_.send_fetch_reply(destination, kLogId, request,
-                             std::make_shared<const pb::Segment>(std::move(segment)), false);
+    sender_.send_fetch_reply(destination, kLogId, request, create_segment(sequence, size), false);
   }
 
   // Runs the requested ticks for `duration`. Returns the sequences that were sent, in order.
@@ -40,7 +43,10 @@ class SegmentSenderTest : public testing::Test {
     std::vector<Sequence> sequences;
     for (const Effect& effect : context_.take_effects()) {
       const pb::Message& message = std::get<SendMessage>(effect).message;
-      sequences.push_back(message.delivery().fetch_reply().segment().info().sequence());
+      const pb::DeliveryMessage& body = message.delivery();
+      sequences.push_back((body.has_push() ? body.push().segment() : body.fetch_reply().segment())
+                              .info()
+                              .sequence());
     }
     return sequences;
   }
@@ -60,6 +66,22 @@ TEST_F(SegmentSenderTest, SendsShortSegmentBeforeWaitingLongOnes) {
   for (Sequence sequence = 1; sequence <= 3; ++sequence) send_segment("edge", sequence, kLargeSize);
   send_segment("edge", 4, kLargeSize / 8);
   EXPECT_THAT(run_for(1s), testing::ElementsAre(1, 4, 2, 3));
+}
+
+TEST_F(SegmentSenderTest, SendsPushBeforeWaitingFetchReplies) {
+  for (Sequence sequence = 1; sequence <= 3; ++sequence) send_segment("edge", sequence, kLargeSize);
+  sender_.send_push("edge", kLogId, 1, {}, create_segment(4, kLargeSize));
+  EXPECT_THAT(run_for(1s), testing::ElementsAre(1, 4, 2, 3));
+}
+
+TEST_F(SegmentSenderTest, YieldsToReplicationTraffic) {
+  // 30% of the uplink for 10 s.
+  for (std::uint64_t index = 1; index <= 40; ++index) {
+    run_for(250ms);
+    sender_.handle_resource_sample({.peer_bytes_total = index * 937'500});
+  }
+  for (Sequence sequence = 0; sequence < 20; ++sequence) send_segment("edge", sequence, kLargeSize);
+  EXPECT_EQ(run_for(1100ms).size(), 5U);
 }
 
 TEST_F(SegmentSenderTest, QueuesRepeatedRequestOncePerDestination) {

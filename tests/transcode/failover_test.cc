@@ -243,6 +243,16 @@ TEST_F(TranscodeTest, PausedRenditionIsHandedOverToStandbyWithSpareCores) {
   EXPECT_EQ(get_holder(kMiddleLog), "x");
 }
 
+TEST_F(TranscodeTest, HandoversDoNotShareOneOfferOfStandby) {
+  start_stream(1.5, 1.5);
+  send_frames(60);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+  EXPECT_EQ(get_holder(kMiddleLog), "z");
+  EXPECT_EQ(get_holder(kLowLog), "x");
+  for (const LogNumber number : {kHighLog, kMiddleLog})
+    EXPECT_FALSE(get_live_edge(number).paused());
+}
+
 TEST_F(TranscodeTest, ShortPauseIsBackfilled) {
   take_over_paused_rendition(20);
   send_frames(20);
@@ -256,6 +266,10 @@ TEST_F(TranscodeTest, LongPauseStartsNewGenerationAtSegmentBoundary) {
   send_frames(45);
   EXPECT_EQ(get_live_edge(kHighLog).generation(), 1);
   EXPECT_EQ(get_live_edge(kHighLog).first_sequence(), 7);
+  const pb::LiveEdge live_edge = get_live_edge(kHighLog);
+  ASSERT_EQ(live_edge.skipped_ranges_size(), 1);
+  EXPECT_EQ(live_edge.skipped_ranges(0).begin(), 0);
+  EXPECT_EQ(live_edge.skipped_ranges(0).end(), 7);
   EXPECT_EQ(get_live_edge(kHighLog).next_sequence(), get_live_edge(kSourceLog).next_sequence());
 }
 
