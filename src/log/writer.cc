@@ -17,6 +17,8 @@ constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
 // this time, and otherwise releases the lease, which they would keep renewing.
 constexpr Duration kSuspensionTimeout = 100ms;
+// A lease outlasts a joint phase without a quorum until a controller has aborted it.
+constexpr Duration kJointExtension = 1s;
 constexpr int kMaxEpochChangeCount = 8;
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
@@ -169,14 +171,28 @@ void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_tim
   if (!lease.renewed() || send_time > context_.get_time()) return;
   MonotonicTime& renewal_time = replicas_.at(source).renewal_time;
   renewal_time = std::max(renewal_time, send_time);
+  const pb::Membership& membership = get_membership();
+  const MonotonicTime quorum_time = get_renewal_time(membership);
+  renewal_time_ = std::max(renewal_time_, quorum_time);
+  if (membership.next_replicas().empty()) return;
+  // No candidate has a joint quorum while a majority of the old set renews.
+  pb::Membership old_membership = membership;
+  old_membership.clear_next_replicas();
+  renewal_time_ = std::max(
+      renewal_time_, std::min(get_renewal_time(old_membership), quorum_time + kJointExtension));
+}
+
+MonotonicTime Writer::get_renewal_time(const pb::Membership& membership) const {
+  MonotonicTime latest_time = kDistantPast;
   for (const auto& [node_id, replica] : replicas_) {
     const MonotonicTime time = replica.renewal_time;
-    if (time > renewal_time_ && has_quorum(get_membership(), [&](const NodeId& member) {
+    if (time > latest_time && has_quorum(membership, [&](const NodeId& member) {
           return replicas_.at(member).renewal_time >= time;
         })) {
-      renewal_time_ = time;
+      latest_time = time;
     }
   }
+  return latest_time;
 }
 
 void Writer::observe_promise(Epoch promised_epoch) {

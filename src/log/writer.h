@@ -71,6 +71,8 @@ class Writer {
   void update_membership();
   [[nodiscard]] LogIndex get_synced_index(const NodeId& replica) const;
   void advance_commit();
+  // Returns the latest time at which a quorum of `membership` has renewed.
+  [[nodiscard]] MonotonicTime get_renewal_time(const pb::Membership& membership) const;
   void observe_promise(Epoch promised_epoch);
   [[nodiscard]] pb::Message create_append(const Replica& replica) const;
   void retransmit(const NodeId& node_id, Replica& replica);

@@ -191,6 +191,22 @@ TEST_F(ReplicaTest, JointPhaseNeedsMajorityOfBothSets) {
   EXPECT_EQ(describe_last_reply(), "ACK 2");
 }
 
+TEST_F(ReplicaTest, LeasesSurviveJointPhaseWithoutQuorumUntilItIsAborted) {
+  start_stream(25);
+  const Epoch epoch = get_log_status("a", kSourceLog).fence().promised_epoch();
+  isolated_nodes = {"b"};
+  begin_joint_phase();
+  advance_time(1200ms);
+  ASSERT_FALSE(get_status("d").active());
+  config.mutable_membership()->set_number(3);
+  config.mutable_membership()->clear_next_replicas();
+  publish_config();
+  advance_time(500ms);
+  send_frames(1);
+  EXPECT_EQ(describe_last_reply(), "ACK 26");
+  EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
+}
+
 TEST_F(ReplicaTest, NewMemberNeedsBothRemainingMembersButNotReplacedOne) {
   start_stream(25);
   isolated_nodes = {"b", "c"};
