@@ -103,7 +103,8 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
     backfill_.handle_reply(number, std::move(*message.mutable_log()->mutable_backfill_reply()));
   } else if (body.has_read_request()) {
     if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
-  } else if (message.membership_number() == config_.membership().number()) {
+  } else if (message.membership_number() == config_.membership().number() ||
+             body.has_lease_release()) {  // A release is sent once, and holds under any membership.
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (number == kFrameLog) frame_feed_.push_records();

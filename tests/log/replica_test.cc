@@ -87,6 +87,16 @@ TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
+TEST_F(ReplicaTest, AcceptsReleaseFromBeforeMembershipChange) {
+  ASSERT_TRUE(is_granted(1, 11));
+  pb::Message message = create_message();
+  message.mutable_log()->mutable_lease_release()->set_epoch(1);
+  message.mutable_log()->mutable_lease_release()->set_token(11);
+  begin_joint_phase();
+  send_request("a", message);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
 TEST_F(ReplicaTest, GrantIsSentOnlyAfterSync) {
   nodes["a"].syncs_automatically = false;
   EXPECT_FALSE(request_lease(1, 11).has_lease_reply());
