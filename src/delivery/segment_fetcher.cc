@@ -23,11 +23,7 @@ constexpr Duration kLocalSourceTimeout = 2500ms;
 
 bool SegmentFetcher::start_fetch(Sequence sequence, bool is_live) {
   if (const auto entry = fetches_.find(sequence); entry != fetches_.end()) {
-    if (is_live) {
-      // Refusals from before the segment was saved say nothing about it now.
-      entry->second.is_live = true;
-      entry->second.refused_tokens.clear();
-    }
+    entry->second.is_live |= is_live;
     return true;
   }
   if (fetches_.size() >= kMaxFetchCount && !is_live) return false;
@@ -43,6 +39,11 @@ bool SegmentFetcher::start_fetch(Sequence sequence, bool is_live) {
   }
   start_attempt(sequence, fetch);
   return true;
+}
+
+void SegmentFetcher::handle_listing(Sequence sequence) {
+  const auto entry = fetches_.find(sequence);
+  if (entry != fetches_.end()) entry->second.refused_tokens.clear();
 }
 
 void SegmentFetcher::handle_segment(const SegmentPointer& segment) {

@@ -27,6 +27,8 @@ class SegmentFetcher {
   // `is_live` marks a segment that the live edge has just added, which a source may be pushing.
   // Returns false if too many fetches are in progress.
   bool start_fetch(Sequence sequence, bool is_live);
+  // `sequence` has just been saved, so earlier refusals say nothing about it.
+  void handle_listing(Sequence sequence);
   // `segment` is verified.
   void handle_segment(const SegmentPointer& segment);
   void handle_expiry(Sequence sequence);

@@ -229,9 +229,10 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
   live_edge_ = live_edge;
   upstream_.set_next_log_index(get_next_log_index(&live_edge));
   subscribers_.publish_live_edge(live_edge);
-  if (!needs_segments()) return true;
   for (const pb::SegmentInfo& info : live_edge.window()) {
     if (info.sequence() < first_new) continue;
+    fetcher_.handle_listing(info.sequence());
+    if (!needs_segments()) continue;
     if (const SegmentPointer segment = find_segment(info.sequence())) {
       subscribers_.publish_segment(live_edge, segment);
     } else {

@@ -41,6 +41,18 @@ TEST_F(MediaResponderTest, Answers404ForSegmentThatIsNotSaved) {
   EXPECT_EQ(response.etag, encode_hex(compute_digest("body 2")));
 }
 
+TEST_F(MediaResponderTest, EarlyRequestWithDeadReplicaDoesNotDelayTheSavedSegment) {
+  network.save_segments(2);
+  network.dead_nodes = {"c2-n0"};
+  EXPECT_EQ(network.get_segment("c0-n0", 2).status, 404);
+  network.run_for(500ms);
+  network.save_segments();
+  network.run_for(100ms);
+  const TimedResponse response = network.get_segment("c0-n0", 2);
+  EXPECT_EQ(response.status, 200);
+  EXPECT_LT(response.latency, 300ms);
+}
+
 TEST_F(MediaResponderTest, Answers404ForUnknownNames) {
   network.save_segments();
   for (const char* name : {"1080p", "720p.2", "720p.1", "720p.0", "720p.", "720p.02", "\xff\""}) {
