@@ -103,8 +103,11 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
     backfill_.handle_reply(number, std::move(*message.mutable_log()->mutable_backfill_reply()));
   } else if (body.has_read_request()) {
     if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
-  } else if (message.membership_number() == config_.membership().number() ||
-             body.has_lease_release()) {  // A release is sent once, and holds under any membership.
+  } else if (body.has_lease_release()) {
+    // A release is sent once. It holds under any membership, and after a reconciliation.
+    logs_[number]->get_lease().handle_release(source, body.lease_release());
+    if (is_active() && number != kFrameLog) supervise_primary(number);
+  } else if (message.membership_number() == config_.membership().number()) {
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (number == kFrameLog) frame_feed_.push_records();
@@ -141,9 +144,6 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
     log.handle_append(source, body.append_request());
   } else if (body.has_lease_request()) {
     log.handle_lease_request(source, body.lease_request());
-  } else if (body.has_lease_release()) {
-    log.get_lease().handle_release(source, body.lease_release());
-    if (message.log_number() != kFrameLog) supervise_primary(message.log_number());
   }
 }
 

@@ -120,6 +120,7 @@ bool LeaseGrantor::renew(Epoch epoch) {
 }
 
 void LeaseGrantor::assume_renewed() {
+  if (release_) return;
   expiry_time_ = context_.get_time();
   if (!fence_.holder().empty() || grant_time_ != kDistantPast) {
     expiry_time_ += context_.get_settings().lease_duration;

@@ -32,7 +32,7 @@ class LeaseGrantor {
 
   // Extends the lease of `epoch`. Returns false if that lease is over.
   bool renew(Epoch epoch);
-  // After a restart, treats the lease as just renewed: its holder may be alive.
+  // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
   // A holder that makes no progress has no live lease, whether or not it renews.
   void set_stalled(bool stalled);

@@ -97,6 +97,19 @@ TEST_F(ReplicaTest, AcceptsReleaseFromBeforeMembershipChange) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
+TEST_F(ReplicaTest, ReleaseDuringReconciliationEndsTheLease) {
+  ASSERT_TRUE(is_granted(1, 11));
+  isolated_nodes = {"c"};
+  start_node("a");
+  pb::Message message = create_message();
+  message.mutable_log()->mutable_lease_release()->set_epoch(1);
+  message.mutable_log()->mutable_lease_release()->set_token(11);
+  send_request("a", message);
+  isolated_nodes.clear();
+  advance_time(300ms);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
 TEST_F(ReplicaTest, GrantIsSentOnlyAfterSync) {
   nodes["a"].syncs_automatically = false;
   EXPECT_FALSE(request_lease(1, 11).has_lease_reply());
