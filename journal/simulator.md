@@ -16,10 +16,14 @@ independently of the protocol code.
 | Simulator, P19, seed 13893 | A replica reported a complete backfill while the write of its newest segment kept failing. That exemption is meant for segments whose records are in its log. The loss of the next disk then took the last copy | The exemption ends at the log's base |
 | Simulator, P18, seed 18665 | After healing, a controller removed a reporting primary from the candidates in the same tick in which it cleared the node's mark of down | A recent report outranks the mark |
 | Simulator, P19, seed 104130 | All three replicas had synced a segment's records, and one had also written its file and trimmed them. The other two had missed the commit. They copied its base, which was of a later epoch and so told them nothing about their own records, and discarded those. The first replica's disk was then rolled back, and the segment was gone. A second window lay beside it: even records known to be committed were discarded before their file was synced | The base lists the ends of its last 16 epochs, so a lagging replica commits its records, and it adopts the base only after their files are synced. Matching digests against the base's playlist window was rejected: it covers only 12 s. `ReplicaTest` |
+| Simulator, P9, seed 206815 | A viewer guessed a segment's URL at a relay while one replica was dead. The other two refused, and the fetch stayed open for the third. Its refusals were cleared only at nodes that follow the live edge, so this relay asked only the dead replica for 5 s, and later requests joined that fetch | Listing a segment clears its refusals at every node. `MediaResponderTest` |
+| Simulator, `--maintenance`, seed 1264 | A replica that was reconciling dropped a release, and then treated the lease as renewed. The handover took a whole lease | A release is accepted in any state. `ReplicaTest` |
 | Reading a trace | With `chunk_duration = 2s`, replicas deposed each healthy primary once per segment. No check noticed | The configuration is refused. The simulator now forbids moves after recovery |
 
 The checker had one false alarm: after a stall, a burst of segments passed through the playlist
-window between two reloads, and counted as never listed.
+window between two reloads, and counted as never listed. A second one came from the probes, which followed only one
+redirect. A draining node can redirect to one that has not yet learned of its own return, and 3 of 1,500 maintenance seeds then waited
+for their hedge. Probes now follow five, as HTTP clients do; the limit of 250 ms is unchanged.
 
 ## Checking the simulator
 

@@ -11,6 +11,12 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
     13893,   // A backfill counted as complete before its newest segment was synced.
     18665,   // A controller unassigned a live primary that was still marked down.
     104130,  // Replicas adopted a peer's base, and discarded the records of a saved segment.
+    206815,  // A relay kept the refusals of a segment that a viewer had requested early.
+};
+
+inline constexpr std::uint64_t kMaintenanceRegressionSeeds[] = {
+    1264,  // A reconciling replica dropped a release.
+    1419,  // A replica dropped a release of the previous membership.
 };
 
 }  // namespace vmesh::sim

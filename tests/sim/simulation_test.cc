@@ -50,6 +50,8 @@ TEST_P(MaintenanceSeedTest, KeepsEveryPromiseThroughRestartsDrainsAndRemovals) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, MaintenanceSeedTest, testing::Range<std::uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(RegressionSeed, MaintenanceSeedTest,
+                         testing::ValuesIn(kMaintenanceRegressionSeeds));
 
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 

@@ -10,6 +10,7 @@ namespace {
 using Kind = ViewerRequest::Kind;
 
 constexpr Duration kSegmentDuration = 2s;
+constexpr int kMaxRedirectCount = 5;
 
 ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<Sequence> sequence) {
   return {.kind = kind,
@@ -53,20 +54,25 @@ void ViewerClient::send_repeated_request(NodeHost& node, const ViewerRequest& re
 
 void ViewerClient::send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
                                 bool changes_node, const std::shared_ptr<Acceptor>& accept) {
-  send_request(node, request, [=, this, &node](const ViewerResponse& response) {
-    for (NodeHost* target : cluster_.get_nodes()) {
-      if (*accept && response.location.starts_with("http://" + target->get_info().host() + ":")) {
-        return send_request(*target, request, [target, accept](const ViewerResponse& redirected) {
-          if (*accept && (*accept)(*target, redirected)) *accept = nullptr;
-        });
-      }
-    }
-    if (*accept && (*accept)(node, response)) *accept = nullptr;
-  });
+  follow_redirects(node, request, kMaxRedirectCount, accept);
   cluster_.get_environment().schedule(timeout, [=, this, &node] {
     if (!*accept) return;
     send_attempt(changes_node ? cluster_.draw_fallback_node(node) : node, request, kHedgeInterval,
                  changes_node, accept);
+  });
+}
+
+void ViewerClient::follow_redirects(NodeHost& node, const ViewerRequest& request,
+                                    int redirect_count, const std::shared_ptr<Acceptor>& accept) {
+  send_request(node, request, [=, this, &node](const ViewerResponse& response) {
+    if (!*accept) return;
+    for (NodeHost* target : cluster_.get_nodes()) {
+      if (redirect_count > 0 &&
+          response.location.starts_with("http://" + target->get_info().host() + ":")) {
+        return follow_redirects(*target, request, redirect_count - 1, accept);
+      }
+    }
+    if ((*accept)(node, response)) *accept = nullptr;
   });
 }
 

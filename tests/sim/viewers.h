@@ -34,6 +34,9 @@ class ViewerClient {
   [[nodiscard]] History& get_history() const { return history_; }
 
  private:
+  // Follows at most `redirect_count` redirects.
+  void follow_redirects(NodeHost& node, const ViewerRequest& request, int redirect_count,
+                        const std::shared_ptr<Acceptor>& accept);
   void send_attempt(NodeHost& node, const ViewerRequest& request, Duration timeout,
                     bool changes_node, const std::shared_ptr<Acceptor>& accept);
 
