@@ -31,7 +31,7 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
       hedge_timer_(context.loop, [this] { handle_hedge_timer(); }),
       listing_client_(context.loop, context.plan.source_address),
       listing_timer_(context.loop, [this] { poll_listing(); }) {
-  if (is_source_) listing_timer_.schedule_after(kListingInterval);
+  listing_timer_.schedule_after(kListingInterval);
   start_requester(requesters_[0], {});
   requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
   hedge_timer_.schedule_at(get_due_time() + kHedgeDelay);
@@ -94,6 +94,7 @@ void Probe::request_playlist(Requester& requester) {
 void Probe::handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor) {
   if (response.status != 200) {
     requester.skips_playlist = get_error_code(response) == "overloaded" && is_behind();
+    if (get_error_code(response) == "rendition_shed") shed_endpoint_ = response.url.endpoint;
     return handle_failure(requester, "playlist", response);
   }
   const auto playlist = context_.history.record_playlist(*stream_, response,
@@ -168,7 +169,9 @@ void Probe::handle_hedge_timer() {
 }
 
 void Probe::poll_listing() {
-  if (!has_listed_segment() || !is_behind()) return listing_timer_.schedule_after(kListingInterval);
+  if (const auto endpoint = std::exchange(shed_endpoint_, {})) return poll_next_name(*endpoint);
+  if (!is_source_ || !has_listed_segment() || !is_behind())
+    return listing_timer_.schedule_after(kListingInterval);
   listing_client_.fetch({.url = get_playlist_url(*newest_requester_), .timeout = kListingTimeout},
                         [this](HttpResponse& response) {
                           if (response.status == 200) {
@@ -177,6 +180,21 @@ void Probe::poll_listing() {
                             context_.history.record_failure("probe", "playlist", *stream_, -1,
                                                             response);
                           }
+                          listing_timer_.schedule_after(kListingInterval);
+                        });
+}
+
+// A rendition may return for so short a time that viewers are offered its new name, but the
+// channel's periodic join is not.
+void Probe::poll_next_name(const Endpoint& endpoint) {
+  const std::string& name = stream_->rendition;
+  const std::string base_name(get_base_name(name));
+  const int suffix = name == base_name ? 1 : std::stoi(name.substr(base_name.size() + 1));
+  const std::string next_name = base_name + "." + std::to_string(suffix + 1);
+  Url url{endpoint, "/live/" + channel_.name + "/" + next_name + "/playlist.m3u8", query_};
+  listing_client_.fetch({.url = std::move(url), .timeout = kListingTimeout},
+                        [this, next_name](HttpResponse& response) {
+                          if (response.status == 200) handle_offer(next_name, query_);
                           listing_timer_.schedule_after(kListingInterval);
                         });
 }

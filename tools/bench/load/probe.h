@@ -56,6 +56,7 @@ class Probe {
   void handle_failure(Requester& requester, std::string_view request, const HttpResponse& response);
   void handle_hedge_timer();
   void poll_listing();
+  void poll_next_name(const Endpoint& endpoint);
   [[nodiscard]] bool has_listed_segment() const;
   [[nodiscard]] bool is_behind() const;
   [[nodiscard]] Url get_playlist_url(const Requester& requester) const;
@@ -75,6 +76,7 @@ class Probe {
   Timer hedge_timer_;
   HttpClient listing_client_;
   Timer listing_timer_;
+  std::optional<Endpoint> shed_endpoint_;  // Answered `rendition_shed` since the last poll.
   std::shared_ptr<const MediaPlaylist> playlist_;
   std::int64_t next_sequence_ = 0;  // Negative until the first playlist of a new name.
   Seconds media_time_ = -kNever;    // Scheduled send time of the last fetched frame.
