@@ -95,4 +95,10 @@ class LoadModel {
   std::map<std::string, std::vector<Role>> channel_roles_;
 };
 
+// Returns the share of the node's budget that its primaries and `added_load` take.
+[[nodiscard]] inline double get_utilization(const LoadModel::Node& node,
+                                            Microcores added_load = 0) {
+  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
+}
+
 }  // namespace vmesh::control

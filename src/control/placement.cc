@@ -17,10 +17,6 @@ using Node = LoadModel::Node;
 // Below this share of its budget, a node keeps a new primary even if others have less load.
 constexpr double kBusyUtilization = 0.4;
 
-double get_utilization(const Node& node, Microcores added_load) {
-  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
-}
-
 // Returns 0 if `added_load` fits into the node's budget.
 double get_overload(const Node& node, Microcores added_load) {
   return std::max(0.0, get_utilization(node, added_load) - 1);

@@ -20,10 +20,6 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr double kMinUtilizationGap = 0.25;
 constexpr int kMinReplicaCountGap = 3;
 
-double get_utilization(const Node& node, Microcores added_load = 0) {
-  return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
-}
-
 // Makes `successor` the first standby, in place of the standby in its cabinet or else the last one.
 void insert_successor(pb::RenditionConfig& rendition, const Node& successor,
                       const LoadModel& model) {

@@ -16,7 +16,7 @@ constexpr Duration kRewindSettleDuration = 1s;
 constexpr Duration kMinProbeInterval = 8s;
 constexpr Duration kMaxProbeInterval = 128s;
 // A withdrawal this soon after a restoration shows that the restoration was premature.
-constexpr Duration kRelapseInterval = 15s;
+constexpr Duration kPrematureRestoreInterval = 15s;
 // Backoff ends when the load falls to this fraction of the load at the premature restoration.
 constexpr double kFallenLoadRatio = 0.8;
 
@@ -46,12 +46,12 @@ void LoadShedder::update(MonotonicTime now, double utilization, std::size_t max_
 }
 
 void LoadShedder::withdraw_rendition(MonotonicTime now, double utilization) {
-  if (now - restore_time_ < kRelapseInterval) {
+  if (now - restore_time_ < kPrematureRestoreInterval) {
     probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
-    relapse_utilization_ = restore_utilization_;
+    premature_utilization_ = restore_utilization_;
   } else if (withdrawals_.empty()) {
     probe_interval_ = kMinProbeInterval;
-    relapse_utilization_ = 0;
+    premature_utilization_ = 0;
   }
   withdrawals_.push_back({.previous_utilization = utilization});
   settle_time_ = now + kSettleDuration;
@@ -68,7 +68,7 @@ void LoadShedder::restore_renditions(MonotonicTime now, double utilization) {
     withdrawals_.pop_back();
   }
   if (withdrawals_.size() == previous_count) {
-    const bool has_load_fallen = utilization < kFallenLoadRatio * relapse_utilization_;
+    const bool has_load_fallen = utilization < kFallenLoadRatio * premature_utilization_;
     if (now - high_time_ < (has_load_fallen ? kSettleDuration : probe_interval_)) return;
     withdrawals_.pop_back();
   }

@@ -38,8 +38,8 @@ class LoadShedder {
   MonotonicTime settle_time_ = kDistantPast;  // When the last change shows in the utilization.
   MonotonicTime high_time_ = kDistantPast;    // Last change, or utilization above the low mark.
   MonotonicTime restore_time_ = kDistantPast;
-  double restore_utilization_ = 0;  // Before the last restoration.
-  double relapse_utilization_ = 0;  // Before the last premature one; 0 if there was none.
+  double restore_utilization_ = 0;    // Before the last restoration.
+  double premature_utilization_ = 0;  // Before the last premature one; 0 if there was none.
   Duration probe_interval_{};
 };
 

@@ -50,10 +50,6 @@ std::uint32_t get_port(const pb::NodeInfo& node, const ViewerRequest& request) {
   return request.secure ? node.https_port() : node.http_port();
 }
 
-bool contains_id(const std::vector<NodeId>& node_ids, const NodeId& node_id) {
-  return std::ranges::find(node_ids, node_id) != node_ids.end();
-}
-
 // Returns up to kPathwayCount nodes in distinct cabinets. A node that is not listed needs the port
 // of the last listed one, because a clone of that pathway can replace only the host name.
 std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequest& request,
@@ -66,7 +62,7 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
     if (node != nullptr && !node->suppressed() &&
         !(node->id() == self.id() && context.is_draining()) &&
         (nodes.empty() || nodes.front()->cabinet() != node->cabinet()) &&
-        (contains_id(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
+        (contains_node(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
       nodes.push_back(node);
     }
   };
@@ -108,13 +104,13 @@ ViewerResponse create_steering_response(Context& context, const ViewerRequest& r
     priority.push_back(node->id());
     manifest["RELOAD-URI"] =
         format_steering_url(*node, request, query.listed) + "&previous=" + priority.front();
-    if (contains_id(query.listed, node->id())) continue;
+    if (contains_node(query.listed, node->id())) continue;
     manifest["PATHWAY-CLONES"].push_back({{"BASE-ID", query.listed.back()},
                                           {"ID", node->id()},
                                           {"URI-REPLACEMENT", {{"HOST", format_host(*node)}}}});
   }
   for (const NodeId& node_id : query.listed) {
-    if (!contains_id(priority, node_id)) priority.push_back(node_id);
+    if (!contains_node(priority, node_id)) priority.push_back(node_id);
   }
   manifest["PATHWAY-PRIORITY"] = priority;
   return create_text_response(request, manifest.dump());

@@ -23,7 +23,7 @@ constexpr Duration kMeasurementLifetime = 6s;
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
 // Standbys may offer cores that they do not have, so a rendition that was handed over stays.
-constexpr Duration kMinTenure = 30s;
+constexpr Duration kMinOwnershipDuration = 30s;
 constexpr std::string_view kHandoverCause = "cpu_overload";
 
 }  // namespace
@@ -114,7 +114,7 @@ void CpuGovernor::measure_capacity() {
 bool CpuGovernor::hand_over(Transcoder& transcoder) {
   const Primary& primary = *transcoder.find_primary();
   if (transcoder.get_acquisition_cause() == kHandoverCause &&
-      context_.get_time() - transcoder.get_acquisition_time() < kMinTenure) {
+      context_.get_time() - transcoder.get_acquisition_time() < kMinOwnershipDuration) {
     return false;
   }
   const std::optional<NodeId> successor =
@@ -153,8 +153,9 @@ void CpuGovernor::restore_load() {
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     // The first heartbeat replies tell a new primary its backlog.
-    const Duration tenure = context_.get_time() - transcoder.get_acquisition_time();
-    if (primary.is_running() || primary.has_failed() || tenure < kSampleInterval) continue;
+    const Duration ownership_duration = context_.get_time() - transcoder.get_acquisition_time();
+    if (primary.is_running() || primary.has_failed() || ownership_duration < kSampleInterval)
+      continue;
     if (!is_pausable(log_id) ||
         get_load() + primary.get_required_cores() <= kResumeUtilization * get_capacity()) {
       primary.resume();

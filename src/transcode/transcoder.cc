@@ -16,7 +16,7 @@ constexpr Duration kKeyframeTimeout = 2500ms;
 // Exceeds the time in which the replicas wake every other candidate.
 constexpr Duration kLastResortDelay = 400ms;
 // The standbys have just failed to take the lease, so it does not return to them at once.
-constexpr Duration kLastResortTenure = 10s;
+constexpr Duration kLastResortOwnershipDuration = 10s;
 
 }  // namespace
 
@@ -99,7 +99,7 @@ std::optional<Transcoder::PlannedMove> Transcoder::plan_move() const {
     if (!successor) successor = find_standby_with_capacity(std::numeric_limits<double>::lowest());
     const bool must_stay =
         !successor ||
-        (is_last_resort_ && context_.get_time() - acquisition_time_ < kLastResortTenure);
+        (is_last_resort_ && context_.get_time() - acquisition_time_ < kLastResortOwnershipDuration);
     if (must_stay && !context_.is_stopping()) return std::nullopt;
     return PlannedMove{"drain", successor.value_or(NodeId())};
   }
