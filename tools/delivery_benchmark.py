@@ -1,17 +1,22 @@
 #!/usr/bin/python3
 """Compares a node of a real cluster with nginx, alternately, each pinned to one core.
 
-Needs root, nginx and ten cores. Run it as: unshare -n -m tools/delivery_benchmark.py FIGURE...
+Needs root, nginx and eight cores. Run it as: unshare -n -m tools/delivery_benchmark.py FIGURE...
 """
 
 import argparse
 import contextlib
 import json
 import os
+import random
 import re
+import resource
+import socket
+import ssl
 import statistics
 import subprocess
 import tempfile
+import time
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -41,6 +46,7 @@ FIGURES = {
     "full": ("full", False),
     "resumed": ("resumed", False),
 }
+MEMORY_CONNECTION_COUNT = 9000
 
 
 def run_command(*arguments: object) -> str:
@@ -78,6 +84,37 @@ def measure_server(command: list[str], pid: int) -> tuple[float, float, float]:
         raise SystemExit(f"the load generator exited with status {load.returncode}")
     count, size, cpu_seconds, seconds = (end - start for start, end in zip(*samples))
     return count / cpu_seconds, cpu_seconds / size * 1e9, cpu_seconds / seconds
+
+
+def read_anonymous_kib(pid: int) -> int:
+    """Waits first, because a node returns memory on a timer."""
+    time.sleep(2.5)
+    return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
+
+
+def measure_memory(server: dict[str, Any], target: str, ca_file: str) -> str:
+    """Opens HTTPS connections, fetches target on each, and closes them in random order."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * MEMORY_CONNECTION_COUNT,) * 2)
+    context = ssl.create_default_context(cafile=ca_file)
+    context.set_ecdh_curve("prime256v1")
+    initial_kib = read_anonymous_kib(server["pid"])
+    connections = []
+    for _ in range(MEMORY_CONNECTION_COUNT):
+        plain = socket.create_connection((server["host"], server["https_port"]))
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connections.append(context.wrap_socket(plain, server_hostname=server["host"]))
+        connections[-1].sendall(f"GET {target} HTTP/1.1\r\nHost: load\r\n\r\n".encode())
+        if not connections[-1].recv(65536).startswith(b"HTTP/1.1 200"):
+            raise SystemExit(f"expected status 200 for {target}")
+    random.Random(1).shuffle(connections)
+    sizes_kib = []
+    for count in (MEMORY_CONNECTION_COUNT, MEMORY_CONNECTION_COUNT // 10, 0):
+        while len(connections) > count:
+            connections.pop().close()
+        sizes_kib.append(read_anonymous_kib(server["pid"]) - initial_kib)
+    peak, tenth, rest = sizes_kib
+    return (f"{peak / MEMORY_CONNECTION_COUNT:.1f} KiB per connection; {tenth / peak:.0%} of it "
+            f"remains with 10% of the connections, {rest / peak:.0%} with none")
 
 
 def start_cluster(vmesh: Path, directory: Path, stack: contextlib.ExitStack) -> dict[str, Any]:
@@ -120,8 +157,13 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
          "-c", str(root / "nginx.conf"), "-g", "master_process off;"]))
     stack.callback(nginx.terminate)
 
-    servers = {"vmesh": node, "nginx": {"pid": nginx.pid, **NGINX_PORTS}}
+    servers = {"vmesh": node, "nginx": {"pid": nginx.pid, "host": node["host"], **NGINX_PORTS}}
     for figure in options.figures:
+        if figure == "memory":
+            for name, server in servers.items():
+                result = measure_memory(server, playlist[0], manifest["https_ca_file"])
+                print(f"{figure} {name}: {result}", flush=True)
+            continue
         mode, has_segments = FIGURES[figure]
         targets = [word for segment in segments for word in playlist + segment * has_segments]
         rates: dict[str, list[float]] = {name: [] for name in servers}
@@ -142,7 +184,7 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("figures", nargs="+", choices=list(FIGURES))
+    parser.add_argument("figures", nargs="+", choices=[*FIGURES, "memory"])
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=3)
