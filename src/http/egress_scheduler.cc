@@ -37,10 +37,16 @@ void EgressScheduler::remove_waiter(WaiterId waiter_id) {
 
 std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime now) {
   if (positions_.empty()) return std::nullopt;
-  if (now - grants_.front().time >= kProgressInterval) {
+  const Duration pause = now - grants_.front().time;
+  if (!acquire_credit(now)) {
+    if (pause < kProgressInterval) return std::nullopt;
     return create_grant(grants_.front().id, kProgressSize, now);
   }
-  if (!acquire_credit(now)) return std::nullopt;
+  // With credit left, the CPU is the limit. Small writes would then lengthen the queue that causes
+  // them, so progress is less frequent, and a write of full size.
+  if (pause >= 2 * kProgressInterval) {
+    return create_grant(grants_.front().id, std::min(quantum_size_, kBusyProgressSize), now);
+  }
   if (!get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
   if (!was_turn_urgent_) {
     was_turn_overdue_ = !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay;

@@ -35,6 +35,7 @@ class EgressScheduler {
   static constexpr Duration kOverdueDelay = 2s;  // The next segment's flows then compete.
   static constexpr Duration kProgressInterval = 400ms;
   static constexpr std::size_t kProgressSize = 256;
+  static constexpr std::size_t kBusyProgressSize = 120'000;  // With a header, one TLS batch.
 
   // `pacer` outlives the scheduler.
   explicit EgressScheduler(UplinkPacer& pacer)

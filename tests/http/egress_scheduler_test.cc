@@ -144,6 +144,20 @@ TEST_F(EgressSchedulerTest, GivesEveryWaiterProgressWithinTheInterval) {
   EXPECT_EQ(worker.longest_pause, EgressScheduler::kProgressInterval);
 }
 
+TEST_F(EgressSchedulerTest, GivesProgressInLargeWritesWhileTheWorkerIsTheLimit) {
+  UplinkPacer unlimited_pacer(0);
+  EgressScheduler scheduler(unlimited_pacer);
+  constexpr WaiterId kWaiterCount = 100;
+  for (WaiterId id = 0; id < kWaiterCount; ++id) scheduler.add_waiter(id, {&kHotSegment}, now);
+  std::map<WaiterId, std::size_t> granted_sizes;
+  for (const MonotonicTime end_time = now + 950ms; now < end_time; now += 1ms) {
+    const auto grant = scheduler.take_grant(now).value_or(EgressScheduler::Grant{});
+    ASSERT_GE(grant.size, EgressScheduler::kBusyProgressSize);
+    granted_sizes[grant.waiter_id] = grant.size;
+  }
+  EXPECT_EQ(granted_sizes.size(), kWaiterCount);
+}
+
 TEST_F(EgressSchedulerTest, SharesTheRateBetweenWorkers) {
   start_hot_responses(worker, 500);
   start_hot_responses(other_worker, 500);
