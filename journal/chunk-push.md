@@ -25,3 +25,16 @@ Chunks ahead won every pair, by 13 to 29 ms on the fast link. The product still 
 
 So there is no switch: the code is not fit to be turned on. It is the place to start for low-latency HLS, which needs
 chunks at the edges anyway.
+
+## Pulling saved segments
+
+The third option sends only notices, and each tier fetches on demand. The experiment sets `push = false` at the start of
+`Upstream::update`. The load is the same, on a later build, again in alternating runs without a violation.
+
+| Node uplink | Pushed | Pulled |
+| --- | --- | --- |
+| 2,000 Mbit/s | 77, 67, 63 | 85, 72, 81 |
+| 200 Mbit/s | 172, 242, 293 | 254, 184, 354 |
+
+Pulling costs about one round trip on the fast link. On the slow one the runs vary more than the options do. It remains the
+fallback when a push is missing.

@@ -45,6 +45,8 @@ a datagram in either direction keeps the stream connected, and replicas send sta
 all the time. A takeover therefore needs no handshake, not even TCP's. The emulated link delay applies
 to messages and not to handshakes, so runs with it understate the cost of a cold connection.
 
+That 2.75 ms probably included P-384, from the host's default: see `fleet-scale.md`.
+
 Session resumption was not built: it saves CPU but no round trip, and tickets would need their own
 revocation check.
 

@@ -69,6 +69,27 @@ The joint phase is also abandoned when a *remaining* member goes down. The new m
 both, so it could never finish, and the joint quorum would keep the channel stalled even after the
 old member returned.
 
+### A planned move and a second failure
+
+While {A,B,C} becomes {A,B,D}, D needs A and B to reconcile. If B fails first, the new set has no majority, although A and C work. The
+controller aborted when B was marked down, and the live edge paused for 5.3 to 6.6 s.
+
+| Option | Assessment |
+| --- | --- |
+| D reconciles with A and C instead | Needs no controller, but is unsafe by itself. A record can commit on B and D under the final set while A and C still have the joint one. If D's disk then rolls back, A and C vouch for it, and A and D form a quorum without the record. D would have to reconcile again on leaving the joint phase |
+| Abort every move after 1 s | A slow disk would never complete one |
+| **Query the replicas every 250 ms in the joint phase, and abort after 700 ms of silence** | The longest pause was 2.84 s. It still needs the owner and etcd |
+
+The leases then still expired, and 31 healthy primaries moved in one run of paused replicas. A majority of the old set prevents every
+grant, so it now extends a lease by up to 1 s, and none moved. Unlimited, it would keep a holder that cannot reach the new set.
+
+The changed timing exposed another bug in maintenance seed 40: replicas dropped a lease release that crossed a membership change.
+
+### Removing several cabinets
+
+The takeover bound counted the cabinets being removed, and outranked suppression. With two of five leaving, the others could hold only
+about three quarters of the first standbys, and 15 standbys stayed forever in the new test. Drained nodes now have no share.
+
 ## Replacing an etcd member
 
 The lost member is removed first, then a learner is added and promoted; the cluster had two voters for

@@ -32,8 +32,31 @@ noise here. Huge pages gave 25.0 s against 29.1 s, and mimalloc with huge pages 
 **A modelling error.** With 40 Gbit/s uplinks a viewer waited 16 s. A cohort of 100 viewers reserves bandwidth for
 one, which probably overran a relay; with 100 Gbit/s the wait was gone. The simulator therefore says nothing about admission.
 
-The directory is still linear: it is most of a node's 10 MiB at 3,000 channels. Keeping entries serialized
-would cut that to about a third, but not bound it. Nodes need it to admit viewers without a controller.
+## A node's 10 MiB
+
+A directory of 3,000 channels and 2,400 nodes, built alone and measured with `mallinfo2`:
+
+| MiB | Serialized, with the indexes | Added by parsing every entry |
+| --- | --- | --- |
+| Channels (777 kB encoded) | 1.27 | 5.77 |
+| Nodes | 0.65 | 0.66 |
+
+A parsed configuration has about 30 allocations. Entries now stay serialized, and a lookup parses one for 5 to 10 s. Callers keep
+their pointers and the hash lookup. The snapshot copies the bytes, so neither saving nor loading parses the whole directory.
+
+| Option | Why not |
+| --- | --- |
+| Only the channels that a node uses | Nodes admit viewers and broadcasters without a controller |
+| Interned node ids and ladders | About 0.3 MiB more, for a second encoding |
+| Send candidate changes only to nodes with a role | Not needed. A loss changes the same number of channels in any fleet; the controllers' tenfold traffic came from simulating 8 of them for 60 cabinets. With one per cabinet the mean is 0.6 and 1.1 MiB/s |
+
+**Wrong guess: the heap would fall to 4 MiB.** It is 7.5, against 10.4 on an older build; I have no run of the same build without
+the change, except 1.6 against 1.3 MiB at 240 nodes. `--cabinets 60 --nodes-per-cabinet 2 --channels 150 --viewers 400000` gives a node
+the same delivery load with a twentieth of the directory, and 5.5 MiB. So about 5 MiB are streams and cached segments: with 60
+cabinets a node receives 130 segments per second from other cabinets, and with 6 only 8. That follows the viewers of a cabinet, not the fleet.
+
+A controller still mirrors the whole store, 11.6 MiB, and exchanges summaries with all others. Bounding that needs placement
+from per-cabinet summaries, which I did not build.
 
 ## Cold channels: pack in each cabinet, or in one for the fleet
 
@@ -65,8 +88,64 @@ simulator, and the product has no switch. It would pay only where viewers are eq
 Descriptors rose from 51,000 to 87,000 in the first 8 s of that wave. My reading of the code: a request at a random node needs new
 connections; a handshake that outlasts the 150 ms reply timeout makes the stream fall back to the replicas, which needs more;
 and a slow handshake is abandoned and redialed. A limit on concurrent handshakes per node, and backoff after a timeout,
-are the next things to try. Neither is built.
+were the next things to try.
 
 The first run also paused renditions at the start: a primary assumes 30 frames/s until it reads a frame, so a
 channel at 2 frames/s briefly counts 15 times its cost. Placement assumes the same. The scenario avoids both by using the
 default cost per frame.
+
+## The congestion collapse
+
+Debugged with 240 processes and 25 channels, by CPU time per thread over 4 s. One run per row, at load averages of 70 to 150.
+
+| Build | Handshake threads, cores | Core threads, cores | Their wakeups per second |
+| --- | --- | --- | --- |
+| Before | 3.2 | 4.7 | 34,600 |
+| X25519, ordered handshakes, timer encoders | 1.1 | 3.8 | 37,300 |
+| The auditor asks one node per channel | 0.8 | 3.9 | 35,300 |
+| Ticks every 50 ms while logs are healthy | 0.9 | 3.6 | 28,400 |
+
+The first column includes the log and storage threads.
+
+**The largest cause was a default.** A call graph showed 67% of a handshake in generic `EC_POINT_mul`. The context set no groups,
+and this host's OpenSSL configuration starts with P-384. A connection end went from 4.9 ms to 1.2-1.6 ms. A third of the rest is
+OpenSSL 3.0 parsing the peer's certificate. Resumption would skip that, but only for a pair that has met, and these were first contacts.
+
+**Why aligned slots did not bound the connections:**
+
+| Source | Connections | Change |
+| --- | --- | --- |
+| A join or a fetch at a random node | Its cabinet's two relays, both directions | None. It ends at 39 peers |
+| No reply in 150 ms, which two handshakes exceed under load | The three replicas, both directions | The transport tells the core when a peer's host accepts a first connection, and the timeout waits 750 ms from then |
+| A handshake older than 500 ms | A redial that discards the work | Only the peer's silence counts, for 2 s. Timeouts back off |
+| The auditor's status query at a random node, per channel and second | The three replicas, both directions | It keeps its node |
+| Controllers that are slow, or wait for etcd at the start | Every node to all 25 | A doubling search, and a slow walk among degraded ones. Descriptors before any load fell from 84,000 (125 channels) to 41,000 (60) |
+
+I first gave every new subscription 750 ms. A test requires a fallback in 300 ms if both relays are dead, and it is right: only the
+transport can tell a busy host from a dead one.
+
+I did not limit concurrent dials. A paused peer would hold its slot, and 1,000 processes with one handshake each already saturate the host.
+The handshake thread is the limit, and its queue takes lease and log peers first, then started handshakes. It runs at nice 5.
+Neither was measured by itself. Replying on the requester's connection would halve the handshakes, but that is 10% of a channel.
+
+**Wrong guess: ticks are a third of the cost.** They were a fifth of the wakeups and 8% of the time. The profile is flat, and has
+functions such as `__errno_location` at 0.3%, which I read as cache and TLB misses: a wakeup costs 110 µs whatever it does. Only fewer
+messages help, and 600 of a channel's messages per second are heartbeats. All primaries of a channel on one node would leave 240. I did
+not try it: it changes placement for a cost that a node with its own cores does not have.
+
+| 1,000 processes | Change | Result |
+| --- | --- | --- |
+| 125 channels | The rows above | Collapse in 4 s. The nodes got 16 cores |
+| 60 | The deferred fallback, the controller search, ingest ticks | 12 cores. One channel stalled for 9.6 s: it had replicas in both failed cabinets, and the second fault preceded the repair. The scenario was wrong, and now waits 40 s |
+| 100 | | Collapse in 4 s, with 20 cores |
+| 100 | Nice 5; channels start in five waves | Steady on 20 cores. Collapse 4 s after the loss, when every node learned of it |
+| 75 | | No violation, 15 cores |
+| 100, twice | Fewer other clusters on the host | No violation, 20 cores |
+| 140 | | Stalls from the last wave on, at 28 cores, and then a collapse |
+
+So the limit moved from 25 to 100, but a saturated host still does not recover: overdue leases send five times the heartbeats, and
+probes try a new node every 0.7 s.
+
+**The 5% of uninvolved renditions.** That run's logs are gone, but the effect returned in saturated runs: 6.5%, 16% and 30%, and
+0% in all four runs with spare CPU. In the 6.5% run, the lost cabinet caused 15 takeovers at once. From 6 s later, healthy holders logged
+hundreds of `lease_lost expired`. A starved process cannot renew, so those moves are correct.
