@@ -97,3 +97,55 @@ Whole-GOP commits double the delay (p99 1,501 ms), and save a third of the syncs
   guest. The 7 s matches the generator's timeout for a reload held by a silent node.
 - **Plain HTTP playlists:** 68% of the viewer thread's samples are in the kernel, and the parser takes 3%. Nothing was changed.
 - **Waits** with 50 channels at a tenth of the bitrate on disk did not finish within the 3 minutes that the run had left.
+
+## The repeat on a machine of its own
+
+Each guest was fresh, and ran nothing else. Its host still had other tenants, so the table gives the CPU time that the hypervisor
+withheld. Delays are p99 / maximum in ms.
+
+| Commit | Clusters at once | Seed | Withheld, s | 10 ms | The other round trip |
+| --- | --- | --- | --- | --- | --- |
+| 39a5911 | 3 | 101 | 651 | 1,209 / 1,312, one P15 violation | 0 ms: 894 / 1,500 |
+| 39a5911 | 3 | 102 | 243 | 692 / 738 | 20 ms: 703 / 802 |
+| 39a5911 | 3 | 103 | 4 | 715 / 739 | 50 ms: 973 / 993 |
+| `baseline` | 2 | 301 | 1 | 798 / 835 | 50 ms: 1,025 / 1,070 |
+| 929af0c | 2 | 301 | 1,142 | 775 / 851 | 50 ms: 960 / 995 |
+| `baseline` | 2 | 302 | 217 | 721 / 807 | 20 ms: 811 / 855 |
+| 929af0c | 2 | 302 | 3 | 669 / 689 | 20 ms: 727 / 791 |
+| `baseline` | 2 | 303 | 190 | 819 / 855 | 0 ms: 709 / 801 |
+| 929af0c | 2 | 303 | 2 | 715 / 738 | 0 ms: 654 / 689 |
+
+The first three have no partner: `baseline` has no `--set`, which was not checked first. Today's `vmesh-bench` cannot drive it either,
+since it needs TLS on the admin port. Each version therefore runs its own checker, whose delay measure is the same, on an edited scenario.
+
+At seed 101 most slow samples were at the first loss. The guess was first-touch page faults of a fresh guest, so later guests touched
+40 GB beforehand. One of them was then disturbed even more, so that guess is not the whole cause. All six pairs favor the new version, by 23
+to 104 ms, but the disturbance differs within each pair, so the size of the gain is uncertain.
+
+### What lies above the floor
+
+No change to the takeover came of this; the samples gave no reason for one.
+
+- **The acquisition of 149 ms did not return.** In the 2-cluster runs that were not disturbed, the worst samples acquire within 11 ms of one round trip.
+- **Long replays cost little.** Replays of 200 to 300 ms belong to losses 170 to 280 ms before the due time, whose detection
+  is shorter by as much. They are the frames that arrived during the lease, at 16 ms each.
+- **Detection above the lease** (733 ms at 20 ms, 850 at 50 ms) belongs to segments that were due before the loss, and synced, but whose commit
+  notice died with the primary. Replicas that acknowledge to each other would remove those samples. But a loss just before the last append
+  remains, only about one round trip shorter, and the commit rule would need a new proof. Not built.
+- **The assumed 30 frames/s** applies only to a rendition that has never had a frame. A takeover reads the rate from the checkpoint.
+- **Chunks pushed to edges** were not tried again. Delivery is 2 to 42 ms of those samples.
+
+### Segment delay
+
+Alone on a guest, the p99 is 57, 49 and 67 ms, against 48, 37 and 66 for `baseline`. With 480 samples it is the fifth worst, and 16 samples are first
+segments. Those took 25 to 62 ms to deliver in the worst cases, where the median is 7 to 19. The guess is connections that open on first use; it was
+not tested. On a busy machine, the late generator timers were those of the viewer processes (8 to 10 ms at p99), more than the probes' (4.5).
+
+### Waits at ten times the size
+
+With 50 channels on disk, the command failed twice with a 503 on a shared machine, at load averages of 130 to 490. It completed in 3.5 minutes on an idle
+one, with no lease lost, so the 3 minutes of the first attempt were too few in any case. It writes 180,000 segment files, with two syncs each. In the first failure
+leases expired, which suggested a core thread that waits for the disk. In the second, thread states were sampled every 100 ms, and no main thread was ever in disk wait.
+
+Repair is the longest wait, 77 s. It is the rate limit: a node that receives two channels copies 1.7 GB at 32 MiB/s. The default stays, since no viewer waits for it, and the cost of a higher one to the
+syncs of live channels was not measured.
