@@ -31,3 +31,12 @@ A backlog of 0 also "did not fall", so one slow sample after three healthy ones 
 
 In 30 more runs, the same VM starved 720p after the same fault. It moved, with a delay of 0.94 s. That supports the
 explanation of the 12.5 s, without proving it.
+
+## Handovers that share one offer
+
+A standby offers its spare cores at each checkpoint. A starved node handed four renditions to one standby within a millisecond, each
+against the same offer. With those of a second node, the standby's load was 0.17 of 0.08 cores, and it paused a watched rendition. Running
+`test_overload.py` at idle priority on a busy machine found it. A handover is now subtracted from the standby's offers to
+that node's other renditions; the worst load at a pause was then 0.10 in the two runs examined. Two nodes can still use the same offer, which only
+a reservation at the standby would prevent. At idle priority the test still fails, because leases expire and the nodes really are starved;
+at normal priority it passed 6 of 6 runs both before and after.

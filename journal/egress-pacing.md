@@ -86,9 +86,9 @@ A temporary trace in the load generator printed the requests of every start over
 - **A harness defect reset about 1 in 200,000 joins** (P10, in two runs of `overload_cabinet_loss`). The client saw `ECONNRESET`, but the kernel counted no
   abort by the server. It did count reordering, and 444,784 passive opens for 429,172 active ones: any CPU may run the token bucket, so a handshake's last
   packet and the request were received on two CPUs at once. With receive packet steering on the loopback interface, 470,000 connections had no reordering and no such reset.
-- **Open:** a run whose overload ended 2 s before the load did, with a drain of 2 s, had 50 violations; the ten listed were of P7. The source was still withdrawn, so no probe
+- **Fixed in [relay-overload.md](relay-overload.md):** a run whose overload ended 2 s before the load did, with a drain of 2 s, had 50 violations; the ten listed were of P7. The source was still withdrawn, so no probe
   had fetched those segments. A probe could fetch them by number, since only the playlist is refused.
-- **Open:** `cpu_overload` once had a startup p99 of 2,054 ms, from two polling viewers, against its limit of 2,000. A traced run had no such start.
+- **Fixed there too:** `cpu_overload` once had a startup p99 of 2,054 ms, from two polling viewers, against its limit of 2,000. A traced run had no such start.
 - **Not reproduced:** acknowledgements that stalled for 3.2 s with one full replica disk. 31 such faults caused no violation: on every node in
   turn, for 1.5 to 25 s, at 6 Mbit/s, and once on a real disk. In the four runs examined, no acknowledgement took over 76 ms. With one replica full, each commit waits
   for the slower of the other two disks, so one slow sync on a shared disk would explain it.

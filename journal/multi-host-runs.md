@@ -88,10 +88,18 @@ surging channel. Their peer traffic went from about 130 to about 450 Mbit/s in 2
 
 Each of nine edges needs the whole ladder, 11.25 Mbit/s, and a joining viewer makes it fetch three or four earlier
 segments of a rendition. The relay also feeds child cabinets and its other channels. Peer traffic is never paced, so its
-frames and acknowledgements wait in the same queue. The 2,000 Mbit/s run had no such limit. **This is not fixed.** At 40
-nodes per cabinet, one ladder alone is 440 Mbit/s at the relay, so it matters wherever traffic inside a cabinet shares
-the node's cap. Untried: a different first relay per rendition, a second tier inside the cabinet, and pacing relayed
-segments below replication.
+frames and acknowledgements wait in the same queue. The 2,000 Mbit/s run had no such limit. The fix is in
+[relay-overload.md](relay-overload.md).
+
+## Auditing P1 across hosts
+
+The checker reads the nodes' logs by their wall clocks, and allows 50 ms of skew. That worked on two sets of VMs: in the fault
+run, the second sync was at most 10 ms after the first listing. The 240 VMs of the surge gave 4,640 reports of P1 and P2, and no other.
+There the median segment was listed 76 ms before its primary appended it, which is impossible, and the generators' offsets differed
+by 66 ms among themselves. Every listed segment had two or three syncs in the logs. The tolerance was not raised: at 125 ms the audit would
+prove little. Measuring each host's offset during the run would make it exact.
+
+With the release of memory after a surge, a node had 6.8 MiB before it, 10.7 at the peak, and 8.6 after 90% had left.
 
 ## Harness defects found
 
@@ -100,4 +108,4 @@ segments below replication.
 | Each shard checked its own history, and reported over 1,300 unverified segments, whose probes ran on other hosts | A shard of several only records |
 | Subscriptions and uplink crossings could not be seen from outside | The events `stream_opened`, `stream_closed` and `segment_crossed_uplink` |
 | 2,703 violations of P7 past capacity. While the source is withdrawn, its playlist is refused, and the checker takes the time of the second copy from the nodes' logs, which these runs lack | Without logs, such a segment must still arrive with all its frames, but is not timed. The report says so |
-| Up to 13 remain: after a withdrawal, a probe fetches its whole backlog before it reloads the playlist | None yet |
+| Up to 13 remain: after a withdrawal, a probe fetches its whole backlog before it reloads the playlist | See [relay-overload.md](relay-overload.md) |
