@@ -46,6 +46,8 @@ struct SegmentStored {
 struct SegmentLoaded {
   SegmentKey key;
   SegmentPointer segment;  // Null if the file is missing, unreadable or fails its checksums.
+  // The failure says nothing about the file's content, as after EMFILE or EACCES.
+  bool may_be_intact = false;
 };
 
 struct EncoderFinished {

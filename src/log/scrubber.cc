@@ -32,7 +32,7 @@ void Scrubber::handle_tick() {
   }
   next_key_ = {key->log_id, key->sequence + 1};
   read_time_.reset();
-  // The archive forgets a segment that fails to load, and backfill then replaces it.
+  // The archive forgets a damaged segment, and backfill then replaces it.
   segments_.read_segment(*key, [this, start_time = now](const SegmentRead& result) {
     const auto size = static_cast<double>(result.segment ? result.segment->body().size() : 0);
     const MonotonicTime end_time = context_.get_time();

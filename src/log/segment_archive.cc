@@ -63,7 +63,7 @@ void SegmentArchive::handle_loaded(const SegmentLoaded& loaded) {
   const Sequence sequence = loaded.key.sequence;
   if (loaded.segment)
     return complete_reads(sequence, {SegmentRead::Status::kFound, loaded.segment});
-  if (!unsynced_.contains(sequence) && sequences_.erase(sequence) != 0) {
+  if (!loaded.may_be_intact && !unsynced_.contains(sequence) && sequences_.erase(sequence) != 0) {
     context_.emit(DeleteSegment{loaded.key});
     context_.report({.severity = Severity::kWarning,
                      .name = "segment_corrupt",

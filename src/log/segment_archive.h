@@ -26,7 +26,7 @@ class SegmentArchive {
   void add(const SegmentPointer& segment);
   void read(Sequence sequence, ReadCallback callback);
   void handle_stored(const SegmentStored& stored);
-  // A segment that fails to load is forgotten, so that backfill replaces it.
+  // A segment whose file is damaged or missing is forgotten, so that backfill replaces it.
   void handle_loaded(const SegmentLoaded& loaded);
   // Retries failed writes and expires segments.
   void handle_tick();

@@ -11,8 +11,6 @@
 #include <system_error>
 #include <vector>
 
-#include "core/error.h"
-
 namespace vmesh::storage {
 namespace {
 
@@ -29,8 +27,9 @@ void throw_file_error(std::string_view operation, const std::filesystem::path& p
   const char* code = "io_error";
   if (error_number == ENOSPC || error_number == EDQUOT) code = "disk_full";
   if (error_number == ENOENT) code = "file_not_found";
-  throw Error(code, "cannot {} {}: {}", operation, path.string(),
-              std::generic_category().message(error_number));
+  throw FileError(Error(code, "cannot {} {}: {}", operation, path.string(),
+                        std::generic_category().message(error_number)),
+                  error_number);
 }
 
 File::File(std::filesystem::path path, int flags)

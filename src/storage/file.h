@@ -8,9 +8,22 @@
 #include <utility>
 #include <vector>
 
+#include "core/error.h"
+
 namespace vmesh::storage {
 
-// Throws Error with `error_number`'s text. The code is disk_full for ENOSPC and EDQUOT,
+// The failure of a system call on a file.
+class FileError : public Error {
+ public:
+  FileError(const Error& error, int error_number) : Error(error), error_number_(error_number) {}
+
+  [[nodiscard]] int get_error_number() const { return error_number_; }
+
+ private:
+  int error_number_;
+};
+
+// Throws FileError with `error_number`'s text. The code is disk_full for ENOSPC and EDQUOT,
 // file_not_found for ENOENT, and io_error otherwise.
 [[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path,
                                    int error_number);

@@ -2,11 +2,21 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <cerrno>
 
 #include "core/error.h"
 #include "storage/file_format.h"
 
 namespace vmesh::storage {
+namespace {
+
+bool proves_data_loss(const Error& error) {
+  const auto* file_error = dynamic_cast<const FileError*>(&error);
+  if (file_error == nullptr) return error.get_code() == "corrupt_file";
+  return file_error->get_error_number() == ENOENT || file_error->get_error_number() == EIO;
+}
+
+}  // namespace
 
 SegmentStore::SegmentStore(Disk& disk, Handlers handlers)
     : disk_(disk), handlers_(std::move(handlers)), directory_(disk.get_root() / "segments") {}
@@ -59,6 +69,7 @@ void SegmentStore::execute(const LoadSegment& effect) {
       result.segment =
           std::make_shared<pb::Segment>(decode_segment_file(key, disk_.read_file(get_path(key))));
     } catch (const Error& error) {
+      result.may_be_intact = !proves_data_loss(error);
       report_failure("segment_file_unreadable", key, error.what());
     }
     handlers_.on_input(std::move(result));

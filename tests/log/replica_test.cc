@@ -307,6 +307,17 @@ TEST_F(ReplicaTest, LaggingReplicaKeepsRecordsUntilTheirSegmentIsSynced) {
   EXPECT_TRUE(nodes["c"].segments.contains(kFirstSegment));
 }
 
+TEST_F(ReplicaTest, SegmentSurvivesFailedOpen) {
+  start_stream(25);
+  isolated_nodes = {"b", "c"};
+  pb::Message message = create_message(kSourceLog);
+  message.mutable_log()->mutable_backfill_request();
+  nodes["a"].fails_opens = true;
+  EXPECT_FALSE(send_request("a", message).backfill_reply().has_segment());
+  nodes["a"].fails_opens = false;
+  EXPECT_TRUE(send_request("a", message).backfill_reply().has_segment());
+}
+
 TEST_F(ReplicaTest, BackfillObeysRepairRate) {
   start_stream(105);
   nodes["a"].settings.repair_bytes_per_second = 60;  // One segment.

@@ -69,6 +69,21 @@ TEST_F(SegmentStoreTest, LoadsNullAndLogsCauseWhenBodyIsDamaged) {
   EXPECT_THAT(events.pop().detail, HasSubstr("fails its digest"));
 }
 
+TEST_F(SegmentStoreTest, ReportsDataLossOnlyForDamagedOrMissingFile) {
+  const auto may_be_intact = [&] {
+    store.execute(LoadSegment{kKey});
+    return pop_input<SegmentLoaded>().may_be_intact;
+  };
+  ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
+  const auto path = list_directory(root / "segments").at(0);
+  flip_bit(path, std::filesystem::file_size(path) - 1);
+  EXPECT_FALSE(may_be_intact());
+  std::filesystem::remove(path);
+  EXPECT_FALSE(may_be_intact());
+  std::filesystem::create_symlink(path, path);  // open fails with ELOOP, also for root.
+  EXPECT_TRUE(may_be_intact());
+}
+
 TEST_F(SegmentStoreTest, RefusesStoreAtStorageLimitUntilDeleteFreesSpace) {
   const std::string body(kLimitBytes * 2 / 3, 'x');
   ASSERT_THAT(store_segment(kKey, body), IsEmpty());

@@ -43,6 +43,7 @@ struct ScriptedNode {
   bool syncs_automatically = true;
   bool fails_syncs = false;
   bool fails_segment_writes = false;
+  bool fails_opens = false;  // Of segment files.
   bool encoder_hangs = false;
   bool encoder_fails = false;
 
@@ -254,7 +255,10 @@ class ScriptedCluster {
                                          SegmentStored{store.key, fails ? "injected failure" : ""});
                    },
                    [&](LoadSegment& load) {
-                     queue_.emplace_back(node_id, SegmentLoaded{load.key, node.segments[load.key]});
+                     queue_.emplace_back(node_id,
+                                         node.fails_opens
+                                             ? SegmentLoaded{load.key, nullptr, true}
+                                             : SegmentLoaded{load.key, node.segments[load.key]});
                    },
                    [&](DeleteSegment& deletion) { node.segments.erase(deletion.key); },
                    [&](StartEncoder& start) {
