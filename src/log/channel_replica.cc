@@ -110,7 +110,9 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (message.membership_number() == config_.membership().number()) {
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
-    if (number == kFrameLog) frame_feed_.push_records();
+    if (number != kFrameLog) return;
+    frame_feed_.push_records();
+    if (is_active()) track_session();
   }
 }
 
@@ -160,6 +162,9 @@ void ChannelReplica::handle_reconcile_request(const NodeId& source,
 
 void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
   backfill_.handle_peer_status(source, status);
+  if (status.active() && !status.logs(kFrameLog).lease_live()) {
+    vacant_peer_tail_ = get_position(status.logs(kFrameLog).tail());
+  }
   std::vector<Position>& earlier_tails = earlier_tails_[source];
   earlier_tails.resize(logs_.size());
   for (std::size_t number = 0; number < logs_.size(); ++number) {
@@ -261,7 +266,12 @@ void ChannelReplica::track_session() {
   const RecordLog& frames = logs_[kFrameLog]->get_records();
   const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
   const std::pair frame(state.session_id(), state.next_frame_index());
-  if (std::exchange(last_frame_, frame) != frame) last_frame_time_ = context_.get_time();
+  if (logs_[kFrameLog]->get_lease().is_live()) vacant_peer_tail_.reset();
+  // A frame that a quorum lacked when the lease expired was only delayed, as by a partition.
+  const bool is_delayed = vacant_peer_tail_ && *vacant_peer_tail_ < frames.get_tail();
+  if (std::exchange(last_frame_, frame) != frame && !is_delayed) {
+    last_frame_time_ = context_.get_time();
+  }
 }
 
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {

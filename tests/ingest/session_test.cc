@@ -151,6 +151,37 @@ TEST_F(SessionTest, ReplicaFinalizesSessionOfCrashedIngestNode) {
   EXPECT_EQ(get_first_segment(), "0,1,2,");
 }
 
+TEST_F(SessionTest, FrameDelayedPastLeaseExpiryDoesNotExtendSession) {
+  publish_frames(3);
+  std::vector<SendMessage> delayed_messages;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "d" && send.lane == Lane::kStream) delayed_messages.push_back(send);
+    return source == "d";
+  };
+  send_frames(1);
+  nodes["d"].core.reset();
+  advance_time(6s);
+  for (const SendMessage& send : delayed_messages) {
+    deliver_input(send.destination, PeerMessage{"d", send.message});
+  }
+  advance_time(3s);
+  EXPECT_TRUE(nodes["a"].segments.empty());
+  advance_time(2s);
+  EXPECT_EQ(get_first_segment(), "0,1,2,3,");
+}
+
+TEST_F(SessionTest, ReplicaThatCatchesUpDoesNotEndResumableSession) {
+  publish_frames(1);
+  isolated_nodes = {"a"};
+  send_frames(90);
+  nodes["d"].core.reset();
+  advance_time(900ms);
+  isolated_nodes.clear();
+  advance_time(8s);
+  send_hello("y", create_hello(1, 2));
+  EXPECT_EQ(describe_last_reply(), "READY 91");
+}
+
 TEST_F(SessionTest, LostQuorumIsUnavailable) {
   publish_frames(1);
   isolated_nodes = {"b", "c"};
