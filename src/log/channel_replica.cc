@@ -129,6 +129,7 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   if (!is_member(config_.membership(), source)) return;
   if (body.has_reconcile_request()) {
     handle_reconcile_request(source, body.reconcile_request());
+    if (reconciler_) reconciler_->handle_peer_request(source);
   } else if (body.has_reconcile_reply() && reconciler_ && is_valid(body.reconcile_reply())) {
     reconciler_->handle_reply(source, body.reconcile_reply());
     advance_reconciliation();

@@ -77,6 +77,16 @@ void Reconciler::handle_reply(const NodeId& source, const pb::ReplicaStatus& sta
   reply.active |= status.active();
 }
 
+void Reconciler::handle_peer_request(const NodeId& peer) {
+  if (!replies_.contains(peer) && requesting_peers_.insert(peer).second) send_request(peer);
+}
+
+void Reconciler::send_request(const NodeId& peer) {
+  pb::Message message = context_.create_message({config_.id(), kFrameLog});
+  message.mutable_log()->mutable_reconcile_request()->set_incarnation(incarnation_);
+  context_.send(peer, std::move(message));
+}
+
 bool Reconciler::has_sufficient_replies() const {
   const NodeId& self = context_.get_node_id();
   // A new member does not ask the one that it replaces, so the others must vouch for the logs.
@@ -115,10 +125,8 @@ bool Reconciler::copy_missing_records() {
 bool Reconciler::advance() {
   if (has_sufficient_replies() && copy_missing_records()) return true;
   if (request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) {
-    pb::Message message = context_.create_message({config_.id(), kFrameLog});
-    message.mutable_log()->mutable_reconcile_request()->set_incarnation(incarnation_);
     for (const NodeId& peer : get_members(config_.membership())) {
-      if (peer != context_.get_node_id()) context_.send(peer, message);
+      if (peer != context_.get_node_id()) send_request(peer);
     }
   }
   return false;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "log/replica_log.h"
@@ -22,6 +23,8 @@ class Reconciler {
              bool intact);
 
   void handle_reply(const NodeId& source, const pb::ReplicaStatus& status);
+  // Repeats the request once to a peer that reconciles too, since it may just have started.
+  void handle_peer_request(const NodeId& peer);
   // Sends due requests. Returns true once the logs hold everything that the peers reported.
   [[nodiscard]] bool advance();
 
@@ -37,6 +40,7 @@ class Reconciler {
   void choose_incarnation(std::uint64_t highest_known);
   [[nodiscard]] bool has_sufficient_replies() const;
   [[nodiscard]] bool copy_missing_records();
+  void send_request(const NodeId& peer);
 
   ReplicaEnvironment& environment_;
   Context& context_;
@@ -46,6 +50,7 @@ class Reconciler {
   std::uint64_t incarnation_ = 0;
   std::map<NodeId, PeerReply> replies_;
   Throttle request_throttle_;
+  std::set<NodeId> requesting_peers_;
 };
 
 }  // namespace vmesh::log

@@ -145,6 +145,15 @@ TEST_F(ReplicaTest, RestartedReplicaIsSilentUntilBothPeersAnswer) {
   EXPECT_TRUE(is_granted(1, 11));
 }
 
+TEST_F(ReplicaTest, WaitingReplicaActivatesAsSoonAsLastPeerStarts) {
+  nodes["c"].core.reset();
+  start_node("a");
+  advance_time(220ms);
+  start_node("c");
+  advance_time(20ms);
+  EXPECT_TRUE(get_status("a").active());
+}
+
 TEST_F(ReplicaTest, TwoEmptyDisksStall) {
   start_stream(3);
   nodes["b"].core.reset();
