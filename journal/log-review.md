@@ -47,3 +47,15 @@ own messages and log entries. `fuzz_test` applies 200 seeded one-byte mutations 
 The first run, of 60 s per target on an overloaded machine, found no crash, but is weak evidence. Only the targets and
 14 source files had coverage instrumentation and sanitizers. Inputs executed: `file` 169,514, `http` 125,606,
 `peer_framing` 112,821, `replay` 4,088, `peer_message` 3,651, `ingest` 160.
+
+## Later findings
+
+- **A failed open deleted a segment.** Every load error counted as damage, so at the descriptor limit the scrubber would delete 25 intact
+  files a second. It was found by reading. Forgetting the key but keeping the file would leak it, and hide an only copy until a restart. Now only ENOENT,
+  EIO and a failed checksum delete; other errors fail the read.
+- **A partial GOP was listed after 16.5 s.** The log fits TCP delivering a cut-off ingest node's last frames 6.5 s late, which restarted the 10 s
+  timeout. Ignoring every frame that arrives without a live lease would let a replica that was itself cut off end a resumable session. So a peer
+  must also have reported a vacant lease without that frame.
+- **Channel creation sometimes took 100 ms longer.** A reconcile request to a replica that had not yet learned the channel waited for its retry. It is now
+  repeated when that peer's request arrives. The maxima of 30 creations, in three alternating runs on a busy machine, fell from 218, 209 and 236 ms to 113, 125
+  and 119. The two builds also differed by other commits.
