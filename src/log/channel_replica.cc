@@ -163,7 +163,9 @@ void ChannelReplica::handle_reconcile_request(const NodeId& source,
 
 void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
   backfill_.handle_peer_status(source, status);
-  if (status.active() && !status.logs(kFrameLog).lease_live()) {
+  if (status.logs(kFrameLog).lease_live()) {
+    vacant_peer_tail_.reset();  // This replica may only be cut off from the ingest node.
+  } else if (status.active()) {
     vacant_peer_tail_ = get_position(status.logs(kFrameLog).tail());
   }
   std::vector<Position>& earlier_tails = earlier_tails_[source];
