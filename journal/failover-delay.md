@@ -135,6 +135,12 @@ No change to the takeover came of this; the samples gave no reason for one.
 - **The assumed 30 frames/s** applies only to a rendition that has never had a frame. A takeover reads the rate from the checkpoint.
 - **Chunks pushed to edges** were not tried again. Delivery is 2 to 42 ms of those samples.
 
+### Outages of 500 ms
+
+Nine outages moved nothing beside the three-cluster runs. Later, on the shared machine and beside a sanitizer build and the simulator, one of three was
+followed by a `cpu_overload` move 1.2 s after it ended, from a node outside the affected cabinet. Whether the outage's backlog contributed was not examined.
+Twelve more, at a lower load, moved nothing.
+
 ### Segment delay
 
 Alone on a guest, the p99 is 57, 49 and 67 ms, against 48, 37 and 66 for `baseline`. With 480 samples it is the fifth worst, and 16 samples are first
