@@ -47,6 +47,8 @@ nginx in the same run. The machine was busy, and no difference exceeds the noise
 | Before | 0.98, 1.07, 1.02 | 2.99, 1.93, 2.17 | 1.37, 1.31, 1.14 |
 | After | 0.95, 0.98, 1.01 | 2.92, 2.08, 2.05 | 1.41, 1.14, 1.39 |
 
+[viewer-thread-scheduling.md](viewer-thread-scheduling.md) continues with threads that are slower than the uplink.
+
 ## Admission with a paced uplink
 
 - **The meter cannot show overload any more**, since pacing caps it near the threshold. Queue delay alone is no substitute: each

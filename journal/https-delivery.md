@@ -79,7 +79,44 @@ not optimized: 29,000 joins per second need about 15 cores across the fleet for 
 
 ## Not done
 
-- Playlists reach 1.23x nginx, and the goal is 1.5x. A request already costs one `recv` and one `sendmsg`; io_uring was not tried.
 - In a profile that included connection setup, `memmove` took 11% and the cipher 12%. OpenSSL copies plaintext into its record
   buffer, and the session copies records into the batch. OpenSSL 3.0 has no interface that avoids either copy.
-- Viewers paced at real time, and uneven popularity, were not measured.
+- This benchmark has neither real-time viewers nor uneven popularity; [a whole node](viewer-thread-scheduling.md) has both.
+
+## Returning memory
+
+A worker kept a slot for every connection of its peak, and glibc returns only the end of a heap. Anonymous memory above the idle node, with 9,000 connections that
+close in random order:
+
+| MiB | At the peak | With 10% left | With none |
+| --- | --- | --- | --- |
+| HTTP, before | 2.8 | 2.9 | 2.9 |
+| HTTP, contiguous connections and `malloc_trim` | 2.8 | -0.2 | -0.4 |
+| HTTPS, before | 158 | 158 | 158 |
+| HTTPS, after | 158 | 49 | 0.7 |
+
+The two changes were not measured separately. A heap allocation per connection was rejected on paper: 12 fit a page, so a random tenth keeps three quarters of the
+pages. Connections therefore move into the gaps. OpenSSL's state cannot move, and the pages that it shares with closed sessions are why 31% remains instead of 10%.
+
+A viewer costs 18 KiB, as in nginx. The 49 to 65 KiB reported earlier divided all memory by the viewers. A whole node has 193 to 222 MiB, of which viewers take 88. The rest
+fits the segment cache, which holds 16 s of the 20 renditions that the probes watch. It does not grow with viewers, `cache_mib` bounds it, and it was left alone.
+
+## Playlists
+
+Alternating runs on a VM gave ratios from 1.02 to 1.86 for one build, because the host's speed changes within seconds. To compare builds, both servers ran at the same time on
+one core, so that they share the drift. Twelve runs each, cumulative:
+
+| Change | Ratio to nginx, median (range) |
+| --- | --- |
+| One `recv` and one `sendmsg` per connection in turn | 1.32 (1.26-1.43) |
+| Read a batch of requests, then send their responses | 1.38 (1.24-1.42) |
+| `send` of one buffer instead of `sendmsg` of two | 1.41 (1.33-1.51) |
+
+In the benchmark's own method, alternating with the build before these changes: 1.35, 1.35, 1.41 against 1.30, 1.23, 1.25. One longer run gave 1.50.
+HTTPS had 2.30, 2.24, 2.59 against 2.06, 2.43, 1.99, and plain HTTP 1.00, 1.07, 1.00 against 1.02, 0.98, 1.15.
+
+**The goal of 1.5 with a margin is missed.** The kernel takes 88% of the time and `send` alone 74%. Of all time, 45% is the loopback client's receive path and wake-up, which nginx pays
+too. Without any user time the ratio would be about 1.6. Steering that work to other cores gave 1.45. io_uring could save the system call entries, descriptor lookups and epoll, about 9% in the
+profile. It was not built, since containers often forbid it and both loops would have to be kept.
+
+The benchmark itself had stopped starting when etcd got mutual TLS: its loopback route lacked a source address, so each member connected from its peer's address.
