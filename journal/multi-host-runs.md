@@ -97,9 +97,58 @@ The checker reads the nodes' logs by their wall clocks, and allows 50 ms of skew
 run, the second sync was at most 10 ms after the first listing. The 240 VMs of the surge gave 4,640 reports of P1 and P2, and no other.
 There the median segment was listed 76 ms before its primary appended it, which is impossible, and the generators' offsets differed
 by 66 ms among themselves. Every listed segment had two or three syncs in the logs. The tolerance was not raised: at 125 ms the audit would
-prove little. Measuring each host's offset during the run would make it exact.
+prove little. Clock skew was the likely cause, but that run had no measurement of the clocks.
 
 With the release of memory after a surge, a node had 6.8 MiB before it, 10.7 at the peak, and 8.6 after 90% had left.
+
+### The same surge with synchronized clocks
+
+The second run used 240 new VMs and commit 619e9eb, with the same scenario, seed and checker. Each VM exchanged 40 UDP timestamps with one
+generator, took the offset of the sample with the least round trip, and stepped its clock. Round trips were at most 3.3 ms, so the error is at
+most 1.7 ms. A trial on two VMs reduced a deliberate offset of 278 ms to 0.1 ms.
+
+| Offset from the reference, ms: least, median, greatest | 120 nodes | 119 generators |
+| --- | --- | --- |
+| As started | 54.4, 69.9, 86.8 | -41.7, 7.2, 35.0 |
+| After the step | -0.3, 0.0, 0.2 | -0.3, 0.0, 0.3 |
+| After the run, 207 s later | -3.6, 0.0, 6.1 | -2.7, -0.2, 7.2 |
+
+The run had no violation. Its history was then audited again, with adjusted timestamps and stricter tolerances:
+
+| Timestamps | Tolerance, ms | P1, P2 reports in 2,544 segments |
+| --- | --- | --- |
+| As recorded (the run's result) | 50 | 0, 0 |
+| As recorded | 5 | 0, 0 |
+| As recorded | 0 | 102, 12 |
+| Each clock's drift removed, by linear interpolation | 0 | 0, 0 |
+| Each clock's original offset added back | 50 | 2,406, 2,308 |
+| The first run, for comparison | 50 | 2,398, 2,242 |
+
+So the offsets of new VMs alone produce the reports, in nearly the same number. The first run's own offsets remain unknown. Why the two
+groups of VMs start 63 ms apart was not examined.
+
+The median segment is listed 4.5 ms after its second sync. A tolerance of 50 ms would therefore miss a node that lists a segment just before
+that sync; the fourth row is the stronger evidence.
+
+| Run | Startup p99 | Delay p50, p99 | Loss: longest wait, worst delay | 720p primary's protocol thread at the plateau |
+| --- | --- | --- | --- | --- |
+| First | 307 ms | 48, 295 ms | 2.30 s, 0.60 s | 0.23 cores |
+| Second | 313 ms | 46, 293 ms | 2.34 s, 0.40 s | 0.15 cores |
+
+The last column is not a gain: in the second run, the nodes of the channel's four primaries ranged from 0.14 to 0.26 cores.
+
+## Simulator seeds on the same VMs
+
+Before the surge, the 840 cores ran `vmesh-sim` at 619e9eb, one disjoint range per VM, in under a minute. Each VM's seed count equals the size of its
+range, and the union of the ranges has no gap.
+
+| Mode | Seeds | Failed | Simulated time |
+| --- | --- | --- | --- |
+| Default | 400001..500000 | 0 of 100,000 | 2,595,399 s |
+| `--maintenance` | 10001..15000 | 1 of 5,000 | 589,660 s |
+
+Seed 10082 has a segment delay of 0.312 s against a limit of 0.295 s. One node starts a drain 36 ms before another ends its own, and each
+redirects viewers to the other. A probe gets six 307 responses in 26 ms, exceeds its limit of five redirects, and waits for its hedged request.
 
 ## Harness defects found
 
