@@ -87,3 +87,17 @@ It fails only together with a lost disk, because the new member still reconciles
 `vmesh-sim --seeds 1..20000 --jobs 10` first failed seeds 13893 and 18665. After those two fixes it
 passed, and simulated 518,000 s in 143 s. Seeds 1 to 400 passed under ASan and UBSan, before the last
 three fixes.
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| 39a5911 | 100001..200000 | 104130: a lost segment, at a rate that 20,000 seeds had been too few to show |
+| 39a5911 | `--maintenance` 1..1500 | 4. CI runs only 8 such seeds, so nobody had seen them |
+| 7404a47 | 200001..215000; `--maintenance` 1..1500 | 206815; 11: seven releases dropped across a membership change, one in a reconciliation, three by the probes' single redirect |
+| 1d3e575 | 300001..325000; `--maintenance` 1..3000 | 0; 0 |
+| 619e9eb | 400001..500000; `--maintenance` 10001..15000 | 0; 10082 |
+
+Seed 10082 is open. One node begins a drain while another has not yet learned that its own has ended. For 36 ms each redirects
+to the other, the probe uses up its five redirects, and its hedge makes the segment 312 ms late against a limit of 295. Two fixes
+were considered, and neither was built. A parameter that names the previous node would end such loops, but would enter the key
+by which playlist requests are coalesced. Serving playlists for the first second of a drain would too, but it takes that second from
+the 2.5 s in which a stopping node moves its viewers.
