@@ -107,3 +107,13 @@ running, harmlessly. Those runs found two defects:
 A local etcd connects from 127.0.0.1, so a cut member may still exchange traffic. I cut the leader's
 cabinet with rules that block its addresses entirely, and with rules that leave 127.0.0.1 open. A
 creation started at the cut succeeded in 2.4 s under both.
+
+## Two races that an independent history check found
+
+- **A cabinet loss suspended the abort of a replica move.** The lost cabinet's controller times out after 2 s, and every controller
+  then declares no failure for 2 s more. A move that had just started stalled its channel for 4.3 s. Ending a joint phase is a
+  compare-and-swap that declares nothing, so it now continues during that delay. A new owner can abort a healthy move before its first
+  replies arrive, which costs a retry.
+- **Rebalancing deposed a new primary.** A draining primary's lease went to the second standby. Reports still named the old holder, and
+  the rebalanced list dropped that standby. The standbys of a draining primary are no longer rebalanced. The same race remains, for one
+  report interval, when a primary and its first standby fail together; it costs one more move.

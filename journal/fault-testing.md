@@ -82,3 +82,10 @@ Four runs that froze nine random nodes of twelve for 13 s did not reproduce it. 
 sending a frame and reading its acknowledgement, gave the same line. The session had timed out with 200 frames saved and 199
 acknowledged, which P7 allows, and `session_closed` said so. That client builds its reference from the acknowledged frames alone. Built
 from the 200 frames sent, it matched all four renditions byte for byte. The original run cannot be shown to be this case.
+
+## Open: a primary behind heavy packet loss
+
+With 30% loss in both directions at one cabinet, an independent recorder saw the live edge wait 4.03 s once in 15 such faults, and up
+to 3.97 s in the others. Heartbeats are datagrams and keep the lease, while TCP backs off. Only `progress_timeout` deposes the primary,
+and every record that gets through restarts it. Untried: the primary releases its lease when its oldest uncommitted record, or the oldest
+committed frame that it has not received, is over about 1.2 s old. That must not move leases on a saturated uplink or a slow disk.

@@ -288,6 +288,9 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
       model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {
     return std::nullopt;
   }
+  // Its lease may already be with the second standby, which the new list would depose.
+  const LoadModel::Node* primary = model.find_node(*holder);
+  if (primary != nullptr && primary->is_draining) return std::nullopt;
   return replace_first_standby(record, rendition, model);
 }
 

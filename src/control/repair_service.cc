@@ -27,18 +27,22 @@ void RepairService::handle_tick() {
   const MonotonicTime now = context_.get_time();
   if (!repair_throttle_.try_acquire(now, kRepairInterval)) return;
   state_.get_reports().remove_expired(now);
-  if (!state_.get_monitor().can_declare_failures()) return;
+  if (!state_.get_monitor().accepts_ownership()) return;
 
+  // Ending a joint phase declares no failure, and a stalled channel waits for it.
+  const bool can_declare_failures = state_.get_monitor().can_declare_failures();
   const std::set<std::string> cabinets = get_owned_cabinets();
-  repair_nodes(cabinets);
+  if (can_declare_failures) repair_nodes(cabinets);
   for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
     if (!config.deleted() &&
+        (can_declare_failures || !config.membership().next_replicas().empty()) &&
         state_.get_monitor().get_channel_owner(config.id()) == context_.get_id() &&
         state_.get_mirror().can_write_channel(name)) {
       repair_channel(entry);
     }
   }
+  if (!can_declare_failures) return;
   if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_standbys(cabinets);
   rebalancer_.handle_tick();
 }
@@ -130,6 +134,7 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
        .membership_age = membership_age,
        .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); },
        .is_unresponsive = is_unresponsive});
+  if (!step && !state_.get_monitor().can_declare_failures()) return;
   if (!step) step = update_candidates(record, model, reports);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);

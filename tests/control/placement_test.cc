@@ -269,5 +269,28 @@ TEST(MembershipRepairTest, IgnoresReconciliationUnderEarlierMembership) {
   EXPECT_EQ(record.config().membership().number(), 3);
 }
 
+TEST(PlacementTest, KeepsTheStandbysOfDrainingPrimaries) {
+  for (const bool is_draining : {false, true}) {
+    Fleet fleet(6, 2);
+    fleet.set_cabinet(6, NodeHealth::kDown);
+    fleet.set_cabinet(5, NodeHealth::kDown);
+    fleet.set_cabinet(4, NodeHealth::kDown);
+    ASSERT_TRUE(fleet.add_channels(12));
+    for (const int cabinet : {4, 5, 6}) fleet.set_cabinet(cabinet, NodeHealth::kHealthy);
+    for (const int number : {1, 2}) {
+      pb::NodeInfo info = create_node_info(1, number);
+      if (is_draining) info.set_lifecycle(pb::LIFECYCLE_DRAINED);
+      fleet.model.set_node(info, NodeHealth::kHealthy, false);
+    }
+    const ChannelReports reports = fleet.report_holders();
+    bool has_rebalanced = false;
+    for (pb::ChannelRecord& record : fleet.records) {
+      if (get_cabinet(record.config().renditions(0).candidates(0)) != "c1") continue;
+      has_rebalanced |= rebalance_standby(record, kSourceLog, fleet.model, reports).has_value();
+    }
+    EXPECT_EQ(has_rebalanced, !is_draining);
+  }
+}
+
 }  // namespace
 }  // namespace vmesh::control

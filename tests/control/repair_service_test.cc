@@ -57,6 +57,17 @@ TEST_F(RepairServiceTest, AbortsPlannedMoveWithinLeaseAndRepairIntervalIfAnother
   EXPECT_EQ(get_membership().number(), 3);
 }
 
+TEST_F(RepairServiceTest, AbortsPlannedMoveWhileAnotherControllersShardsAreTakenOver) {
+  start_planned_move();
+  const bool is_first_owner =
+      cluster.get_event_source("replica_replacement_started") == "c1-controller";
+  cluster.set_paused(is_first_owner ? "c2-controller" : "c1-controller", true);
+  cluster.run_for(1800ms);
+  cluster.set_isolated(get_membership().replicas(1), true);
+  ASSERT_TRUE(wait_for_membership(3, 1100ms));
+  EXPECT_TRUE(get_membership().next_replicas().empty());
+}
+
 TEST_F(RepairServiceTest, WritesNothingInSteadyState) {
   const Revision revision = cluster.get_store().get_revision();
   cluster.run_for(60s);
