@@ -89,3 +89,20 @@ With 30% loss in both directions at one cabinet, an independent recorder saw the
 to 3.97 s in the others. Heartbeats are datagrams and keep the lease, while TCP backs off. Only `progress_timeout` deposes the primary,
 and every record that gets through restarts it. Untried: the primary releases its lease when its oldest uncommitted record, or the oldest
 committed frame that it has not received, is over about 1.2 s old. That must not move leases on a saturated uplink or a slow disk.
+
+## The independent history check
+
+A recorder and checker that share no code with `vmesh-bench` ran 22 fault scenarios twice, on 12 nodes with divergent channels of about
+100 kbit/s, on tmpfs. It detected all 14 modifications of a passing record. Neither pass found wrong bytes, a second version, a lost
+acknowledged frame or a playlist that went backwards.
+
+| Pass | Found | State |
+| --- | --- | --- |
+| First | A replica move and one failure stalled a channel for 6.6 s | Fixed, except as below |
+| First | A new stream key got `unauthorized`; `READY 0` after `channel recover`; 503 for a number inside a pause; `overloaded` at a draining node; a last segment after 16.5 s | Fixed, and checked in the second pass |
+| Second | A cabinet loss delayed the abort of a move; rebalancing deposed a new primary | Fixed. Ten runs were repeated on that build, not all 22 |
+| Second | 4.03 s at 30% packet loss | Open, above |
+| Second | One cabinet holds a replica and the controller of a move that has just started. In nine aimed faults, 19 healthy primaries moved, and one wait was 4.40 s | Open. The abort waits for the controller's timeout. Untried: choose a move's owner outside the replicas' cabinets |
+
+Reading the code suggested one more case, which was not reproduced. A replica that catches up after a long isolation, just as the ingest node
+fails, may take the copied frames for delayed ones, and close the session before its 10 s have passed.
