@@ -155,3 +155,21 @@ leases expired, which suggested a core thread that waits for the disk. In the se
 
 Repair is the longest wait, 77 s. It is the rate limit: a node that receives two channels copies 1.7 GB at 32 MiB/s. The default stays, since no viewer waits for it, and the cost of a higher one to the
 syncs of live channels was not measured.
+
+## The repeat with secure defaults, at 619e9eb
+
+The same method with seeds 401 to 403, two clusters at once. `docs/performance.md` has the rows. None of the twelve cluster runs had a violation or was invalid.
+This time the host was quiet for both versions: it withheld 2.9, 1.6 and 3.4 CPU seconds from 619e9eb, and 5.1, 17.9 and 1.3 from `baseline`.
+At 10 ms the p99 is 686, 671 and 694 ms against 730, 766 and 764, so the ranges no longer overlap. At 20 ms there is no gain: 748 / 788 against
+752 / 779, where 929af0c had 727 / 791 with another seed. One pair cannot separate that from the phases of the seed.
+
+These rows, of 929af0c, were replaced. The hypervisor withheld 1,142 CPU seconds from vmesh at seed 301, and about 200 from `baseline` at each other seed.
+
+| Round trip | Seed | p99 / maximum, ms | Tag `baseline` | The worst sample: detection | Acquire | Replay | Commit | Delivery |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 ms | 301 | **775 / 851** | 798 / 835 | 554 | 13 | 56 | 41 | 189 |
+| 10 ms | 302 | **669 / 689** | 721 / 807 | 557 | 12 | 98 | 8 | 14 |
+| 10 ms | 303 | **715 / 738** | 819 / 855 | 666 | 13 | 29 | 13 | 18 |
+| 0 ms | 303 | 654 / 689 | 709 / 801 | 667 | 1 | 18 | 1 | 2 |
+| 20 ms | 302 | 727 / 791 | 811 / 855 | 733 | 22 | 0 | 0 | 36 |
+| 50 ms | 301 | 960 / 995 | 1,025 / 1,070 | 616 | 51 | 181 | 63 | 83 |

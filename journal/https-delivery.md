@@ -120,3 +120,29 @@ too. Without any user time the ratio would be about 1.6. Steering that work to o
 profile. It was not built, since containers often forbid it and both loops would have to be kept.
 
 The benchmark itself had stopped starting when etcd got mutual TLS: its loopback route lacked a source address, so each member connected from its peer's address.
+
+## The ratio depends on the CPU
+
+A repeat at 619e9eb, on an otherwise idle 32-vCPU guest after each failover run, was expected to confirm 2.0 to 2.6. It gave 1.6:
+
+| Series | vmesh, viewers per core | nginx, alternating | Ratio of medians |
+| --- | --- | --- | --- |
+| 1 | 3866, 3460, 3698 | 2544, 2255, 2385 | 1.55 |
+| 2 | 3407, 3647, 3747 | 2221, 2237, 2438 | 1.63 |
+| 3 | 3830, 3746, 3968 | 2250, 2386, 2543 | 1.61 |
+
+The candidates were a regression from pacing and time slices, or the cipher: 1.59 is the ratio with OpenSSL's AES-GCM above. That run recorded VAES, but
+not AVX-512, which the provider also needs. So a second guest alternated 619e9eb with 62c5ea8, which predates pacing and had measured 2.40. Its CPU (family 25,
+model 1) has VAES and no AVX-512, so both builds link intel-ipsec-mb and neither uses it.
+
+| Commit | vmesh, viewers per core | nginx, alternating | Ratio of medians |
+| --- | --- | --- | --- |
+| 62c5ea8 | 2826, 3203, 3706 | 1949, 2015, 2152 | 1.59 |
+| 619e9eb | 2527, 2244, 3400 | 1545, 1529, 2343 | 1.64 |
+| 62c5ea8 | 2751, 3437, 3713 | 1482, 1996, 2362 | 1.72 |
+| 619e9eb | 3242, 3519, 3324 | 2193, 2159, 2058 | 1.54 |
+| 62c5ea8 | 3639, 3806, 4109 | 2444, 2355, 2382 | 1.60 |
+| 619e9eb | 3482, 3542, 2974 | 2254, 2354, 2189 | 1.54 |
+
+The old commit has 1.6 here too, so the drop comes from the machine. The median ratio of 619e9eb is 4% lower, with overlapping ranges; a small cost of pacing is not
+excluded. The first guest probably had the same CPU. **The goal of 2 is missed without AVX-512.** A cipher that uses VAES on 256-bit registers was not tried.
