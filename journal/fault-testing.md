@@ -106,3 +106,13 @@ acknowledged frame or a playlist that went backwards.
 
 Reading the code suggested one more case, which was not reproduced. A replica that catches up after a long isolation, just as the ingest node
 fails, may take the copied frames for delayed ones, and close the session before its 10 s have passed.
+
+A third pass ran all 22 scenarios on 695ba2d with a fresh seed, 20 of them at once, which overloaded the 32 cores at times. It found no
+safety violation, and 17 scenarios passed. The other five were not traced or repeated:
+
+| Scenario | Report | Likely cause |
+| --- | --- | --- |
+| Real video | P9: 4.05 s | The host's load |
+| CPU overload | P14, P15, P17: 720p returned late, and moved | The same; the recorder itself lagged |
+| Drain; membership changes | P12: 1 and 5 checkpoints reached one other cabinet | Handovers, whose successor gets the checkpoint with its lease. The ones read were within a second of a drain's start |
+| Partial partitions | P17: a primary was `reassigned` and back, 3 s after the partition healed | A candidate list built from stale reports, as in the rebalancing race |
