@@ -49,3 +49,12 @@ must be canonical, and is served as `video/mp4` with `nosniff`. A test pins the 
 
 `channel show` gave the wrong reason for an unlisted source. Replicas strip the playlist window from their statuses, so it always
 looked empty. Replies to an operator's query now include it.
+
+## A forward timestamp jump
+
+Reading the code showed that a jump on the native protocol advanced the channel's timeline by its whole length. Dates never repeat, so
+a jump of an hour put every later session's dates an hour ahead. RTMP and SRT input is normalized earlier, and was not affected.
+
+Refusing such a frame would have ended sessions that work. The gap is instead shortened to 30 s, which exceeds any pause that a session
+survives, and stays a discontinuity. The test first expected the gap to begin at the last frame, and failed by 1.45 s: the previous
+segment is extended to 2.45 s before the gap begins.
