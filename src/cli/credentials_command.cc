@@ -87,9 +87,7 @@ void check_revocable_process(const std::vector<cluster::Process>& processes,
 
 void run_revoke(const RevokeOptions& options) {
   const client::AdminClient admin = options.create_client();
-  if (!is_valid_name(options.id)) {
-    throw Error("bad_name", "id=\"{}\", expected {}", options.id, kNamePattern);
-  }
+  check_name("id", options.id);
   if (options.id == admin.get_identity().id) {
     throw Error("bad_option", "id={} is that of the credentials in use; issue others and use those",
                 options.id);

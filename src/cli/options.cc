@@ -56,8 +56,12 @@ CLI::App* add_cluster_options(CLI::App& command, ClusterOptions& options) {
 
 CLI::Option* add_channel_option(CLI::App& command, const std::string& flag, std::string& name) {
   return command.add_option(flag, name, "Name of the channel")->check([](const std::string& text) {
-    if (is_valid_name(text)) return std::string();
-    return fmt::format("bad_name: channel=\"{}\", expected {}", text, kNamePattern);
+    try {
+      check_name("channel", text);
+      return std::string();
+    } catch (const Error& error) {
+      return std::string(error.what());
+    }
   });
 }
 

@@ -103,7 +103,7 @@ void AdminService::handle_request(ControlRequest request) {
       operation.request.channel = config.name();
     } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
                kind == Kind::kRotateKey) {
-      check_channel_name(operation.request.channel);
+      check_name("channel", operation.request.channel);
     } else if (kind == Kind::kSetLifecycle) {
       operation.lifecycle_change = parse_lifecycle_request(operation.request.body);
     }

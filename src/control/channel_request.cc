@@ -128,12 +128,6 @@ void set_picture_size(pb::RenditionConfig& rendition) {
 
 }  // namespace
 
-void check_channel_name(std::string_view name) {
-  if (is_valid_name(name)) return;
-  throw Error("bad_name", "channel={}, expected a name that matches {}", format_value(name),
-              kNamePattern);
-}
-
 pb::ChannelConfig parse_channel_request(std::string_view body) {
   if (body.size() > kMaxBodyBytes) {
     throw Error("bad_request", "body has {} bytes, expected at most {}", body.size(),
@@ -147,7 +141,7 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   if (!name.is_string()) {
     throw Error("bad_request", "channel={}, expected a string", format_value(name));
   }
-  check_channel_name(name.get<std::string>());
+  check_name("channel", name.get<std::string>());
   const Json& divergent = get_field(request, "divergent");
   if (!divergent.is_null() && !divergent.is_boolean()) {
     throw Error("bad_request", "divergent={}, expected true or false", format_value(divergent));

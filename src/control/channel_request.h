@@ -6,9 +6,6 @@
 
 namespace vmesh::control {
 
-// Throws Error("bad_name") unless `name` is a valid channel name.
-void check_channel_name(std::string_view name);
-
 // Parses the body of POST /v1/channels into the name, `divergent` and the renditions: the source,
 // then the ladder in descending order of bitrate. A missing or empty ladder selects the default.
 // Throws Error with the code bad_request, bad_name or bad_ladder.

@@ -6,6 +6,7 @@
 #include <cctype>
 
 #include "core/digest.h"
+#include "core/error.h"
 
 namespace vmesh {
 namespace {
@@ -18,6 +19,13 @@ constexpr std::uint64_t kNumbersPerGeneration = 1'000'000'000;  // 63 years of 2
 bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameLength && name[0] != '_' && name[0] != '-' &&
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-") == std::string_view::npos;
+}
+
+void check_name(std::string_view parameter, std::string_view name) {
+  constexpr std::size_t kMaxQuotedLength = 80;
+  if (is_valid_name(name)) return;
+  throw Error("bad_name", "{}={:?}, expected a name that matches {}", parameter,
+              name.substr(0, kMaxQuotedLength), kNamePattern);
 }
 
 std::string_view get_codec_name(pb::Codec codec) {

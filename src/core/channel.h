@@ -17,6 +17,8 @@ inline constexpr std::string_view kNamePattern = "[a-z0-9][a-z0-9_-]{0,62}";
 
 // True if `name` matches kNamePattern.
 [[nodiscard]] bool is_valid_name(std::string_view name);
+// Throws Error("bad_name"), which names `parameter`, unless `name` matches kNamePattern.
+void check_name(std::string_view parameter, std::string_view name);
 
 // The names are "synthetic" and "h264".
 [[nodiscard]] std::string_view get_codec_name(pb::Codec codec);

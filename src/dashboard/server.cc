@@ -80,9 +80,7 @@ class Server::Implementation {
   }
 
   void query_channel(const net::AdminRequest& request, const net::AdminResponder& respond) {
-    if (!is_valid_name(request.parameter)) {
-      throw Error("bad_name", "channel=\"{:.80}\", expected {}", request.parameter, kNamePattern);
-    }
+    check_name("channel", request.parameter);
     channel_queries_.remove_if(
         [](const auto& query) { return query.wait_for(0s) == std::future_status::ready; });
     if (channel_queries_.size() >= kMaxChannelQueryCount) {

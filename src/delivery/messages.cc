@@ -20,10 +20,10 @@ const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge, Sequence
   return nullptr;
 }
 
-pb::DeliveryMessage create_push_message(const pb::LiveEdge& live_edge, const pb::Segment& segment) {
+pb::DeliveryMessage create_push_message(std::uint64_t token, const pb::LiveEdge& live_edge) {
   pb::DeliveryMessage message;
+  message.mutable_push()->set_token(token);
   *message.mutable_push()->mutable_live_edge() = live_edge;
-  *message.mutable_push()->mutable_segment() = segment;
   return message;
 }
 

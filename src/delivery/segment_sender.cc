@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "delivery/messages.h"
+#include "delivery/push_message.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -25,11 +26,8 @@ constexpr std::size_t kMaxTransferCount = 8192;
 
 void SegmentSender::send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
                               const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
-  pb::DeliveryMessage message;
-  message.mutable_push()->set_token(token);
-  *message.mutable_push()->mutable_live_edge() = live_edge;
-  queue_transfer({destination, log_id, segment->info().sequence(), token}, std::move(message),
-                 segment);
+  queue_transfer({destination, log_id, segment->info().sequence(), token},
+                 create_push_message(token, live_edge), segment);
 }
 
 void SegmentSender::send_fetch_reply(const NodeId& destination, LogId log_id,

@@ -96,9 +96,7 @@ void issue_cluster_credentials(const fs::path& authority_directory,
                                const CredentialRequest& request, const fs::path& output_directory) {
   const Role role = request.identity.role;
   const bool uses_etcd = role == Role::kEtcd || role == Role::kController;
-  if (!is_valid_name(request.identity.id)) {
-    throw Error("bad_name", "id=\"{}\", expected {}", request.identity.id, kNamePattern);
-  }
+  check_name("id", request.identity.id);
   if (uses_etcd && request.hosts.empty()) {
     throw Error("bad_option", "role={} needs a host, because etcd verifies it", format_role(role));
   }

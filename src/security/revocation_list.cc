@@ -8,9 +8,7 @@ namespace vmesh::security {
 
 void RevocationList::add_id(const std::string& id) {
   if (contains(id)) return;
-  if (!is_valid_name(id)) {
-    throw Error("bad_name", "id=\"{:.80}\", expected {}", id, kNamePattern);
-  }
+  check_name("id", id);
   if (ids_.size() >= kMaxIdCount) {
     throw Error("too_many_revocations", "cannot add id={}: the limit is {}", id, kMaxIdCount);
   }

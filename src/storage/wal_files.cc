@@ -6,9 +6,9 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <cerrno>
 #include <iterator>
-#include <random>
 
 #include "core/error.h"
+#include "core/system.h"
 
 namespace vmesh::storage {
 
@@ -87,8 +87,7 @@ void WalFiles::append_batch(std::string_view batch_body) {
 }
 
 void WalFiles::create_file(std::string_view first_batch_body) {
-  std::random_device random;
-  salt_ = std::uniform_int_distribution<std::uint64_t>()(random);
+  salt_ = generate_seed();
   File file = disk_.create_file(get_path(++last_file_number_));
   try {
     disk_.append_bytes(file, {encode_wal_header({salt_, end_})});

@@ -456,7 +456,8 @@ void Primary::offer_stale_segment(const pb::Chunk& chunk) {
   live_edge.set_next_sequence(encoded_.next_sequence());
   *live_edge.add_window() = info;
   pb::Message message = context_.create_message(log_id_);
-  *message.mutable_delivery() = delivery::create_push_message(live_edge, segment);
+  *message.mutable_delivery() = delivery::create_push_message(0, live_edge);
+  *message.mutable_delivery()->mutable_push()->mutable_segment() = segment;
   for (const auto& [node_id, node] : context_.get_directory().get_nodes()) {
     context_.send(node_id, message, Lane::kBulk);
   }

@@ -26,7 +26,9 @@ class MediaResponderTest : public testing::Test {
     forked.set_log_index(forked.log_index() + 100);
     forked.set_next_sequence(forked.next_sequence() + 1);
     *forked.add_window() = segment.info();
-    return create_push_message(forked, segment);
+    pb::DeliveryMessage message = create_push_message(0, forked);
+    *message.mutable_push()->mutable_segment() = segment;
+    return message;
   }
 
   TestNetwork network{4, 3};
