@@ -83,6 +83,8 @@ controller aborted when B was marked down, and the live edge paused for 5.3 to 6
 The leases then still expired, and 31 healthy primaries moved in one run of paused replicas. A majority of the old set prevents every
 grant, so it now extends a lease by up to 1 s, and none moved. Unlimited, it would keep a holder that cannot reach the new set.
 
+The queries were later replaced by a safe form of the first option: see [joining a membership](joining-a-membership.md).
+
 The changed timing exposed another bug in maintenance seed 40: replicas dropped a lease release that crossed a membership change.
 
 ### Removing several cabinets
@@ -117,3 +119,11 @@ creation started at the cut succeeded in 2.4 s under both.
 - **Rebalancing deposed a new primary.** A draining primary's lease went to the second standby. Reports still named the old holder, and
   the rebalanced list dropped that standby. The standbys of a draining primary are no longer rebalanced. The same race remains, for one
   report interval, when a primary and its first standby fail together; it costs one more move.
+
+Both fixes were too shallow, and are removed. The next check lost the cabinet that held a replica *and* the move's owner (8 of 9 aimed
+faults stalled, P9 4.40 s, 19 healthy primaries moved), and saw a primary deposed after a partial partition.
+[Joining a membership](joining-a-membership.md) replaces the first.
+
+For the second, no list that a controller builds from reports can be sure to contain the holder. So the holder no longer obeys its
+removal: it keeps the lease, its next report puts it first again, and it drops the role only once it has lost the lease. Planned moves
+never relied on the removal, since they use `Handover` or a drain. The cause `reassigned` is gone.

@@ -60,3 +60,8 @@ flag because a new share of the draw would change what the regression seeds test
 
 Peer authorization, which arrived during this work, forbids nodes to send forwarded reports. My answer to the recovery query was
 one. Reading the rule found that before a test did; the node now answers with its ordinary report, which cannot speak for others.
+
+Seed 10082, one of 5,000, then found two nodes that redirected a viewer to each other. One drain had just been cancelled and another
+started, and each node knew only of its own. A `from=` marker in the redirect would split the coalescing of playlist requests, and
+players keep a redirected URL. Instead, a node serves for the first 1.5 s of an operator's drain, which exceeds the report interval.
+After SIGTERM it redirects at once, since it exits soon; only two cabinets that stop together, against the runbook, can still loop.

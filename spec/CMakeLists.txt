@@ -38,3 +38,4 @@ add_safeguard_tests(RESTARTS=2 SINGLE_LOSS)
 add_safeguard_tests("${replacement};WRITERS=1;CAN_ABORT=0" JOINT_QUORUM MEMBERSHIP_CHECK)
 add_safeguard_tests("${replacement_with_restart};CAN_ABORT=0;RESTARTING_SET=1"
   NEW_MEMBER_REPORT ACTIVE_SOURCES RECONCILIATION_INCARNATION_CHECK)
+add_safeguard_tests("${replacement_with_restart};CAN_ABORT=0;RESTARTING_SET=8" NAMED_PROCESS)

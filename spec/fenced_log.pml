@@ -54,10 +54,12 @@
 #define IS_QUORUM(mask, number) \
   (HAS_TWO((mask) & CURRENT_SET(number)) && HAS_TWO((mask) & NEXT_SET(number)))
 #endif
+#define IS_JOINING(r) (replica[r].membership == JOINT && (r) == 3)
 #define SET_IF_MEMBER(set, r) (((set) & BIT(r)) -> (set) : 0)
-#define RECONCILIATION_PEERS(r) \
-  ((SET_IF_MEMBER(CURRENT_SET(replica[r].membership), r) | \
-    SET_IF_MEMBER(NEXT_SET(replica[r].membership), r)) & ~BIT(r))
+#define OWN_SETS(r) \
+  (SET_IF_MEMBER(CURRENT_SET(replica[r].membership), r) | \
+   SET_IF_MEMBER(NEXT_SET(replica[r].membership), r))
+#define RECONCILIATION_PEERS(r) (IS_JOINING(r) -> OLD_SET : OWN_SETS(r) & ~BIT(r))
 
 typedef Replica {
   int log;
@@ -88,6 +90,7 @@ Replica replica[REPLICAS];
 Writer writer[WRITERS];
 byte controller_membership = INITIAL;
 byte final_set;
+bool is_named_process; /* Replica 3 has not restarted since the joint membership was written. */
 bool was_new_member_active; /* The controller may act on an old report. */
 byte restart_count;
 byte damaged_replicas; /* Those that lost synced data and have not reconciled since. */
@@ -287,7 +290,7 @@ end:
 #ifdef WITHOUT_ACTIVE_SOURCES
 #define CAN_ANSWER true
 #else
-#define CAN_ANSWER (replica[peer].is_active || (CURRENT_SET(replica[r].membership) & BIT(r)))
+#define CAN_ANSWER (replica[peer].is_active || !IS_JOINING(r))
 #endif
 
 /* What replica r asks of `peer`. */
@@ -342,12 +345,19 @@ end:
   od
 }
 
+#ifdef WITHOUT_NAMED_PROCESS
+#define CAN_JOIN(r) HAS_TWO(replica[r].reconciled_peers)
+#else
+#define CAN_JOIN(r) (is_named_process && HAS_TWO(replica[r].reconciled_peers))
+#endif
+
 #if defined(WITHOUT_RECONCILIATION)
 #define HAS_RECONCILED(r) true
 #elif defined(WITHOUT_SECOND_PEER)
 #define HAS_RECONCILED(r) (replica[r].reconciled_peers != 0)
 #else
-#define HAS_RECONCILED(r) (replica[r].reconciled_peers == RECONCILIATION_PEERS(r))
+#define HAS_RECONCILED(r) \
+  (IS_JOINING(r) -> CAN_JOIN(r) : replica[r].reconciled_peers == RECONCILIATION_PEERS(r))
 #endif
 
 #ifdef WITHOUT_SINGLE_LOSS
@@ -360,6 +370,7 @@ end:
 
 inline restart_replica() {
   restart_count++;
+  is_named_process = is_named_process && r != 3;
   replica[r].is_active = false;
   replica[r].incarnation[r] = restart_count; /* It retries until no peer knows a higher one. */
   restart_reconciliation(r)
@@ -408,7 +419,7 @@ end:
 
 #if REPLACEMENT
 proctype Controller() {
-  controller_membership = JOINT;
+  d_step { controller_membership = JOINT; is_named_process = true }
 end:
   if
   :: d_step { CAN_LEAVE_JOINT_PHASE -> final_set = NEW_SET; controller_membership = FINAL }

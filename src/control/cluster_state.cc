@@ -39,8 +39,8 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
     health = info.suppressed() ? NodeHealth::kSuppressed : NodeHealth::kHealthy;
   }
   const bool is_leaving = info.lifecycle() >= pb::LIFECYCLE_REMOVING;  // It gets no replica.
-  model_.set_node(info, health,
-                  is_leaving || monitor_.get_node_state(info.id()).summary.disk_unavailable());
+  const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
+  model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token());
 }
 
 void ClusterState::apply_store_changes() {

@@ -56,6 +56,7 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_viewer_connection_count(report.viewer_connection_count());
   summary.set_disk_unavailable(report.disk_unavailable());
   summary.set_cpu_overloaded(report.cpu_overloaded());
+  summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());
   update_node(std::move(summary), context_.get_time());
   nodes_[node_id].direct_report_time = context_.get_time();

@@ -42,8 +42,6 @@ class FleetMonitor {
 
   // True if this controller cannot reach the store or most cabinets.
   [[nodiscard]] bool is_degraded() const { return !mirror_.is_fresh() || !hears_majority_; }
-  // True if it has not been degraded or paused for node_timeout.
-  [[nodiscard]] bool accepts_ownership() const;
   // True if a missing report proves something about the node, and not about this controller.
   [[nodiscard]] bool can_declare_failures() const;
 
@@ -61,6 +59,8 @@ class FleetMonitor {
 
   void update_node(pb::NodeSummary summary, MonotonicTime report_time);
   void count_cabinets();
+  // True if this controller has not been degraded or paused for node_timeout.
+  [[nodiscard]] bool accepts_ownership() const;
   void update_owners();
   [[nodiscard]] NodeId select_owner(const std::string& key) const;
   void send_summary();

@@ -38,7 +38,8 @@ Microcores LoadModel::Node::get_max_takeover_load() const {
   return max_load;
 }
 
-void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable) {
+void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
+                         std::uint64_t process_token) {
   const auto [node_index, is_new] = node_indexes_.try_emplace(info.id(), nodes_.size());
   if (is_new) nodes_.push_back({.id = info.id(), .id_hash = compute_hash(info.id())});
   Node& node = nodes_[node_index->second];
@@ -53,6 +54,7 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
       std::max<Microcores>(1, static_cast<Microcores>(info.cores() * kEncoderBudgetFraction * 1e6));
   node.health = health;
   node.disk_unavailable = disk_unavailable;
+  node.process_token = process_token;
   node.is_draining = info.lifecycle() != pb::LIFECYCLE_ACTIVE;
   ++cabinets_[node.cabinet_index].node_counts[get_takeover_health(node)];
 }

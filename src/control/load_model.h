@@ -44,6 +44,7 @@ class LoadModel {
     NodeHealth health = NodeHealth::kSilent;
     bool disk_unavailable = false;
     bool is_draining = false;  // An operator has drained it, or is removing it.
+    std::uint64_t process_token = 0;
 
     Microcores primary_load = 0;
     int standby_count = 0;
@@ -56,7 +57,8 @@ class LoadModel {
     [[nodiscard]] Microcores get_max_takeover_load() const;
   };
 
-  void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable);
+  void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
+                std::uint64_t process_token = 0);
   // Replaces the roles of the channel with this name. Ignores roles on unknown nodes.
   void set_channel(const pb::ChannelRecord& record);
   void remove_channel(const std::string& name);

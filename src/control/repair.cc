@@ -19,8 +19,6 @@ constexpr double kReusePenalty = 0.75;
 constexpr Duration kPenaltyHalfLife = 20s;
 
 constexpr Duration kJointPhaseTimeout = 40s;
-// By then the reports of a replica whose silence aborted a move have expired.
-constexpr Duration kMinMoveInterval = 3s;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 
@@ -44,6 +42,11 @@ RepairStep advance_membership(pb::Membership& membership, std::string_view name,
                             new_member, membership.number())};
 }
 
+void clear_joint_phase(pb::Membership& membership) {
+  membership.clear_next_replicas();
+  membership.clear_joining_process_token();
+}
+
 std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
                                             const ChannelReports& reports,
                                             const MembershipObservation& observation) {
@@ -53,7 +56,7 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
   const pb::ReplicaReport& report = reports.get_replica(record.config().id(), new_member);
   if (report.active() && report.reconciled_membership_number() == membership.number()) {
     *membership.mutable_replicas() = membership.next_replicas();
-    membership.clear_next_replicas();
+    clear_joint_phase(membership);
     // Any former member may hold the only copy of a segment, so none is dropped before a backfill
     // ends. A node appears at most once, which bounds the list.
     remove_node(*membership.mutable_retiring_replicas(), new_member);
@@ -62,21 +65,15 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
     record.add_backfilling_replicas(new_member);
     return advance_membership(membership, "replica_replaced", old_member, new_member);
   }
-  // The new member reconciles with both remaining members, so it cannot finish without either.
-  const bool is_blocked = std::ranges::any_of(membership.next_replicas(), [&](const NodeId& id) {
-    return model.get_health(id) == NodeHealth::kDown ||
-           (id == new_member && model.find_node(id)->disk_unavailable);
-  });
-  // While the old member works, the old set has a quorum without one other member. The joint one
-  // has none, so the channel is stalled.
-  const bool is_stalled = reports.get_replica(record.config().id(), old_member).active() &&
-                          std::ranges::any_of(membership.replicas(), [&](const NodeId& id) {
-                            return id != old_member && observation.is_unresponsive(id);
-                          });
-  if (!is_blocked && !is_stalled && observation.membership_age < kJointPhaseTimeout) {
-    return std::nullopt;
-  }
-  membership.clear_next_replicas();
+  const LoadModel::Node* joining_node = model.find_node(new_member);
+  const bool is_blocked = std::ranges::any_of(membership.next_replicas(),
+                                              [&](const NodeId& id) {
+                                                return model.get_health(id) == NodeHealth::kDown;
+                                              }) ||
+                          joining_node->disk_unavailable ||
+                          joining_node->process_token != membership.joining_process_token();
+  if (!is_blocked && observation.membership_age < kJointPhaseTimeout) return std::nullopt;
+  clear_joint_phase(membership);
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
 
@@ -96,6 +93,7 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const Loa
   for (const NodeId& node_id : membership.replicas()) {
     membership.add_next_replicas(node_id == old_member ? *new_member : node_id);
   }
+  membership.set_joining_process_token(model.find_node(*new_member)->process_token);
   return advance_membership(membership, "replica_replacement_started", old_member, *new_member);
 }
 
@@ -225,7 +223,7 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
     if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
   }
   for (const NodeId& node_id : membership.replicas()) {
-    if (observation.membership_age < kMinMoveInterval || !observation.is_leaving(node_id)) continue;
+    if (!observation.is_leaving(node_id)) continue;
     if (auto step = move_replica(config, model, reports, node_id)) return step;
   }
   const auto has_backfilled = [&](const NodeId& node_id) {
@@ -288,9 +286,6 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
       model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {
     return std::nullopt;
   }
-  // Its lease may already be with the second standby, which the new list would depose.
-  const LoadModel::Node* primary = model.find_node(*holder);
-  if (primary != nullptr && primary->is_draining) return std::nullopt;
   return replace_first_standby(record, rendition, model);
 }
 

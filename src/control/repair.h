@@ -36,8 +36,6 @@ struct MembershipObservation {
   std::function<bool(const NodeId&)> is_lost;
   Duration membership_age{};                      // Time since membership.number changed.
   std::function<bool(const NodeId&)> is_leaving;  // An operator is removing the node.
-  // True if the node leaves the queries of the joint phase unanswered.
-  std::function<bool(const NodeId&)> is_unresponsive;
 };
 
 // Starts, completes or aborts the joint phase of a replica replacement, or releases the retiring

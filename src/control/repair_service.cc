@@ -18,8 +18,6 @@ constexpr Duration kRepairStagger = 500ms;
 constexpr std::ptrdiff_t kMaxStaggerCount = 16;
 // By then every controller has stopped placing roles on the node, and its clients have left.
 constexpr Duration kMinRemovalDuration = 4s;
-// Two queries, and a round trip of up to 200 ms.
-constexpr Duration kQueryTimeout = 2 * kRepairInterval + 200ms;
 
 }  // namespace
 
@@ -27,22 +25,18 @@ void RepairService::handle_tick() {
   const MonotonicTime now = context_.get_time();
   if (!repair_throttle_.try_acquire(now, kRepairInterval)) return;
   state_.get_reports().remove_expired(now);
-  if (!state_.get_monitor().accepts_ownership()) return;
+  if (!state_.get_monitor().can_declare_failures()) return;
 
-  // Ending a joint phase declares no failure, and a stalled channel waits for it.
-  const bool can_declare_failures = state_.get_monitor().can_declare_failures();
   const std::set<std::string> cabinets = get_owned_cabinets();
-  if (can_declare_failures) repair_nodes(cabinets);
+  repair_nodes(cabinets);
   for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
     if (!config.deleted() &&
-        (can_declare_failures || !config.membership().next_replicas().empty()) &&
         state_.get_monitor().get_channel_owner(config.id()) == context_.get_id() &&
         state_.get_mirror().can_write_channel(name)) {
       repair_channel(entry);
     }
   }
-  if (!can_declare_failures) return;
   if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_standbys(cabinets);
   rebalancer_.handle_tick();
 }
@@ -101,18 +95,6 @@ bool RepairService::is_lost(const NodeId& node_id) const {
   return disk_failure_time && *disk_failure_time <= latest_failure_time;
 }
 
-// Periodic reports are too rare to notice the failure that stalls a planned move.
-void RepairService::query_replicas(const pb::ChannelConfig& config) {
-  const auto& replicas = config.membership().replicas();
-  const auto is_down = [&](const NodeId& node_id) {
-    return state_.get_load_model().get_health(node_id) == NodeHealth::kDown;
-  };
-  if (std::ranges::any_of(replicas, is_down)) return;
-  pb::ControlMessage query;
-  query.set_replica_query(config.id());
-  for (const NodeId& node_id : replicas) context_.send(node_id, query);
-}
-
 void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
   const pb::ChannelConfig& config = entry.record.config();
   if (!config.initialized()) {
@@ -123,18 +105,12 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   pb::ChannelRecord record = entry.record;
   LoadModel& model = state_.get_load_model();
   const ChannelReports& reports = state_.get_reports();
-  if (!config.membership().next_replicas().empty()) query_replicas(config);
   const Duration membership_age = state_.get_membership_age(config.name());
-  const auto is_unresponsive = [&](const NodeId& node_id) {
-    return std::min(membership_age, state_.get_monitor().get_report_age(node_id)) >= kQueryTimeout;
-  };
   std::optional<RepairStep> step = update_membership(
       record, model, reports,
       {.is_lost = [this](const NodeId& node_id) { return is_lost(node_id); },
        .membership_age = membership_age,
-       .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); },
-       .is_unresponsive = is_unresponsive});
-  if (!step && !state_.get_monitor().can_declare_failures()) return;
+       .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);

@@ -23,7 +23,6 @@ class RepairService {
   [[nodiscard]] bool is_lost(const NodeId& node_id) const;
   [[nodiscard]] bool is_leaving(const NodeId& node_id) const;
   void repair_nodes(const std::set<std::string>& cabinets);
-  void query_replicas(const pb::ChannelConfig& config);
   void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
   void rebalance_standbys(const std::set<std::string>& cabinets);
 

@@ -25,6 +25,8 @@ class Context {
 
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   [[nodiscard]] const NodeId& get_node_id() const { return settings_.self.id(); }
+  // Distinguishes this process from every other one of the same node.
+  [[nodiscard]] std::uint64_t get_process_token() const { return process_token_; }
   [[nodiscard]] Directory& get_directory() { return directory_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
@@ -73,6 +75,7 @@ class Context {
   Settings settings_;
   Directory directory_;
   std::mt19937_64 random_;
+  std::uint64_t process_token_ = generate_token();
   MonotonicTime now_;
   MonotonicTime tick_request_ = MonotonicTime::max();
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;

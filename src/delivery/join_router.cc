@@ -36,6 +36,8 @@ constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other 
 constexpr int kRetryAfterSpreadS = 3;
 // A draining node spreads a channel's viewers over this many nodes.
 constexpr std::uint64_t kRedirectTargetCount = 4;
+// By then the other nodes know of an operator's drain, and so redirect no viewer back.
+constexpr Duration kRedirectDelay = 1500ms;
 
 // Draws from `avoided_cabinet` only if no third cabinet has a node.
 const pb::NodeInfo* draw_remote_node_avoiding(Context& context, const std::string& excluded_cabinet,
@@ -65,6 +67,7 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
 }
 
 bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  if (!context_.is_stopping() && context_.get_time() - active_time_ < kRedirectDelay) return false;
   const Directory& directory = context_.get_directory();
   const std::uint64_t seed =
       compute_hash(context_.get_node_id(),
@@ -126,6 +129,7 @@ void JoinRouter::handle_live_edge(ChannelId channel_id) {
 
 void JoinRouter::handle_tick() {
   const MonotonicTime now = context_.get_time();
+  if (!context_.is_draining()) active_time_ = now;
   std::vector<std::uint64_t> due_tokens;
   for (auto& [token, join] : joins_) {
     if (join.ask_time && now - *join.ask_time >= kAskTimeout) {

@@ -24,7 +24,8 @@ class JoinRouter {
 
   // Answers within 1 s. Subscribes to the notices of every rendition.
   void handle_join(const ViewerRequest& request, const pb::ChannelConfig& config);
-  // Redirects a playlist request to another cabinet. Returns false if none has a stable node.
+  // Redirects a playlist request to another cabinet. Returns false if none has a stable node,
+  // or if the drain has just begun.
   [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
   void handle_heartbeat(const NodeId& source);
@@ -81,7 +82,8 @@ class JoinRouter {
   Context& context_;
   StreamTable& streams_;
   Admission& admission_;
-  std::map<std::uint64_t, Join> joins_;  // By token.
+  MonotonicTime active_time_ = kDistantPast;  // The last tick at which the node was not draining.
+  std::map<std::uint64_t, Join> joins_;       // By token.
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;
   std::map<ChannelId, JoinRate> join_rates_;
   std::map<std::string, MonotonicTime> heartbeat_times_;  // The last of each cabinet.

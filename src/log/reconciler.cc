@@ -1,6 +1,7 @@
 #include "log/reconciler.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "core/channel.h"
 #include "log/incarnations.h"
@@ -60,6 +61,7 @@ void Reconciler::handle_reply(const NodeId& source, const pb::ReplicaStatus& sta
 
   PeerReply& reply = replies_[source];
   reply.incarnation = source_incarnation;
+  reply.time = context_.get_time();
   // The first tails suffice, and later ones would move with the writer. They are replaced only by
   // lower ones of an active peer, which has truncated records that can no longer be copied.
   const bool replaces_tails = reply.tails.empty() || (status.active() && !reply.active);
@@ -87,10 +89,8 @@ void Reconciler::send_request(const NodeId& peer) {
   context_.send(peer, std::move(message));
 }
 
-bool Reconciler::has_sufficient_replies() const {
+std::vector<NodeId> Reconciler::select_sources_after_restart() const {
   const NodeId& self = context_.get_node_id();
-  // A new member does not ask the one that it replaces, so the others must vouch for the logs.
-  const bool joining = !contains_node(config_.membership().replicas(), self);
   const bool unused =
       !config_.initialized() &&
       std::ranges::none_of(replies_, [](const auto& entry) { return entry.second.used; });
@@ -99,23 +99,40 @@ bool Reconciler::has_sufficient_replies() const {
     for (const NodeId& peer : *set) {
       if (peer == self) continue;
       const auto reply = replies_.find(peer);
-      if (reply == replies_.end() || (joining && !reply->second.active)) return false;
+      if (reply == replies_.end()) return {};
       intact_count += reply->second.intact ? 1 : 0;
     }
     // A majority of empty disks may have been the only holders of a committed record.
-    if (2 * intact_count <= set->size() && !unused) return false;
+    if (2 * intact_count <= set->size() && !unused) return {};
   }
-  return true;
+  std::vector<NodeId> sources;
+  for (const auto& [peer, reply] : replies_) sources.push_back(peer);
+  return sources;
 }
 
-bool Reconciler::copy_missing_records() {
+std::vector<NodeId> Reconciler::select_sources_for_joining() const {
+  const pb::Membership& membership = config_.membership();
+  if (membership.joining_process_token() != context_.get_process_token()) return {};
+  std::vector<NodeId> sources;
+  for (const auto& [peer, reply] : replies_) {
+    if (reply.active) sources.push_back(peer);
+  }
+  const std::size_t majority_count = membership.replicas().size() / 2 + 1;
+  if (sources.size() < majority_count) return {};
+  // A peer that fails after its reply must not hold up the copy.
+  std::ranges::stable_sort(sources, std::greater(),
+                           [&](const NodeId& peer) { return replies_.at(peer).time; });
+  sources.resize(majority_count);
+  return sources;
+}
+
+bool Reconciler::copy_missing_records(const std::vector<NodeId>& sources) {
   bool complete = true;
   for (std::size_t number = 0; number < logs_.size(); ++number) {
-    const auto source = std::ranges::max_element(
-        replies_, {}, [&](const auto& entry) { return entry.second.tails[number]; });
-    if (source != replies_.end() &&
-        source->second.tails[number] > logs_[number]->get_records().get_tail()) {
-      logs_[number]->request_copy(source->first);
+    const auto get_tail = [&](const NodeId& peer) { return replies_.at(peer).tails[number]; };
+    const NodeId& source = *std::ranges::max_element(sources, {}, get_tail);
+    if (get_tail(source) > logs_[number]->get_records().get_tail()) {
+      logs_[number]->request_copy(source);
       complete = false;
     }
   }
@@ -123,7 +140,10 @@ bool Reconciler::copy_missing_records() {
 }
 
 bool Reconciler::advance() {
-  if (has_sufficient_replies() && copy_missing_records()) return true;
+  const bool is_joining = !contains_node(config_.membership().replicas(), context_.get_node_id());
+  const std::vector<NodeId> sources =
+      is_joining ? select_sources_for_joining() : select_sources_after_restart();
+  if (!sources.empty() && copy_missing_records(sources)) return true;
   if (request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) {
     for (const NodeId& peer : get_members(config_.membership())) {
       if (peer != context_.get_node_id()) send_request(peer);

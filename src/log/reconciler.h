@@ -16,6 +16,9 @@ using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.
 // A rolled-back disk looks healthy, and any one peer may have missed what this replica once
 // granted or acknowledged. So the replica has a new incarnation recorded by every other member of
 // each set that it belongs to, adopts their highest fences and copies their most recent tails.
+//
+// The membership of a joint phase names the new member's process, so no earlier process has voted
+// under it. That process needs only two active members of the old set.
 class Reconciler {
  public:
   // `intact`: this disk has held the channel since the replica was last active.
@@ -31,6 +34,7 @@ class Reconciler {
  private:
   struct PeerReply {
     std::uint64_t incarnation = 0;  // The peer's own, when it replied.
+    MonotonicTime time;
     bool active = false;
     bool intact = false;
     bool used = false;  // It has granted an epoch.
@@ -38,8 +42,10 @@ class Reconciler {
   };
 
   void choose_incarnation(std::uint64_t highest_known);
-  [[nodiscard]] bool has_sufficient_replies() const;
-  [[nodiscard]] bool copy_missing_records();
+  // Each returns the peers whose tails this replica needs, or none while their replies are too few.
+  [[nodiscard]] std::vector<NodeId> select_sources_after_restart() const;
+  [[nodiscard]] std::vector<NodeId> select_sources_for_joining() const;
+  [[nodiscard]] bool copy_missing_records(const std::vector<NodeId>& sources);
   void send_request(const NodeId& peer);
 
   ReplicaEnvironment& environment_;

@@ -17,7 +17,7 @@ constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
 // this time, and otherwise releases the lease, which they would keep renewing.
 constexpr Duration kSuspensionTimeout = 100ms;
-// A lease outlasts a joint phase without a quorum until a controller has aborted it.
+// A lease outlasts the start of a joint phase, which may lack a quorum until the new member votes.
 constexpr Duration kJointExtension = 1s;
 constexpr int kMaxEpochChangeCount = 8;
 

@@ -112,6 +112,7 @@ class NodeCore::Services {
     replicas_.fill_report(report);
     transcoders_.fill_report(report);
     delivery_.fill_report(report);
+    report.set_process_token(context_.get_process_token());
     report.set_drained(drain_.is_drained());
     return report;
   }

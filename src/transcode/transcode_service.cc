@@ -3,32 +3,36 @@
 #include <algorithm>
 
 #include "core/channel.h"
-#include "core/defects.h"
 
 namespace vmesh::transcode {
 
 void TranscodeService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  const auto is_candidate = [&](LogNumber number) {
-    return config != nullptr &&
-           contains_node(get_rendition(*config, number).candidates(), context_.get_node_id());
-  };
   auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
   while (entry != transcoders_.end() && entry->first.channel_id == channel_id) {
-    const bool ignores_reassignment = has_defect("zombie_primary") && config != nullptr &&
-                                      entry->second.find_primary() != nullptr;
-    if (is_candidate(entry->first.number) || ignores_reassignment) {
-      ++entry;
-    } else {
-      entry->second.release("reassigned");
+    if (config == nullptr) {
+      entry->second.release("channel_deleted");
+      unlisted_log_ids_.erase(entry->first);
       entry = transcoders_.erase(entry);
+    } else {
+      unlisted_log_ids_.insert(entry++->first);
     }
   }
   for (LogNumber number = kSourceLog; config != nullptr && number < get_log_count(*config);
        ++number) {
+    if (!contains_node(get_rendition(*config, number).candidates(), context_.get_node_id()))
+      continue;
     const LogId log_id{channel_id, number};
-    if (is_candidate(number)) transcoders_.try_emplace(log_id, context_, log_id);
+    transcoders_.try_emplace(log_id, context_, log_id);
+    unlisted_log_ids_.erase(log_id);
   }
+  remove_unlisted_standbys();
+}
+
+void TranscodeService::remove_unlisted_standbys() {
+  std::erase_if(unlisted_log_ids_, [&](LogId log_id) {
+    return !transcoders_.at(log_id).is_busy() && transcoders_.erase(log_id) != 0;
+  });
 }
 
 void TranscodeService::handle_message(const NodeId& source, pb::Message message) {
@@ -59,6 +63,7 @@ void TranscodeService::handle_encoder_result(EncoderFinished result) {
 
 void TranscodeService::handle_tick() {
   for (auto& [log_id, transcoder] : transcoders_) transcoder.handle_tick();
+  remove_unlisted_standbys();
   governor_.handle_tick();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "transcode/cpu_governor.h"
 
 namespace vmesh::transcode {
@@ -23,8 +25,13 @@ class TranscodeService {
   void fill_report(pb::NodeReport& report) const;
 
  private:
+  void remove_unlisted_standbys();
+
   Context& context_;
   Transcoders transcoders_;
+  // Transcoders that the candidates no longer list, and that hold or request the lease. A
+  // controller with stale reports can drop the holder, and lists it again after its next report.
+  std::set<LogId> unlisted_log_ids_;
   CpuGovernor governor_;
 };
 

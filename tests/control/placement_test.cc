@@ -258,8 +258,7 @@ TEST(MembershipRepairTest, IgnoresReconciliationUnderEarlierMembership) {
   ChannelReports reports;
   for (const LoadModel::Node& node : fleet.model.get_nodes())
     reports.add_replica(node.id, report, {});
-  MembershipObservation observation{.is_lost = [&](const NodeId& id) { return id == old_member; },
-                                    .is_unresponsive = [](const NodeId&) { return false; }};
+  MembershipObservation observation{.is_lost = [&](const NodeId& id) { return id == old_member; }};
   ASSERT_TRUE(update_membership(record, fleet.model, reports, observation));
   EXPECT_FALSE(update_membership(record, fleet.model, reports, observation));
 
@@ -267,29 +266,6 @@ TEST(MembershipRepairTest, IgnoresReconciliationUnderEarlierMembership) {
   ASSERT_TRUE(update_membership(record, fleet.model, reports, observation));
   EXPECT_EQ(get_members(record.config().membership()).at(0), old_member);
   EXPECT_EQ(record.config().membership().number(), 3);
-}
-
-TEST(PlacementTest, KeepsTheStandbysOfDrainingPrimaries) {
-  for (const bool is_draining : {false, true}) {
-    Fleet fleet(6, 2);
-    fleet.set_cabinet(6, NodeHealth::kDown);
-    fleet.set_cabinet(5, NodeHealth::kDown);
-    fleet.set_cabinet(4, NodeHealth::kDown);
-    ASSERT_TRUE(fleet.add_channels(12));
-    for (const int cabinet : {4, 5, 6}) fleet.set_cabinet(cabinet, NodeHealth::kHealthy);
-    for (const int number : {1, 2}) {
-      pb::NodeInfo info = create_node_info(1, number);
-      if (is_draining) info.set_lifecycle(pb::LIFECYCLE_DRAINED);
-      fleet.model.set_node(info, NodeHealth::kHealthy, false);
-    }
-    const ChannelReports reports = fleet.report_holders();
-    bool has_rebalanced = false;
-    for (pb::ChannelRecord& record : fleet.records) {
-      if (get_cabinet(record.config().renditions(0).candidates(0)) != "c1") continue;
-      has_rebalanced |= rebalance_standby(record, kSourceLog, fleet.model, reports).has_value();
-    }
-    EXPECT_EQ(has_rebalanced, !is_draining);
-  }
 }
 
 }  // namespace

@@ -30,43 +30,10 @@ class RepairServiceTest : public testing::Test {
     EXPECT_TRUE(wait_for_membership(2, 30s));
     return get_membership().next_replicas(0);
   }
-  // Starts removing old_member, which keeps running. The new member does not activate.
-  void start_planned_move() {
-    for (const auto& [id, node] : cluster.get_nodes()) {
-      cluster.get_node(id).activates = is_member(get_membership(), id);
-    }
-    const nlohmann::json body = {{"nodes", {old_member}}, {"lifecycle", "removing"}};
-    cluster.start_request("c1-controller",
-                          {.kind = ControlRequest::Kind::kSetLifecycle, .body = body.dump()});
-    EXPECT_TRUE(wait_for_membership(2, 10s));
-  }
 
   TestCluster cluster{6, 2, 6};
   NodeId old_member;
 };
-
-TEST_F(RepairServiceTest, AbortsPlannedMoveWithinLeaseAndRepairIntervalIfAnotherReplicaFails) {
-  start_planned_move();
-  cluster.run_for(5s);
-  ASSERT_EQ(get_membership().number(), 2);  // A slow new member alone is no reason to abort.
-
-  cluster.set_isolated(get_membership().replicas(1), true);
-  ASSERT_TRUE(wait_for_membership(3, 1100ms));
-  EXPECT_TRUE(get_membership().next_replicas().empty());
-  cluster.run_for(15s);
-  EXPECT_EQ(get_membership().number(), 3);
-}
-
-TEST_F(RepairServiceTest, AbortsPlannedMoveWhileAnotherControllersShardsAreTakenOver) {
-  start_planned_move();
-  const bool is_first_owner =
-      cluster.get_event_source("replica_replacement_started") == "c1-controller";
-  cluster.set_paused(is_first_owner ? "c2-controller" : "c1-controller", true);
-  cluster.run_for(1800ms);
-  cluster.set_isolated(get_membership().replicas(1), true);
-  ASSERT_TRUE(wait_for_membership(3, 1100ms));
-  EXPECT_TRUE(get_membership().next_replicas().empty());
-}
 
 TEST_F(RepairServiceTest, WritesNothingInSteadyState) {
   const Revision revision = cluster.get_store().get_revision();
@@ -104,6 +71,19 @@ TEST_F(RepairServiceTest, ReturnsToOldSetWhenNewMemberDies) {
   EXPECT_TRUE(get_membership().next_replicas().empty());
   ASSERT_TRUE(wait_for_membership(4, 5s));
   EXPECT_FALSE(is_member(get_membership(), new_member));
+}
+
+TEST_F(RepairServiceTest, NamesTheNextProcessWhenNewMemberRestarts) {
+  const NodeId new_member = enter_joint_phase();
+  const auto get_token = [&](const NodeId& node_id) {
+    return cluster.get_node(node_id).context->get_process_token();
+  };
+  EXPECT_EQ(get_membership().joining_process_token(), get_token(new_member));
+  cluster.start_node(new_member);
+  ASSERT_TRUE(wait_for_membership(3, 2s));
+  EXPECT_EQ(get_membership().joining_process_token(), 0);
+  ASSERT_TRUE(wait_for_membership(4, 2s));
+  EXPECT_EQ(get_membership().joining_process_token(), get_token(get_membership().next_replicas(0)));
 }
 
 TEST_F(RepairServiceTest, ReturnsToOldSetWhenRemainingMemberDies) {

@@ -159,6 +159,7 @@ void TestCluster::send_message(const NodeId& source, SendMessage send) {
 pb::NodeReport TestCluster::create_report(const Node& node) {
   const NodeId& node_id = node.settings.self.id();
   pb::NodeReport report;
+  report.set_process_token(node.context->get_process_token());
   report.set_disk_unavailable(node.disk_unavailable);
   for (const auto& [name, entry] : node.context->get_directory().get_channels()) {
     const pb::ChannelConfig& config = entry.get_message();

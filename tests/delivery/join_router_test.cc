@@ -132,6 +132,20 @@ TEST_F(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
   }
 }
 
+TEST_F(JoinRouterTest, DrainedNodeRedirectsOnlyOnceOtherNodesCanKnowOfTheDrain) {
+  network.save_segments();
+  network.run_for(1s);
+  Directory& directory = network.get_node(kEdge).context.get_directory();
+  pb::NodeInfo info = *directory.find_node(kEdge);
+  info.set_lifecycle(pb::LIFECYCLE_DRAINED);
+  info.set_version(info.version() + 1);
+  directory.update_node(info);
+  network.run_for(1s);
+  EXPECT_EQ(network.get_playlist(kEdge).status, 200);
+  network.run_for(500ms);
+  EXPECT_EQ(network.get_playlist(kEdge).status, 307);
+}
+
 TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
   set_utilization(0.8, "c3");
   network.run_for(4s);

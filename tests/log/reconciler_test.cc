@@ -14,7 +14,7 @@ Settings create_settings() {
 }
 
 // Node d replaces node c.
-pb::ChannelConfig create_joint_config() {
+pb::ChannelConfig create_joint_config(std::uint64_t process_token) {
   pb::ChannelConfig config;
   config.set_id(1);
   config.set_initialized(true);
@@ -22,6 +22,7 @@ pb::ChannelConfig create_joint_config() {
   membership.set_number(2);
   for (const char* node_id : {"a", "b", "c"}) membership.add_replicas(node_id);
   for (const char* node_id : {"a", "b", "d"}) membership.add_next_replicas(node_id);
+  membership.set_joining_process_token(process_token);
   return config;
 }
 
@@ -52,7 +53,7 @@ class ReconcilerTest : public testing::Test {
   WalQueue wal_{context_};
   SavedSegments::Listener listener_;
   ReplicaEnvironment environment_{context_, wal_, listener_};
-  pb::ChannelConfig config_ = create_joint_config();
+  pb::ChannelConfig config_ = create_joint_config(context_.get_process_token());
   ReplicaLogs logs_;
   Reconciler reconciler_{environment_, logs_, config_, false};
 };
@@ -60,6 +61,11 @@ class ReconcilerTest : public testing::Test {
 TEST_F(ReconcilerTest, CompletesAfterBothRemainingMembersReply) {
   EXPECT_FALSE(deliver_reply("a", 1));
   EXPECT_TRUE(deliver_reply("b", 1));
+}
+
+TEST_F(ReconcilerTest, CompletesAfterOneRemainingAndTheReplacedMemberReply) {
+  EXPECT_FALSE(deliver_reply("c", 1));
+  EXPECT_TRUE(deliver_reply("a", 1));
 }
 
 TEST_F(ReconcilerTest, DiscardsReplyOfPeerThatHasRestartedSince) {

@@ -66,6 +66,8 @@ class ReplicaTest : public testing::Test, public ScriptedCluster {
   void begin_joint_phase() {
     config.mutable_membership()->set_number(2);
     for (const char* id : {"a", "b", "d"}) config.mutable_membership()->add_next_replicas(id);
+    config.mutable_membership()->set_joining_process_token(
+        nodes["d"].core->create_report().process_token());
     publish_config();
   }
 };
@@ -223,23 +225,61 @@ TEST_F(ReplicaTest, JointPhaseNeedsMajorityOfBothSets) {
   EXPECT_EQ(describe_last_reply(), "ACK 2");
 }
 
-TEST_F(ReplicaTest, LeasesSurviveJointPhaseWithoutQuorumUntilItIsAborted) {
+TEST_F(ReplicaTest, JointPhaseCommitsWithoutOneRemainingMember) {
   start_stream(25);
   const Epoch epoch = get_log_status("a", kSourceLog).fence().promised_epoch();
   isolated_nodes = {"b"};
   begin_joint_phase();
+  send_frames(30);
+  EXPECT_EQ(describe_last_reply(), "ACK 55");
+  EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
+}
+
+TEST_F(ReplicaTest, NewMemberCopiesFromAnotherPeerWhenItsSourceFails) {
+  start_stream(5);
+  isolated_nodes = {"b"};
+  send_frames(1);
+  isolated_nodes.clear();
+  NodeId failed_source;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "d" && send.message.log().has_copy_request() && failed_source.empty()) {
+      failed_source = send.destination;
+      isolated_nodes = {failed_source};
+    }
+    return false;
+  };
+  begin_joint_phase();
+  advance_time(600ms);
+  ASSERT_FALSE(failed_source.empty());
+  EXPECT_TRUE(get_status("d").active());
+  send_frames(1);
+  EXPECT_EQ(describe_last_reply(), "ACK 7");
+}
+
+TEST_F(ReplicaTest, LeasesSurviveUntilSlowNewMemberVotes) {
+  start_stream(25);
+  const Epoch epoch = get_log_status("a", kSourceLog).fence().promised_epoch();
+  isolated_nodes = {"b", "d"};
+  begin_joint_phase();
   advance_time(1200ms);
-  ASSERT_FALSE(get_status("d").active());
-  config.mutable_membership()->set_number(3);
-  config.mutable_membership()->clear_next_replicas();
-  publish_config();
+  isolated_nodes = {"b"};
   advance_time(500ms);
   send_frames(1);
   EXPECT_EQ(describe_last_reply(), "ACK 26");
   EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
 }
 
-TEST_F(ReplicaTest, NewMemberNeedsBothRemainingMembersButNotReplacedOne) {
+TEST_F(ReplicaTest, RestartedNewMemberDoesNotJoin) {
+  start_stream(25);
+  begin_joint_phase();
+  advance_time(300ms);
+  ASSERT_TRUE(get_status("d").active());
+  restart_with_empty_disk("d");
+  advance_time(2s);
+  EXPECT_FALSE(get_status("d").active());
+}
+
+TEST_F(ReplicaTest, NewMemberNeedsTwoOldMembers) {
   start_stream(25);
   isolated_nodes = {"b", "c"};
   begin_joint_phase();

@@ -114,13 +114,5 @@ TEST_F(ChannelStatusTest, AnswersUnavailableWhenChannelIsRecoveredDuringQuery) {
   EXPECT_EQ(nodes["z"].admin_response.status, 404);
 }
 
-TEST_F(ChannelStatusTest, ReassignedPrimaryLogsLeaseLost) {
-  start_stream();
-  config.mutable_renditions(0)->mutable_candidates()->DeleteSubrange(0, 1);
-  publish_config();
-  ASSERT_EQ(nodes["x"].events.back().name, "lease_lost");
-  EXPECT_EQ(nodes["x"].events.back().detail, "reassigned");
-}
-
 }  // namespace
 }  // namespace vmesh::test

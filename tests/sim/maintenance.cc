@@ -51,6 +51,36 @@ void Maintenance::run_without_faults() {
   cluster_.get_context().observe_event = nullptr;
 }
 
+void Maintenance::lose_cabinet_during_move(FaultInjector& faults) {
+  const pb::ChannelConfig config = faults.draw_channel();
+  NodeHost& old_member = cluster_.get_node(config.membership().replicas(0));
+  const Target target =
+      faults.create_cabinet_target(cluster_.get_node(config.membership().replicas(1)));
+  Target control_plane{.name = "every controller"};
+  for (const Cabinet& cabinet : cluster_.get_cabinets()) {
+    control_plane.processes.push_back(cabinet.controller);
+  }
+  const Duration duration = 6s;
+  const Duration delay = random_.draw_duration(0s, 4 * cluster_.get_scenario().network_delay);
+  bool has_started = false;
+  cluster_.get_context().observe_event = [&](Process& process, const Event& event) {
+    if (event.log_id.channel_id != config.id()) return;
+    require(event.name != "lease_lost" || event.detail != "expired", "P17",
+            "node={} lost the lease of log_number={}", process.get_id(), event.log_id.number);
+    if (event.name != "replica_replacement_started" || std::exchange(has_started, true)) return;
+    environment_.schedule(delay, [&] {
+      faults.cut_power(target, duration);
+      faults.cut_power(control_plane, duration);
+    });
+  };
+  set_lifecycle({&old_member}, "removing");
+  wait_until("the wait for a replica move", 30s, [&] { return has_started; });
+  environment_.run_for(delay + duration);
+  cluster_.get_context().observe_event = nullptr;
+  environment_.run_for(10s);
+  set_lifecycle({&old_member}, "active");
+}
+
 void Maintenance::run_with_faults(FaultInjector& faults) {
   const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
   while (environment_.get_time() < end_time) {

@@ -22,6 +22,9 @@ class Maintenance {
   // Restarts every node in turn, drains one, then removes a cabinet and returns it. No lease may
   // expire, and no segment may be delayed by 250 ms.
   void run_without_faults();
+  // Removes a replica's node. As its first move starts, the cabinet of another replica and every
+  // controller lose power. No lease of that channel outside the cabinet may expire.
+  void lose_cabinet_during_move(FaultInjector& faults);
   // Mixes random operations with random faults, then heals and reactivates everything.
   void run_with_faults(FaultInjector& faults);
 

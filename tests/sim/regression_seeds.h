@@ -15,8 +15,9 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
 };
 
 inline constexpr std::uint64_t kMaintenanceRegressionSeeds[] = {
-    1264,  // A reconciling replica dropped a release.
-    1419,  // A replica dropped a release of the previous membership.
+    1264,   // A reconciling replica dropped a release.
+    1419,   // A replica dropped a release of the previous membership.
+    10082,  // Two draining nodes redirected viewers to each other.
 };
 
 }  // namespace vmesh::sim

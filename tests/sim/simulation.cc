@@ -171,6 +171,8 @@ class Simulation {
     maintenance_.run_without_faults();
     wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
     check_no_shedding();
+    maintenance_.lose_cabinet_during_move(faults_);
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
     workload_.set_limits({});
     maintenance_.run_with_faults(faults_);
     environment_.run_for(8s);

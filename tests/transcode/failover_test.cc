@@ -58,6 +58,34 @@ TEST_F(TranscodeTest, StandbysTakeOverInRankOrder) {
   }
 }
 
+TEST_F(TranscodeTest, UnlistedPrimaryKeepsItsLeaseAndDoesNotBecomeStandby) {
+  start_stream();
+  config.mutable_renditions(1)->mutable_candidates()->DeleteSubrange(0, 1);
+  publish_config();
+  send_frames(20);
+  EXPECT_EQ(get_log_status("a", kHighLog).fence().promised_epoch(), 1);
+
+  isolated_nodes = {"x"};
+  send_frames(10);
+  ASSERT_EQ(get_holder(kHighLog), "y");
+  isolated_nodes.clear();
+  int message_count = 0;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "x" && send.message.log_number() == kHighLog) ++message_count;
+    return false;
+  };
+  send_frames(60);
+  EXPECT_EQ(message_count, 0);
+}
+
+TEST_F(TranscodeTest, PrimaryOfDeletedChannelStops) {
+  start_stream();
+  config.set_deleted(true);
+  publish_config();
+  EXPECT_EQ(nodes["x"].events.back().detail, "channel_deleted");
+  EXPECT_TRUE(nodes["x"].core->create_report().primaries().empty());
+}
+
 TEST_F(TranscodeTest, OutageOf500MillisecondsKeepsEpoch) {
   start_stream();
   isolated_nodes = {"x"};
