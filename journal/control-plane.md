@@ -127,3 +127,20 @@ faults stalled, P9 4.40 s, 19 healthy primaries moved), and saw a primary depose
 For the second, no list that a controller builds from reports can be sure to contain the holder. So the holder no longer obeys its
 removal: it keeps the lease, its next report puts it first again, and it drops the role only once it has lost the lease. Planned moves
 never relied on the removal, since they use `Handover` or a drain. The cause `reassigned` is gone.
+
+## Partial partitions
+
+The independent check cut one cabinet from two others, with etcd still reachable through a third. In 45 s, controllers marked healthy
+nodes down 328 times, and up as often. Owners are hashed over the controllers that each one hears, so a cabinet had two. One heard its
+reports and the other did not, and their writes succeeded in turn. My claim that two owners cost only a failed compare-and-swap assumed
+equal information. After four such faults, five of six cabinets were suppressed, and joins had no backup variant.
+
+| Option | Assessment |
+| --- | --- |
+| Count one penalty per episode | Hides the symptom; healthy nodes are still suppressed |
+| Relay other controllers' summaries | Sixty times the summary traffic, and the forwarded channel reports are still missing |
+| **List the heard controllers in each summary; one that misses any gives up ownership** | About 1 KB per summary at 60 controllers. All owners then have the same view |
+
+A single faulty cabinet always leaves an owner: the controller that vouches for it hears all the others too. A summary vouches only for
+controllers heard in the last second, so a real failure, which takes 2 s to time out, makes nobody give up. Separately, a join now
+offers a suppressed backup if no other exists.

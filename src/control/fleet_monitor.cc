@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kShardCount = 256;
 constexpr Duration kSummaryInterval = 500ms;
 constexpr Duration kControllerTimeout = 2s;
+// Well below kControllerTimeout, so that no summary vouches for a controller that has failed.
+constexpr Duration kRecentSummaryAge = 1s;
 constexpr Duration kReportTimeout = 3s;
 // A longer interval between two inputs means that the process was paused.
 constexpr Duration kPauseThreshold = 1s;
@@ -66,6 +68,10 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
   if (!mirror_.get_controllers().contains(controller_id)) return;
   const MonotonicTime now = context_.get_time();
   controllers_[controller_id] = {now, summary.accepts_ownership()};
+  if (!std::ranges::all_of(summary.heard_controller_ids(),
+                           [&](const NodeId& id) { return is_controller_up(id); })) {
+    partial_view_time_ = now;
+  }
   for (const pb::NodeSummary& node : summary.nodes()) {
     if (mirror_.find_node(node.id()) == nullptr) continue;
     update_node(node, now - std::chrono::milliseconds(node.report_age_ms()));
@@ -133,7 +139,7 @@ void FleetMonitor::count_cabinets() {
 }
 
 bool FleetMonitor::accepts_ownership() const {
-  return !is_degraded() &&
+  return !is_degraded() && context_.get_time() - partial_view_time_ >= kControllerTimeout &&
          context_.get_time() - observation_start_time_ >= context_.get_settings().node_timeout;
 }
 
@@ -174,6 +180,10 @@ void FleetMonitor::send_summary() {
   pb::ControlMessage message;
   pb::FleetSummary* summary = message.mutable_fleet_summary();
   summary->set_accepts_ownership(accepts_ownership());
+  for (const auto& [controller_id, state] : controllers_) {
+    if (now - state.summary_time < kRecentSummaryAge)
+      summary->add_heard_controller_ids(controller_id);
+  }
   for (const auto& [node_id, state] : nodes_) {
     if (now - state.direct_report_time >= kReportTimeout) continue;
     pb::NodeSummary* node = summary->add_nodes();

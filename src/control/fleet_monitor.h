@@ -12,8 +12,8 @@
 namespace vmesh::control {
 
 // Tracks which nodes and controllers are alive, from node reports and other controllers' summaries,
-// and derives which controller owns each cabinet and channel. Two controllers may disagree about an
-// owner; that costs only a failed compare-and-swap.
+// and derives which controller owns each cabinet and channel. Two controllers may briefly disagree
+// about an owner; that costs only a failed compare-and-swap.
 class FleetMonitor {
  public:
   struct NodeState {
@@ -59,7 +59,8 @@ class FleetMonitor {
 
   void update_node(pb::NodeSummary summary, MonotonicTime report_time);
   void count_cabinets();
-  // True if this controller has not been degraded or paused for node_timeout.
+  // True if this controller has not been degraded or paused for node_timeout, and hears every
+  // controller that the others hear.
   [[nodiscard]] bool accepts_ownership() const;
   void update_owners();
   [[nodiscard]] NodeId select_owner(const std::string& key) const;
@@ -74,6 +75,8 @@ class FleetMonitor {
 
   MonotonicTime input_time_;
   MonotonicTime observation_start_time_;  // Last start, pause or loss of the majority.
+  // When another controller last heard one that this one does not. Nodes may be reporting to it.
+  MonotonicTime partial_view_time_ = kDistantPast;
   std::vector<NodeId> owners_;
   MonotonicTime owners_change_time_;
   std::vector<NodeId> shard_owners_;

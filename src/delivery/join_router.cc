@@ -257,10 +257,9 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
   const pb::NodeInfo* node =
       draw_remote_node_avoiding(context_, target.cabinet(), find_silent_cabinet());
+  if (node == nullptr) return draw_any_remote_node(context_, target.cabinet());
   const auto rate = join_rates_.find(config.id());
-  if (node == nullptr || (rate != join_rates_.end() && rate->second.count > kHotJoinCount)) {
-    return node;
-  }
+  if (rate != join_rates_.end() && rate->second.count > kHotJoinCount) return node;
   const Directory& directory = context_.get_directory();
   return directory.find_node(select_relays(directory, config, node->cabinet()).front());
 }

@@ -59,4 +59,14 @@ const pb::NodeInfo* draw_remote_node(Context& context, const std::string& exclud
   return nullptr;
 }
 
+const pb::NodeInfo* draw_any_remote_node(Context& context, const std::string& excluded_cabinet) {
+  const Directory& directory = context.get_directory();
+  for (int draw = 0; draw < kDrawCount && !directory.get_cabinets().empty(); ++draw) {
+    const auto entry = draw_cabinet(context, directory.get_cabinets(), excluded_cabinet);
+    const pb::NodeInfo* node = directory.find_node(draw_element(context, entry->second));
+    if (entry->first != excluded_cabinet && node->lifecycle() == pb::LIFECYCLE_ACTIVE) return node;
+  }
+  return nullptr;
+}
+
 }  // namespace vmesh::delivery

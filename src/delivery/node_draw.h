@@ -13,5 +13,8 @@ namespace vmesh::delivery {
 [[nodiscard]] const pb::NodeInfo* draw_remote_node(Context& context,
                                                    const std::string& excluded_cabinet,
                                                    const std::string& second_excluded_cabinet = {});
+// The last resort: also draws a suppressed node, unless an operator has drained it.
+[[nodiscard]] const pb::NodeInfo* draw_any_remote_node(Context& context,
+                                                       const std::string& excluded_cabinet);
 
 }  // namespace vmesh::delivery

@@ -211,6 +211,25 @@ TEST(FailureDetectionTest, DeclaresNoNodeDownAfterShortPausesOfControllers) {
   }
 }
 
+TEST(FailureDetectionTest, DeclaresOnlyFailedNodeDownInPartialPartition) {
+  for (int index = 0; index < 18; ++index) {
+    TestCluster cluster(6, 2, 6);
+    const auto get_name = [&](int offset) {
+      return "c" + std::to_string((index + offset) % 6 + 1);
+    };
+    const int direction = index / 6;
+    for (const int offset : {1, 2}) {
+      if (direction != 0) cluster.cut_link(get_name(0), get_name(offset));
+      if (direction != 1) cluster.cut_link(get_name(offset), get_name(0));
+    }
+    cluster.run_for(20s);
+    EXPECT_EQ(cluster.get_event_count("node_down"), 0) << "index=" << index;
+    cluster.set_isolated("c1-n1", true);
+    cluster.run_for(6s);
+    EXPECT_EQ(cluster.get_event_count("node_down"), 1) << "index=" << index;
+  }
+}
+
 TEST(ControllerLossTest, RepairsUntilThreeOfSixteenCabinetsRemain) {
   constexpr int kCabinetCount = 16;
   TestCluster cluster(kCabinetCount, 1, kCabinetCount);

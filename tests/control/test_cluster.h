@@ -48,6 +48,10 @@ class TestCluster {
   // An isolated process neither sends nor receives, but a controller still reaches the store.
   void set_isolated(const NodeId& id, bool isolated);
   void set_cabinet_isolated(const std::string& cabinet, bool isolated);
+  // Drops the messages from `source_cabinet` to `destination_cabinet`.
+  void cut_link(const std::string& source_cabinet, const std::string& destination_cabinet) {
+    cut_links_.emplace(source_cabinet, destination_cabinet);
+  }
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
@@ -93,6 +97,7 @@ class TestCluster {
   std::map<NodeId, std::unique_ptr<ControllerCore>> controllers_;
   std::map<LogId, Lease> leases_;
   std::set<NodeId> isolated_ids_;
+  std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<NodeId> paused_ids_;
   std::deque<std::pair<NodeId, ControllerInput>> inputs_;
   std::map<RequestId, Reply> replies_;

@@ -146,6 +146,17 @@ TEST_F(JoinRouterTest, DrainedNodeRedirectsOnlyOnceOtherNodesCanKnowOfTheDrain) 
   EXPECT_EQ(network.get_playlist(kEdge).status, 307);
 }
 
+TEST_F(JoinRouterTest, OffersSuppressedBackupIfNoOtherExists) {
+  Directory& directory = network.get_node(kEdge).context.get_directory();
+  for (const NodeId& node_id : network.get_node_ids()) {
+    pb::NodeInfo info = *directory.find_node(node_id);
+    info.set_suppressed(info.cabinet() != "c3");
+    info.set_version(info.version() + 1);
+    directory.update_node(info);
+  }
+  EXPECT_THAT(get_backup(network.join_channel(kEdge)), testing::MatchesRegex("c[0-2]-n."));
+}
+
 TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
   set_utilization(0.8, "c3");
   network.run_for(4s);
