@@ -65,3 +65,7 @@ Seed 10082, one of 5,000, then found two nodes that redirected a viewer to each 
 started, and each node knew only of its own. A `from=` marker in the redirect would split the coalescing of playlist requests, and
 players keep a redirected URL. Instead, a node serves for the first 1.5 s of an operator's drain, which exceeds the report interval.
 After SIGTERM it redirects at once, since it exits soon; only two cabinets that stop together, against the runbook, can still loop.
+
+Seed 984 added 283 ms in a replica move, from two waits that needed no timeout. A writer whose append met the new membership waited
+40 ms for a probe and 40 ms more to resend, twice. A primary kept reading frames from the replaced replica until it had been silent for
+200 ms. Both now act on the membership change itself.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/channel.h"
 #include "log/record_log.h"
 
 namespace vmesh::log {
@@ -51,6 +52,8 @@ void FrameReader::handle_reply(pb::ReadReply reply) {
 
 void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_index) {
   if (commit_index == 0) return;  // The replica is not active.
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(reader_log_.channel_id);
+  if (replica != source_ && !is_member(config.membership(), source_)) return switch_source(replica);
   const MonotonicTime now = context_.get_time();
   if (replica == source_) {
     silent_since_.reset();

@@ -78,6 +78,7 @@ void Writer::update_membership() {
   replicas_.clear();
   for (const NodeId& node_id : get_members(get_membership())) {
     replicas_[node_id].renewal_time = renewal_time_;
+    replicas_[node_id].needs_retransmission = !uncommitted_.empty();
   }
 }
 

@@ -225,6 +225,31 @@ TEST_F(ReplicaTest, JointPhaseNeedsMajorityOfBothSets) {
   EXPECT_EQ(describe_last_reply(), "ACK 2");
 }
 
+TEST_F(ReplicaTest, WriterResendsAtOnceUnderNewMembership) {
+  start_stream(1);
+  isolated_nodes = {"y"};
+  send_ingest(ingest::kFrame, ingest::encode_frame_index(1) + "payload");
+  begin_joint_phase();
+  isolated_nodes.clear();
+  advance_time(10ms);
+  EXPECT_EQ(describe_last_reply(), "ACK 2");
+}
+
+TEST_F(ReplicaTest, PrimaryLeavesReplacedFrameSourceAtNextHeartbeat) {
+  NodeId frame_source;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.message.log().read_request().limit_index() != 0) frame_source = send.destination;
+    return false;
+  };
+  start_stream(5);
+  const NodeId replaced_source = frame_source;
+  config.mutable_membership()->set_number(3);
+  std::ranges::replace(*config.mutable_membership()->mutable_replicas(), replaced_source, "d");
+  publish_config();
+  advance_time(60ms);
+  EXPECT_NE(frame_source, replaced_source);
+}
+
 TEST_F(ReplicaTest, JointPhaseCommitsWithoutOneRemainingMember) {
   start_stream(25);
   const Epoch epoch = get_log_status("a", kSourceLog).fence().promised_epoch();

@@ -15,6 +15,7 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
 };
 
 inline constexpr std::uint64_t kMaintenanceRegressionSeeds[] = {
+    984,    // A membership change delayed a frame by two retry intervals, and its reader by 200 ms.
     1264,   // A reconciling replica dropped a release.
     1419,   // A replica dropped a release of the previous membership.
     10082,  // Two draining nodes redirected viewers to each other.
