@@ -271,7 +271,9 @@ void ChannelReplica::track_session() {
   const std::pair frame(state.session_id(), state.next_frame_index());
   if (logs_[kFrameLog]->get_lease().is_live()) vacant_peer_tail_.reset();
   // A frame that a quorum lacked when the lease expired was only delayed, as by a partition.
-  const bool is_delayed = vacant_peer_tail_ && *vacant_peer_tail_ < frames.get_tail();
+  // Frames up to the peer's tail are not: this replica was behind, and does not know their age.
+  const Position previous_tail = std::exchange(tracked_tail_, frames.get_tail());
+  const bool is_delayed = vacant_peer_tail_ && *vacant_peer_tail_ <= previous_tail;
   if (std::exchange(last_frame_, frame) != frame && !is_delayed) {
     last_frame_time_ = context_.get_time();
   }

@@ -182,6 +182,32 @@ TEST_F(SessionTest, ReplicaThatCatchesUpDoesNotEndResumableSession) {
   EXPECT_EQ(describe_last_reply(), "READY 91");
 }
 
+TEST_F(SessionTest, ReplicaThatCatchesUpBeyondOnePeerDoesNotEndResumableSession) {
+  publish_frames(1);
+  isolated_nodes = {"a"};
+  send_frames(120);
+  isolated_nodes = {"a", "c"};
+  send_frames(1);
+  nodes["d"].core.reset();
+  // Replica c stays one frame behind b, and a receives its status before the frames from b.
+  pb::Message copy_reply;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    const pb::LogMessage& body = send.message.log();
+    if (body.has_copy_reply() && source == "b" && send.destination == "a" &&
+        send.message.log_number() == kFrameLog) {
+      copy_reply = send.message;
+    }
+    return body.has_lease_request() || body.has_copy_reply();
+  };
+  isolated_nodes.clear();
+  advance_time(2s);
+  deliver_input("a", PeerMessage{"b", copy_reply});
+  drop_filter = nullptr;
+  advance_time(3s);
+  send_hello("y", create_hello(1, 2));
+  EXPECT_EQ(describe_last_reply(), "READY 122");
+}
+
 TEST_F(SessionTest, LostQuorumIsUnavailable) {
   publish_frames(1);
   isolated_nodes = {"b", "c"};
