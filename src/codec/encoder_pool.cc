@@ -24,8 +24,9 @@ namespace {
 constexpr double kMaxCores = 4096;
 constexpr int kCostlyNiceIncrement = 10;
 constexpr int kCheapNiceIncrement = 2;
-// Unused budget that a fractional pool may carry over, so that late wake-ups do not waste it.
-constexpr Duration kBudgetCarryOver = 5ms;
+// Budget that a fractional pool may carry over while jobs wait, so that late wake-ups do not waste
+// it. A busy host delays a thread of low priority by several scheduler periods.
+constexpr Duration kBudgetCarryOver = 200ms;
 
 void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
   while (!stopped) {
@@ -111,6 +112,9 @@ class EncoderPool::Implementation {
     slot->jobs.push_back(std::move(effect.job));
     if (std::exchange(slot->scheduled, true)) return;
     RunQueue& queue = is_cheap(slot->parameters) ? cheap_queue_ : costly_queue_;
+    if (queue.slots.empty() && queue.running_count == 0) {
+      queue.next_start_time = std::max(queue.next_start_time, MonotonicClock::now());
+    }
     queue.slots.push_back(slot);
     if (queue.threads.size() <
         std::min(queue.max_thread_count, queue.running_count + queue.slots.size())) {

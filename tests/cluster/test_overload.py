@@ -2,6 +2,7 @@
 
 import re
 
+from support.cluster import BITRATES
 from support.ingest import Broadcaster
 from support.viewer import fetch_definitive
 from support.waiting import wait_until
@@ -15,8 +16,11 @@ def list_offered_renditions(node, channel):
 def test_unwatched_channels_lose_their_top_rendition_and_regain_it(
     unstarted_cluster, create_stream
 ):
-    # A transcoded rendition needs 0.015 cores, so three nodes carry 15 of the 18.
-    cluster = unstarted_cluster.start("--node-option", "cores=0.08", cabinet_sizes="1,1,1")
+    # A transcoded rendition needs 0.0019 cores, so three nodes carry 15 of the 18. The encoders
+    # sleep for that time, so that the configured budget is the only limit, also on a busy machine.
+    options = ("--node-option=cores=0.01", "--node-option=encoder_cost_mode=timer")
+    cluster = unstarted_cluster.start(*options, cabinet_sizes="1,1,1")
+    cluster.ladder = ",".join(f"{name}:{BITRATES[name]}:125" for name in ("720p", "360p"))
     node = cluster.nodes[0]
     watched = create_stream("watched")
     channels = [cluster.create_channel(f"unwatched-{index}") for index in range(8)]

@@ -71,6 +71,17 @@ TEST_F(EncoderPoolTest, StretchesWorkToFractionalBudget) {
   EXPECT_GE(MonotonicClock::now() - start, 200ms);
 }
 
+TEST_F(EncoderPoolTest, IdleTimeAddsNoBudget) {
+  start_pool({0.25, CostMode::kTimer});
+  run_encoder(1, 10'000, 1);
+  pop_ids(1);
+  EXPECT_FALSE(results_.wait_for_value(250ms));
+  const MonotonicTime start = MonotonicClock::now();
+  run_encoder(2, 10'000, 6);
+  pop_ids(6);
+  EXPECT_GE(MonotonicClock::now() - start, 200ms);
+}
+
 TEST_F(EncoderPoolTest, StartsNoJobWhileHungThenAlternatesBetweenEncoders) {
   start_pool({1, CostMode::kTimer});
   pool_->set_hung(true);

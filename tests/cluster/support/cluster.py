@@ -83,6 +83,7 @@ class Cluster:
 
     def __init__(self, vmesh, directory):
         self.vmesh, self.directory = vmesh, directory
+        self.ladder = LADDER  # Of the channels that create_channel creates.
 
     def run_command(self, *arguments, **options):
         return self.vmesh.run_command(*arguments, "--dir", self.directory, **options)
@@ -117,7 +118,8 @@ class Cluster:
         return {process["id"]: process["state"] for process in status["processes"]}
 
     def create_channel(self, name):
-        result = self.run_json_command("channel", "create", name, "--divergent", "--ladder", LADDER)
+        options = ("--divergent", "--ladder", self.ladder)
+        result = self.run_json_command("channel", "create", name, *options)
         return Channel(result["channel"], result["stream_key"])
 
     def show_channel(self, name):
