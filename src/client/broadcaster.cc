@@ -116,11 +116,10 @@ class Broadcaster {
   }
 
   [[nodiscard]] std::string create_hello() const {
-    nlohmann::json hello = {{"version", ingest::kProtocolVersion},
-                            {"channel", config_.channel},
-                            {"stream_key", config_.stream_key},
-                            {"session_id", result_.session_id},
-                            {"attempt", result_.attempt_count - 1}};
+    nlohmann::json hello = {
+        {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
+        {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
+        {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
     if (config_.input != nullptr) {
       hello["codec"] = "h264";
     } else {

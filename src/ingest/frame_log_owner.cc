@@ -38,7 +38,7 @@ void FrameLogOwner::handle_tick() {
   advance();
 }
 
-void FrameLogOwner::add_heartbeats(log::HeartbeatBatch& batch) const {
+void FrameLogOwner::add_heartbeats(log::HeartbeatBatch& batch) {
   if (writer_) writer_->add_heartbeats(batch);
 }
 

@@ -15,7 +15,7 @@ class FrameLogOwner {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
-  void add_heartbeats(log::HeartbeatBatch& batch) const;
+  void add_heartbeats(log::HeartbeatBatch& batch);
 
   // Releases the lease. The owner may then be destroyed.
   void finish();

@@ -41,6 +41,13 @@ pb::Codec get_codec(const nlohmann::json& hello) {
   throw Error("bad_message", R"(HELLO field codec is unknown, expected "synthetic" or "h264")");
 }
 
+bool get_resumable(const nlohmann::json& hello) {
+  const auto value = hello.find("resumable");
+  if (value == hello.end()) return true;
+  if (value->is_boolean()) return value->get<bool>();
+  throw Error("bad_message", "HELLO field resumable is {}, expected a boolean", value->type_name());
+}
+
 std::uint32_t get_fps(const nlohmann::json& hello) {
   const std::uint64_t fps = get_integer(hello, "fps", 1, kMaxFps);
   const std::uint64_t gop_frames = get_integer(hello, "gop_frames", 1, kMaxJsonInteger);
@@ -67,7 +74,8 @@ Hello parse_hello(std::string_view body) {
               .stream_key = get_string(json, "stream_key"),
               .session_id = get_integer(json, "session_id", 0, kMaxJsonInteger),
               .attempt = get_integer(json, "attempt", 0, kMaxJsonInteger),
-              .codec = get_codec(json)};
+              .codec = get_codec(json),
+              .resumable = get_resumable(json)};
   if (hello.codec == pb::CODEC_SYNTHETIC) hello.fps = get_fps(json);
   if (!is_valid_name(hello.channel)) {
     throw Error("unknown_channel", "HELLO field channel does not match {}", kNamePattern);

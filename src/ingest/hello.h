@@ -15,6 +15,7 @@ struct Hello {
   std::uint64_t attempt = 0;
   pb::Codec codec = pb::CODEC_SYNTHETIC;
   std::uint32_t fps = 0;  // Synthetic codec only.
+  bool resumable = true;  // The client resumes its session at another node without losing frames.
 };
 
 // Returns a random session_id for a new HELLO.

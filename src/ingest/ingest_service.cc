@@ -73,7 +73,7 @@ void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphan
 }
 
 void IngestService::add_heartbeats(log::HeartbeatBatch& batch) {
-  visit_owners([&](const FrameLogOwner& owner) { owner.add_heartbeats(batch); });
+  visit_owners([&](FrameLogOwner& owner) { owner.add_heartbeats(batch); });
 }
 
 }  // namespace vmesh::ingest

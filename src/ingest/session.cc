@@ -150,6 +150,7 @@ void Session::append_frame(std::string body, std::int64_t unix_time_ms) {
   }
   record.mutable_frame()->set_payload(std::move(body));
   writer.append(std::move(record));
+  frame_lag_ = compute_input_lag(writer);
   frame_time_ = get_context().get_time();
 }
 
@@ -229,9 +230,18 @@ void Session::send_ready(const pb::FrameState& state) {
   send(kReady, encode_frame_index(acknowledged_count_));
 }
 
-void Session::check_writer(const log::Writer& writer) {
+Duration Session::compute_input_lag(const log::Writer& writer) const {
+  if (phase_ != Phase::kStreaming) return {};
+  const Duration interval = Duration(1s) / std::max(writer.get_state().frames().fps(), 1U);
+  return std::max(frame_lag_ + (get_context().get_time() - frame_time_) - interval, {});
+}
+
+void Session::check_writer(log::Writer& writer) {
   const log::Writer::Status status = writer.get_status();
-  if (status == log::Writer::Status::kSuperseded) {
+  if (hello_.resumable && writer.release_on_packet_loss(compute_input_lag(writer))) {
+    refuse(Error("unavailable", "packet loss at this node delays the frames of channel {}",
+                 hello_.channel));
+  } else if (status == log::Writer::Status::kSuperseded) {
     refuse(Error("fenced", "a newer connection replaced epoch={} of channel {}", writer.get_epoch(),
                  hello_.channel));
   } else if (status == log::Writer::Status::kExpired) {

@@ -43,7 +43,9 @@ class Session : public FrameLogOwner {
   // Disconnects the broadcaster of a draining node once its current segment is committed.
   void advance_drain(const pb::FrameState& state);
   void send_ready(const pb::FrameState& state);
-  void check_writer(const log::Writer& writer);
+  void check_writer(log::Writer& writer);
+  // Time by which the next frame is overdue, relative to the frame with the lowest delay.
+  [[nodiscard]] Duration compute_input_lag(const log::Writer& writer) const;
   void append_frame(std::string body, std::int64_t unix_time_ms);
   void append_end(Phase phase);
   void refuse_closed(std::uint64_t next_frame_index);
@@ -59,6 +61,7 @@ class Session : public FrameLogOwner {
   std::uint64_t acknowledged_count_ = 0;
   MonotonicTime send_time_;
   MonotonicTime frame_time_;
+  Duration frame_lag_{};  // compute_input_lag at frame_time_.
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };
 

@@ -16,6 +16,8 @@ constexpr Duration kNoticeLifetime = 250ms;
 // After a refusal, the other replicas get this long to complete a quorum. Each attempt adds a
 // random part of it again, so that two candidates do not retry together.
 constexpr Duration kRefusalTimeout = 120ms;
+// The reply to the first resend ends the wait, which is before kRefusalTimeout.
+constexpr Duration kPreferredQuorumTimeout = kResendInterval;
 
 }  // namespace
 
@@ -90,33 +92,60 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
   return std::nullopt;
 }
 
-std::optional<Grant> Candidate::collect_grant() const {
-  const auto find_grant = [&](const NodeId& replica) -> const pb::LeaseReply* {
-    const Reply* entry = find_reply(replica, pb::LeaseReply::RESULT_GRANTED);
-    // A replica that has restarted since may have forgotten its grant.
-    const bool current =
-        entry != nullptr && get_incarnation(entry->reply.incarnations(), replica) ==
-                                get_incarnation(incarnations_, replica);
-    return current ? &entry->reply : nullptr;
-  };
-  if (!has_quorum(get_membership(),
-                  [&](const NodeId& replica) { return find_grant(replica) != nullptr; })) {
-    return std::nullopt;
-  }
-  Grant grant{.epoch = request_->epoch,
-              .token = token_,
-              .cause = request_->cause,
-              .request_time = request_->start_time,
-              .incarnations = incarnations_};
+const pb::LeaseReply* Candidate::find_grant(const NodeId& replica) const {
+  const Reply* entry = find_reply(replica, pb::LeaseReply::RESULT_GRANTED);
+  // A replica that has restarted since may have forgotten its grant.
+  const bool current = entry != nullptr && get_incarnation(entry->reply.incarnations(), replica) ==
+                                               get_incarnation(incarnations_, replica);
+  return current ? &entry->reply : nullptr;
+}
+
+// Requires a grant of `replica`. False in the candidate's own cabinet.
+bool Candidate::is_in_previous_cabinet(const NodeId& replica) const {
+  const Directory& directory = context_.get_directory();
+  const pb::NodeInfo* node = directory.find_node(replica);
+  const pb::NodeInfo* holder =
+      directory.find_node(find_grant(replica)->tail().epoch_start().holder());
+  return node != nullptr && holder != nullptr && node->cabinet() == holder->cabinet() &&
+         node->cabinet() != context_.get_settings().self.cabinet();
+}
+
+NodeId Candidate::select_tail_source(bool includes_previous_cabinet) const {
+  NodeId source;
   for (const NodeId& replica : get_members(get_membership())) {
     const pb::LeaseReply* reply = find_grant(replica);
-    if (reply != nullptr &&
-        (grant.tail_source.empty() || get_position(reply->tail()) > get_position(grant.tail))) {
-      grant.tail = reply->tail();
-      grant.tail_source = replica;
+    if (reply == nullptr || (!includes_previous_cabinet && is_in_previous_cabinet(replica)))
+      continue;
+    if (source.empty() || get_position(reply->tail()) > get_position(find_grant(source)->tail())) {
+      source = replica;
     }
   }
-  return grant;
+  return source;
+}
+
+// The tail of any quorum is valid. A quorum outside the previous holder's cabinet is preferred,
+// because the fault that ended the lease may also delay a copy of records from that cabinet.
+std::optional<Grant> Candidate::collect_grant() const {
+  const auto has_granted = [&](const NodeId& replica) { return find_grant(replica) != nullptr; };
+  if (!has_quorum(get_membership(), has_granted)) return std::nullopt;
+  NodeId source = select_tail_source(false);
+  if (!has_quorum(get_membership(), [&](const NodeId& replica) {
+        return has_granted(replica) && !is_in_previous_cabinet(replica);
+      })) {
+    const NodeId newest = select_tail_source(true);
+    if (source.empty() ||
+        get_position(find_grant(newest)->tail()) > get_position(find_grant(source)->tail())) {
+      if (context_.get_time() - request_->start_time < kPreferredQuorumTimeout) return std::nullopt;
+      source = newest;
+    }
+  }
+  return Grant{.epoch = request_->epoch,
+               .token = token_,
+               .tail = find_grant(source)->tail(),
+               .tail_source = source,
+               .cause = request_->cause,
+               .request_time = request_->start_time,
+               .incarnations = incarnations_};
 }
 
 void Candidate::handle_tick() {

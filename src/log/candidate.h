@@ -13,7 +13,7 @@ namespace vmesh::log {
 struct Grant {
   Epoch epoch = 0;
   std::uint64_t token = 0;
-  pb::LogSummary tail;  // The most recent one in the quorum.
+  pb::LogSummary tail;  // The most recent one in a quorum.
   NodeId tail_source;
   std::string cause;           // Why the lease was available.
   MonotonicTime request_time;  // The lease counts from here.
@@ -60,6 +60,10 @@ class Candidate {
 
   [[nodiscard]] const pb::Membership& get_membership() const;
   [[nodiscard]] const Reply* find_reply(const NodeId& replica, pb::LeaseReply::Result result) const;
+  [[nodiscard]] const pb::LeaseReply* find_grant(const NodeId& replica) const;
+  [[nodiscard]] bool is_in_previous_cabinet(const NodeId& replica) const;
+  // Returns the granting replica with the most recent tail, or an empty id if none has granted.
+  [[nodiscard]] NodeId select_tail_source(bool includes_previous_cabinet) const;
   [[nodiscard]] std::optional<Grant> collect_grant() const;
   void send_request();
 

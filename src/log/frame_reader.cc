@@ -41,6 +41,9 @@ void FrameReader::handle_reply(pb::ReadReply reply) {
       return;
     }
     if (record.has_frame() && record.state().frames().fps() == 0) return;  // Malformed.
+    if (!commit_notices_.empty() && commit_notices_.front().first == next_index_) {
+      commit_notices_.pop_front();
+    }
     ++next_index_;
     byte_count_ += get_record_size(record);
     records_.push_back(std::move(record));
@@ -55,6 +58,10 @@ void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_in
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(reader_log_.channel_id);
   if (replica != source_ && !is_member(config.membership(), source_)) return switch_source(replica);
   const MonotonicTime now = context_.get_time();
+  if (commit_index >= (commit_notices_.empty() ? next_index_ : commit_notices_.back().first + 1) &&
+      commit_notices_.size() < kWindowRecordCount) {
+    commit_notices_.emplace_back(commit_index, now);
+  }
   if (replica == source_) {
     silent_since_.reset();
   } else if (!silent_since_) {
@@ -79,9 +86,14 @@ void FrameReader::switch_source(const NodeId& replica) {
   send_request(true);
 }
 
-void FrameReader::handle_replica_state(const NodeId& replica, bool stopping) {
-  if (replica == source_) stopping_source_ = stopping ? replica : NodeId();
-  if (!stopping && stopping_source_ == source_) switch_source(replica);
+void FrameReader::handle_replica_state(const NodeId& replica, bool is_impaired) {
+  if (replica == source_) impaired_source_ = is_impaired ? replica : NodeId();
+  if (!is_impaired && impaired_source_ == source_) switch_source(replica);
+}
+
+Duration FrameReader::get_lag() const {
+  return commit_notices_.empty() ? Duration::zero()
+                                 : context_.get_time() - commit_notices_.front().second;
 }
 
 std::optional<pb::Record> FrameReader::pop_record() {

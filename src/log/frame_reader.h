@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "core/context.h"
 
@@ -17,12 +18,15 @@ class FrameReader {
 
   void handle_reply(pb::ReadReply reply);
   void handle_commit_notice(const NodeId& replica, LogIndex commit_index);
-  // Leaves a source that is stopping for the next active replica that is not.
-  void handle_replica_state(const NodeId& replica, bool stopping);
+  // Leaves a source that is impaired for the next active replica that is not.
+  void handle_replica_state(const NodeId& replica, bool is_impaired);
   void handle_tick();
   void unsubscribe();
 
   [[nodiscard]] std::optional<pb::Record> pop_record();
+  [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
+  // Time since a replica first reported the commit of the next record to receive.
+  [[nodiscard]] Duration get_lag() const;
   // If the replicas no longer hold the next record, returns the index of their live edge.
   [[nodiscard]] std::optional<LogIndex> get_restart_index() const { return restart_index_; }
 
@@ -33,12 +37,14 @@ class FrameReader {
   Context& context_;
   LogId reader_log_;
   NodeId source_;
-  NodeId stopping_source_;
+  NodeId impaired_source_;
   LogIndex next_index_;  // The next record to receive.
   LogIndex limit_index_ = 0;
   std::deque<pb::Record> records_;
   std::size_t byte_count_ = 0;
   std::optional<LogIndex> restart_index_;
+  // The first report of each commit index that is at least next_index_, oldest first.
+  std::deque<std::pair<LogIndex, MonotonicTime>> commit_notices_;
   std::optional<MonotonicTime> behind_since_;
   std::optional<MonotonicTime> silent_since_;  // The first report since the source's last one.
   Duration switch_timeout_;

@@ -9,7 +9,7 @@ namespace vmesh::log {
 // Collects the renewals of all of a node's leases into one datagram for each replica node.
 class HeartbeatBatch {
  public:
-  // A batch that is not periodic is only for leases whose renewal is overdue.
+  // A batch that is not periodic is only for leases that are overdue or measure packet loss.
   HeartbeatBatch(Context& context, bool is_periodic)
       : context_(context), is_periodic_(is_periodic) {}
 

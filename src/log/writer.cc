@@ -20,6 +20,14 @@ constexpr Duration kSuspensionTimeout = 100ms;
 // A lease outlasts the start of a joint phase, which may lack a quorum until the new member votes.
 constexpr Duration kJointExtension = 1s;
 constexpr int kMaxEpochChangeCount = 8;
+// Under packet loss, the lag from which heartbeats measure the loss, and the lag that ends a lease.
+constexpr Duration kLossMeasurementLag = 100ms;
+constexpr Duration kLossReleaseLag = 300ms;
+// Loss that follows the lease to its next holder is not local, so another move would only add
+// delay.
+constexpr Duration kLossOwnershipDuration = 10s;
+// At 60% loss, a replica misses all copies with a probability of 0.2%.
+constexpr int kLossyReleaseCopyCount = 12;
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
 
@@ -57,7 +65,10 @@ Writer::Writer(Context& context, LogId log_id, const Grant& grant, pb::Record fi
       tail_(get_position(grant.tail)),
       catch_up_source_(grant.tail_source),
       incarnations_(grant.incarnations),
-      renewal_time_(grant.request_time) {
+      renewal_time_(grant.request_time),
+      earliest_loss_release_time_(grant.cause == kPacketLossCause
+                                      ? context.get_time() + kLossOwnershipDuration
+                                      : kDistantPast) {
   first_record.mutable_epoch_start()->set_holder(context_.get_node_id());
   add_epoch_change(context_, grant, first_record);
   context_.report({.name = "lease_acquired",
@@ -76,6 +87,7 @@ void Writer::update_membership() {
   membership_number_ = get_membership().number();
   // Acknowledgements count only under the membership in which they were given.
   replicas_.clear();
+  loss_detector_ = {};
   for (const NodeId& node_id : get_members(get_membership())) {
     replicas_[node_id].renewal_time = renewal_time_;
     replicas_[node_id].needs_retransmission = !uncommitted_.empty();
@@ -107,6 +119,7 @@ void Writer::append(pb::Record record) {
   if (uncommitted_.empty()) progress_time_ = context_.get_time();
   uncommitted_bytes_ += get_record_size(record);
   uncommitted_.push_back(std::move(record));
+  append_times_.push_back(context_.get_time());
 }
 
 void Writer::handle_append_reply(const NodeId& source, const pb::Message& message) {
@@ -158,6 +171,7 @@ void Writer::advance_commit() {
     uncommitted_bytes_ -= get_record_size(record);
     committed_state_ = std::move(*record.mutable_state());
     uncommitted_.pop_front();
+    append_times_.pop_front();
   }
   if (commit_index_ == old_commit_index) return;
   progress_time_ = context_.get_time();
@@ -169,6 +183,7 @@ void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_tim
   update_membership();
   if (lease.epoch() != epoch_ || !replicas_.contains(source)) return;
   observe_promise(lease.promised_epoch());
+  loss_detector_.record_reply(source, send_time);
   if (!lease.renewed() || send_time > context_.get_time()) return;
   MonotonicTime& renewal_time = replicas_.at(source).renewal_time;
   renewal_time = std::max(renewal_time, send_time);
@@ -250,11 +265,31 @@ void Writer::retransmit(const NodeId& node_id, Replica& replica) {
   }
 }
 
-void Writer::add_heartbeats(HeartbeatBatch& batch) const {
+bool Writer::release_on_packet_loss(Duration input_lag) {
+  const MonotonicTime now = context_.get_time();
+  const Duration lag =
+      std::max(input_lag, append_times_.empty() ? Duration::zero() : now - append_times_.front());
+  is_measuring_loss_ = lag >= kLossMeasurementLag && loss_detector_.has_any_gap();
+  if (final_status_ || !is_measuring_loss_) return false;
+  request_busy_tick(context_);
+  if (lag < kLossReleaseLag || now < earliest_loss_release_time_ ||
+      has_quorum(get_membership(), [&](const NodeId& replica) { return !is_lossy(replica); })) {
+    return false;
+  }
+  context_.report({.name = "lease_lost",
+                   .log_id = log_id_,
+                   .epoch = epoch_,
+                   .detail = std::string(kPacketLossCause)});
+  release(kPacketLossCause);
+  return true;
+}
+
+void Writer::add_heartbeats(HeartbeatBatch& batch) {
   // An overdue lease is renewed at every tick, so that a short outage costs it no further interval.
   const bool is_overdue =
       context_.get_time() - renewal_time_ >= context_.get_settings().lease_duration / 2;
-  if (final_status_ || (!batch.is_periodic() && !is_overdue)) return;
+  if (final_status_ || (!batch.is_periodic() && !is_overdue && !is_measuring_loss_)) return;
+  loss_detector_.record_heartbeat(context_.get_time());
   pb::Heartbeat::Lease lease;
   lease.set_channel_id(log_id_.channel_id);
   lease.set_log_number(log_id_.number);
@@ -274,7 +309,10 @@ void Writer::release(std::string_view cause, const NodeId& successor) {
   release.set_successor(successor);
   // The stream stalls if only this node's inbound traffic is lost; the datagram still arrives.
   send_to_replicas(context_, log_id_, body);
-  send_to_replicas(context_, log_id_, body, Lane::kDatagram);
+  const int copy_count = loss_detector_.has_any_gap() ? kLossyReleaseCopyCount : 1;
+  for (int count = 0; count < copy_count; ++count) {
+    send_to_replicas(context_, log_id_, body, Lane::kDatagram);
+  }
 }
 
 Writer::Status Writer::get_status() const {

@@ -7,8 +7,11 @@
 
 #include "log/candidate.h"
 #include "log/heartbeat_batch.h"
+#include "log/loss_detector.h"
 
 namespace vmesh::log {
+
+inline constexpr std::string_view kPacketLossCause = "packet_loss";
 
 // Returns the epoch-start record that continues grant.tail unchanged.
 [[nodiscard]] pb::Record create_first_record(const Grant& grant);
@@ -35,7 +38,15 @@ class Writer {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
-  void add_heartbeats(HeartbeatBatch& batch) const;
+  void add_heartbeats(HeartbeatBatch& batch);
+
+  // Releases the lease with kPacketLossCause, and returns true, if the links to a quorum lose
+  // packets and either a commit or the owner's input is late. `input_lag` is the time by which the
+  // input is overdue. Call at each tick, if another node can continue the log.
+  bool release_on_packet_loss(Duration input_lag);
+  [[nodiscard]] bool is_lossy(const NodeId& replica) const {
+    return loss_detector_.is_lossy(replica);
+  }
 
   // Lets another candidate, `successor` first, acquire the lease at once.
   void release(std::string_view cause, const NodeId& successor = {});
@@ -85,6 +96,7 @@ class Writer {
   Position tail_;
   pb::LogState state_;
   std::deque<pb::Record> uncommitted_;
+  std::deque<MonotonicTime> append_times_;  // Of uncommitted_.
   std::size_t uncommitted_bytes_ = 0;
   LogIndex commit_index_ = 0;  // Invariant: 0, or the index of a record of epoch_.
   pb::LogState committed_state_;
@@ -95,6 +107,9 @@ class Writer {
   pb::Incarnations incarnations_;
   MonotonicTime renewal_time_;  // The latest time at which a quorum is known to have renewed.
   std::optional<Status> final_status_;
+  LossDetector loss_detector_;
+  bool is_measuring_loss_ = false;  // A heartbeat is sent at every tick.
+  MonotonicTime earliest_loss_release_time_;
 };
 
 }  // namespace vmesh::log

@@ -105,6 +105,7 @@ void Translator::handle_publish(const json& stream_name, std::uint32_t stream_id
                       {"stream_key", address.stream_key},
                       {"session_id", session_id_},
                       {"attempt", 0},
+                      {"resumable", false},
                       {"codec", "h264"}};
   messages_.push_back({ingest::kHello, hello.dump()});
   phase_ = Phase::kAwaitingReady;

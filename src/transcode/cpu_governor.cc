@@ -15,6 +15,10 @@ constexpr Duration kSampleInterval = 250ms;
 // An encoder is starved if it has had this backlog for kStarvationTime, without reducing it.
 constexpr Duration kStarvedBacklog = 300ms;
 constexpr Duration kStarvationTime = 750ms;
+// The frames of an outage arrive in a burst, while the node also reconnects and serves waiting
+// viewers. For this long after it, only a backlog that no 500 ms outage explains is starvation.
+constexpr Duration kOutageRecoveryTime = 3s;
+constexpr Duration kOutageBacklog = 1200ms;
 // A pause withdraws a rendition for many seconds, so a brief starvation does not cause one.
 constexpr Duration kPauseBacklog = 1500ms;
 // After this long, the configured capacity is tried again.
@@ -86,10 +90,13 @@ void CpuGovernor::measure_capacity() {
     if (previous == samples_.end() || previous->second.epoch != sample.epoch) continue;
     encoded_cost_ += sample.encoded_cost - previous->second.encoded_cost;
     const Duration backlog = primary->get_backlog();
-    if (!primary->is_encoding() || backlog < kStarvedBacklog) continue;
+    if (!primary->is_waiting_for_encoder() || backlog < kStarvedBacklog) continue;
     sample.lag = previous->second.lag;
     if (!sample.lag || backlog < sample.lag->backlog) sample.lag = Lag{now, backlog};
     if (now - sample.lag->start_time < kStarvationTime) continue;
+    if (now - primary->get_input_stall_time() < kOutageRecoveryTime && backlog < kOutageBacklog) {
+      continue;
+    }
     // A hung encoder says nothing about the CPU. Pausing it would exempt it from progress_timeout.
     if (sample.encoded_cost == previous->second.encoded_cost) continue;
     max_backlog_ = std::max(max_backlog_, backlog);
@@ -141,7 +148,7 @@ void CpuGovernor::shed_load() {
                      .name = "rendition_paused",
                      .log_id = log_id,
                      .epoch = primary.get_writer().get_epoch(),
-                     .detail = fmt::format("load={:.2f} cores, expected at most capacity={:.2f}",
+                     .detail = fmt::format("load={:.3g} cores, expected at most capacity={:.3g}",
                                            get_load(), get_capacity())});
     primary.pause();
   }

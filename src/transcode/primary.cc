@@ -20,11 +20,13 @@ constexpr std::uint32_t kAssumedFps = 30;
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 // A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
 constexpr Duration kMaxResumeBacklog = 8s;
+// Bounds the return of a rendition on a node that has little spare CPU for its backlog.
+constexpr Duration kBackfillTimeout = 6s;
 constexpr Duration kCaughtUpBacklog = 300ms;
 constexpr Duration kAccelerationBacklog = 250ms;  // Below the backlog that CpuGovernor acts on.
 constexpr Duration kOffAirTimeout = 2s;
-// Repeats the last checkpoint while no segment ends, which keeps the standbys' connections open.
-constexpr Duration kCheckpointInterval = 2500ms;
+constexpr Duration kMinEncoderQueue = 150ms;
+constexpr Duration kInputStallDuration = 250ms;  // In addition to the frame interval.
 
 pb::Record create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
@@ -90,8 +92,15 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
   if (message.log().has_append_reply()) {
     writer_.handle_append_reply(source, message);
     send_checkpoint();
+  } else if (message.log().has_standby_status()) {
+    checkpoint_sender_.handle_reply(source);
   } else if (message.log().has_read_reply() && reader_) {
     frame_source_ = source;
+    const MonotonicTime now = context_.get_time();
+    const Duration interval = now - std::exchange(input_time_, now);
+    if (!is_waiting_for_encoder() && interval >= Duration(1s) / fps_ + kInputStallDuration) {
+      input_stall_time_ = now;
+    }
     reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
   }
   submit_jobs();
@@ -110,12 +119,15 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
     if (!reader_) frame_source_ = source;
   }
   if (!reader_) return;
-  if (lease.renewed()) reader_->handle_replica_state(source, lease.stopping());
+  if (lease.renewed()) {
+    reader_->handle_replica_state(source, lease.stopping() || writer_.is_lossy(source));
+  }
   reader_->handle_commit_notice(source, lease.frame_commit_index());
 }
 
 void Primary::handle_tick() {
   writer_.handle_tick();
+  if (writer_.release_on_packet_loss(reader_ ? reader_->get_lag() : Duration::zero())) return;
   if (reader_) reader_->handle_tick();
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
   if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
@@ -134,14 +146,21 @@ void Primary::handle_tick() {
   if (chunk_start_time_) {
     context_.request_tick(*chunk_start_time_ + context_.get_settings().chunk_duration);
   }
-  if (reader_ && !skipping_ && encoded_.paused() && get_backlog() <= kCaughtUpBacklog) {
-    encoded_.set_paused(false);
-    append_chunk();
-    context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
-  }
+  if (backfill_start_time_) advance_backfill();
   if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
   send_checkpoint();
   submit_jobs();
+}
+
+void Primary::advance_backfill() {
+  if (get_backlog() <= kCaughtUpBacklog) {
+    backfill_start_time_.reset();
+    encoded_.set_paused(false);
+    append_chunk();
+    context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
+  } else if (context_.get_time() - *backfill_start_time_ >= kBackfillTimeout) {
+    skip_to_live_edge(frame_commit_index_);
+  }
 }
 
 void Primary::set_holding(bool holding) {
@@ -346,17 +365,7 @@ void Primary::append_chunk() {
 
 void Primary::send_checkpoint() {
   const pb::LogState* state = writer_.find_committed_state();
-  if (state == nullptr) return;
-  if (std::exchange(announced_sequence_, state->checkpoint().next_sequence()) !=
-      state->checkpoint().next_sequence()) {
-    checkpoint_throttle_.reset();
-  }
-  if (!checkpoint_throttle_.try_acquire(context_.get_time(), kCheckpointInterval)) return;
-  pb::Message message = context_.create_message(log_id_);
-  *message.mutable_log()->mutable_standby_checkpoint() = state->checkpoint();
-  for (const NodeId& standby : get_config().candidates()) {
-    if (standby != context_.get_node_id()) context_.send(standby, message);
-  }
+  if (state != nullptr) checkpoint_sender_.send_checkpoint(get_config(), state->checkpoint());
 }
 
 void Primary::pause() {
@@ -370,6 +379,7 @@ void Primary::resume() {
     // After a broadcast, the last record is the only boundary that will arrive.
     skip_to_live_edge(frame_commit_index_);
   } else {
+    backfill_start_time_ = context_.get_time();
     read_from(log::get_resume_index(encoded_));
   }
 }
@@ -409,12 +419,18 @@ void Primary::stop() {
   jobs_.clear();
   submitted_ = encoded_;
   skipping_ = false;
+  backfill_start_time_.reset();
 }
 
 Duration Primary::get_backlog() const {
   const LogIndex frame_count =
       frame_commit_index_ - std::min(frame_commit_index_, encoded_.input_index());
   return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
+}
+
+bool Primary::is_waiting_for_encoder() const {
+  return !jobs_.empty() && !jobs_.front().replay &&
+         (jobs_.size() + reader_->get_record_count()) * Duration(1s) >= fps_ * kMinEncoderQueue;
 }
 
 std::uint64_t Primary::get_audience() const {

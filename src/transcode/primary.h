@@ -7,6 +7,7 @@
 #include "core/inputs.h"
 #include "log/frame_reader.h"
 #include "log/writer.h"
+#include "transcode/checkpoint_sender.h"
 
 namespace vmesh::transcode {
 
@@ -26,7 +27,7 @@ class Primary {
 
   // Commits a pause. The primary keeps its lease, and stops encoding.
   void pause();
-  // Backfills after a short pause, and starts a new generation after a long one.
+  // Backfills after a short pause. Starts a new generation after a long pause or a slow backfill.
   void resume();
   // Stops the encoder and the reader. Call before destruction.
   void stop();
@@ -39,8 +40,11 @@ class Primary {
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
   [[nodiscard]] bool is_running() const { return reader_.has_value(); }
-  // False during a replay, whose growing backlog says nothing about the CPU.
-  [[nodiscard]] bool is_encoding() const { return !jobs_.empty() && !jobs_.front().replay; }
+  // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
+  // says nothing about the CPU.
+  [[nodiscard]] bool is_waiting_for_encoder() const;
+  // When frames last arrived after an interruption.
+  [[nodiscard]] MonotonicTime get_input_stall_time() const { return input_stall_time_; }
   [[nodiscard]] bool has_failed() const { return failed_; }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;
@@ -79,6 +83,7 @@ class Primary {
   void complete_job(codec::EncoderOutput output);
   [[nodiscard]] bool is_chunk_complete() const;
   void append_chunk();
+  void advance_backfill();
   void send_checkpoint();
   void offer_stale_segment(const pb::Chunk& chunk);
 
@@ -101,8 +106,10 @@ class Primary {
   pb::Chunk chunk_;                                    // Output that has not been appended.
   std::optional<MonotonicTime> chunk_start_time_;
   std::uint32_t chunk_frame_count_ = 0;
-  Sequence announced_sequence_ = 0;  // Of the last checkpoint sent to the standbys.
-  Throttle checkpoint_throttle_;
+  CheckpointSender checkpoint_sender_{context_, log_id_};
+  std::optional<MonotonicTime> backfill_start_time_;
+  MonotonicTime input_time_ = context_.get_time();  // When records last arrived.
+  MonotonicTime input_stall_time_ = kDistantPast;
   LogIndex frame_commit_index_ = 0;
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;

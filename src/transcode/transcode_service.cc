@@ -69,8 +69,7 @@ void TranscodeService::handle_tick() {
 
 void TranscodeService::add_heartbeats(log::HeartbeatBatch& batch) const {
   for (const auto& [log_id, transcoder] : transcoders_) {
-    if (const Primary* primary = transcoder.find_primary())
-      primary->get_writer().add_heartbeats(batch);
+    if (Primary* primary = transcoder.find_primary()) primary->get_writer().add_heartbeats(batch);
   }
 }
 

@@ -29,7 +29,8 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
   if (body.has_standby_status()) {
     offers_[source] = {body.standby_status().spare_cores(), body.standby_status().draining(),
                        context_.get_time()};
-  } else if (primary_) {
+  }
+  if (primary_) {
     primary_->handle_message(source, std::move(message));
     if (move_start_time_) advance_move();
   } else if (body.has_standby_checkpoint()) {
@@ -37,6 +38,8 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
   } else if (body.has_lease_reply() && !declines_vacancy()) {
     if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
       candidate_.reset();
+      // At a handover, the grant can overtake the previous primary's last checkpoint.
+      store_checkpoint(grant->tail.state().checkpoint(), "lease_grant");
       primary_ = std::make_unique<Primary>(context_, log_id_, *grant);
       acquisition_time_ = context_.get_time();
       acquisition_cause_ = grant->cause;
@@ -46,15 +49,19 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
   }
 }
 
+void Transcoder::store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail) {
+  if (checkpoint.input_index() <= checkpoint_.input_index()) return;
+  checkpoint_ = checkpoint;
+  context_.report({.severity = Severity::kDebug,
+                   .name = "checkpoint_received",
+                   .log_id = log_id_,
+                   .sequence = checkpoint.next_sequence(),
+                   .detail = std::move(detail)});
+}
+
 void Transcoder::handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
                                    double spare_cores) {
-  if (checkpoint.input_index() > checkpoint_.input_index()) {
-    checkpoint_ = checkpoint;
-    context_.report({.severity = Severity::kDebug,
-                     .name = "checkpoint_received",
-                     .log_id = log_id_,
-                     .sequence = checkpoint.next_sequence()});
-  }
+  store_checkpoint(checkpoint, {});
   pb::Message reply = context_.create_message(log_id_);
   reply.mutable_log()->mutable_standby_status()->set_spare_cores(spare_cores);
   reply.mutable_log()->mutable_standby_status()->set_draining(context_.is_draining());

@@ -49,6 +49,7 @@ class Transcoder {
   void advance_move();
   // A draining node takes a lease only if no other candidate does.
   [[nodiscard]] bool declines_vacancy();
+  void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
   void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
                          double spare_cores);
   void become_standby();

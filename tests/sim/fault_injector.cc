@@ -119,6 +119,19 @@ void FaultInjector::flap_link(const Target& target, Duration duration, Duration 
   }
 }
 
+void FaultInjector::drop_packets(const Target& target, Duration duration) {
+  const std::size_t direction = random_.draw_index(3);
+  Partition partition{.inside = get_addresses(target),
+                      .blocks_inbound = direction != 0,
+                      .blocks_outbound = direction != 1,
+                      .blocks_clients = false,
+                      .loss_probability = random_.draw_real(0.05, 0.6)};
+  const std::string description =
+      fmt::format("packet loss of {} (probability={:.2f}, inbound={}, outbound={})", target.name,
+                  partition.loss_probability, partition.blocks_inbound, partition.blocks_outbound);
+  add_partition(description, std::move(partition), duration);
+}
+
 void FaultInjector::stop_controller(Duration duration) {
   ControllerHost* controller = random_.draw_element(cluster_.get_cabinets()).controller;
   cut_power({controller->get_id(), {}, {controller}}, duration);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetransmissionInterval = 50ms;
 constexpr Duration kPeerRetransmissionTimeout = 3s;
+constexpr Duration kInitialBackoff = 200ms;  // Linux's minimum retransmission timeout.
+constexpr int kMaxBackoffExponent = 3;
 
 bool is_separated(const Partition& partition, Address inner, Address outer) {
   return partition.inside.contains(inner) && !partition.inside.contains(outer) &&
@@ -39,7 +41,7 @@ void Network::send_to_peer(Address source, Address destination, Lane lane, Task 
 }
 
 void Network::send_packet(Address source, Address destination, Task deliver) {
-  if (!is_blocked(source, destination)) environment_.schedule(draw_delay(), std::move(deliver));
+  if (!draw_loss(source, destination)) environment_.schedule(draw_delay(), std::move(deliver));
 }
 
 void Network::send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver) {
@@ -60,7 +62,10 @@ void Network::drain_stream(const std::shared_ptr<Stream>& stream) {
       stream->is_broken = !stream->reconnects;
       return stream->queue.clear();
     }
+  } else if (draw_loss(stream->source, stream->destination)) {
+    delay = kInitialBackoff * (1 << std::min(stream->backoff_count++, kMaxBackoffExponent));
   } else if (!stream->is_paused) {
+    stream->backoff_count = 0;
     // The message stays queued while it runs, so that a nested send schedules no second drain.
     std::exchange(stream->queue.front().second, {})();
     stream->queue.pop_front();
@@ -75,12 +80,24 @@ std::uint64_t Network::add_partition(Partition partition) {
   return partition_count_;
 }
 
+double Network::get_loss_probability(Address source, Address destination) const {
+  double probability = 0;
+  for (const auto& [partition_id, partition] : partitions_) {
+    if ((partition.blocks_outbound && is_separated(partition, source, destination)) ||
+        (partition.blocks_inbound && is_separated(partition, destination, source))) {
+      probability = std::max(probability, partition.loss_probability);
+    }
+  }
+  return probability;
+}
+
 bool Network::is_blocked(Address source, Address destination) const {
-  return std::ranges::any_of(partitions_, [&](const auto& entry) {
-    const Partition& partition = entry.second;
-    return (partition.blocks_outbound && is_separated(partition, source, destination)) ||
-           (partition.blocks_inbound && is_separated(partition, destination, source));
-  });
+  return get_loss_probability(source, destination) >= 1;
+}
+
+bool Network::draw_loss(Address source, Address destination) {
+  const double probability = get_loss_probability(source, destination);
+  return probability >= 1 || (probability > 0 && environment_.get_random().draw_bool(probability));
 }
 
 Duration Network::draw_delay() {

@@ -25,6 +25,8 @@ struct Partition {
   bool blocks_inbound = true;
   bool blocks_outbound = true;
   bool blocks_clients = true;
+  // Below 1, each packet is dropped independently, and streams back off after each loss.
+  double loss_probability = 1;
 };
 
 // Applies to each peer message on every lane. A delayed message is reordered.
@@ -45,6 +47,7 @@ struct Stream {
   bool is_broken = false;
   bool is_paused = false;  // The receiver does not read.
   Duration initial_delay{};
+  int backoff_count = 0;                             // Consecutive losses of the oldest message.
   std::deque<std::pair<MonotonicTime, Task>> queue;  // With each message's earliest arrival.
 };
 
@@ -71,7 +74,9 @@ class Network {
   void set_noise(const NetworkNoise& noise) { noise_ = noise; }
 
  private:
+  [[nodiscard]] double get_loss_probability(Address source, Address destination) const;
   [[nodiscard]] bool is_blocked(Address source, Address destination) const;
+  [[nodiscard]] bool draw_loss(Address source, Address destination);
   [[nodiscard]] Duration draw_delay();
   void drain_stream(const std::shared_ptr<Stream>& stream);
 

@@ -35,7 +35,7 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 std::string_view get_profile_name(Profile profile) {
   constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
                                  "permanent_loss", "double_disk_loss", "chaos",
-                                 "maintenance"};
+                                 "maintenance",    "packet_loss"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -75,6 +75,14 @@ Scenario draw_scenario(Random& random, Topology topology) {
   scenario.streams_retransmit = random.draw_bool(0.5);
   scenario.max_clock_rate =
       is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
+  return scenario;
+}
+
+Scenario draw_packet_loss_scenario(Random& random, Topology topology) {
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kPacketLoss;
+  scenario.fps = random.draw_element({3, 10, 30});
   return scenario;
 }
 

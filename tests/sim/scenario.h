@@ -20,6 +20,7 @@ enum class Profile : std::uint8_t {
   kDoubleDiskLoss,
   kChaos,
   kMaintenance,  // Only on request: no seed draws it.
+  kPacketLoss,   // The same.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
@@ -54,6 +55,7 @@ struct Scenario {
 
 // Draws each field that is 0 in `topology`.
 [[nodiscard]] Scenario draw_scenario(Random& random, Topology topology);
+[[nodiscard]] Scenario draw_packet_loss_scenario(Random& random, Topology topology);
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 
 }  // namespace vmesh::sim

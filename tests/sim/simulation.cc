@@ -54,6 +54,9 @@ class Simulation {
       case Profile::kMaintenance:
         run_maintenance();
         break;
+      case Profile::kPacketLoss:
+        run_packet_loss();
+        break;
     }
     workload_.finish_sessions();
     workload_.fetch_retained_segments();
@@ -121,6 +124,16 @@ class Simulation {
     environment_.run_for(std::max<Duration>(duration - 2s, 0s));
     faults_.heal_all();
     wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    wait_for_live_edge("P14", kCatchUpTimeout);
+    check_no_shedding();
+  }
+
+  void run_packet_loss() {
+    const auto initial_move_counts = count_moves();
+    const Duration duration = random_.draw_duration(4s, 12s);
+    faults_.drop_packets(faults_.draw_target(), duration);
+    environment_.run_for(duration + kRecoveryTimeout);
+    check_move_counts(initial_move_counts, kMaxMovesPerFlapEpisode);
     wait_for_live_edge("P14", kCatchUpTimeout);
     check_no_shedding();
   }
@@ -304,10 +317,10 @@ class Simulation {
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const Scenario scenario =
-      options.runs_maintenance
-          ? draw_maintenance_scenario(environment.get_plan_random(), options.topology)
-          : draw_scenario(environment.get_plan_random(), options.topology);
+  const auto draw = options.runs_maintenance   ? draw_maintenance_scenario
+                    : options.runs_packet_loss ? draw_packet_loss_scenario
+                                               : draw_scenario;
+  const Scenario scenario = draw(environment.get_plan_random(), options.topology);
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);
   RunResult result{.profile = scenario.profile};

@@ -14,6 +14,7 @@ struct RunOptions {
   Topology topology;  // The seed selects each field that is 0.
   TraceLevel trace_level = TraceLevel::kOff;
   bool runs_maintenance = false;  // Replaces the profile that the seed selects.
+  bool runs_packet_loss = false;  // The same.
 };
 
 struct RunResult {

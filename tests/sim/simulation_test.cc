@@ -53,6 +53,17 @@ INSTANTIATE_TEST_SUITE_P(Seed, MaintenanceSeedTest, testing::Range<std::uint64_t
 INSTANTIATE_TEST_SUITE_P(RegressionSeed, MaintenanceSeedTest,
                          testing::ValuesIn(kMaintenanceRegressionSeeds));
 
+class PacketLossSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PacketLossSeedTest, KeepsEveryPromiseWhileStreamsBackOffAndDatagramsPass) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    const RunResult result = run_simulation(seed, {.runs_packet_loss = true});
+    EXPECT_EQ(result.violated_promise, "") << format_failure(seed, result);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, PacketLossSeedTest, testing::Values(1, 11, 21));
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryPromiseUnderFaults) { expect_no_violation(GetParam()); }

@@ -46,6 +46,7 @@ struct ScriptedNode {
   bool fails_opens = false;  // Of segment files.
   bool encoder_hangs = false;
   bool encoder_fails = false;
+  Duration frame_cost{};  // If not 0, all encoders share one thread that takes this long per job.
 
   std::vector<std::string> wal_entries;  // The synced ones.
   std::vector<AppendWal> unsynced_entries;
@@ -53,6 +54,7 @@ struct ScriptedNode {
   int trim_count = 0;
   std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
   std::map<EncoderId, std::string> encoder_states;
+  std::deque<std::pair<MonotonicTime, EncoderFinished>> encoder_results;  // With their due times.
   std::vector<Event> events;
   AdminResponse admin_response;                                    // The last one.
   ViewerResponse viewer_response;                                  // The last one.
@@ -125,7 +127,12 @@ class ScriptedCluster {
   void advance_time(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       now_ += 10ms;
-      for (const auto& [node_id, node] : nodes) {
+      for (auto& [node_id, node] : nodes) {
+        while (!node.encoder_results.empty() && node.encoder_results.front().first <= now_) {
+          EncoderFinished result = std::move(node.encoder_results.front().second);
+          node.encoder_results.pop_front();
+          deliver_input(node_id, std::move(result));
+        }
         if (node.core && node.core->get_next_tick_time() <= now_) deliver_input(node_id, Tick{});
       }
     }
@@ -233,6 +240,17 @@ class ScriptedCluster {
     return result;
   }
 
+  void start_job(ScriptedNode& node, const RunEncoder& run) {
+    if (node.encoder_hangs) return;
+    if (node.frame_cost == Duration::zero()) {
+      queue_.emplace_back(node.settings.self.id(), run_encoder(node, run));
+    } else {
+      const MonotonicTime start_time =
+          node.encoder_results.empty() ? now_ : node.encoder_results.back().first;
+      node.encoder_results.emplace_back(start_time + node.frame_cost, run_encoder(node, run));
+    }
+  }
+
   void execute_effect(ScriptedNode& node, Effect& effect) {
     const NodeId& node_id = node.settings.self.id();
     std::visit(
@@ -264,9 +282,7 @@ class ScriptedCluster {
                    [&](StartEncoder& start) {
                      node.encoder_states[start.encoder_id] = start.parameters.state;
                    },
-                   [&](RunEncoder& run) {
-                     if (!node.encoder_hangs) queue_.emplace_back(node_id, run_encoder(node, run));
-                   },
+                   [&](RunEncoder& run) { start_job(node, run); },
                    [&](SendIngest& send) {
                      if (send.type == ingest::kKeepalive) return;
                      node.ingest_replies[send.connection_id].push_back(std::move(send));

@@ -43,6 +43,13 @@ class TranscodeTest : public testing::Test, public ScriptedCluster {
   std::string get_cause() { return get_log_status("a", kHighLog).tail().epoch_start().cause(); }
   pb::LiveEdge get_live_edge(LogNumber number) { return get_log_status("a", number).live_edge(); }
 
+  bool has_logged_checkpoint(const NodeId& node_id, Sequence next_sequence) {
+    return std::ranges::any_of(nodes[node_id].events, [&](const Event& event) {
+      return event.name == "checkpoint_received" && event.log_id.number == kHighLog &&
+             event.sequence == next_sequence;
+    });
+  }
+
   void expect_complete_first_segment() {
     EXPECT_EQ(nodes["a"].segments.at({{kChannelId, kHighLog}, 0})->body(),
               "0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,");
@@ -184,6 +191,28 @@ TEST_F(TranscodeTest, StoppingPrimaryHandsOverAtKeyframeAndThenMayExit) {
   EXPECT_TRUE(nodes["x"].core->can_exit());
 }
 
+TEST_F(TranscodeTest, BothStandbysLogCheckpointOfHandoverIfGrantOvertakesIt) {
+  start_stream();
+  drop_filter = [](const NodeId& source, const SendMessage& send) {
+    return source == "x" && send.message.log().has_standby_checkpoint();
+  };
+  deliver_input("x", StopRequest{});
+  send_frames(11);
+  ASSERT_EQ(get_holder(kHighLog), "y");
+  EXPECT_TRUE(has_logged_checkpoint("y", 1));
+  EXPECT_TRUE(has_logged_checkpoint("z", 1));
+}
+
+TEST_F(TranscodeTest, CheckpointIsRepeatedUntilStandbyAnswers) {
+  start_stream();
+  isolated_nodes = {"z"};
+  send_frames(11);
+  ASSERT_FALSE(has_logged_checkpoint("z", 1));
+  isolated_nodes.clear();
+  send_frames(3);
+  EXPECT_TRUE(has_logged_checkpoint("z", 1));
+}
+
 TEST_F(TranscodeTest, StoppingPrimaryWithoutQuorumMayExitWithin5Seconds) {
   start_stream();
   isolated_nodes = {"x"};
@@ -287,6 +316,14 @@ TEST_F(TranscodeTest, ShortPauseIsBackfilled) {
   EXPECT_FALSE(get_live_edge(kHighLog).paused());
   EXPECT_EQ(get_live_edge(kHighLog).generation(), 0);
   expect_complete_first_segment();
+}
+
+TEST_F(TranscodeTest, SlowBackfillEndsInNewGeneration) {
+  take_over_paused_rendition(50);
+  nodes["y"].frame_cost = 25ms;
+  send_frames(100);
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+  EXPECT_EQ(get_live_edge(kHighLog).generation(), 1);
 }
 
 TEST_F(TranscodeTest, LongPauseStartsNewGenerationAtSegmentBoundary) {

@@ -1,0 +1,193 @@
+// Faults under which a writer keeps renewing its lease: packet loss, slow disks and slow encoders.
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using testing::HasSubstr;
+
+// The ingest node is d. The only rendition has the candidates x, y and z.
+class DegradationTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void SetUp() override {
+    pb::RenditionConfig& rendition = *config.mutable_renditions(0);
+    rendition.set_cpu_us_per_frame(500'000 / kFps);
+    for (const char* node_id : {"x", "y", "z"}) rendition.add_candidates(node_id);
+    start_cluster();
+    send_hello("d");
+    send_frames(30);
+  }
+
+  // Drops `percentage` of the datagrams that `node_ids` send. Their streams stall or are
+  // unaffected.
+  void drop_packets(const std::set<NodeId>& node_ids, unsigned percentage, bool stalls_streams) {
+    drop_filter = [=, this](const NodeId& source, const SendMessage& send) {
+      return node_ids.contains(source) &&
+             (send.lane == Lane::kDatagram ? generator_() % 100 < percentage : stalls_streams);
+    };
+  }
+
+  void inject_outage(const NodeId& node_id) {
+    isolated_nodes = {node_id};
+    send_frames(5);
+    isolated_nodes.clear();
+  }
+
+  pb::EpochStart get_epoch_start() { return get_log_status("b", kSourceLog).tail().epoch_start(); }
+  Epoch get_epoch() { return get_log_status("b", kSourceLog).fence().promised_epoch(); }
+
+ private:
+  std::mt19937 generator_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+};
+
+class LossRateTest : public DegradationTest, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(LossRateTest, PrimaryWithStalledStreamsMovesWithin1Second) {
+  drop_packets({"x"}, GetParam(), true);
+  send_frames(10);
+  EXPECT_EQ(get_epoch_start().holder(), "y");
+  EXPECT_EQ(get_epoch_start().cause(), "packet_loss");
+}
+
+TEST_P(LossRateTest, IngestNodeWithStalledStreamsRefusesWithin1Second) {
+  drop_packets({"d"}, GetParam(), true);
+  send_frames(10);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("packet loss"));
+  EXPECT_THAT(describe_last_reply(), HasSubstr(R"("retryable":true)"));
+}
+
+TEST_P(LossRateTest, WritersWithoutLagKeepTheirLeases) {
+  drop_packets({"d", "x"}, GetParam(), false);
+  send_frames(50);
+  EXPECT_EQ(get_epoch(), 1);
+  EXPECT_EQ(describe_last_reply(), "ACK 80");
+}
+
+INSTANTIATE_TEST_SUITE_P(Percentage, LossRateTest, testing::Values(20, 40, 60));
+
+TEST_F(DegradationTest, IngestNodeRefusesIfLossDelaysItsInput) {
+  drop_packets({"d"}, 30, false);
+  advance_time(1s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("packet loss"));
+}
+
+TEST_F(DegradationTest, IngestNodeKeepsClientThatCannotResume) {
+  send_hello("d", create_hello(1, 2).insert(1, R"("resumable":false,)"));
+  drop_packets({"d"}, 30, true);
+  send_frames(15);
+  EXPECT_EQ(describe_last_reply(), "READY 30");
+}
+
+TEST_F(DegradationTest, LossAtSuccessorDoesNotMoveLeaseAgain) {
+  drop_packets({"x"}, 30, true);
+  send_frames(10);
+  drop_packets({"y"}, 30, true);
+  send_frames(10);
+  EXPECT_EQ(get_epoch_start().holder(), "y");
+}
+
+TEST_F(DegradationTest, PrimaryLeavesLossyFrameSourceAndKeepsLease) {
+  NodeId frame_source;
+  const auto track_source = [&](const NodeId& source, const SendMessage& send) {
+    if (send.message.log().has_read_reply()) frame_source = source;
+    return false;
+  };
+  drop_filter = track_source;
+  send_frames(1);
+  const NodeId lossy_source = frame_source;
+  drop_packets({lossy_source}, 25, false);
+  send_frames(20);
+  drop_filter = track_source;
+  send_frames(1);
+  EXPECT_NE(frame_source, lossy_source);
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(DegradationTest, SuccessorDoesNotNeedRecordsOfReplicaInLossyCabinet) {
+  pb::Message message;
+  for (const char* node_id : {"a", "x"}) {
+    pb::NodeInfo& node = *message.mutable_control()->mutable_push()->add_nodes();
+    node.set_id(node_id);
+    node.set_cabinet("lossy");
+  }
+  deliver_input("y", PeerMessage{"controller", message});
+  drop_packets({"x"}, 30, true);
+  drop_filter = [is_lost = drop_filter](const NodeId& source, const SendMessage& send) {
+    return (send.destination != "a" && is_lost(source, send)) ||
+           send.message.log().has_copy_reply();
+  };
+  send_frames(10);
+  const pb::LogStatus status = get_log_status("b", kSourceLog);
+  EXPECT_EQ(status.tail().epoch_start().holder(), "y");
+  EXPECT_EQ(status.live_edge().next_sequence(), 2);
+}
+
+TEST_F(DegradationTest, OutagesFollowedByStalledStreamsMoveNoWriter) {
+  for (const char* node_id : {"x", "x", "d", "d"}) {
+    inject_outage(node_id);
+    drop_packets({node_id}, 0, true);
+    send_frames(4);
+    drop_filter = nullptr;
+    send_frames(1);
+  }
+  send_frames(10);
+  EXPECT_EQ(get_epoch(), 1);
+  EXPECT_EQ(describe_last_reply(), "ACK 80");
+}
+
+TEST_F(DegradationTest, SlowDisksMoveNoWriter) {
+  for (const char* node_id : {"a", "b", "c"}) nodes[node_id].syncs_automatically = false;
+  for (int index = 0; index < 5; ++index) {
+    send_frames(10);
+    for (const char* node_id : {"a", "b", "c"}) sync_wal(node_id);
+  }
+  EXPECT_EQ(get_epoch(), 1);
+  EXPECT_EQ(describe_last_reply(), "ACK 80");
+}
+
+TEST_F(DegradationTest, BacklogOfOutageIsNotCpuOverload) {
+  inject_outage("x");
+  nodes["x"].frame_cost = 110ms;  // The node is busy with the other effects of the outage.
+  send_frames(20);
+  nodes["x"].frame_cost = 50ms;
+  send_frames(40);
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(DegradationTest, FramesThatArriveLateAreNotCpuOverload) {
+  nodes["x"].frame_cost = 95ms;
+  std::deque<std::pair<NodeId, pb::Message>> delayed_replies;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    const auto& records = send.message.log().read_reply().records();
+    if (!records.empty() && source == "a") delayed_replies.emplace_back(source, send.message);
+    return !records.empty() || send.message.log().read_request().rewind() ||
+           (send.message.log().has_read_request() &&
+            send.message.log().read_request().limit_index() == 0);
+  };
+  nodes["x"].events.clear();
+  for (int index = 0; index < 60; ++index) {
+    if (index >= 6) {
+      ASSERT_FALSE(delayed_replies.empty());
+      deliver_input("x",
+                    PeerMessage{delayed_replies.front().first, delayed_replies.front().second});
+      delayed_replies.pop_front();
+    }
+    send_frames(1);
+  }
+  EXPECT_EQ(get_epoch(), 1);
+}
+
+TEST_F(DegradationTest, StarvedEncoderMovesAlsoAfterOutage) {
+  inject_outage("x");
+  nodes["x"].frame_cost = 200ms;
+  send_frames(18);
+  EXPECT_EQ(get_epoch_start().cause(), "cpu_overload");
+}
+
+}  // namespace
+}  // namespace vmesh::test
