@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/ladder.h"
+#include "core/channel.h"
 #include "core/host.h"
 
 namespace vmesh::cli {
@@ -27,18 +28,22 @@ void print_urls(const ChannelOptions& options, const std::string& key) {
   if (nodes.empty()) return;
   const cluster::Process& node = nodes.front();
   const std::string host = format_url_host(node.get_public_host());
+  const auto print_rtmp_urls = [&](const char* label, const char* scheme, std::uint16_t port) {
+    fmt::print(
+        "  {0:5} {1}://{2}:{3}/live/{4}?key={5}\n"
+        "  OBS   server {1}://{2}:{3}/live, stream key {4}?key={5}\n",
+        label, scheme, host, port, options.name, key);
+  };
   fmt::print(
-      "Any node accepts these URLs:\n"
-      "  RTMP  rtmp://{0}:{3}/live/{1}?key={2}\n"
-      "  OBS   server rtmp://{0}:{3}/live, stream key {1}?key={2}\n"
-      "  SRT   srt://{0}:{4}?streamid=#!::r={1},m=publish,s={2}\n"
-      "  HLS   http://{0}:{5}/live/{1}/index.m3u8\n",
-      host, options.name, key, node.rtmp_port, node.srt_port, node.http_port);
-  if (node.rtmps_port == 0) return;
-  fmt::print(
-      "RTMP and SRT send the key unencrypted. On an untrusted network, use:\n"
-      "  RTMPS rtmps://{}:{}/live/{}?key={}\n",
-      host, node.rtmps_port, options.name, key);
+      "Any node accepts these URLs. Encrypted:\n  SRT   srt://{}:{}?passphrase={}&streamid={}\n",
+      host, node.srt_port, key, format_srt_stream_id(options.name, key));
+  if (node.rtmps_port != 0) print_rtmp_urls("RTMPS", "rtmps", node.rtmps_port);
+  if (node.rtmp_port != 0) {
+    fmt::print("With the key unencrypted, for a trusted network:\n");
+    print_rtmp_urls("RTMP", "rtmp", node.rtmp_port);
+  }
+  fmt::print("For viewers:\n  HLS   http://{}:{}/live/{}/index.m3u8\n", host, node.http_port,
+             options.name);
 }
 
 void run_create(const ChannelOptions& options) {
@@ -126,6 +131,7 @@ void run_rotate_key(const ChannelOptions& options) {
   if (options.prints_json) return print_json(result);
   fmt::print("The new stream key of channel {} is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
+  if (result.contains("srt_stream_id")) print_urls(options, result.at("stream_key"));
 }
 
 void run_recover(const ChannelOptions& options) {

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <boost/asio/ip/address.hpp>
 #include <cmath>
 #include <fstream>
 #include <memory>
@@ -49,6 +50,20 @@ bool uses_tls(const PublishOptions& options, const std::vector<cluster::Process>
   return options.node_addresses.empty() && std::ranges::any_of(nodes, has_tls);
 }
 
+void remove_nodes_without_port(client::BroadcastConfig& config) {
+  std::erase_if(config.nodes, [&](const cluster::Process& node) {
+    return (config.tls_context ? node.ingest_tls_port : node.ingest_port) == 0;
+  });
+  if (!config.nodes.empty()) return;
+  throw Error("unavailable", "no node accepts native ingest {}",
+              config.tls_context ? "over TLS, which needs https_certificate_file" : "without TLS");
+}
+
+bool is_loopback(const cluster::Process& node) {
+  boost::system::error_code error;
+  return boost::asio::ip::make_address(node.get_public_host(), error).is_loopback();
+}
+
 // An error never quotes the content of the file.
 std::string read_stream_key(const std::string& path) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
@@ -90,7 +105,10 @@ void run_publish(const PublishOptions& options) {
   config.nodes = list_nodes(options);
   if (uses_tls(options, config.nodes)) {
     config.tls_context = create_tls_context(options, options.https_ca_path);
+  } else if (!options.uses_tls && !std::ranges::all_of(config.nodes, is_loopback)) {
+    fmt::print(stderr, "vmesh: warning: the stream key is sent unencrypted; --tls requires TLS\n");
   }
+  remove_nodes_without_port(config);
   config.start_time = MonotonicClock::now();
   config.should_stop = cluster::is_interrupted;
   config.on_event = [&](const std::string& event, const std::string& detail) {

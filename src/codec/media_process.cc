@@ -1,6 +1,7 @@
 #include "codec/media_process.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
@@ -53,15 +54,15 @@ pid_t spawn_media_process(std::vector<std::string> arguments, int input, int out
 
 MediaProcess::MediaProcess(std::vector<std::string> arguments, int input) {
   std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
-    throw Error("worker_failed", "cannot create a pipe: {}",
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    throw Error("worker_failed", "cannot create a socket pair: {}",
                 std::generic_category().message(errno));
   }
-  const http::FileDescriptor write_end(ends[1]);
+  const http::FileDescriptor child_end(ends[1]);
   output_ = ends[0];
   ::fcntl(output_, F_SETFL, O_NONBLOCK);
   try {
-    pid_ = spawn_media_process(std::move(arguments), input, write_end.get_value());
+    pid_ = spawn_media_process(std::move(arguments), input, child_end.get_value());
   } catch (const Error&) {
     ::close(output_);
     throw;

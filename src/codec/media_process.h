@@ -12,7 +12,8 @@ namespace vmesh::codec {
 // Throws Error("worker_failed").
 [[nodiscard]] pid_t spawn_media_process(std::vector<std::string> arguments, int input, int output);
 
-// A vmesh-media process whose standard output is a pipe. The destructor kills it and waits.
+// A vmesh-media process whose standard output is a stream socket. The destructor kills it and
+// waits.
 class MediaProcess {
  public:
   MediaProcess(std::vector<std::string> arguments, int input);
@@ -20,7 +21,7 @@ class MediaProcess {
   MediaProcess(const MediaProcess&) = delete;
   MediaProcess& operator=(const MediaProcess&) = delete;
 
-  // The non-blocking read end of the pipe.
+  // The non-blocking peer of that socket.
   [[nodiscard]] int get_output() const { return output_; }
 
  private:

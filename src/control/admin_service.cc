@@ -83,6 +83,13 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
   return record;
 }
 
+std::string format_stream_key(const pb::ChannelConfig& config, const std::string& stream_key) {
+  nlohmann::json body = {{"channel", config.name()}, {"stream_key", stream_key}};
+  if (config.codec() == pb::CODEC_H264)
+    body["srt_stream_id"] = format_srt_stream_id(config.name(), stream_key);
+  return body.dump();
+}
+
 std::string format_unknown_channel(const std::string& name) {
   return format_error(Error("unknown_channel", "channel={} does not exist", name));
 }
@@ -183,8 +190,7 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
   if (is_same_channel(stored, target)) {
     operation.was_stored = true;
     if (!stored->config().initialized()) return await_replicas(operation, *stored);
-    const nlohmann::json body = {{"channel", name}, {"stream_key", operation.request.stream_key}};
-    return Reply{200, body.dump()};
+    return Reply{200, format_stream_key(stored->config(), operation.request.stream_key)};
   }
   if (is_established(stored)) {
     return Reply{409, format_error(Error("channel_exists", "channel={} already exists", name))};
@@ -306,8 +312,7 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
     const MonotonicTime now = context_.get_time();
     if (!operation.rotation_time) operation.rotation_time = now;
     if (now - *operation.rotation_time < kKeyPropagationDelay) return std::nullopt;
-    const nlohmann::json body = {{"channel", request.channel}, {"stream_key", request.stream_key}};
-    return Reply{200, body.dump()};
+    return Reply{200, format_stream_key(stored->config(), request.stream_key)};
   }
   if (stored->config().stream_key_hash() != operation.target->config().stream_key_hash()) {
     return Reply{

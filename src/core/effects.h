@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "codec/encoder.h"
+#include "core/error.h"
 #include "core/ids.h"
 #include "core/viewer.h"
 #include "proto/message.pb.h"
@@ -90,6 +91,13 @@ struct PauseIngest {  // Stops or resumes reading from the connection.
   bool paused = false;
 };
 
+// Answers a StreamKeyRequest at once. With neither field, a lookup has begun, and another follows.
+struct StreamKeyResponse {
+  RequestId request_id = 0;
+  std::string stream_key;
+  std::optional<Error> refusal;
+};
+
 struct AdminResponse {
   RequestId request_id = 0;
   int status = 0;  // HTTP status code.
@@ -113,6 +121,6 @@ struct Event {
 using Effect =
     std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, StoreSegment, LoadSegment,
                  DeleteSegment, SaveDirectory, StartEncoder, RunEncoder, StopEncoder, SendIngest,
-                 CloseIngest, PauseIngest, ViewerResponse, AdminResponse, Event>;
+                 CloseIngest, PauseIngest, StreamKeyResponse, ViewerResponse, AdminResponse, Event>;
 
 }  // namespace vmesh

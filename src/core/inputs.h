@@ -63,6 +63,12 @@ struct IngestMessage {
   std::string body;
   std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. Only labels segments.
 };
+// Asks for the stream key of an SRT publisher, which is its passphrase. See apply_key_mask.
+struct StreamKeyRequest {
+  RequestId request_id = 0;
+  std::string channel;
+  std::string masked_key;
+};
 struct IngestClosed {
   ConnectionId connection_id = 0;
 };
@@ -88,7 +94,7 @@ struct StopRequest {};
 
 using Input =
     std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
-                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, ViewerRequest,
-                 ChannelStatusRequest, ResourceSample, StopRequest>;
+                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, StreamKeyRequest,
+                 ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
 
 }  // namespace vmesh

@@ -1,26 +1,56 @@
 #include "ingest/ingest_service.h"
 
+#include <memory>
+
+#include "core/channel.h"
+#include "ingest/authorization.h"
+
 namespace vmesh::ingest {
+namespace {
+
+// Returns the HELLO that the SRT gateway would send. `config` may be null.
+Hello unmask_hello(const StreamKeyRequest& request, const pb::ChannelConfig* config) {
+  Hello hello{.channel = request.channel, .codec = pb::CODEC_H264};
+  if (config != nullptr)
+    hello.stream_key = apply_key_mask(request.masked_key, config->stream_key_hash());
+  return hello;
+}
+
+}  // namespace
 
 void IngestService::handle_client_message(IngestMessage message) {
   const ConnectionId connection_id = message.connection_id;
   Session& session = sessions_.try_emplace(connection_id, context_, connection_id).first->second;
-  if (const std::optional<std::string> name = session.handle_client_message(std::move(message))) {
-    resolve_channel(connection_id, *name);
-  }
-}
-
-void IngestService::resolve_channel(ConnectionId connection_id, const std::string& name) {
-  const auto forward_resolution = [this, connection_id](Resolution resolution) {
+  if (!session.handle_client_message(std::move(message))) return;
+  resolve_channel(session.get_hello(), [this, connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
     if (entry != sessions_.end()) entry->second.handle_resolution(resolution);
+  });
+}
+
+void IngestService::handle_key_request(const StreamKeyRequest& request) {
+  const auto find_channel = [this, name = request.channel] {
+    return context_.get_directory().find_channel(name);
   };
+  const auto is_answered = std::make_shared<bool>(false);
+  resolve_channel(unmask_hello(request, find_channel()), [=, this](Resolution resolution) {
+    const Hello hello = unmask_hello(request, find_channel());
+    StreamKeyResponse response{.request_id = request.request_id,
+                               .refusal = find_refusal(hello, resolution, find_channel())};
+    if (!response.refusal) response.stream_key = hello.stream_key;
+    context_.emit(std::move(response));
+    *is_answered = true;
+  });
+  if (!*is_answered) context_.emit(StreamKeyResponse{.request_id = request.request_id});
+}
+
+void IngestService::resolve_channel(const Hello& hello, std::function<void(Resolution)> callback) {
   // A key that the directory's entry rejects may be newer than that entry.
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(name);
-  if (config != nullptr && !sessions_.at(connection_id).has_stream_key(*config)) {
-    resolver_.confirm_channel(name, forward_resolution);
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(hello.channel);
+  if (config != nullptr && !has_stream_key(hello, *config)) {
+    resolver_.confirm_channel(hello.channel, std::move(callback));
   } else {
-    resolver_.resolve_channel(name, forward_resolution);
+    resolver_.resolve_channel(hello.channel, std::move(callback));
   }
 }
 

@@ -15,6 +15,7 @@ class IngestService {
       : context_(context), resolver_(resolver) {}
 
   void handle_client_message(IngestMessage message);
+  void handle_key_request(const StreamKeyRequest& request);
   void handle_disconnect(ConnectionId connection_id);
   void handle_channel_change(ChannelId channel_id);
   void handle_message(const NodeId& source, const pb::Message& message);
@@ -27,7 +28,7 @@ class IngestService {
   [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
 
  private:
-  void resolve_channel(ConnectionId connection_id, const std::string& name);
+  void resolve_channel(const Hello& hello, std::function<void(Resolution)> callback);
 
   template <typename Visitor>
   void visit_owners(Visitor visitor) {

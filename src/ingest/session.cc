@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "ingest/authorization.h"
 #include "ingest/media_segmenter.h"
 #include "log/sessions.h"
 
@@ -49,14 +50,14 @@ void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
 Session::Session(Context& context, ConnectionId connection_id)
     : FrameLogOwner(context), connection_id_(connection_id), send_time_(context.get_time()) {}
 
-std::optional<std::string> Session::handle_client_message(IngestMessage message) {
-  if (!connected_) return std::nullopt;
+bool Session::handle_client_message(IngestMessage message) {
+  if (!connected_) return false;
   try {
     if (phase_ == Phase::kAwaitingHello && message.type == kHello) {
       hello_ = parse_hello(message.body);
       if (get_context().is_draining()) throw create_draining_error();
       phase_ = Phase::kStarting;
-      return hello_.channel;
+      return true;
     }
     if (phase_ == Phase::kStreaming && message.type == kFrame) {
       append_frame(std::move(message.body), message.unix_time_ms);
@@ -74,25 +75,14 @@ std::optional<std::string> Session::handle_client_message(IngestMessage message)
   } catch (const Error& error) {
     refuse(error);
   }
-  return std::nullopt;
+  return false;
 }
 
 void Session::handle_resolution(Resolution resolution) {
   if (!connected_) return;
   const pb::ChannelConfig* config = get_context().get_directory().find_channel(hello_.channel);
-  if (resolution == Resolution::kUnknown) {
-    refuse(Error("unknown_channel", "channel {} does not exist",
-                 describe_client_name(hello_.channel)));
-  } else if (config == nullptr || resolution == Resolution::kUnavailable) {
-    refuse(Error("unavailable",
-                 "no controller confirmed the existence and stream key of channel {}",
-                 describe_client_name(hello_.channel)));
-  } else if (!check_stream_key(*config)) {
-    return;
-  } else if (hello_.codec != config->codec()) {
-    refuse(Error("codec_mismatch",
-                 "the stream has codec={}, but channel {} was created with --codec {}",
-                 get_codec_name(hello_.codec), hello_.channel, get_codec_name(config->codec())));
+  if (const std::optional<Error> refusal = find_refusal(hello_, resolution, config)) {
+    refuse(*refusal);
   } else if (const auto end = find_archived_session_end(*config, hello_.session_id)) {
     refuse_closed(*end);
   } else {
@@ -103,14 +93,8 @@ void Session::handle_resolution(Resolution resolution) {
   }
 }
 
-bool Session::has_stream_key(const pb::ChannelConfig& config) const {
-  return hash_stream_key(hello_.stream_key) == config.stream_key_hash();
-}
-
-bool Session::check_stream_key(const pb::ChannelConfig& config) {
-  if (has_stream_key(config)) return true;
-  refuse(Error("unauthorized", "stream_key is not the current key of channel {}", hello_.channel));
-  return false;
+void Session::check_stream_key(const pb::ChannelConfig& config) {
+  if (const auto refusal = find_refusal(hello_, Resolution::kFound, &config)) refuse(*refusal);
 }
 
 pb::Record Session::create_first_record(const log::Grant& grant) {

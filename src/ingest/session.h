@@ -21,14 +21,14 @@ class Session : public FrameLogOwner {
  public:
   Session(Context& context, ConnectionId connection_id);
 
-  // Returns the channel name if `message` is a valid HELLO. The caller then resolves it.
-  [[nodiscard]] std::optional<std::string> handle_client_message(IngestMessage message);
+  // Returns true if `message` is a valid HELLO. The caller then resolves its channel.
+  [[nodiscard]] bool handle_client_message(IngestMessage message);
   void handle_resolution(Resolution resolution);
   void handle_disconnect() { connected_ = false; }
 
-  [[nodiscard]] bool has_stream_key(const pb::ChannelConfig& config) const;
-  // Refuses the broadcaster unless its key is that of `config`. Returns false in that case.
-  bool check_stream_key(const pb::ChannelConfig& config);
+  [[nodiscard]] const Hello& get_hello() const { return hello_; }
+  // Refuses the broadcaster unless its key is that of `config`.
+  void check_stream_key(const pb::ChannelConfig& config);
 
   // Sends ERROR and closes the connection.
   void refuse(const Error& error, std::optional<std::uint64_t> next_frame_index = {});

@@ -152,6 +152,18 @@ std::size_t ReplicaService::count_stalled_renditions() const {
   return count;
 }
 
+std::optional<ChannelId> ReplicaService::find_reconciling_channel() const {
+  for (const auto& [channel_id, replica] : replicas_) {
+    if (replica->is_active()) continue;
+    const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+    if (config != nullptr && config->initialized() &&
+        contains_node(config->membership().replicas(), context_.get_node_id())) {
+      return channel_id;
+    }
+  }
+  return std::nullopt;
+}
+
 void ReplicaService::fill_report(pb::NodeReport& report) const {
   for (const auto& [channel_id, replica] : replicas_) {
     *report.add_replicas() = replica->create_report();

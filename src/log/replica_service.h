@@ -29,6 +29,8 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] bool is_busy() const { return !replicas_.empty(); }
   [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
+  // Returns a channel whose quorum includes this node, but whose replica does not vote yet.
+  [[nodiscard]] std::optional<ChannelId> find_reconciling_channel() const;
   // Sets replicas, disk_free_bytes and disk_unavailable.
   void fill_report(pb::NodeReport& report) const;
 

@@ -28,12 +28,12 @@ int main(int argc, char** argv) {
   demux.add_flag("--loop", demux_options.loops);
   demux.callback([&] { vmesh::media::run_demuxer(demux_options); });
 
-  std::string host;
-  std::uint16_t ingest_port = 0;
+  vmesh::media::GatewayOptions gateway_options;
   CLI::App& gateway = *app.add_subcommand("srt-gateway", "Serve SRT publishers for a node");
-  gateway.add_option("host", host)->required();
-  gateway.add_option("ingest_port", ingest_port)->required();
-  gateway.callback([&] { vmesh::media::run_srt_gateway(host, ingest_port); });
+  gateway.add_option("host", gateway_options.host)->required();
+  gateway.add_option("ingest_port", gateway_options.ingest_port)->required();
+  gateway.add_flag("--require-passphrase", gateway_options.requires_passphrase);
+  gateway.callback([&] { vmesh::media::run_srt_gateway(gateway_options); });
 
   try {
     app.parse(argc, argv);

@@ -19,6 +19,7 @@
 #include "codec/confinement.h"
 #include "core/channel.h"
 #include "http/file_descriptor.h"
+#include "media/key_client.h"
 #include "source/publish_address.h"
 
 namespace vmesh::media {
@@ -29,11 +30,12 @@ constexpr int kPollTimeoutMs = 100;
 constexpr int kMaxPublisherCount = 64;
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptTimeout = 2s;
-// The listen callback blocks the thread that receives for all publishers. A node refuses a wrong
-// key at once, but may need a round trip to confirm that a channel is unknown.
+// The listen callback blocks the thread that receives for all publishers, and a node may need a
+// round trip to a controller before it answers.
 constexpr Duration kShortAdmissionTimeout = 10ms;
 constexpr Duration kLongAdmissionTimeout = 100ms;
 constexpr Duration kLongWaitInterval = 1s;
+constexpr Duration kIdleLookupTimeout = 1500ms;  // With no publisher to delay.
 
 void report_failure(std::string_view text) {
   const std::string line = fmt::format("{:.1000}\n", text);
@@ -42,10 +44,18 @@ void report_failure(std::string_view text) {
 
 int get_reject_reason(std::string_view code) {
   if (code == "unauthorized") return SRT_REJX_UNAUTHORIZED;
+  if (code == "unencrypted") return SRT_REJX_FORBIDDEN;
   if (code == "unknown_channel") return SRT_REJX_NOTFOUND;
   if (code == "codec_mismatch") return SRT_REJX_NOTSUP_MEDIA;
   if (code == "overloaded") return SRT_REJX_OVERLOAD;
   return code == "bad_url" ? SRT_REJX_BAD_REQUEST : SRT_REJX_DOWN;
+}
+
+void set_passphrase(SRTSOCKET socket, const std::string& passphrase) {
+  if (srt_setsockflag(socket, SRTO_PASSPHRASE, passphrase.data(),
+                      static_cast<int>(passphrase.size())) != 0) {
+    throw Error("unavailable", "cannot set SRTO_PASSPHRASE: {}", srt_getlasterror_str());
+  }
 }
 
 // One publisher, from its handshake to the end of its session.
@@ -59,6 +69,15 @@ class Publisher {
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, timeout, [this] { return reject_reason_.has_value(); });
     return reject_reason_.value_or(0);
+  }
+
+  // libsrt checks the passphrase after the listen callback. Until then the caller is
+  // unauthenticated, and must not replace the channel's session.
+  void run_after_handshake() {
+    if (wait_for_handshake()) return run();
+    report_failure(fmt::format(
+        "unauthorized: the SRT passphrase is missing, or is not the stream key of channel {}",
+        config_.channel));
   }
 
   void run() {
@@ -90,12 +109,18 @@ class Publisher {
     condition_.notify_all();
   }
 
-  // Copies from the socket to `output` until either closes, or the session ends.
-  void copy_packets(int output) {
+  // Returns false if the handshake failed.
+  [[nodiscard]] bool wait_for_handshake() const {
     const MonotonicTime deadline = MonotonicClock::now() + kAcceptTimeout;
     while (srt_getsockstate(socket_) < SRTS_CONNECTED && MonotonicClock::now() < deadline) {
       std::this_thread::sleep_for(2ms);
     }
+    return srt_getsockstate(socket_) == SRTS_CONNECTED;
+  }
+
+  // Copies from the socket to `output` until either closes, or the session ends.
+  void copy_packets(int output) {
+    std::ignore = wait_for_handshake();
     // A blocking srt_recv that the peer's shutdown interrupts consumes a packet, and then fails.
     const bool blocks = false;
     srt_setsockflag(socket_, SRTO_RCVSYN, &blocks, sizeof(blocks));
@@ -139,7 +164,7 @@ class Publisher {
 
 class Gateway {
  public:
-  explicit Gateway(cluster::Process node) : node_(std::move(node)) {}
+  explicit Gateway(GatewayOptions options) : options_(std::move(options)) {}
 
   [[noreturn]] void run() {
     const SRTSOCKET listener = open_listener();
@@ -147,7 +172,7 @@ class Gateway {
       while (true) srt_accept(listener, nullptr, nullptr);  // Publisher already has the socket.
     }).detach();
     MonotonicTime busy_time = MonotonicClock::now();
-    pollfd output{.fd = STDOUT_FILENO};  // Reports POLLERR once the node has exited.
+    pollfd output{.fd = STDOUT_FILENO};  // Reports POLLHUP once the node has exited.
     while (::poll(&output, 1, 1000) <= 0 && MonotonicClock::now() - busy_time < kIdleTimeout) {
       if (publisher_count_ > 0) busy_time = MonotonicClock::now();
     }
@@ -177,45 +202,67 @@ class Gateway {
   // Returns a reject reason, or 0.
   int admit_publisher(SRTSOCKET socket, const char* stream_id) {
     try {
-      const source::PublishAddress address = source::parse_srt_stream_id(stream_id);
+      source::PublishAddress address = source::parse_srt_stream_id(stream_id);
       if (publisher_count_ >= kMaxPublisherCount) {
         throw Error("overloaded", "the node has its limit of {} SRT publishers",
                     kMaxPublisherCount);
       }
-      const auto publisher = std::make_shared<Publisher>(
-          socket, client::BroadcastConfig{.channel = address.channel,
-                                          .stream_key = address.stream_key,
-                                          .nodes = {node_},
-                                          .progress_timeout = 10s});
-      ++publisher_count_;
-      std::thread([this, publisher] {
-        publisher->run();
-        --publisher_count_;
-      }).detach();
       const bool may_wait =
           long_wait_throttle_.try_acquire(MonotonicClock::now(), kLongWaitInterval);
-      return publisher->wait_for_admission(may_wait ? kLongAdmissionTimeout
-                                                    : kShortAdmissionTimeout);
+      const Duration timeout = may_wait ? kLongAdmissionTimeout : kShortAdmissionTimeout;
+      if (address.stream_key.empty()) {
+        address.stream_key = key_client_.fetch_stream_key(
+            address, publisher_count_ == 0 && may_wait ? kIdleLookupTimeout : timeout);
+        set_passphrase(socket, address.stream_key);
+        start_publisher(socket, address, &Publisher::run_after_handshake);
+        return 0;
+      }
+      if (options_.requires_passphrase) {
+        throw Error("unencrypted",
+                    "require_encrypted_ingest=true, but the stream id has s=KEY; rotate the key of "
+                    "channel {}",
+                    describe_client_name(address.channel));
+      }
+      return start_publisher(socket, address, &Publisher::run)->wait_for_admission(timeout);
     } catch (const Error& error) {
       report_failure(error.what());
       return get_reject_reason(error.get_code());
     }
   }
 
-  cluster::Process node_;
+  std::shared_ptr<Publisher> start_publisher(SRTSOCKET socket,
+                                             const source::PublishAddress& address,
+                                             void (Publisher::*run_publisher)()) {
+    const cluster::Process node{
+        .id = options_.host, .host = options_.host, .ingest_port = options_.ingest_port};
+    auto publisher = std::make_shared<Publisher>(
+        socket, client::BroadcastConfig{.channel = address.channel,
+                                        .stream_key = address.stream_key,
+                                        .nodes = {node},
+                                        .progress_timeout = 10s});
+    ++publisher_count_;
+    std::thread([this, publisher, run_publisher] {
+      std::invoke(run_publisher, publisher);
+      --publisher_count_;
+    }).detach();
+    return publisher;
+  }
+
+  GatewayOptions options_;
+  KeyClient key_client_{STDOUT_FILENO};
   std::atomic<int> publisher_count_ = 0;
   Throttle long_wait_throttle_;
 };
 
 }  // namespace
 
-void run_srt_gateway(const std::string& host, std::uint16_t ingest_port) {
+void run_srt_gateway(const GatewayOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
-  if (codec::confine_gateway(ingest_port) == 0) {
+  if (codec::confine_gateway(options.ingest_port) == 0) {
     fmt::print(stderr,
                "vmesh-media: the kernel has no Landlock, so the SRT gateway is not confined\n");
   }
-  Gateway({.id = host, .host = host, .ingest_port = ingest_port}).run();
+  Gateway(options).run();
 }
 
 }  // namespace vmesh::media

@@ -43,16 +43,17 @@ net::IngestServerOptions add_tls(net::IngestServerOptions options,
 
 IngestListeners::IngestListeners(Process& process, const NodeConfig& config,
                                  const http::TlsContext* tls_context,
-                                 const net::IngestServer::InputHandler& input_handler) {
+                                 const net::IngestServer::InputHandler& input_handler)
+    : native_host_(config.requires_encrypted_ingest ? "127.0.0.1" : config.process.bind_host) {
   const auto add_server = [&](net::IngestServerOptions options) {
-    options.host = config.process.bind_host;
+    options.host = servers_.empty() ? native_host_ : config.process.bind_host;
     options.first_connection_id = (ConnectionId{servers_.size()} << kServerIndexShift) + 1;
     servers_.push_back(
         std::make_unique<net::IngestServer>(process.get_io_context(), options, input_handler));
   };
   const pb::NodeInfo& self = config.settings.self;
   add_server(create_native_options(process, self.ingest_port()));
-  add_server(create_rtmp_options(process, self.rtmp_port()));
+  if (!config.requires_encrypted_ingest) add_server(create_rtmp_options(process, self.rtmp_port()));
   if (tls_context == nullptr) return;
   add_server(add_tls(create_native_options(process, self.ingest_tls_port()), *tls_context));
   add_server(add_tls(create_rtmp_options(process, self.rtmps_port()), *tls_context));

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
-#include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "http/tls_context.h"
@@ -22,11 +23,16 @@ class IngestListeners {
 
   // Returns the server that issued `connection_id`.
   [[nodiscard]] net::IngestServer& get_server(ConnectionId connection_id);
-  [[nodiscard]] std::uint16_t get_native_port() const { return servers_.front()->get_port(); }
+  // The native listener without TLS. With require_encrypted_ingest it is on the loopback interface,
+  // for the SRT gateway.
+  [[nodiscard]] boost::asio::ip::tcp::endpoint get_native_endpoint() const {
+    return {boost::asio::ip::make_address(native_host_), servers_.front()->get_port()};
+  }
   [[nodiscard]] std::size_t get_connection_count() const;
   void set_frozen(bool frozen);
 
  private:
+  std::string native_host_;
   std::vector<std::unique_ptr<net::IngestServer>> servers_;
 };
 

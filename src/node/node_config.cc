@@ -128,6 +128,11 @@ NodeConfig read_node_config(TomlTable table) {
     settings.self.clear_ingest_tls_port();
     settings.self.clear_rtmps_port();
   }
+  config.requires_encrypted_ingest = table.get_boolean("require_encrypted_ingest", false);
+  if (config.requires_encrypted_ingest) {
+    settings.self.clear_ingest_port();
+    settings.self.clear_rtmp_port();
+  }
   config.congestion_control = table.get_string("congestion_control", "");
   if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
     config.encoder_cost_mode = codec::CostMode::kTimer;

@@ -16,6 +16,7 @@ struct NodeConfig {
   Settings settings;
   std::size_t http_thread_count = 1;
   security::CredentialPaths https_paths;  // Empty without HTTPS.
+  bool requires_encrypted_ingest = false;
   std::string congestion_control;
   std::uint64_t storage_limit_bytes = 0;  // 0 leaves only the file system's limit.
   codec::CostMode encoder_cost_mode = codec::CostMode::kCpu;

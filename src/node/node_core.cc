@@ -12,6 +12,7 @@
 #include "node/channel_status.h"
 #include "node/config_exchange.h"
 #include "node/drain_monitor.h"
+#include "node/isolation_monitor.h"
 #include "transcode/transcode_service.h"
 
 namespace vmesh::node {
@@ -94,15 +95,13 @@ class NodeCore::Services {
   [[nodiscard]] std::optional<Error> find_readiness_error() const {
     if (!is_ready()) return Error("not_ready", "the process has not joined the cluster");
     if (context_.is_draining()) return Error("draining", "the node is drained or stopping");
-    pb::NodeReport report;
-    replicas_.fill_report(report);
-    for (const pb::ReplicaReport& replica : report.replicas()) {
-      const pb::ChannelConfig* config = context_.get_directory().find_channel(replica.channel_id());
-      if (!replica.active() && config != nullptr && config->initialized() &&
-          contains_node(config->membership().replicas(), context_.get_node_id())) {
-        return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
-                     config->id());
-      }
+    if (isolation_.is_isolated()) {
+      return Error("isolated",
+                   "no other cabinet answers: the node is cut off, or its credentials are revoked");
+    }
+    if (const std::optional<ChannelId> channel_id = replicas_.find_reconciling_channel()) {
+      return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
+                   *channel_id);
     }
     return std::nullopt;
   }
@@ -131,6 +130,7 @@ class NodeCore::Services {
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
+            [&](StreamKeyRequest& request) { ingest_.handle_key_request(request); },
             [&](ViewerRequest& request) {
               drain_.record_client_activity();
               delivery_.handle_request(request);
@@ -165,6 +165,7 @@ class NodeCore::Services {
   }
 
   void handle_message(const NodeId& source, pb::Message message) {
+    isolation_.handle_message(source, message);
     if (message.has_control()) {
       agent_.handle_message(source, message);
     } else if (message.log().has_heartbeat()) {
@@ -232,6 +233,7 @@ class NodeCore::Services {
     ingest_.handle_tick(replicas_.find_orphaned_frame_logs());
     delivery_.handle_tick();
     channel_status_.handle_tick();
+    isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
     // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
     const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
@@ -251,6 +253,7 @@ class NodeCore::Services {
   ChannelStatusService channel_status_{context_, agent_};
   ConfigExchange config_exchange_{context_};
   DrainMonitor drain_{context_};
+  IsolationMonitor isolation_{context_};
   MonotonicTime tick_time_ = kDistantPast;
   MonotonicTime next_heartbeat_time_;
   bool has_log_input_ = false;  // Since the last tick.

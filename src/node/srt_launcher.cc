@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <boost/asio/read_until.hpp>
+#include <nlohmann/json.hpp>
 
 #include "core/error.h"
 
@@ -13,24 +14,42 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr Duration kRestartDelay = 500ms;
-constexpr std::size_t kMaxReportSize = 4096;
+constexpr std::size_t kMaxLineSize = 4096;
 
 }  // namespace
 
-SrtLauncher::SrtLauncher(Process& process, std::string host, std::uint16_t srt_port,
-                         std::uint16_t ingest_port)
+SrtLauncher::SrtLauncher(Process& process, const NodeConfig& config,
+                         const asio::ip::tcp::endpoint& ingest_endpoint,
+                         RequestHandler request_handler)
     : process_(process),
-      host_(std::move(host)),
-      ingest_port_(ingest_port),
+      arguments_{"srt-gateway", ingest_endpoint.address().to_string(),
+                 std::to_string(ingest_endpoint.port())},
+      request_handler_(std::move(request_handler)),
       socket_(process.get_io_context()),
       restart_timer_(process.get_io_context()) {
+  if (config.requires_encrypted_ingest) arguments_.emplace_back("--require-passphrase");
+  const std::string& host = config.process.bind_host;
+  const auto srt_port = static_cast<std::uint16_t>(config.settings.self.srt_port());
   try {
-    socket_ = {process.get_io_context(), {asio::ip::make_address(host_), srt_port}};
+    socket_ = {process.get_io_context(), {asio::ip::make_address(host), srt_port}};
   } catch (const boost::system::system_error& error) {
-    throw Error("listen_failed", "cannot listen on host={}, srt_port={}: {}", host_, srt_port,
+    throw Error("listen_failed", "cannot listen on host={}, srt_port={}: {}", host, srt_port,
                 error.code().message());
   }
   wait_for_datagram();
+}
+
+void SrtLauncher::execute(const StreamKeyResponse& response) {
+  if (!connection_) return;
+  nlohmann::json reply = {{"request_id", response.request_id}};
+  if (!response.stream_key.empty()) reply["stream_key"] = response.stream_key;
+  if (response.refusal) {
+    reply["code"] = response.refusal->get_code();
+    reply["message"] = response.refusal->get_message();
+  }
+  // The gateway reads all earlier replies during each request, so the socket has space.
+  const std::string line = reply.dump() + "\n";
+  ::send(connection_->native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 void SrtLauncher::wait_for_datagram() {
@@ -41,10 +60,9 @@ void SrtLauncher::wait_for_datagram() {
 
 void SrtLauncher::start_gateway() {
   try {
-    gateway_.emplace(std::vector<std::string>{"srt-gateway", host_, std::to_string(ingest_port_)},
-                     socket_.native_handle());
-    reports_.emplace(process_.get_io_context(), ::dup(gateway_->get_output()));
-    read_report();
+    gateway_.emplace(arguments_, socket_.native_handle());
+    connection_.emplace(process_.get_io_context(), ::dup(gateway_->get_output()));
+    read_line();
   } catch (const std::exception& error) {
     report_failure(error.what());
     std::array<char, 1> datagram{};  // Discarded, so that only a new one causes another attempt.
@@ -53,21 +71,33 @@ void SrtLauncher::start_gateway() {
   }
 }
 
-void SrtLauncher::read_report() {
-  asio::async_read_until(*reports_, asio::dynamic_buffer(report_buffer_, kMaxReportSize), '\n',
+void SrtLauncher::read_line() {
+  asio::async_read_until(*connection_, asio::dynamic_buffer(input_, kMaxLineSize), '\n',
                          [this](error_code error, std::size_t size) {
                            if (error == asio::error::operation_aborted) return;
                            if (error) return stop_gateway();
-                           report_failure(report_buffer_.substr(0, size - 1));
-                           report_buffer_.erase(0, size);
-                           read_report();
+                           handle_line(input_.substr(0, size - 1));
+                           input_.erase(0, size);
+                           read_line();
                          });
+}
+
+void SrtLauncher::handle_line(const std::string& line) {
+  if (!line.starts_with('{')) return report_failure(line);
+  StreamKeyRequest request;
+  try {
+    const auto json = nlohmann::json::parse(line);
+    request = {json.at("request_id"), json.at("channel"), json.at("masked_key")};
+  } catch (const nlohmann::json::exception&) {
+    return report_failure("bad_message: the gateway sent a malformed stream key request");
+  }
+  request_handler_(std::move(request));
 }
 
 // The process is reaped after the delay, so that the core thread does not wait for its exit.
 void SrtLauncher::stop_gateway() {
-  reports_.reset();
-  report_buffer_.clear();
+  connection_.reset();
+  input_.clear();
   restart_timer_.expires_after(kRestartDelay);
   restart_timer_.async_wait([this](error_code error) {
     if (error) return;

@@ -35,9 +35,9 @@ std::string find_field(std::string_view fields, char separator, std::string_view
 }
 
 bool is_valid(const PublishAddress& address) {
-  return is_valid_name(address.channel) && !address.stream_key.empty() &&
-         address.stream_key.size() <= kMaxKeySize &&
-         std::ranges::all_of(address.stream_key, [](char c) { return c > ' ' && c <= '~'; });
+  const std::string& key = address.stream_key.empty() ? address.masked_key : address.stream_key;
+  return is_valid_name(address.channel) && !key.empty() && key.size() <= kMaxKeySize &&
+         std::ranges::all_of(key, [](char c) { return c > ' ' && c <= '~'; });
 }
 
 }  // namespace
@@ -58,9 +58,12 @@ PublishAddress parse_srt_stream_id(std::string_view stream_id) {
   if (const std::string text = decode_percent(stream_id); text.starts_with(kPrefix)) {
     const std::string fields = text.substr(kPrefix.size());
     PublishAddress address{find_field(fields, ',', "r="), find_field(fields, ',', "s=")};
+    if (address.stream_key.empty()) address.masked_key = find_field(fields, ',', "u=");
     if (is_valid(address) && find_field(fields, ',', "m=") == "publish") return address;
   }
-  throw Error("bad_url", "the stream id does not match #!::r=CHANNEL,m=publish,s=KEY");
+  throw Error(
+      "bad_url",
+      "the stream id does not match #!::r=CHANNEL,m=publish, followed by u=MASKED_KEY or s=KEY");
 }
 
 }  // namespace vmesh::source

@@ -4,13 +4,14 @@ import contextlib
 import json
 import shutil
 import signal
+import socket
 import subprocess
 from pathlib import Path
 from urllib.parse import quote
 
 import pytest
 
-from support.cluster import list_descendants
+from support.cluster import Channel, list_descendants
 from support.video import (
     create_video_channel,
     decode_indexes,
@@ -37,12 +38,18 @@ def clip_path(tmp_path):
 
 @pytest.fixture
 def start_ffmpeg(vmesh, clip_path):
-    """A function that sends the clip in real time. The vmesh fixture stops the process."""
+    """A function that sends the clip in real time. The vmesh fixture stops the process.
+
+    SRT uses the key as its passphrase, unless the channel has no srt_stream_id.
+    """
 
     def start(protocol, node, channel, *options, input_options=(), query=""):
         url = f"{protocol}://{node['host']}:{node[protocol + '_port']}"
         if protocol != "srt":
             url += f"/live/{channel.name}?key={channel.stream_key}"
+        elif channel.srt_stream_id:
+            url += f"?{query}linger=2&passphrase={channel.stream_key}"
+            url += f"&streamid={channel.srt_stream_id}"
         else:
             url += f"?{query}linger=2&"
             url += f"streamid=#!::r={channel.name},m=publish,s={channel.stream_key}"
@@ -134,6 +141,7 @@ def test_refusals_name_the_cause_and_never_a_key(
     cluster, channel, clip_path, start_ffmpeg, protocol
 ):
     generate_clip(clip_path, 5)
+    channel = channel._replace(srt_stream_id="")
     wrong_key = "0" * len(channel.stream_key)
     for target, options, cause in [
         (channel._replace(stream_key=wrong_key), [], "unauthorized"),
@@ -148,6 +156,48 @@ def test_refusals_name_the_cause_and_never_a_key(
             assert cause in stderr.lower()
         wait_until(lambda: cause in read_logs(cluster).lower(), f"{cause} in a log")
     cluster.check_keys_are_secret(channel.stream_key, wrong_key)
+
+
+def test_srt_caller_without_the_passphrase_cannot_replace_the_publisher(
+    cluster, channel, clip_path, start_ffmpeg
+):
+    generate_clip(clip_path, 5)
+    node, stream_id = cluster.nodes[1], channel.srt_stream_id
+    assert channel.stream_key not in stream_id
+    publisher = start_ffmpeg("srt", node, channel, input_options=["-stream_loop", "-1"])
+    fetch_playlist(cluster.nodes[0], "final/source", 0)
+    for target in [
+        channel._replace(stream_key="0" * 32),
+        channel._replace(stream_key=""),
+        channel._replace(stream_key=stream_id[-32:], srt_stream_id=""),
+        channel._replace(srt_stream_id=stream_id[:-32] + "0" * 32),
+    ]:
+        cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, target), expected_status=1)
+    wait_until(lambda: "passphrase is missing" in read_logs(cluster), "the refusal in a log")
+    assert publisher.poll() is None
+
+    result = cluster.run_json_command("channel", "rotate-key", "final")
+    cluster.vmesh.wait_for_command(publisher, expected_status=1)
+    cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, channel), expected_status=1)
+    rotated = Channel("final", result["stream_key"], result["srt_stream_id"])
+    cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, rotated))
+    cluster.check_keys_are_secret(channel.stream_key, rotated.stream_key)
+
+
+def test_required_encryption_leaves_only_the_encrypted_inputs(unstarted_cluster, clip_path,
+                                                              start_ffmpeg):
+    cluster = unstarted_cluster.start("--node-option", "require_encrypted_ingest=true")
+    channel, node = create_video_channel(cluster), cluster.nodes[1]
+    generate_clip(clip_path, 3)
+    for name in ("ingest_port", "rtmp_port"):
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection((node["host"], node[name]))
+    unencrypted = start_ffmpeg("srt", node, channel._replace(srt_stream_id=""))
+    cluster.vmesh.wait_for_command(unencrypted, expected_status=1)
+    wait_until(lambda: "unencrypted: require_encrypted" in read_logs(cluster), "the refusal")
+    cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, channel))
+    assert decode_indexes(fetch_media(cluster, "source", 0)) == list(range(60))
+    cluster.vmesh.wait_for_command(start_publish(cluster, channel, "--input", clip_path))
 
 
 def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):

@@ -6,14 +6,10 @@ import re
 import signal
 from pathlib import Path
 
-from support.viewer import fetch_definitive, fetch_url
+from support.viewer import fetch_definitive, fetch_public_route, fetch_url
 from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
-
-
-def fetch_public_route(process, path):
-    return fetch_url(f"http://{process['host']}:9090{path}")
 
 
 def test_drained_and_terminated_nodes_hand_over_their_work(cluster, stream):

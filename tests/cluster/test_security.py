@@ -4,7 +4,7 @@ import json
 import shutil
 
 from support.cluster import create_tls_context
-from support.viewer import fetch_url
+from support.viewer import fetch_public_route, fetch_url
 from support.waiting import wait_until
 
 
@@ -17,8 +17,8 @@ def test_admin_api_and_etcd_accept_only_their_own_credentials(unstarted_cluster)
     cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
     for process_id, path in [("c1-controller", "/v1/cluster"), ("c2-n1", "/v1/node")]:
         process = cluster.get_process(process_id)
-        assert fetch_url(f"http://{process['host']}:9090/metrics").status == 200
-        assert fetch_url(f"http://{process['host']}:9090{path}").status == 401
+        assert fetch_public_route(process, "/metrics").status == 200
+        assert fetch_public_route(process, path).status == 401
         assert cluster.fetch_admin(process, path, credentials="c1-n1/credentials").status == 403
         assert cluster.fetch_admin(process, path).status == 200
     node_credentials = cluster.directory / "c1-n1" / "credentials"
@@ -56,6 +56,7 @@ def test_revoked_replica_is_replaced_and_stays_refused_without_etcd(unstarted_cl
         return response.status == 200 and revoked["id"] not in json.loads(response.body)["replicas"]
 
     wait_until(is_replaced, "the replacement of the revoked replica")
+    wait_until(lambda: b"isolated" in fetch_public_route(revoked, "/readyz").body, "not ready")
 
     for number in (1, 2, 3):
         cluster.run_command("fault", "kill", "--node", f"c{number}-etcd")
@@ -68,3 +69,12 @@ def test_revoked_replica_is_replaced_and_stays_refused_without_etcd(unstarted_cl
         cluster.run_command("fault", "restart", "--node", process["id"])
         expected_ids = [revoked["id"], "former-admin"]
         wait_until(lambda: get_revoked_ids(cluster, process) == expected_ids, "both revocations")
+
+    # Without controllers, only the answer of a peer can make a restarted node ready.
+    cluster.run_command("fault", "kill", "--node", controller["id"])
+    spare = next(node for node in cluster.nodes if node not in (revoked, other))
+    cluster.run_command("fault", "kill", "--node", spare["id"])
+    cluster.run_command("fault", "restart", "--node", spare["id"])
+    wait_until(lambda: fetch_public_route(spare, "/readyz").status == 200, "readiness")
+    # `other` may have answered the revoked node before it had the list again.
+    wait_until(lambda: fetch_public_route(revoked, "/readyz").status == 503, "not ready again")

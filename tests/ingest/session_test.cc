@@ -8,6 +8,9 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
+constexpr const char* kStreamKey = "00112233445566778899aabbccddeeff";
+constexpr const char* kMaskedKey = "3bbaefc47ddd7e08974026f960dae530";
+
 class SessionTest : public testing::Test, public ScriptedCluster {
  protected:
   void SetUp() override {
@@ -85,6 +88,37 @@ TEST_F(SessionTest, KeyRotationRefusesThePublisherAndKeepsItsFrames) {
   std::string hello = create_hello(1, 2);
   send_hello("y", hello.replace(hello.find("\"key\""), 5, "\"new\""));
   EXPECT_EQ(describe_last_reply(), "READY 3");
+}
+
+TEST(KeyMaskTest, MatchesTheDocumentedFormula) {
+  EXPECT_EQ(format_srt_stream_id("live", kStreamKey),
+            "#!::r=live,m=publish,u=" + std::string(kMaskedKey));
+}
+
+TEST(KeyMaskTest, ReturnsNothingForOtherTextThanDigits) {
+  EXPECT_EQ(apply_key_mask("0G", "hash"), "");
+  EXPECT_EQ(apply_key_mask(std::string(65, '0'), "hash"), "");
+}
+
+TEST_F(SessionTest, MaskedKeyIsUnmaskedWithoutAController) {
+  config.set_codec(pb::CODEC_H264);
+  config.set_stream_key_hash(hash_stream_key(kStreamKey));
+  publish_config();
+  deliver_input("d", StreamKeyRequest{1, "live", kMaskedKey});
+  ASSERT_EQ(nodes["d"].key_responses.size(), 1);
+  EXPECT_EQ(nodes["d"].key_responses[0].stream_key, kStreamKey);
+}
+
+TEST_F(SessionTest, WrongMaskedKeyRevealsNothing) {
+  config.set_codec(pb::CODEC_H264);
+  publish_config();
+  deliver_input("d", StreamKeyRequest{1, "live", kMaskedKey});
+  advance_time(1100ms);
+  const std::vector<StreamKeyResponse>& responses = nodes["d"].key_responses;
+  ASSERT_EQ(responses.size(), 2);
+  EXPECT_FALSE(responses[0].refusal);
+  EXPECT_EQ(responses[1].refusal.value().get_code(), "unavailable");
+  EXPECT_EQ(responses[0].stream_key + responses[1].stream_key, "");
 }
 
 TEST_F(SessionTest, FrameIndexGapIsRefused) {

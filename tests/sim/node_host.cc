@@ -87,6 +87,7 @@ void NodeHost::handle_input(Input input) {
   const auto execute_effect =
       Overloaded{[](UpdatePeer&) {},
                  [](AdminResponse&) {},
+                 [](StreamKeyResponse&) {},
                  [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
                  [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
                  [&](TrimWal& effect) { disk_.submit_wal_operation(effect); },

@@ -205,6 +205,9 @@ TEST(PublishAddressTest, ParsesUrlsAndStreamIds) {
   const PublishAddress expected{"final", "k1"};
   EXPECT_EQ(parse_rtmp_path("live//final?a=b&key=k%31"), expected);
   EXPECT_EQ(parse_srt_stream_id("%23!%3A%3As=k1,m=publish%2Cr=final"), expected);
+  EXPECT_EQ(parse_srt_stream_id("#!::r=final,m=publish,u=user,s=k1"), expected);
+  EXPECT_EQ(parse_srt_stream_id("#!::r=final,m=publish,u=ab"), (PublishAddress{"final", "", "ab"}));
+  EXPECT_THROW(std::ignore = parse_srt_stream_id("#!::r=final,m=publish"), Error);
   EXPECT_THROW(std::ignore = parse_rtmp_path("live/k1"), Error);
   EXPECT_THROW(std::ignore = parse_srt_stream_id("#!::r=final,m=request,s=k1"), Error);
 }

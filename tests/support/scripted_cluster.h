@@ -59,6 +59,7 @@ struct ScriptedNode {
   AdminResponse admin_response;                                    // The last one.
   ViewerResponse viewer_response;                                  // The last one.
   std::map<ConnectionId, std::vector<SendIngest>> ingest_replies;  // Without keepalives.
+  std::vector<StreamKeyResponse> key_responses;
   std::set<ConnectionId> closed_connections;
   int encoded_frame_count = 0;
 };
@@ -288,6 +289,7 @@ class ScriptedCluster {
                      node.ingest_replies[send.connection_id].push_back(std::move(send));
                    },
                    [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
+                   [&](StreamKeyResponse& response) { node.key_responses.push_back(response); },
                    [&](AdminResponse& response) { node.admin_response = std::move(response); },
                    [&](ViewerResponse& response) { node.viewer_response = std::move(response); },
                    [&](Event& event) { node.events.push_back(std::move(event)); }, [](auto&) {}},

@@ -21,6 +21,7 @@ COMMAND_TIMEOUT_S = 180
 class Channel(NamedTuple):
     name: str
     stream_key: str
+    srt_stream_id: str = ""
 
 
 def create_tls_context(authority_file, identity_file=None):

@@ -120,7 +120,7 @@ def create_video_channel(cluster, name="final", ladder=LADDER):
     result = cluster.run_json_command(
         "channel", "create", name, "--codec", "h264", "--ladder", ladder
     )
-    return Channel(result["channel"], result["stream_key"])
+    return Channel(result["channel"], result["stream_key"], result["srt_stream_id"])
 
 
 class Publisher(BackgroundTask):

@@ -122,3 +122,8 @@ class Viewer(BackgroundTask):
                 return
             self.record.record_segment(node, self.next_sequence, response)
             self.next_sequence += 1
+
+
+def fetch_public_route(process, path):
+    """Requests `path` at the admin port, without credentials."""
+    return fetch_url(f"http://{process['host']}:9090{path}")

@@ -1,0 +1,33 @@
+#include "ingest/authorization.h"
+
+#include "core/channel.h"
+
+namespace vmesh::ingest {
+
+bool has_stream_key(const Hello& hello, const pb::ChannelConfig& config) {
+  return hash_stream_key(hello.stream_key) == config.stream_key_hash();
+}
+
+std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
+                                  const pb::ChannelConfig* config) {
+  if (resolution == Resolution::kUnknown) {
+    return Error("unknown_channel", "channel {} does not exist",
+                 describe_client_name(hello.channel));
+  }
+  if (config == nullptr || resolution == Resolution::kUnavailable) {
+    return Error("unavailable",
+                 "no controller confirmed the existence and stream key of channel {}",
+                 describe_client_name(hello.channel));
+  }
+  if (!has_stream_key(hello, *config)) {
+    return Error("unauthorized", "stream_key is not the current key of channel {}", hello.channel);
+  }
+  if (hello.codec != config->codec()) {
+    return Error("codec_mismatch",
+                 "the stream has codec={}, but channel {} was created with --codec {}",
+                 get_codec_name(hello.codec), hello.channel, get_codec_name(config->codec()));
+  }
+  return std::nullopt;
+}
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,52 @@
+#include "media/key_client.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "core/error.h"
+
+namespace vmesh::media {
+namespace {
+
+// The first reply needs no peer. A node that takes this long stalls its publishers anyway.
+constexpr Duration kFirstReplyTimeout = 1s;
+
+}  // namespace
+
+std::string KeyClient::fetch_stream_key(const source::PublishAddress& address,
+                                        Duration lookup_timeout) {
+  const nlohmann::json request = {{"request_id", ++request_id_},
+                                  {"channel", address.channel},
+                                  {"masked_key", address.masked_key}};
+  const std::string line = request.dump() + "\n";
+  std::ignore = ::write(socket_, line.data(), line.size());
+  MonotonicTime deadline = MonotonicClock::now() + kFirstReplyTimeout;
+  while (true) {
+    const auto reply = nlohmann::json::parse(receive_line(deadline));
+    if (reply.at("request_id") != request_id_) continue;
+    if (reply.contains("stream_key")) return reply.at("stream_key");
+    if (reply.contains("code")) throw Error(reply.at("code"), "{}", reply.value("message", ""));
+    deadline = MonotonicClock::now() + lookup_timeout;
+  }
+}
+
+std::string KeyClient::receive_line(MonotonicTime deadline) {
+  while (input_.find('\n') == std::string::npos) {
+    const auto timeout = std::max<Duration>(deadline - MonotonicClock::now(), 0s);
+    pollfd event{.fd = socket_, .events = POLLIN};
+    std::array<char, 4096> buffer{};
+    const ssize_t size = ::poll(&event, 1, static_cast<int>(timeout / 1ms)) > 0
+                             ? ::read(socket_, buffer.data(), buffer.size())
+                             : 0;
+    if (size <= 0) throw Error("unavailable", "the node did not confirm the stream id in time");
+    input_.append(buffer.data(), size);
+  }
+  std::string line = input_.substr(0, input_.find('\n'));
+  input_.erase(0, line.size() + 1);
+  return line;
+}
+
+}  // namespace vmesh::media
