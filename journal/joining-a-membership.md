@@ -34,7 +34,8 @@ D copies from the two peers that answered last. With a fixed pair, a peer that f
 
 ## Evidence
 
-- The model is safe at the bounds of docs/verification.md. Its replacement searches grew by about 60%.
+- The model is safe at the bounds of docs/verification.md. Its replacement searches grew by about 60%. One longer search, with two
+  restarts of any replicas and no abort, found nothing in 86 million states.
 - The simulator's maintenance profile now cuts the power of B's cabinet and of every controller as a move starts, and requires P9, P13
   and no expired lease elsewhere. With D waiting for all three old members, 27 of 30 seeds fail.
 - The change removed the joint-phase queries, the silence timeout, the pause between moves, and the exception to the takeover delay.

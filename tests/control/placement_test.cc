@@ -231,6 +231,24 @@ TEST(CandidateRepairTest, KeepsSuppressedHolderEvenWithoutItsReport) {
   EXPECT_EQ(record.config().renditions(1).candidates(0), holder);
 }
 
+TEST(CandidateRepairTest, ListsUnlistedHolderFirst) {
+  Fleet fleet(6, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  const auto& candidates = record.config().renditions(0).candidates();
+  const auto holder = std::ranges::find_if(
+      fleet.model.get_nodes(),
+      [&](const LoadModel::Node& node) { return !contains_node(candidates, node.id); });
+  pb::PrimaryReport report;
+  report.set_channel_id(record.config().id());
+  report.set_log_number(kSourceLog);
+  ChannelReports reports;
+  reports.add_primary(holder->id, report, {});
+  EXPECT_TRUE(update_candidates(record, fleet.model, reports));
+  EXPECT_EQ(candidates[0], holder->id);
+  EXPECT_EQ(count_cabinets(candidates), 3);
+}
+
 TEST(CandidateRepairTest, RecordsFrameRateOnceWhenPrimariesReportAnother) {
   Fleet fleet(3, 1);
   ASSERT_TRUE(fleet.add_channels(1));

@@ -294,6 +294,21 @@ TEST_F(ReplicaTest, LeasesSurviveUntilSlowNewMemberVotes) {
   EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
 }
 
+TEST_F(ReplicaTest, LeasesSurviveJointPhaseWithoutQuorumUntilItIsAborted) {
+  start_stream(25);
+  const Epoch epoch = get_log_status("a", kSourceLog).fence().promised_epoch();
+  isolated_nodes = {"b", "d"};
+  begin_joint_phase();
+  advance_time(1200ms);
+  config.mutable_membership()->set_number(3);
+  config.mutable_membership()->clear_next_replicas();
+  publish_config();
+  advance_time(500ms);
+  send_frames(1);
+  EXPECT_EQ(describe_last_reply(), "ACK 26");
+  EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
+}
+
 TEST_F(ReplicaTest, RestartedNewMemberDoesNotJoin) {
   start_stream(25);
   begin_joint_phase();
