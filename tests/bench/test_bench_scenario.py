@@ -97,6 +97,17 @@ def test_fault_waits_for_phase_of_its_channel():
     assert (onset_s - schedule.channels[0].broadcasts[0].start_s) % 2 == pytest.approx(1.8)
 
 
+@pytest.mark.parametrize("limit_ms, expected_count", [(None, 1), (500, 1), (50, 3)])
+def test_tight_delay_limit_spreads_viewers_over_more_processes(
+    monkeypatch, limit_ms, expected_count
+):
+    monkeypatch.setattr("os.cpu_count", lambda: 8)
+    viewers = [{"group": "fan", "count": 700, "rendition_weights": [1, 0, 0, 0]}]
+    scenario = validate_scenario(create_document(viewers=viewers))
+    scenario["pass"]["steady_delay_p99_ms"] = limit_ms
+    assert len(create_plans(scenario, create_schedule(scenario), {}, Shard())) == expected_count
+
+
 def test_shards_together_run_each_viewer_once():
     surge = {"at_s": 1, "channel": "sport/0", "viewer_group": "fan", "add": 880_000}
     document = create_document(viewers=[{"group": "fan", "count": 20_000}], surges=[surge])

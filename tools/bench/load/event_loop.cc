@@ -82,9 +82,10 @@ void EventLoop::run_until(Seconds end_time) {
   std::vector<epoll_event> events(1 << 15);
   for (Seconds now = get_time(); now < end_time; now = get_time()) {
     const Seconds deadline = timers_.empty() ? end_time : timers_.begin()->deadline_;
-    const int timeout_ms = static_cast<int>(std::ceil(std::clamp(deadline - now, 0.0, 1.0) * 1e3));
-    const int count =
-        epoll_wait(epoll_descriptor_, events.data(), static_cast<int>(events.size()), timeout_ms);
+    // A timeout in milliseconds would make each frame up to 1 ms late.
+    const timespec timeout{0, std::lround(std::clamp(deadline - now, 0.0, 0.5) * 1e9)};
+    const int count = epoll_pwait2(epoll_descriptor_, events.data(),
+                                   static_cast<int>(events.size()), &timeout, nullptr);
     for (int index = 0; index < count; ++index) {
       static_cast<EventHandler*>(events[index].data.ptr)->handle_ready();
     }

@@ -24,6 +24,9 @@ MAX_VIEWERS_PER_PROCESS = 9000
 # A generator host runs no node, so it spreads a smaller load over its cores too.
 MIN_VIEWERS_PER_PROCESS = 1000
 MAX_VIEWER_BPS_PER_PROCESS = 500e6
+# Blocked viewers fetch together, and timers wait while a process reads that burst. So a tight
+# limit of steady_delay_p99_ms, of which lateness may be a tenth, lowers the rate of a process.
+VIEWER_BPS_PER_MS_OF_DELAY_LIMIT = 2e6
 MAX_CHANNELS_PER_PROCESS = 25
 MAX_CHANNEL_BPS_PER_PROCESS = 200e6
 # The steady population joins at no more than this rate.
@@ -153,7 +156,9 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
         for item in audiences
     )
     useful_count = (os.cpu_count() or 1) * shard.count
-    preferred_count = total_bps / MAX_VIEWER_BPS_PER_PROCESS
+    limit_ms = scenario["pass"]["steady_delay_p99_ms"] or math.inf
+    max_bps = min(MAX_VIEWER_BPS_PER_PROCESS, VIEWER_BPS_PER_MS_OF_DELAY_LIMIT * limit_ms)
+    preferred_count = total_bps / max_bps
     if scenario["platform"] == "multi_host":
         preferred_count = max(preferred_count, viewer_count / MIN_VIEWERS_PER_PROCESS)
     load: float = max(viewer_count / max_viewer_count, min(useful_count, preferred_count))
