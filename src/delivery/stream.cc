@@ -257,6 +257,10 @@ bool Stream::accept_segment(const NodeId& source, pb::Segment segment) {
                      .log_id = log_id_,
                      .sequence = key.sequence});
   }
+  context_.report({.severity = Severity::kDebug,
+                   .name = "segment_cached",
+                   .log_id = log_id_,
+                   .sequence = key.sequence});
   const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
   cache_.insert_segment(key, pointer, context_.get_time());
   fetcher_.handle_segment(pointer);

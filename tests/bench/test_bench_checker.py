@@ -4,7 +4,7 @@ import json
 from datetime import datetime, timezone
 
 import pytest
-from history_builder import HistoryBuilder
+from history_builder import DELAY_S, HistoryBuilder
 
 from vmesh_bench.history import History, read_remote_logs
 from vmesh_bench.node_logs import AUDITED_EVENTS
@@ -207,6 +207,18 @@ def test_failover_delay_is_split_into_stages(history):
     expected |= {"delivery_ms": 120, "lost_roles": ["ingest", "replica", "primary"]}
     worst = history.create_report()["failovers"]["worst"][0]
     assert {key: worst[key] for key in expected} == expected
+
+
+def test_steady_delay_is_split_into_stages(history):
+    due_s = 12 - 1 / 30
+    fields = {"channel": "a", "rendition": "720p", "epoch": 1, "sequence": 5}
+    arrival_s = due_s + DELAY_S
+    history.add_record("segment_appended", due_s + 0.002, node="n1", **fields)
+    history.add_record("segment_cached", arrival_s - 0.008, node="n2", **fields)
+    history.add_record("segment_cached", arrival_s - 0.003, node="n7", **fields)
+    stages = history.create_report()["steady_stages"]
+    assert stages["encode"] == {"count": 1, "p50_ms": 2, "p99_ms": 2, "max_ms": 2}
+    assert (stages["relay"]["p50_ms"], stages["viewer_link"]["p50_ms"]) == (7, 3)
 
 
 def test_node_costs_are_rates_between_two_readings(history):

@@ -1,4 +1,4 @@
-"""Splits each failover delay into stages, from the events in the nodes' logs."""
+"""Splits segment delays into stages, from the events in the nodes' logs."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -14,6 +14,7 @@ STAGES = ("detection", "acquire", "replay", "commit", "delivery")
 ALL_ROLES = ["ingest", "replica", "primary", "probe"]
 MAX_REPORTED_SAMPLES = 20
 EVENTS = ("lease_requested", "lease_acquired", "segment_appended", "segment_synced")
+STEADY_STAGES = ("encode", "commit", "relay", "viewer_link")
 
 
 def list_lost_roles(timeline: Timeline, fault: Fault, rendition: RenditionKey) -> list[str]:
@@ -35,6 +36,11 @@ class StageSplitter:
         for name in EVENTS:
             for item in timeline.history[name]:
                 self._events[name, item["channel"], get_base_name(item["rendition"])].append(item)
+        self._cache_times_s: dict[tuple[RenditionKey, int | None, str], float] = {}
+        for item in timeline.history["segment_cached"]:
+            rendition = item["channel"], get_base_name(item["rendition"])
+            host = timeline.history.processes[item["node"]]["host"]
+            self._cache_times_s.setdefault((rendition, item["sequence"], host), item["time_s"])
         for name in EVENTS[:2]:
             for item in timeline.history[f"frame_{name}"]:
                 self._events[name, item["channel"], ""].append(item)
@@ -51,6 +57,12 @@ class StageSplitter:
             stages[f"{stage}_ms"] = 1e3 * max(0.0, end_s - time_s)
             time_s = max(time_s, end_s)
         return stages
+
+    def find_steady_ends(self, rendition: RenditionKey, segment: ExpectedSegment) -> list[float]:
+        """Return when each of STEADY_STAGES ended; nothing if an event is missing."""
+        cache_s = self._cache_times_s.get((rendition, segment.sequence, segment.host), 0.0)
+        ends_s = [*self._find_commit(rendition, segment), cache_s, segment.arrival_s]
+        return ends_s if all(ends_s) else []
 
     def _find_last_acquisition(self, rendition: RenditionKey, end_s: float) -> tuple[float, float]:
         """Return when the last lease of the frames or the rendition was requested and granted."""
@@ -109,6 +121,17 @@ def describe_failovers(timeline: Timeline) -> Json:
         "by_lost_roles": {roles: summarize_ms(items) for roles, items in sorted(delays_s.items())},
         "worst": samples[:MAX_REPORTED_SAMPLES],
     }
+
+
+def describe_steady_stages(timeline: Timeline) -> Json:
+    splitter = StageSplitter(timeline)
+    durations_s: dict[str, list[float]] = defaultdict(list)
+    for rendition, segment in timeline.list_steady_segments():
+        if ends_s := splitter.find_steady_ends(rendition, segment):
+            for stage, start_s, end_s in zip(STEADY_STAGES, [segment.due_s, *ends_s], ends_s):
+                durations_s[stage].append(end_s - start_s)
+            durations_s["until_cached"].append(ends_s[-2] - segment.due_s)
+    return {stage: summarize_ms(items) for stage, items in durations_s.items()}
 
 
 def format_failovers(report: Json) -> list[str]:

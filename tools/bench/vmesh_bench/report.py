@@ -7,7 +7,7 @@ from typing import Any
 
 from . import audit_checks, liveness_checks, safety_checks
 from .common import RETENTION_S, Json, write_json
-from .failover_stages import describe_failovers, format_failovers
+from .failover_stages import describe_failovers, describe_steady_stages, format_failovers
 from .history import History, load_history
 from .measures import (
     Measures,
@@ -155,6 +155,7 @@ def create_report(timeline: Timeline) -> Json:
             "violations": examples,
             "faults": faults,
             **details,
+            "steady_stages": describe_steady_stages(timeline),
             "failovers": describe_failovers(timeline),
             "response_times": summarize_response_times(history),
             "node_costs": summarize_node_costs(history),

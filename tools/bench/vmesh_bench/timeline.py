@@ -145,13 +145,16 @@ class Timeline:
         end_s = min(segment.arrival_s, segment.due_s + MAX_RECOVERY_S)
         return self.withdrawals[rendition].overlaps(segment.due_s, end_s)
 
-    def list_steady_delays(self) -> list[float]:
+    def list_steady_segments(self) -> list[tuple[RenditionKey, ExpectedSegment]]:
         return [
-            item.get_delay()
+            (rendition, item)
             for rendition in self.renditions
             for item in self.list_timed_segments(rendition)
             if not self._is_disturbed(item)
         ]
+
+    def list_steady_delays(self) -> list[float]:
+        return [item.get_delay() for _, item in self.list_steady_segments()]
 
     def _is_disturbed(self, segment: ExpectedSegment) -> bool:
         # A segment that was already this late when a fault began is not excused by it.
