@@ -28,6 +28,9 @@ struct Settings {
 
   std::uint64_t repair_bytes_per_second = 32 << 20;
   std::uint64_t cache_bytes = 256 << 20;
+  // Committed chunks are pushed ahead of their segment once this many bytes have accumulated. Fewer
+  // fit into TCP's initial congestion window, and would gain nothing.
+  std::uint64_t min_chunk_push_bytes = 16 << 10;
   std::uint64_t wal_file_bytes = 32 << 20;
   // With less free space than this, a replica refuses new frames.
   std::uint64_t disk_reserve_bytes = 64 << 20;

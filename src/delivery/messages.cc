@@ -6,8 +6,9 @@ namespace vmesh::delivery {
 
 void send_message(Context& context, const NodeId& destination, LogId log_id,
                   pb::DeliveryMessage body) {
-  const Lane lane =
-      body.has_push() || body.fetch_reply().has_segment() ? Lane::kBulk : Lane::kStream;
+  const Lane lane = body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()
+                        ? Lane::kBulk
+                        : Lane::kStream;
   pb::Message message = context.create_message(log_id);
   *message.mutable_delivery() = std::move(body);
   context.send(destination, std::move(message), lane);

@@ -7,7 +7,7 @@
 
 namespace vmesh::delivery {
 
-// Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries a segment.
+// Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries bytes of a segment.
 void send_message(Context& context, const NodeId& destination, LogId log_id,
                   pb::DeliveryMessage body);
 

@@ -1,5 +1,7 @@
 #include "delivery/origin.h"
 
+#include <functional>
+
 #include "delivery/messages.h"
 
 namespace vmesh::delivery {
@@ -12,10 +14,8 @@ constexpr Duration kReadTimeout = 5s;
 
 Origin::Origin(Context& context, SegmentSender& sender, log::SavedSegments& saved_segments)
     : context_(context), sender_(sender), saved_segments_(saved_segments) {
-  saved_segments_.set_listener(
-      [this](LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
-        publish_change(log_id, live_edge, segment);
-      });
+  saved_segments_.set_listener({.on_live_edge = std::bind_front(&Origin::publish_change, this),
+                                .on_chunks = std::bind_front(&Origin::publish_chunks, this)});
 }
 
 void Origin::handle_request(const NodeId& source, LogId log_id,
@@ -94,6 +94,11 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
   next_sequence = live_edge.next_sequence();
   subscribers.publish_live_edge(live_edge);
   if (segment) subscribers.publish_segment(live_edge, segment);
+}
+
+void Origin::publish_chunks(LogId log_id, const PartialSegment& partial) {
+  const auto entry = publications_.find(log_id);
+  if (entry != publications_.end()) entry->second.subscribers.publish_chunks(partial);
 }
 
 }  // namespace vmesh::delivery

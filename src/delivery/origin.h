@@ -35,6 +35,7 @@ class Origin {
   void handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request);
   void finish_read(SegmentKey key, const log::SegmentRead& result);
   void publish_change(LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  void publish_chunks(LogId log_id, const PartialSegment& partial);
 
   Context& context_;
   SegmentSender& sender_;

@@ -62,6 +62,13 @@ void SegmentFetcher::handle_refusal(Sequence sequence, std::uint64_t token) {
   if (entry != fetches_.end()) entry->second.refused_tokens.insert(token);
 }
 
+void SegmentFetcher::handle_incomplete_push(Sequence sequence, std::uint64_t token) {
+  const auto entry = fetches_.find(sequence);
+  if (entry != fetches_.end() && entry->second.awaits_push && entry->second.token == token) {
+    start_attempt(sequence, entry->second);
+  }
+}
+
 void SegmentFetcher::update() {
   const MonotonicTime now = context_.get_time();
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {

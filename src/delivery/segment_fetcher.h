@@ -34,6 +34,8 @@ class SegmentFetcher {
   void handle_expiry(Sequence sequence);
   // The source of link `token` has no valid copy.
   void handle_refusal(Sequence sequence, std::uint64_t token);
+  // The push of link `token` omitted chunks that never arrived, so the source must be asked.
+  void handle_incomplete_push(Sequence sequence, std::uint64_t token);
   void update();
 
   [[nodiscard]] std::vector<FetchResult> take_results() { return std::exchange(results_, {}); }

@@ -22,12 +22,45 @@ constexpr Duration kFetchDeadlineDelay = 1s;
 constexpr Duration kMaxQueueDuration = 5s;
 constexpr std::size_t kMaxTransferCount = 8192;
 
+// Sets `copy` to `segment` without the first `omitted_size` bytes of its chunks' payloads.
+void copy_segment(const pb::Segment& segment, std::size_t omitted_size, pb::Segment& copy) {
+  *copy.mutable_info() = segment.info();
+  if (segment.has_payload_offset()) copy.set_payload_offset(segment.payload_offset());
+  const std::size_t offset = omitted_size == 0 ? 0 : segment.payload_offset();
+  copy.mutable_body()
+      ->assign(segment.body(), 0, offset)
+      .append(segment.body(), offset + omitted_size);
+}
+
 }  // namespace
 
+bool SegmentSender::try_send_chunks(const NodeId& destination, LogId log_id, std::uint64_t token,
+                                    const PartialSegment& partial, std::size_t offset) {
+  if (destination != context_.get_node_id()) {
+    if (!schedule_.empty() || drain_time_ > context_.get_time() + kBurstDuration) return false;
+    charge_uplink(partial.get_size() - offset);
+  }
+  pb::DeliveryMessage message;
+  pb::ChunkPush& push = *message.mutable_chunk_push();
+  push.set_token(token);
+  push.set_sequence(partial.sequence);
+  push.set_offset(offset);
+  push.set_payload(partial.copy_from(offset));
+  send_message(context_, destination, log_id, std::move(message));
+  return true;
+}
+
 void SegmentSender::send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
-                              const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
-  queue_transfer({destination, log_id, segment->info().sequence(), token},
-                 create_push_message(token, live_edge), segment);
+                              const pb::LiveEdge& live_edge, const SegmentPointer& segment,
+                              std::size_t sent_chunk_size) {
+  pb::DeliveryMessage message = create_push_message(token, live_edge);
+  const std::size_t size = segment->body().size();
+  if (segment->has_payload_offset() && sent_chunk_size <= size &&
+      segment->payload_offset() <= size - sent_chunk_size) {
+    message.mutable_push()->set_omitted_size(sent_chunk_size);
+  }
+  queue_transfer({destination, log_id, segment->info().sequence(), token}, std::move(message),
+                 segment);
 }
 
 void SegmentSender::send_fetch_reply(const NodeId& destination, LogId log_id,
@@ -53,11 +86,10 @@ void SegmentSender::handle_tick() {
   const MonotonicTime now = context_.get_time();
   while (!schedule_.empty() && drain_time_ <= now + kBurstDuration) {
     auto entry = transfers_.extract(schedule_.extract(schedule_.begin()).mapped());
-    auto& [message, segment, queue_time] = entry.mapped();
-    if (now - queue_time > kMaxQueueDuration) continue;
-    drain_time_ = std::max(drain_time_, now) + compute_duration(*segment);
-    paced_bytes_total_ += segment->body().size();
-    send_segment(entry.key(), std::move(message), *segment);
+    Transfer& transfer = entry.mapped();
+    if (now - transfer.queue_time > kMaxQueueDuration) continue;
+    charge_uplink(transfer.get_size());
+    send_segment(entry.key(), std::move(transfer.message), *transfer.segment);
   }
   if (!schedule_.empty()) context_.request_tick(drain_time_ - kBurstDuration / 2);
 }
@@ -74,23 +106,30 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
       transfers_.try_emplace(std::move(key), Transfer{std::move(message), segment, now});
   if (!inserted) return;
   const Duration delay = entry->second.message.has_push() ? 0s : kFetchDeadlineDelay;
-  schedule_.emplace(now + delay + kDeadlineFactor * compute_duration(*segment), entry);
+  schedule_.emplace(now + delay + kDeadlineFactor * compute_duration(entry->second.get_size()),
+                    entry);
   handle_tick();
 }
 
 void SegmentSender::send_segment(const TransferKey& key, pb::DeliveryMessage message,
                                  const pb::Segment& segment) {
-  *(message.has_push() ? message.mutable_push()->mutable_segment()
-                       : message.mutable_fetch_reply()->mutable_segment()) = segment;
+  copy_segment(segment, message.push().omitted_size(),
+               message.has_push() ? *message.mutable_push()->mutable_segment()
+                                  : *message.mutable_fetch_reply()->mutable_segment());
   send_message(context_, key.destination, key.log_id, std::move(message));
 }
 
-Duration SegmentSender::compute_duration(const pb::Segment& segment) const {
+void SegmentSender::charge_uplink(std::size_t size) {
+  drain_time_ = std::max(drain_time_, context_.get_time()) + compute_duration(size);
+  paced_bytes_total_ += size;
+}
+
+Duration SegmentSender::compute_duration(std::size_t size) const {
   const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
   if (uplink_bps == 0) return {};
   const double share =
       std::clamp(kPeerShare - unpaced_bps_ / uplink_bps, kMinSegmentShare, kPeerShare);
-  return from_seconds(8 * static_cast<double>(segment.body().size()) / (share * uplink_bps));
+  return from_seconds(8 * static_cast<double>(size) / (share * uplink_bps));
 }
 
 }  // namespace vmesh::delivery

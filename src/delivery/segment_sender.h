@@ -6,6 +6,7 @@
 
 #include "core/context.h"
 #include "core/inputs.h"
+#include "core/partial_segment.h"
 #include "proto/delivery.pb.h"
 
 namespace vmesh::delivery {
@@ -19,9 +20,14 @@ class SegmentSender {
  public:
   explicit SegmentSender(Context& context) : context_(context) {}
 
-  // `live_edge` lists `segment`.
+  // Sends `partial` from byte `offset` on. Chunks never wait, so they precede their segment's push:
+  // returns false instead if the uplink is busy.
+  [[nodiscard]] bool try_send_chunks(const NodeId& destination, LogId log_id, std::uint64_t token,
+                                     const PartialSegment& partial, std::size_t offset);
+  // `live_edge` lists `segment`, of which `sent_chunk_size` bytes were sent as chunks.
   void send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
-                 const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+                 const pb::LiveEdge& live_edge, const SegmentPointer& segment,
+                 std::size_t sent_chunk_size = 0);
   // A reply whose `segment` is null never waits.
   void send_fetch_reply(const NodeId& destination, LogId log_id, const pb::FetchRequest& request,
                         const SegmentPointer& segment, bool expired);
@@ -46,13 +52,18 @@ class SegmentSender {
     pb::DeliveryMessage message;  // A push or a fetch reply, without its segment.
     SegmentPointer segment;
     MonotonicTime queue_time;
+
+    [[nodiscard]] std::size_t get_size() const {
+      return segment->body().size() - message.push().omitted_size();
+    }
   };
   using TransferMap = std::map<TransferKey, Transfer>;
 
   void queue_transfer(TransferKey key, pb::DeliveryMessage message, const SegmentPointer& segment);
   void send_segment(const TransferKey& key, pb::DeliveryMessage message,
                     const pb::Segment& segment);
-  [[nodiscard]] Duration compute_duration(const pb::Segment& segment) const;
+  void charge_uplink(std::size_t size);
+  [[nodiscard]] Duration compute_duration(std::size_t size) const;
 
   Context& context_;
   TransferMap transfers_;

@@ -113,6 +113,12 @@ void Stream::handle_message(const NodeId& source, pb::Message message) {
   }
 }
 
+void Stream::handle_chunk_push(const NodeId& source, const pb::ChunkPush& push) {
+  if (is_upstream(source, push.token()) && chunks_.add_chunks(push)) {
+    subscribers_.publish_chunks(chunks_.get_partial_segment());
+  }
+}
+
 std::vector<FetchResult> Stream::update() {
   upstream_.update(needs_segments());
   if (is_segment_overdue()) {
@@ -192,8 +198,10 @@ void Stream::handle_push(const NodeId& source, pb::Push& push) {
   const bool is_listed = find_window_entry(push.live_edge(), sequence) != nullptr &&
                          !contradicts_window(push.live_edge(), push.segment().info());
   if (!is_listed) report_rejection("digest_mismatch", source, epoch, sequence);
-  if (!is_listed || !accept_live_edge(source, push.live_edge()) ||
-      !accept_segment(source, std::move(*push.mutable_segment()))) {
+  const bool is_accepted = is_listed && accept_live_edge(source, push.live_edge());
+  if (is_accepted && !chunks_.restore_body(push)) {
+    fetcher_.handle_incomplete_push(sequence, push.token());
+  } else if (!is_accepted || !accept_segment(source, std::move(*push.mutable_segment()))) {
     fetcher_.handle_refusal(sequence, push.token());
   }
 }
@@ -263,6 +271,7 @@ bool Stream::accept_segment(const NodeId& source, pb::Segment segment) {
                    .sequence = key.sequence});
   const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
   cache_.insert_segment(key, pointer, context_.get_time());
+  chunks_.release_through(key.sequence);
   fetcher_.handle_segment(pointer);
   return true;
 }

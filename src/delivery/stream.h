@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/context.h"
+#include "delivery/chunk_buffer.h"
 #include "delivery/read_barrier.h"
 #include "delivery/relay_tree.h"
 #include "delivery/segment_cache.h"
@@ -43,6 +44,8 @@ class Stream {
 
   // The caller runs update afterwards.
   void handle_message(const NodeId& source, pb::Message message);
+  // Buffers and forwards the chunks. Changes nothing that update or a viewer can see.
+  void handle_chunk_push(const NodeId& source, const pb::ChunkPush& push);
   // Runs timers and answers other nodes. Returns the fetches that finished since the last call.
   [[nodiscard]] std::vector<FetchResult> update();
   // Removes lapsed subscribers, and updates the audience that this node reports.
@@ -99,6 +102,7 @@ class Stream {
   ReadBarrier barrier_;
   SegmentFetcher fetcher_;
   SubscriberTable subscribers_;
+  ChunkBuffer chunks_;
   std::optional<pb::LiveEdge> live_edge_;
   std::deque<BarrierWaiter> barrier_waiters_;  // Oldest first.
   std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;

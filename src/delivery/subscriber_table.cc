@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/digest.h"
+#include "delivery/chunk_buffer.h"
 #include "delivery/messages.h"
 
 namespace vmesh::delivery {
@@ -28,10 +29,14 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
   if (entry == subscribers_.end() && subscribers_.size() >= kMaxSubscriberCount) return;
 
   Subscriber& subscriber = subscribers_[source];
-  if (subscriber.token != request.token()) subscriber.first_push_sequence.reset();
+  if (subscriber.token != request.token()) {
+    subscriber.first_push_sequence.reset();
+    subscriber.sent_chunk_size = 0;
+  }
   subscriber.token = request.token();
   subscriber.renewal_time = context_.get_time();
   subscriber.audience = request.audience();
+  subscriber.accepts_chunks = request.accepts_chunks();
   set_push(subscriber, request.push());
   subscriber.accepts_feeder = request.push() && request.accepts_feeder();
   if (!subscriber.accepts_feeder) {
@@ -58,11 +63,27 @@ void SubscriberTable::publish_live_edge(const pb::LiveEdge& live_edge) {
   }
 }
 
+void SubscriberTable::publish_chunks(const PartialSegment& partial) {
+  const std::size_t size = partial.get_size();
+  if (size > ChunkBuffer::kMaxSize) return;
+  for (auto& [node_id, subscriber] : subscribers_) {
+    const std::size_t offset = subscriber.get_sent_size(partial.sequence);
+    if (subscriber.accepts_chunks && is_pushed(node_id, partial.sequence) &&
+        size >= offset + context_.get_settings().min_chunk_push_bytes &&
+        sender_.try_send_chunks(node_id, log_id_, subscriber.token, partial, offset)) {
+      subscriber.chunk_sequence = partial.sequence;
+      subscriber.sent_chunk_size = size;
+    }
+  }
+}
+
 void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge,
                                       const SegmentPointer& segment) {
   for (const auto& [node_id, subscriber] : subscribers_) {
-    if (!is_pushed(node_id, segment->info().sequence())) continue;
-    sender_.send_push(node_id, log_id_, subscriber.token, live_edge, segment);
+    const Sequence sequence = segment->info().sequence();
+    if (!is_pushed(node_id, sequence)) continue;
+    sender_.send_push(node_id, log_id_, subscriber.token, live_edge, segment,
+                      subscriber.get_sent_size(sequence));
   }
 }
 
@@ -120,6 +141,7 @@ void SubscriberTable::set_push(Subscriber& subscriber, bool push) {
   if (subscriber.push == push) return;
   push_count_ = push ? push_count_ + 1 : push_count_ - 1;
   subscriber.push = push;
+  subscriber.sent_chunk_size = 0;
   subscriber.first_push_sequence.reset();
 }
 

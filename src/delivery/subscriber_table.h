@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/context.h"
+#include "core/partial_segment.h"
 #include "delivery/segment_sender.h"
 #include "proto/delivery.pb.h"
 
@@ -25,7 +26,10 @@ class SubscriberTable {
 
   // Sends a notice to every subscriber.
   void publish_live_edge(const pb::LiveEdge& live_edge);
-  // Sends `segment` to every subscriber for which is_pushed is true.
+  // Sends each subscriber for which is_pushed is true the bytes of `partial` that it lacks, unless
+  // they are few or the uplink is busy.
+  void publish_chunks(const PartialSegment& partial);
+  // Sends those subscribers `segment`, without the bytes that publish_chunks has sent.
   void publish_segment(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
   // Makes later notices state that no segment below `sequence` will be pushed.
   void skip_pushes(Sequence sequence);
@@ -47,6 +51,13 @@ class SubscriberTable {
     NodeId feeder_id;             // Empty unless another edge supplies the segments.
     std::uint32_t audience = 0;
     std::optional<Sequence> first_push_sequence;  // Empty unless this node pushes.
+    bool accepts_chunks = false;
+    Sequence chunk_sequence = 0;
+    std::size_t sent_chunk_size = 0;  // Of segment chunk_sequence.
+
+    [[nodiscard]] std::size_t get_sent_size(Sequence sequence) const {
+      return sequence == chunk_sequence ? sent_chunk_size : 0;
+    }
   };
 
   [[nodiscard]] static pb::DeliveryMessage create_notice(Subscriber& subscriber,

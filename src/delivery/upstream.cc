@@ -246,6 +246,7 @@ void Upstream::send_subscribe(Link& link, bool push) {
   request.mutable_subscribe()->set_next_log_index(next_log_index_);
   request.mutable_subscribe()->set_push(push);
   request.mutable_subscribe()->set_accepts_feeder(link.accepts_feeder);
+  request.mutable_subscribe()->set_accepts_chunks(push);
   // The relay still receives a leaf's audience, so the feeder must not add it.
   if (push && link.source.role != Source::Role::kFeeder) {
     request.mutable_subscribe()->set_audience(audience_);

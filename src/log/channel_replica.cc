@@ -84,8 +84,8 @@ void ChannelReplica::advance_reconciliation() {
   for (const auto& log : logs_) {
     log->get_lease().assume_renewed();
     progress_[log->get_id().number] = {0, context_.get_time(), context_.get_time()};
-    if (log->get_id().number != kFrameLog && environment_.listener) {
-      environment_.listener(log->get_id(), log->get_store().get_live_edge(), nullptr);
+    if (log->get_id().number != kFrameLog && environment_.listener.on_live_edge) {
+      environment_.listener.on_live_edge(log->get_id(), log->get_store().get_live_edge(), nullptr);
     }
   }
 }

@@ -20,7 +20,7 @@ RenditionStore::RenditionStore(Context& context, LogId log_id, RecordLog& record
       records_(records),
       assembler_(records.get_base()),
       archive_(context, log_id, stored_sequences, retention_floor) {
-  publish_live_edge(nullptr, nullptr);
+  publish_live_edge({}, nullptr);
 }
 
 void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
@@ -29,6 +29,7 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
     boundaries_.clear();
     publish_live_edge(listener, nullptr);
   }
+  const LogIndex old_applied_index = assembler_.get_applied_index();
   while (assembler_.get_applied_index() < records_.get_commit_index()) {
     const SegmentAssembler::Step step = assembler_.apply_next(records_);
     if (step.segment) {
@@ -45,6 +46,10 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
     }
     if (step.live_edge_changed) publish_live_edge(listener, step.segment);
   }
+  if (listener.on_chunks && assembler_.get_applied_index() > old_applied_index &&
+      !assembler_.is_at_boundary()) {
+    listener.on_chunks(log_id_, assembler_.get_partial_segment(records_));
+  }
   complete_confirmations();
 }
 
@@ -53,7 +58,7 @@ void RenditionStore::publish_live_edge(const SavedSegments::Listener& listener,
   const pb::LiveEdge& live_edge = get_live_edge();
   archive_.handle_window_change(live_edge.window().empty() ? live_edge.next_sequence()
                                                            : live_edge.window(0).sequence());
-  if (listener) listener(log_id_, live_edge, segment);
+  if (listener.on_live_edge) listener.on_live_edge(log_id_, live_edge, segment);
 }
 
 void RenditionStore::confirm_live_edge(ConfirmCallback callback) {

@@ -19,7 +19,7 @@ class RenditionStore {
   RenditionStore(Context& context, LogId log_id, RecordLog& records,
                  const std::vector<Sequence>& stored_sequences, Sequence retention_floor);
 
-  // Call after each change of the log. Calls `listener`, if set, for each change of the live edge.
+  // Call after each change of the log. Calls the functions of `listener` that are set.
   void apply_committed(const SavedSegments::Listener& listener);
   // See SavedSegments::confirm_live_edge.
   void confirm_live_edge(ConfirmCallback callback);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/effects.h"
+#include "core/partial_segment.h"
 
 namespace vmesh::log {
 
@@ -20,13 +21,17 @@ struct SegmentRead {
 // What a node's replicas offer to the relay tree. Callbacks may run before the call returns.
 class SavedSegments {
  public:
-  // `segment` is the segment that `live_edge` added, or null if something else changed.
-  using Listener =
-      std::function<void(LogId, const pb::LiveEdge& live_edge, const SegmentPointer& segment)>;
+  struct Listener {
+    // `segment` is the segment that `live_edge` added, or null if something else changed.
+    std::function<void(LogId, const pb::LiveEdge& live_edge, const SegmentPointer& segment)>
+        on_live_edge;
+    // Runs when the segment in progress has committed further chunks.
+    std::function<void(LogId, const PartialSegment&)> on_chunks;
+  };
 
   virtual ~SavedSegments() = default;
 
-  // `listener` runs when the live edge of an active replica changes.
+  // `listener` runs for the changes of active replicas.
   virtual void set_listener(Listener listener) = 0;
 
   // Returns null unless this node is an active replica of `log_id`. The live edge may be stale.

@@ -51,6 +51,14 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   return step;
 }
 
+PartialSegment SegmentAssembler::get_partial_segment(const RecordLog& records) const {
+  PartialSegment partial{records.get_record(applied_index_).state().checkpoint().next_sequence()};
+  for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
+    partial.payloads.emplace_back(records.get_record(index).chunk().payload());
+  }
+  return partial;
+}
+
 SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) const {
   const pb::Record& last = records.get_record(applied_index_);
   auto segment = std::make_shared<pb::Segment>();
@@ -62,6 +70,7 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   std::string& body = *segment->mutable_body();
   body.reserve(size);
   body += last.chunk().segment_prefix();
+  segment->set_payload_offset(body.size());
   for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
     body += records.get_record(index).chunk().payload();
   }

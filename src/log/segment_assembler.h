@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/effects.h"
+#include "core/partial_segment.h"
 #include "log/record_log.h"
 
 namespace vmesh::log {
@@ -24,6 +25,8 @@ class SegmentAssembler {
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return live_edge_; }
   // True if no segment is in progress, so that the log may be trimmed to get_applied_index().
   [[nodiscard]] bool is_at_boundary() const { return boundary_index_ == applied_index_; }
+  // Requires that is_at_boundary() is false. Valid until `records` changes.
+  [[nodiscard]] PartialSegment get_partial_segment(const RecordLog& records) const;
 
   // True if committing `record` would change a playlist.
   [[nodiscard]] bool changes_playlist(const pb::Record& record) const;

@@ -74,6 +74,14 @@ TEST_F(SegmentSenderTest, SendsPushBeforeWaitingFetchReplies) {
   EXPECT_THAT(run_for(1s), testing::ElementsAre(1, 4, 2, 3));
 }
 
+TEST_F(SegmentSenderTest, RefusesChunksWhileUplinkIsBusyAndChargesThem) {
+  const std::string payload(kLargeSize, 'x');
+  EXPECT_TRUE(sender_.try_send_chunks("edge", kLogId, 1, {1, {payload}}, 0));
+  EXPECT_FALSE(sender_.try_send_chunks("other", kLogId, 2, {1, {payload}}, 0));
+  run_for(100ms);
+  EXPECT_TRUE(sender_.try_send_chunks("other", kLogId, 2, {1, {payload}}, 0));
+}
+
 TEST_F(SegmentSenderTest, YieldsToReplicationTraffic) {
   // 30% of the uplink for 10 s.
   for (std::uint64_t index = 1; index <= 40; ++index) {

@@ -11,6 +11,7 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr int kWindowSize = 6;
+constexpr std::string_view kBodyPrefix = "body";
 constexpr Duration kSampleInterval = 250ms;
 
 pb::ChannelConfig create_config() {
@@ -64,7 +65,7 @@ void FakeReplica::read_segment(SegmentKey key,
 void FakeReplica::commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
   live_edge_ = live_edge;
   if (segment) segments[segment->info().sequence()] = segment;
-  listener_(kLogId, live_edge, segment);
+  listener_.on_live_edge(kLogId, live_edge, segment);
 }
 
 TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed)
@@ -95,7 +96,9 @@ std::string TestNetwork::get_cabinet(const NodeId& node_id) {
   return node_id.substr(0, node_id.find('-'));
 }
 
-std::string TestNetwork::create_body(Sequence sequence) { return fmt::format("body {}", sequence); }
+std::string TestNetwork::create_body(Sequence sequence, std::string_view chunks) {
+  return fmt::format("{}{} {}", kBodyPrefix, chunks, sequence);
+}
 
 std::vector<NodeId> TestNetwork::get_node_ids() const {
   std::vector<NodeId> node_ids;
@@ -116,7 +119,8 @@ void TestNetwork::update_config() {
 void TestNetwork::save_segments(int count) {
   for (int index = 0; index < count; ++index) {
     auto segment = std::make_shared<pb::Segment>();
-    segment->set_body(create_body(live_edge.next_sequence()));
+    segment->set_body(create_body(live_edge.next_sequence(), std::exchange(chunks_, {})));
+    segment->set_payload_offset(kBodyPrefix.size());
     pb::SegmentInfo& info = *segment->mutable_info();
     info.set_sequence(live_edge.next_sequence());
     info.set_generation(live_edge.generation());
@@ -128,6 +132,15 @@ void TestNetwork::save_segments(int count) {
     if (live_edge.window_size() > kWindowSize) live_edge.mutable_window()->DeleteSubrange(0, 1);
     live_edge.set_next_sequence(info.sequence() + 1);
     commit_live_edge(segment);
+  }
+}
+
+void TestNetwork::commit_chunk(std::string_view payload) {
+  chunks_ += payload;
+  for (const NodeId& node_id : get_members(config.membership())) {
+    if (lagging_replicas.contains(node_id)) continue;
+    get_node(node_id).replica.commit_chunks({live_edge.next_sequence(), {chunks_}});
+    execute_effects(node_id);
   }
 }
 

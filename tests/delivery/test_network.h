@@ -26,6 +26,7 @@ class FakeReplica : public log::SavedSegments {
 
   // `segment` may be null.
   void commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  void commit_chunks(const PartialSegment& partial) const { listener_.on_chunks(kLogId, partial); }
 
   bool active = false;
   std::optional<LogNumber> paused_log_number;  // One of the empty renditions.
@@ -75,7 +76,7 @@ class TestNetwork {
   TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1);
 
   [[nodiscard]] static std::string get_cabinet(const NodeId& node_id);
-  [[nodiscard]] static std::string create_body(Sequence sequence);
+  [[nodiscard]] static std::string create_body(Sequence sequence, std::string_view chunks = {});
   [[nodiscard]] TestNode& get_node(const NodeId& node_id) { return *nodes_.at(node_id); }
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
@@ -84,6 +85,7 @@ class TestNetwork {
   void update_config();
   // Each commits at the replicas that are not in `lagging_replicas`.
   void save_segments(int count = 1);
+  void commit_chunk(std::string_view payload);  // Of the next segment.
   void commit_live_edge(const SegmentPointer& segment = nullptr);
 
   void run_for(Duration duration);
@@ -135,6 +137,7 @@ class TestNetwork {
   std::map<NodeId, double> sent_bytes_;
   std::map<RequestId, MonotonicTime> request_times_;
   std::map<RequestId, TimedResponse> responses_;
+  std::string chunks_;  // Of the segment in progress.
   std::mt19937_64 random_;
   MonotonicTime now_;
 };

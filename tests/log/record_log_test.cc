@@ -90,8 +90,38 @@ TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
   store.confirm_live_edge([&](const pb::LiveEdge& edge) { next_sequence = edge.next_sequence(); });
   EXPECT_EQ(next_sequence, std::nullopt);
   log.advance_commit({1, 1});
-  store.apply_committed(nullptr);
+  store.apply_committed({});
   EXPECT_EQ(next_sequence, 1);
+}
+
+TEST(RenditionStoreTest, OffersOnlyCommittedChunksOfSegmentInProgress) {
+  Context context({}, 1, {});
+  RecordLog log({});
+  RenditionStore store(context, {1, kSourceLog}, log, {}, 0);
+  for (const char* payload : {"a", "b", "c", "d"}) {
+    pb::Record record = create_record(log.get_tail(), 1);
+    const bool is_last = record.index() == 4;
+    record.mutable_chunk()->set_payload(payload);
+    record.mutable_chunk()->set_trailing_payload(".");
+    record.mutable_chunk()->set_ends_segment(is_last);
+    record.mutable_chunk()->set_segment_prefix(is_last ? "<<" : "");
+    record.mutable_state()->mutable_checkpoint()->set_segment_frame_count(is_last ? 0 : 1);
+    record.mutable_state()->mutable_checkpoint()->set_next_sequence(is_last ? 1 : 0);
+    log.append(record);
+  }
+  std::vector<std::string> offers;
+  const SavedSegments::Listener listener{
+      .on_live_edge =
+          [&](LogId, const pb::LiveEdge&, const SegmentPointer& segment) {
+            offers.push_back(segment->body().substr(segment->payload_offset()));
+          },
+      .on_chunks = [&](LogId,
+                       const PartialSegment& partial) { offers.push_back(partial.copy_from(0)); }};
+  for (const LogIndex index : {2, 2, 3, 4}) {
+    log.advance_commit({1, index});
+    store.apply_committed(listener);
+  }
+  EXPECT_EQ(offers, (std::vector<std::string>{"ab", "abc", "abcd...."}));
 }
 
 }  // namespace

@@ -37,6 +37,9 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
           [&](const Event& event) {
             require(event.name != "invariant_violated", "P11", "node={}: {}", node.get_id(),
                     event.detail);
+            // No simulated link corrupts bytes, so a mismatch is a wrong assembly from chunks.
+            require(event.name != "digest_mismatch", "P5", "node={}: {}", node.get_id(),
+                    event.detail);
             if (event.name == "lease_acquired") observe_lease(node, event);
           },
           [&](const StartEncoder& start) {

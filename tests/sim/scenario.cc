@@ -75,6 +75,8 @@ Scenario draw_scenario(Random& random, Topology topology) {
   scenario.streams_retransmit = random.draw_bool(0.5);
   scenario.max_clock_rate =
       is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
+  // Simulated segments are a few hundred bytes long.
+  settings.min_chunk_push_bytes = random.draw_element({1, 1, 200, 16 << 10});
   return scenario;
 }
 
@@ -91,14 +93,14 @@ std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "profile={}, cabinet_count={}, nodes_per_cabinet={}, channel_count={}, rendition_count={}, "
       "fps={}, frame_padding_bytes={}, retention={}s, wal_file_bytes={}, cache_bytes={}, "
-      "max_backfill_lag={}s, "
+      "max_backfill_lag={}s, min_chunk_push_bytes={}, "
       "replica_timeout={}s, network_delay={}s, disk_latency={}s, streams_retransmit={}, "
       "max_clock_rate={}",
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
       scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
       to_seconds(settings.retention), settings.wal_file_bytes, settings.cache_bytes,
-      to_seconds(settings.max_backfill_lag),
+      to_seconds(settings.max_backfill_lag), settings.min_chunk_push_bytes,
       to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
       to_seconds(scenario.disk_latency), scenario.streams_retransmit, scenario.max_clock_rate);
 }

@@ -1,0 +1,42 @@
+#include "delivery/chunk_buffer.h"
+
+#include <string_view>
+#include <utility>
+
+namespace vmesh::delivery {
+
+bool ChunkBuffer::add_chunks(const pb::ChunkPush& push) {
+  if (push.sequence() != sequence_) {
+    if (push.offset() != 0) return false;
+    sequence_ = push.sequence();
+    payload_.clear();
+  }
+  if (push.offset() > payload_.size()) return false;
+  const std::size_t end_offset = push.offset() + push.payload().size();
+  if (end_offset <= payload_.size() || end_offset > kMaxSize) return false;
+  payload_.append(push.payload(), payload_.size() - push.offset());
+  return true;
+}
+
+bool ChunkBuffer::restore_body(pb::Push& push) const {
+  if (push.omitted_size() == 0) return true;
+  pb::Segment& segment = *push.mutable_segment();
+  const std::string_view rest = segment.body();
+  if (segment.info().sequence() != sequence_ || push.omitted_size() > payload_.size() ||
+      segment.payload_offset() > rest.size()) {
+    return false;
+  }
+  std::string body;
+  body.reserve(rest.size() + push.omitted_size());
+  body.append(rest.substr(0, segment.payload_offset()))
+      .append(payload_, 0, push.omitted_size())
+      .append(rest.substr(segment.payload_offset()));
+  segment.set_body(std::move(body));
+  return true;
+}
+
+void ChunkBuffer::release_through(Sequence sequence) {
+  if (sequence_ <= sequence) std::string().swap(payload_);
+}
+
+}  // namespace vmesh::delivery

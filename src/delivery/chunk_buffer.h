@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "core/partial_segment.h"
+#include "proto/delivery.pb.h"
+
+namespace vmesh::delivery {
+
+// The payload of one segment in progress, as far as it has arrived without a gap. Committed chunks
+// are the same at every source, so any source may continue it. The bytes are not verified.
+class ChunkBuffer {
+ public:
+  // The rest of a larger payload travels with its segment.
+  static constexpr std::size_t kMaxSize = std::size_t{8} << 20;
+
+  // The start of another segment replaces the contents. Returns false if `push` adds nothing.
+  bool add_chunks(const pb::ChunkPush& push);
+  // Inserts the bytes that `push` omits into its body. Returns false if they have not arrived.
+  [[nodiscard]] bool restore_body(pb::Push& push) const;
+  // Frees the payload, unless it belongs to a segment after `sequence`.
+  void release_through(Sequence sequence);
+
+  // Valid until the next change.
+  [[nodiscard]] PartialSegment get_partial_segment() const { return {sequence_, {payload_}}; }
+
+ private:
+  Sequence sequence_ = 0;
+  std::string payload_;
+};
+
+}  // namespace vmesh::delivery
