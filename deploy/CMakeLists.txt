@@ -18,7 +18,8 @@ install(FILES ${examples} DESTINATION ${CMAKE_INSTALL_DOCDIR}/deploy)
 
 # Only the package has these: they name /usr and /etc.
 set(system COMPONENT system EXCLUDE_FROM_ALL)
-install(FILES node.toml controller.toml etcd.env DESTINATION /etc/vmesh ${system})
+install(FILES node.toml controller.toml etcd.env DESTINATION share/vmesh ${system})
+install(DIRECTORY DESTINATION /etc/vmesh ${system})
 install(FILES vmesh-node.service vmesh-controller.service vmesh-etcd.service
         DESTINATION /lib/systemd/system ${system})
 
@@ -34,5 +35,5 @@ set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, ffmpeg, iproute2, nftables, python3-matplotlib")
-file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 include(CPack)

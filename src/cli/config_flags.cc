@@ -1,6 +1,7 @@
 #include "cli/config_flags.h"
 
-#include <CLI/CLI.hpp>
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <memory>
 
@@ -49,6 +50,16 @@ std::function<TomlTable()> add_config_flags(CLI::App& command,
       },
       "Override any key of the file: KEY=VALUE");
   return [arguments] { return TomlTable::load_file(arguments->config_path, arguments->overrides); };
+}
+
+const CLI::Option* add_check_flag(CLI::App& command) {
+  return command.add_flag("--check")->description(
+      "Only check the settings and credentials, and exit");
+}
+
+void check_process_config(const node::ProcessConfig& config, security::Role role) {
+  std::ignore = node::load_credentials(config, role);
+  fmt::print("The settings and credentials of {} are valid.\n", config.self.id());
 }
 
 }  // namespace vmesh::cli

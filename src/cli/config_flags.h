@@ -1,11 +1,12 @@
 #pragma once
 
+#include <CLI/CLI.hpp>
 #include <functional>
 #include <string>
 #include <vector>
 
-#include "cli/commands.h"
 #include "core/toml_file.h"
+#include "node/process_config.h"
 
 namespace vmesh::cli {
 
@@ -18,5 +19,11 @@ struct ConfigFlag {
 // each of `extra_flags`. After parsing, the returned function loads the file with those overrides.
 [[nodiscard]] std::function<TomlTable()> add_config_flags(
     CLI::App& command, const std::vector<ConfigFlag>& extra_flags);
+
+// Adds --check, and returns that option.
+[[nodiscard]] const CLI::Option* add_check_flag(CLI::App& command);
+
+// Prints the result of --check. Throws Error if the process would refuse its credentials.
+void check_process_config(const node::ProcessConfig& config, security::Role role);
 
 }  // namespace vmesh::cli

@@ -19,9 +19,14 @@ void add_node_command(CLI::App& app) {
                                  {"cores", "CPU budget of the encoders"},
                                  {"uplink_mbps", "Bandwidth budget in Mbit/s"}});
   add_lifecycle_commands(command);
-  command.callback([&command, load_config] {
-    if (command.get_subcommands().empty())
-      node::NodeHost(node::read_node_config(load_config())).run();
+  command.callback([&command, load_config, check_flag = add_check_flag(command)] {
+    if (!command.get_subcommands().empty()) return;
+    const node::NodeConfig config = node::read_node_config(load_config());
+    if (check_flag->empty()) return node::NodeHost(config).run();
+    if (!config.https_paths.certificate_file.empty()) {
+      const http::TlsContext context({.paths = config.https_paths});
+    }
+    check_process_config(config.process, security::Role::kNode);
   });
 }
 

@@ -95,7 +95,7 @@ void run_publish(const PublishOptions& options) {
                 config.bitrate_bps, config.fps, config.get_frame_size(),
                 ingest::kMaxFramePayloadSize);
   }
-  if (options.duration) {
+  if (options.duration && options.input_path.empty()) {
     config.frame_count = std::max(1LL, std::llround(to_seconds(*options.duration) * config.fps));
   }
   if (!options.key_path.empty()) config.stream_key = read_stream_key(options.key_path);
@@ -121,6 +121,11 @@ void run_publish(const PublishOptions& options) {
   if (!options.input_path.empty()) {
     wait_for_first_frame(input);
     config.input = &input;
+    if (options.duration) {
+      config.should_stop = [deadline = MonotonicClock::now() + *options.duration] {
+        return cluster::is_interrupted() || MonotonicClock::now() >= deadline;
+      };
+    }
   }
   const client::BroadcastResult result = client::publish_session(config);
   if (!options.prints_json) return;
@@ -162,7 +167,7 @@ void add_publish_command(CLI::App& app) {
                            .add_option("--input", options->input_path,
                                        "H.264 and AAC file, or - for an FLV or MPEG-TS pipe")
                            ->type_name("FILE")
-                           ->excludes("--bitrate", "--fps", "--duration");
+                           ->excludes("--bitrate", "--fps");
   command.add_flag("--loop", options->loops, "Repeat the input file")->needs(input);
   add_addresses_option(*add_cluster_options(command, *options), "--node", options->node_addresses,
                        "Ingest addresses in different cabinets");
