@@ -5,12 +5,11 @@ Run it in a network namespace of its own. See docs/performance.md.
 """
 
 import argparse
-import json
 import statistics
-import subprocess
-import tempfile
 import time
 from pathlib import Path
+
+from local_cluster import create_cluster
 
 SETTLING_S = 5
 SAMPLE_S = 10
@@ -30,9 +29,7 @@ def print_figure(name: str, values: list[float]) -> None:
     print(f"{name}: mean={statistics.mean(values):.2f}, max={max(values):.2f}")
 
 
-def measure_nodes(directory: str) -> None:
-    processes = json.loads(Path(directory, "cluster.json").read_text())["processes"]
-    pids = [process["pid"] for process in processes if process["role"] == "node"]
+def measure_nodes(pids: list[int]) -> None:
     time.sleep(SETTLING_S)
     start_cpu_s = [read_cpu_s(pid) for pid in pids]
     time.sleep(SAMPLE_S)
@@ -44,25 +41,17 @@ def measure_nodes(directory: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--vmesh", default="build/vmesh")
+    parser.add_argument("--vmesh", type=Path, default="build/vmesh")
     parser.add_argument("--cabinets", type=int, default=25)
     parser.add_argument("--nodes-per-cabinet", type=int, default=40)
     arguments = parser.parse_args()
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     sizes = ",".join([str(arguments.nodes_per_cabinet)] * arguments.cabinets)
-    with tempfile.TemporaryDirectory() as directory:
-
-        def run_cluster_command(*words: str) -> None:
-            argv = [arguments.vmesh, "cluster", *words, "--dir", directory]
-            subprocess.run(argv, check=True, stdout=subprocess.DEVNULL)
-
-        try:
-            start_time = time.monotonic()
-            run_cluster_command("up", "--cabinet-sizes", sizes, "--node-option", "http_threads=1")
-            print(f"start: {time.monotonic() - start_time:.1f} s")
-            measure_nodes(directory)
-        finally:
-            run_cluster_command("down")
+    with create_cluster(arguments.vmesh) as cluster:
+        start_time = time.monotonic()
+        options = ["--cabinet-sizes", sizes, "--node-option", "http_threads=1"]
+        cluster.run_command("cluster", "up", *options)
+        print(f"start: {time.monotonic() - start_time:.1f} s")
+        measure_nodes([node["pid"] for node in cluster.get_nodes()])
 
 
 if __name__ == "__main__":

@@ -13,7 +13,6 @@ import signal
 import socket
 import statistics
 import subprocess
-import tempfile
 import time
 import urllib.request
 from collections import defaultdict
@@ -23,7 +22,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urljoin
 
-from delivery_benchmark import run_command
+from local_cluster import LocalCluster, create_cluster
 
 BITRATES = {"source": 6_000_000, "720p": 3_000_000, "480p": 1_500_000, "360p": 750_000}
 SEGMENT_COUNT = 300
@@ -75,17 +74,10 @@ def publish_window(node: Any, channel: Any, frame_size: int) -> None:
 
 
 class Benchmark:
-    def __init__(self, vmesh: Path, directory: Path) -> None:
-        self.vmesh, self.directory = vmesh, directory
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
         self.durations_s: dict[str, list[float]] = defaultdict(list)
         self.names: list[str] = []
-
-    def run_vmesh(self, *arguments: object) -> Any:
-        return json.loads(run_command(self.vmesh, *arguments, "--dir", self.directory, "--json"))
-
-    def get_nodes(self) -> list[Any]:
-        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        return [process for process in processes if process["role"] == "node"]
 
     @contextlib.contextmanager
     def measure_duration(self, name: str) -> Iterator[None]:
@@ -101,15 +93,19 @@ class Benchmark:
         channels = []
         for name in self.names:
             with self.measure_duration("channel creation"):
-                channels.append(self.run_vmesh("channel", "create", name, "--ladder", ladder))
-        node = self.get_nodes()[0]
+                channel = self.cluster.run_command("channel", "create", name, "--ladder", ladder)
+            channels.append(channel)
+        node = self.cluster.get_nodes()[0]
         with ThreadPoolExecutor(5) as executor:
             list(executor.map(lambda item: publish_window(node, item, frame_size), channels))
         wait_until(self.has_three_copies, 0.5)
 
+    def show_channel(self, name: str) -> Any:
+        return self.cluster.run_command("channel", "show", name)
+
     def has_three_copies(self, lost_id: str = "") -> bool:
         for name in self.names:
-            states = self.run_vmesh("channel", "show", name)["replica_states"]
+            states = self.show_channel(name)["replica_states"]
             states.pop(lost_id, None)
             counts = [state.get("segment_count") for state in states.values()]
             if counts != [SEGMENT_COUNT * len(BITRATES)] * 3:
@@ -118,7 +114,7 @@ class Benchmark:
 
     def measure_viewers(self) -> None:
         time.sleep(CACHE_IDLE_TIMEOUT_S)
-        nodes = self.get_nodes()
+        nodes = self.cluster.get_nodes()
         for node in nodes:
             evict_page_cache(node)
         for node, name in ((node, name) for node in nodes for name in self.names):
@@ -136,10 +132,11 @@ class Benchmark:
     def measure_restart(self, node: Any, stack: contextlib.ExitStack) -> subprocess.Popen[bytes]:
         """Times a start after SIGKILL, until every replica of the node votes."""
         def count_activations() -> int:
-            return Path(self.directory, node["id"], "log.jsonl").read_text().count("replica_active")
+            log_path = Path(self.cluster.directory, node["id"], "log.jsonl")
+            return log_path.read_text().count("replica_active")
 
         expected_count = count_activations() + sum(
-            node["id"] in self.run_vmesh("channel", "show", name)["replicas"] for name in self.names
+            node["id"] in self.show_channel(name)["replicas"] for name in self.names
         )
         os.kill(node["pid"], signal.SIGKILL)
         evict_page_cache(node)
@@ -157,15 +154,12 @@ def main() -> None:
     parser.add_argument("--channels", type=int, default=5)
     parser.add_argument("--bitrate-scale", type=float, default=1)
     options = parser.parse_args()
-    run_command("ip", "link", "set", "lo", "up")
-    with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
-        benchmark = Benchmark(options.build / "vmesh", directory)
-        benchmark.run_vmesh("cluster", "up", "--cabinets", 4, "--nodes-per-cabinet", 1)
-        stack.callback(run_command, benchmark.vmesh, "cluster", "down", "--dir", directory)
+    with create_cluster(options.build / "vmesh") as cluster, contextlib.ExitStack() as stack:
+        cluster.run_command("cluster", "up", "--cabinets", 4, "--nodes-per-cabinet", 1)
+        benchmark = Benchmark(cluster)
         benchmark.fill_channels(options.channels, options.bitrate_scale)
         benchmark.measure_viewers()
-        node = benchmark.get_nodes()[-1]
+        node = cluster.get_nodes()[-1]
         benchmark.measure_restart(node, stack).kill()
         with benchmark.measure_duration("repair"):
             wait_until(lambda: benchmark.has_three_copies(node["id"]), 0.5)

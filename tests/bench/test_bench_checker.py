@@ -36,21 +36,21 @@ def update_session(**fields):
 
 
 def remove_segment(rendition, sequence):
-    def damage(history):
+    def modify_history(history):
         for record_type in ("entry", "arrival", "body", "segment"):
             history.remove_records(record_type, channel="a", rendition=rendition, sequence=sequence)
 
-    return damage
+    return modify_history
 
 
 def add_moves(for_s, nodes, times=1, channel="a", renditions=("720p",)):
-    def damage(history):
+    def modify_history(history):
         history.add_fault(10, for_s, times=times)
         for rendition in renditions:
             for index, node in enumerate(nodes):
                 history.add_lease(11 + 5 * index, node, index + 2, channel, rendition)
 
-    return damage
+    return modify_history
 
 
 def delay_after_recovery(history):

@@ -12,6 +12,7 @@ pytest.register_assert_rewrite("support")
 from support.browser import start_browser  # noqa: E402
 from support.cluster import Cluster, Vmesh  # noqa: E402
 from support.stream import Stream  # noqa: E402
+from support.video import create_video_channel  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 
@@ -78,6 +79,12 @@ def cluster(unstarted_cluster):
     yield unstarted_cluster.start()
     states = unstarted_cluster.get_process_states()
     assert {name: state for name, state in states.items() if state != "running"} == {}
+
+
+@pytest.fixture
+def channel(cluster):
+    """An H.264 channel."""
+    return create_video_channel(cluster)
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from support.ingest import IngestConnection, MessageType, create_frame, create_hello, frame_message
+from support.ingest import IngestConnection, MessageType, create_frame, create_hello, encode_message
 from support.viewer import fetch_definitive
 
 MAX_PAYLOAD_SIZE = 4 << 20
@@ -38,9 +38,9 @@ def test_bad_first_message_is_refused(live_stream):
         (create_hello(channel, 1, gop_frames=7), "bad_message"),
         (create_hello(channel, 1, fps=0, gop_frames=0), "bad_message"),
         (create_hello(channel, 1, session_id="one"), "bad_message"),
-        (frame_message(MessageType.HELLO, b"{\xff"), "bad_message"),
+        (encode_message(MessageType.HELLO, b"{\xff"), "bad_message"),
         (create_frame(0, b"before HELLO"), "bad_message"),
-        (frame_message(99), "bad_message"),
+        (encode_message(99), "bad_message"),
         (bytes(5), "bad_message"),
         (b"\xff\xff\xff\xff\x01", "bad_message"),
     ]
@@ -53,9 +53,9 @@ def test_bad_frame_is_refused(cluster, live_stream):
     channel = cluster.create_channel("other")
     cases = [
         create_frame(5, b"skips indexes"),
-        frame_message(MessageType.FRAME, b"short"),
+        encode_message(MessageType.FRAME, b"short"),
         (1 + 8 + MAX_PAYLOAD_SIZE + 1).to_bytes(4) + bytes([MessageType.FRAME]),
-        frame_message(MessageType.ACK, bytes(8)),
+        encode_message(MessageType.ACK, bytes(8)),
     ]
     for session_id, data in enumerate(cases, 1):
         with IngestConnection(live_stream.nodes[0]) as connection:

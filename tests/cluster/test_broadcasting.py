@@ -27,11 +27,6 @@ PROTOCOLS = ("rtmp", "srt")
 
 
 @pytest.fixture
-def channel(cluster):
-    return create_video_channel(cluster)
-
-
-@pytest.fixture
 def clip_path(tmp_path):
     return tmp_path / "clip.mp4"
 
@@ -197,7 +192,8 @@ def test_required_encryption_leaves_only_the_encrypted_inputs(unstarted_cluster,
     wait_until(lambda: "unencrypted: require_encrypted" in read_logs(cluster), "the refusal")
     cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, channel))
     assert decode_indexes(fetch_media(cluster, "source", 0)) == list(range(60))
-    cluster.vmesh.wait_for_command(start_publish(cluster, channel, "--input", clip_path))
+    options = ["--input", clip_path, "--loop", "--duration=5s"]
+    assert "committed" in cluster.vmesh.wait_for_command(start_publish(cluster, channel, *options))
 
 
 def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):

@@ -56,7 +56,7 @@ def test_cabinet_is_added_and_another_removed_without_loss(unstarted_cluster, cr
     expected = cluster.read_segment_files(cluster.get_process("c1-n1"))
 
     cluster.run_command("node", "drain", "--cabinet", "c1")
-    stream.forget_node("c1-n1")
+    stream.exclude_node("c1-n1")
     cluster.run_command("node", "remove", "--cabinet", "c1")
     assert {process["cabinet"] for process in cluster.processes} == {"c2", "c3", "c4"}
     assert expected.items() <= cluster.read_segment_files(cluster.get_process("c4-n1")).items()
@@ -81,7 +81,7 @@ def test_status_names_the_lost_etcd_members_without_a_quorum(unstarted_cluster):
 def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster):
     exported = set()
     for process_id in ("c1-n1", "c1-controller"):
-        text = fetch_public_route(cluster.get_process(process_id), "/metrics").body.decode()
+        text = cluster.fetch_metrics(cluster.get_process(process_id))
         exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
         exported.update(re.findall(r'\w+="\w+"', text))
         assert set(re.findall(r'(\w+)="', text)) <= {"event", "cause", "le"}

@@ -30,11 +30,6 @@ from support.waiting import wait_until
 
 
 @pytest.fixture
-def channel(cluster):
-    return create_video_channel(cluster)
-
-
-@pytest.fixture
 def create_clip(tmp_path):
     return lambda seconds, **options: generate_clip(tmp_path / "clip.mp4", seconds, **options)
 

@@ -200,7 +200,7 @@ TEST_F(HttpsServerTest, KeepsCertificateUntilValidReplacementArrives) {
   test::write_file(paths_.certificate_file,
                    security::issue_certificate(authority_, {"no-key"}).certificate_pem);
   wait_for_reload_error("key values mismatch");
-  test::write_file(paths_.certificate_file, "garbage");
+  test::write_file(paths_.certificate_file, "not PEM");
   wait_for_reload_error("cannot load a PEM certificate chain");
   security::write_credentials(
       paths_, security::issue_certificate(

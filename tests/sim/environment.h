@@ -87,7 +87,6 @@ class Environment {
   // Two runs have equal fingerprints if they added the same values at the same times.
   void add_to_fingerprint(std::uint64_t value);
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
-  [[nodiscard]] std::uint64_t get_task_count() const { return task_count_; }
 
  private:
   struct Entry {

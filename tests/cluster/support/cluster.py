@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
-from support.viewer import fetch_url
+from support.viewer import fetch_public_route, fetch_url
 from support.waiting import wait_until
 
 BITRATES = {"source": 0, "720p": 96_000, "360p": 48_000}
@@ -174,7 +174,7 @@ class Cluster:
         return fetch_url(url, method, body, context=context)
 
     def fetch_metrics(self, node):
-        response = fetch_url(f"http://{node['host']}:{node['admin_port']}/metrics")
+        response = fetch_public_route(node, "/metrics")
         assert response.status == 200
         return response.body.decode()
 

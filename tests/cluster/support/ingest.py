@@ -28,18 +28,18 @@ class MessageType(enum.IntEnum):
     KEEPALIVE = 7
 
 
-def frame_message(message_type, body=b""):
+def encode_message(message_type, body=b""):
     return (1 + len(body)).to_bytes(4) + bytes([message_type]) + body
 
 
 def create_hello(channel, session_id, attempt=0, /, **overrides):
     fields = dict(version=1, channel=channel.name, stream_key=channel.stream_key)
     fields.update(session_id=session_id, attempt=attempt, fps=FPS, gop_frames=GOP_FRAMES)
-    return frame_message(MessageType.HELLO, json.dumps(fields | overrides).encode())
+    return encode_message(MessageType.HELLO, json.dumps(fields | overrides).encode())
 
 
 def create_frame(frame_index, payload):
-    return frame_message(MessageType.FRAME, frame_index.to_bytes(8) + payload)
+    return encode_message(MessageType.FRAME, frame_index.to_bytes(8) + payload)
 
 
 class IngestConnection(contextlib.AbstractContextManager):
@@ -147,7 +147,7 @@ class Broadcaster(BackgroundTask):
         index = len(self.payloads)
         if index == self.frame_count:
             if self.sends_end:
-                connection.send_bytes(frame_message(MessageType.END))
+                connection.send_bytes(encode_message(MessageType.END))
             return False
         if time.monotonic() >= self._start_time + index / FPS:
             self.payloads.append(random.randbytes(PAYLOAD_SIZE))

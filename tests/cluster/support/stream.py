@@ -24,7 +24,7 @@ class Stream:
         self.broadcasters.append(Broadcaster(self.channel, nodes or self.nodes, **options).start())
         return self.broadcasters[-1]
 
-    def forget_node(self, node_id):
+    def exclude_node(self, node_id):
         """Stop the viewer that uses only this node, and exclude the node from verify()."""
         self.nodes = [node for node in self.nodes if node["id"] != node_id]
         for viewer in list(self.viewers):

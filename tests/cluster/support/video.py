@@ -10,7 +10,7 @@ from typing import NamedTuple
 import pytest
 
 from support.cluster import Channel
-from support.ingest import IngestConnection, MessageType, create_frame, create_hello, frame_message
+from support.ingest import IngestConnection, MessageType, create_frame, create_hello, encode_message
 from support.viewer import fetch_definitive
 from support.waiting import BackgroundTask
 
@@ -62,7 +62,7 @@ def generate_clip(path, seconds, size="320x180", fps="30", gop=60, b_frames=3, s
     return probe_media(path.read_bytes())
 
 
-def encode_message(*values):
+def encode_protobuf(*values):
     """Serialize a protobuf message whose field N + 1 is values[N]. A list is a repeated field."""
 
     def encode_varint(number):
@@ -89,17 +89,17 @@ class Frame(NamedTuple):
 def create_frames(clip, start_s=0):
     video, audio = clip.get("video"), clip.get("audio")
     rate = int(audio["sample_rate"]) if audio else 0
-    config = encode_message(
-        video and encode_message(video["data"], video["width"], video["height"]),
-        audio and encode_message(audio["data"], rate, audio["channels"]),
+    config = encode_protobuf(
+        video and encode_protobuf(video["data"], video["width"], video["height"]),
+        audio and encode_protobuf(audio["data"], rate, audio["channels"]),
     )
     audio_packets = [
-        (packet["time"], encode_message(packet["data"], packet["pts"] + start_s * rate, 1024))
+        (packet["time"], encode_protobuf(packet["data"], packet["pts"] + start_s * rate, 1024))
         for packet in (audio["packets"] if audio else [])
     ]
     if not video:
         return [
-            Frame(start_s + time_s, encode_message(config, None, packet))
+            Frame(start_s + time_s, encode_protobuf(config, None, packet))
             for time_s, packet in audio_packets
         ]
     frames = []
@@ -110,8 +110,8 @@ def create_frames(clip, start_s=0):
         while audio_packets and (audio_packets[0][0] <= time_s or packet is video["packets"][-1]):
             due.append(audio_packets.pop(0)[1])
         dts = packet["dts"] + start_s * TICKS_PER_SECOND
-        body = encode_message(packet["data"], dts, packet["pts"] - packet["dts"], keyframe)
-        payload = encode_message(config if keyframe else None, body, due, duration)
+        body = encode_protobuf(packet["data"], dts, packet["pts"] - packet["dts"], keyframe)
+        payload = encode_protobuf(config if keyframe else None, body, due, duration)
         frames.append(Frame(start_s + time_s, payload))
     return frames
 
@@ -141,7 +141,7 @@ class Publisher(BackgroundTask):
                 time.sleep(max(0, self.start_time + frame.time_s / self.speed - time.monotonic()))
                 connection.send_bytes(create_frame(index, frame.payload))
                 self.sent_count = index + 1
-            connection.send_bytes(frame_message(MessageType.END))
+            connection.send_bytes(encode_message(MessageType.END))
             connection.receive_until(MessageType.END)
 
 
