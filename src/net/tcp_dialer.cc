@@ -14,10 +14,6 @@ constexpr std::size_t kMaxAttemptCount = 4;
 constexpr Duration kAttemptTimeout = 3s;
 // The kernel closes a connection whose data stays unacknowledged for this long.
 constexpr int kUserTimeoutMilliseconds = 15'000;
-// TCP_RTO_MIN_US of Linux 6.15, which Debian 12's headers lack.
-constexpr int kMinRetransmissionTimeoutOption = 45;
-// Only a timer repairs the loss of a message's last packet, and the default adds 200 ms to it.
-constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
 
 void set_integer_option(tcp::socket& socket, int level, int name, int value) {
   if (::setsockopt(socket.native_handle(), level, name, &value, sizeof value) != 0) {
@@ -64,10 +60,6 @@ TcpDialer::Socket TcpDialer::open_socket() const {
   socket->set_option(tcp::no_delay(true));
   mark_priority_traffic(socket->native_handle());
   set_integer_option(*socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
-  // An older kernel refuses the option, and keeps its default.
-  ::setsockopt(socket->native_handle(), IPPROTO_TCP, kMinRetransmissionTimeoutOption,
-               &kMinRetransmissionTimeoutMicroseconds,
-               sizeof kMinRetransmissionTimeoutMicroseconds);
   if (!local_address_.is_unspecified()) {
     // Defers the choice of a port to connect, so that different destinations can share one.
     set_integer_option(*socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);

@@ -11,22 +11,14 @@ namespace vmesh::net {
 
 TcpState get_tcp_state(int descriptor) {
   constexpr Duration kAcknowledgementMargin = 10ms;
-  // A queue can outlast the first few retransmission timeouts, and a redial would lose its data.
-  constexpr Duration kMinStallDuration = 200ms;
   tcp_info info{};
   socklen_t size = sizeof info;
   if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   const Duration round_trip_time = std::chrono::microseconds(info.tcpi_rtt);
-  // Each timeout is twice the previous one, so the expired ones add up to the current one less the
-  // first.
-  const Duration stall_duration =
-      std::chrono::microseconds(info.tcpi_rto -
-                                (info.tcpi_rto >> std::min<int>(info.tcpi_backoff, 31))) +
-      std::chrono::milliseconds(info.tcpi_last_data_sent);
   // A packet that the local firewall or routing table refuses is not retransmitted; it backs off on
   // the window probe timer instead.
   const bool is_backing_off =
-      (info.tcpi_retransmits > 0 && stall_duration >= kMinStallDuration) ||
+      info.tcpi_retransmits > 0 ||
       (info.tcpi_backoff > 0 && info.tcpi_unacked == 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);
   const bool has_unacknowledged_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
   const Duration silence =

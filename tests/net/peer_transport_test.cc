@@ -189,22 +189,6 @@ TEST_F(PeerTransportTest, RedialsStreamInBackoffWhenPeerIsHeardAgain) {
   EXPECT_EQ(receiver->transport.get_statistics().connection_count, 2);
 }
 
-TEST_F(PeerTransportTest, KeepsStreamDuringFirst200MillisecondsOfRetransmissions) {
-  send_number(Lane::kStream, 1);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  receiver->transport.send("a", Lane::kStream, create_numbered_message(0));
-  ASSERT_TRUE(wait_for_messages(sender, 1));
-  set_port_blocked(receiver->transport.get_port(), true);
-  const MonotonicTime send_time = MonotonicClock::now();
-  send_number(Lane::kStream, 2);
-  ASSERT_TRUE(run_until(io_context, [&] {
-    receiver->transport.send("a", Lane::kDatagram, create_numbered_message(0));
-    run_for(2ms);
-    return sender.transport.get_statistics().redial_count == 1;
-  }));
-  EXPECT_GT(MonotonicClock::now() - send_time, 180ms);  // The kernel's clock is coarse.
-}
-
 TEST_F(PeerTransportTest, KeepsHandshakeWithBusyPeerThatIsHeard) {
   // The receiver supplies the traffic of "b", while the sender dials a paused transport of that id.
   boost::asio::io_context paused_context;
