@@ -16,6 +16,8 @@ constexpr Duration kNormalAdvanceInterval = 2500ms;
 constexpr Duration kEndTimeout = 4s;
 constexpr Duration kVanishTimeout = 15s;
 constexpr double kVanishProbability = 0.15;
+// The slowest simulated disk reads this many segments in about 2 s.
+constexpr std::size_t kMaxPendingRewindCount = 128;
 
 }  // namespace
 
@@ -183,6 +185,7 @@ void Workload::fetch_retained_segments() {
   std::vector<NodeHost*> running_nodes;
   std::ranges::copy_if(cluster_.get_nodes(), std::back_inserter(running_nodes),
                        &NodeHost::is_running);
+  std::vector<std::pair<RenditionKey, Sequence>> segment_keys;
   for (const auto& [key, rendition] : history_.get_renditions()) {
     const std::size_t expected_count =
         rendition.segments.empty()
@@ -191,12 +194,19 @@ void Workload::fetch_retained_segments() {
     require(rendition.segments.size() == expected_count, "P4", "channel={}, rendition={} has a gap",
             key.channel, key.rendition);
     for (const auto& [sequence, segment] : rendition.segments) {
-      start_rewind(key, sequence, environment_.get_random().draw_element(running_nodes));
+      segment_keys.emplace_back(key, sequence);
     }
   }
   // Each rewind checks its own deadline.
-  std::ignore = environment_.run_until([&] { return pending_rewind_count_ == 0; },
-                                       LivenessLimits().rewind_delay);
+  const auto wait_for_rewinds = [&](std::size_t limit) {
+    std::ignore = environment_.run_until([&] { return pending_rewind_count_ <= limit; },
+                                         LivenessLimits().rewind_delay);
+  };
+  for (const auto& [key, sequence] : segment_keys) {
+    start_rewind(key, sequence, environment_.get_random().draw_element(running_nodes));
+    wait_for_rewinds(kMaxPendingRewindCount);
+  }
+  wait_for_rewinds(0);
 }
 
 }  // namespace vmesh::sim
