@@ -28,7 +28,7 @@ groups:
         annotations:
           summary: "The p99 transcoding delay is {{ $value }} s"
       - alert: VmeshFrequentFailovers
-        expr: sum(increase(vmesh_takeovers_total{cause="lease_expired"}[15m])) + sum(increase(vmesh_takeovers_total{cause="no_progress"}[15m])) + sum(increase(vmesh_takeovers_total{cause="packet_loss"}[15m])) > 0.05 * sum(vmesh_primaries)
+        expr: sum(increase(vmesh_takeovers_total{cause="lease_expired"}[15m])) + sum(increase(vmesh_takeovers_total{cause="no_progress"}[15m])) + sum(increase(vmesh_takeovers_total{cause="degraded_link"}[15m])) > 0.05 * sum(vmesh_primaries)
         for: 20m
         labels: {severity: warning}
         annotations:

@@ -40,3 +40,25 @@ against the same offer. With those of a second node, the standby's load was 0.17
 that node's other renditions; the worst load at a pause was then 0.10 in the two runs examined. Two nodes can still use the same offer, which only
 a reservation at the standby would prevent. At idle priority the test still fails, because leases expire and the nodes really are starved;
 at normal priority it passed 6 of 6 runs both before and after.
+
+## The backlog of an outage
+
+On a saturated host, a transcoder moved for `cpu_overload` after one 500 ms outage. Two scripted tests reproduce such a move:
+
+- The backlog counted frames that were committed but had not arrived, so a late stream looked like a slow encoder whenever the
+  encoder happened to be busy at each sample. Now 150 ms of received frames must be waiting.
+- An outage leaves 500 ms of backlog, above the 300 ms threshold, just as the node reconnects and serves its waiting viewers. For
+  3 s after the input resumes, the threshold is 1.2 s. An encoder at half speed still moves within 1.8 s.
+
+## A backfill without a bound
+
+In a run on an overloaded host, 720p stayed withdrawn for 25 s. The same seed passed when rerun, and the first run's logs
+were gone, so the cause is inferred: a rendition resumed at up to 95% load, and was listed only when it had caught up. With 5% of a core
+to spare, 8 s of a rendition of 0.3 cores take 48 s. A backfill now ends after 6 s, in a new generation.
+
+## The overload test on a busy machine
+
+With 16 busy loops on its two cores, `test_overload.py` failed at its first wait, before any overload. It tests the configured budget,
+but its encoders burned real CPU at nice 10, so the product was right to shed. The pool also lost budget whenever a thread woke over
+5 ms late. It now carries over 200 ms while jobs wait. With an eighth of the cost and of the budget, the test passed 3 of 4 such runs, and with
+timer encoders as well, 2 of 2.

@@ -59,3 +59,16 @@ The first run, of 60 s per target on an overloaded machine, found no crash, but 
 - **Channel creation sometimes took 100 ms longer.** A reconcile request to a replica that had not yet learned the channel waited for its retry. It is now
   repeated when that peer's request arrives. The maxima of 30 creations, in three alternating runs on a busy machine, fell from 218, 209 and 236 ms to 113, 125
   and 119. The two builds also differed by other commits.
+
+## A session that ended early
+
+A replica ignores frames beyond a peer's tail when it times a session, since a partition may have delayed them. Reading the code
+suggested a hole, and a scripted test confirmed it. A replica returns from 12 s of isolation just after the ingest node has failed, and one
+peer has a frame more than the other. The copy ends beyond the shorter tail, so all of it counted as delayed, and the replica
+closed a resumable session at once. Frames now count as delayed only if the replica already had the peer's tail.
+
+## Checkpoints at a handover
+
+The audit missed a checkpoint at some drains. The release is a datagram, so the successor's grant can overtake the last checkpoint, which a
+primary ignores. The successor now stores and logs the checkpoint in its grant. A standby that has not yet learned of its role also
+ignores a checkpoint, so the primary repeats it until each standby answers.

@@ -24,8 +24,8 @@ struct DelayHistogram {
 
 // The last value stands for every cause that is not listed.
 inline constexpr std::array<std::string_view, 9> kTakeoverCauses = {
-    "first_lease", "lease_expired", "no_progress", "cpu_overload", "drain",
-    "rebalance",   "preempted",     "packet_loss", "other"};
+    "first_lease", "lease_expired", "no_progress",   "cpu_overload", "drain",
+    "rebalance",   "preempted",     "degraded_link", "other"};
 
 struct Statistics {
   // From the commit of a segment's last frame to that of the segment, at a replica.

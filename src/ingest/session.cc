@@ -222,8 +222,8 @@ Duration Session::compute_input_lag(const log::Writer& writer) const {
 
 void Session::check_writer(log::Writer& writer) {
   const log::Writer::Status status = writer.get_status();
-  if (hello_.resumable && writer.release_on_packet_loss(compute_input_lag(writer))) {
-    refuse(Error("unavailable", "packet loss at this node delays the frames of channel {}",
+  if (hello_.resumable && writer.release_on_degraded_link({compute_input_lag(writer)})) {
+    refuse(Error("unavailable", "a degraded link of this node delays the frames of channel {}",
                  hello_.channel));
   } else if (status == log::Writer::Status::kSuperseded) {
     refuse(Error("fenced", "a newer connection replaced epoch={} of channel {}", writer.get_epoch(),

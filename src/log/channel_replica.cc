@@ -188,9 +188,10 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
   }
 }
 
-void ChannelReplica::handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease) {
+void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime send_time,
+                                      pb::Heartbeat::Lease& lease) {
   if (!is_active() || lease.log_number() >= logs_.size()) return;
-  logs_[lease.log_number()]->handle_heartbeat(source, lease);
+  logs_[lease.log_number()]->handle_heartbeat(source, send_time, lease);
   if (lease.log_number() == kFrameLog) frame_feed_.push_records();
   lease.set_frame_commit_index(logs_[kFrameLog]->get_records().get_commit_index());
 }

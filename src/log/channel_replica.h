@@ -30,7 +30,7 @@ class ChannelReplica {
   // Requires a config that lists this node as a member or as a retiring replica.
   void handle_config(const pb::ChannelConfig& config);
   void handle_message(const NodeId& source, pb::Message message);
-  void handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease);
+  void handle_heartbeat(const NodeId& source, MonotonicTime send_time, pb::Heartbeat::Lease& lease);
   void handle_tick();
 
   void handle_wal_rotation();

@@ -18,6 +18,9 @@ constexpr Duration kMinSwitchTimeout = 80ms;
 constexpr Duration kMaxSwitchTimeout = 320ms;
 // Replaces a source that failed together with the ingest node before frames arrive again.
 constexpr Duration kSilenceTimeout = 200ms;
+// Replaces a source whose records arrive, but late. The reader's own link may be the cause.
+constexpr Duration kSlowSourceLag = 250ms;
+constexpr Duration kSlowSourceInterval = 2s;
 
 }  // namespace
 
@@ -58,9 +61,13 @@ void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_in
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(reader_log_.channel_id);
   if (replica != source_ && !is_member(config.membership(), source_)) return switch_source(replica);
   const MonotonicTime now = context_.get_time();
-  if (commit_index >= (commit_notices_.empty() ? next_index_ : commit_notices_.back().first + 1) &&
-      commit_notices_.size() < kWindowRecordCount) {
-    commit_notices_.emplace_back(commit_index, now);
+  const LogIndex due_index = std::min(commit_index, limit_index_);
+  if (due_index >= (commit_notices_.empty() ? next_index_ : commit_notices_.back().first + 1)) {
+    commit_notices_.emplace_back(due_index, now);
+  }
+  if (replica != source_ && commit_index >= next_index_ && get_lag() >= kSlowSourceLag &&
+      slow_source_throttle_.try_acquire(now, kSlowSourceInterval)) {
+    return switch_source(replica);
   }
   if (replica == source_) {
     silent_since_.reset();

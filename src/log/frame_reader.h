@@ -25,7 +25,7 @@ class FrameReader {
 
   [[nodiscard]] std::optional<pb::Record> pop_record();
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
-  // Time since a replica first reported the commit of the next record to receive.
+  // Time since the next record to receive was both requested and reported as committed.
   [[nodiscard]] Duration get_lag() const;
   // If the replicas no longer hold the next record, returns the index of their live edge.
   [[nodiscard]] std::optional<LogIndex> get_restart_index() const { return restart_index_; }
@@ -43,13 +43,14 @@ class FrameReader {
   std::deque<pb::Record> records_;
   std::size_t byte_count_ = 0;
   std::optional<LogIndex> restart_index_;
-  // The first report of each commit index that is at least next_index_, oldest first.
+  // The first report of each commit index from next_index_ to limit_index_, oldest first.
   std::deque<std::pair<LogIndex, MonotonicTime>> commit_notices_;
   std::optional<MonotonicTime> behind_since_;
   std::optional<MonotonicTime> silent_since_;  // The first report since the source's last one.
   Duration switch_timeout_;
   MonotonicTime request_time_;
   Throttle rewind_throttle_;
+  Throttle slow_source_throttle_;
 };
 
 }  // namespace vmesh::log

@@ -5,7 +5,7 @@
 namespace vmesh::log {
 namespace {
 
-constexpr int kMaxLeaseSize = 52;  // Encoded, with the reply's fields, for values below 2^49.
+constexpr int kMaxLeaseSize = 54;  // Encoded, with the reply's fields, for values below 2^49.
 constexpr int kMaxLeasesPerDatagram = kMaxDatagramMessageSize / kMaxLeaseSize - 1;
 
 }  // namespace

@@ -15,6 +15,8 @@ constexpr Duration kNoticeInterval = 20ms;
 // A lease that is vacant for this long has no reachable standby or no quorum.
 constexpr Duration kLongVacancy = 3s;
 constexpr Duration kLongVacancyNoticeInterval = 100ms;
+// A heartbeat delay that grows by less than the inverse of this counts as clock drift.
+constexpr int kDriftDivisor = 10;
 
 }  // namespace
 
@@ -81,6 +83,7 @@ void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t 
   fence_changed_ = true;
   release_.reset();
   stall_time_.reset();
+  clock_offset_.reset();
   grant_time_ = context_.get_time();
   assume_renewed();
 }
@@ -116,6 +119,18 @@ void LeaseGrantor::record_claim(const pb::SessionClaim& claim) {
 bool LeaseGrantor::renew(Epoch epoch) {
   if (epoch != get_promised_epoch() || release_ || stall_time_) return false;
   assume_renewed();
+  return true;
+}
+
+bool LeaseGrantor::renew(Epoch epoch, MonotonicTime send_time) {
+  const MonotonicTime previous_expiry_time = expiry_time_;
+  if (!renew(epoch)) return false;
+  const MonotonicTime now = context_.get_time();
+  const Duration offset = now - send_time;
+  const Duration max_drift = (now - std::exchange(heartbeat_time_, now)) / kDriftDivisor;
+  clock_offset_ = clock_offset_ ? std::min(offset, *clock_offset_ + max_drift) : offset;
+  // The holder counts from send_time, so its lease still ends first.
+  expiry_time_ = std::max(previous_expiry_time, expiry_time_ - (offset - *clock_offset_));
   return true;
 }
 

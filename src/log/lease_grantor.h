@@ -32,6 +32,9 @@ class LeaseGrantor {
 
   // Extends the lease of `epoch`. Returns false if that lease is over.
   bool renew(Epoch epoch);
+  // The same for a heartbeat, whose time in a queue does not extend the lease. `send_time` is on
+  // the holder's clock.
+  bool renew(Epoch epoch, MonotonicTime send_time);
   // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
   // A holder that makes no progress has no live lease, whether or not it renews.
@@ -57,6 +60,9 @@ class LeaseGrantor {
   bool fence_changed_ = false;
   MonotonicTime grant_time_ = kDistantPast;
   MonotonicTime expiry_time_ = kDistantPast;
+  // The smallest recent difference of arrival and send time in this epoch, as of heartbeat_time_.
+  std::optional<Duration> clock_offset_;
+  MonotonicTime heartbeat_time_;
   std::optional<MonotonicTime> stall_time_;
   std::optional<pb::LeaseRelease> release_;
   Throttle notice_throttle_;

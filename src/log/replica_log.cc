@@ -162,11 +162,13 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   environment_.wal.send_after_sync(writer, std::move(message));
 }
 
-void ReplicaLog::handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease) {
+void ReplicaLog::handle_heartbeat(const NodeId& source, MonotonicTime send_time,
+                                  pb::Heartbeat::Lease& lease) {
   lease_.observe_epoch(lease.epoch(), source);
   persist_fence_change();
-  lease.set_renewed(lease_.renew(lease.epoch()));
+  lease.set_renewed(lease_.renew(lease.epoch(), send_time));
   lease.set_promised_epoch(lease_.get_promised_epoch());
+  lease.set_disk_slow(environment_.wal.is_slow());
   advance_commit({lease.epoch(), lease.commit_index()});
 }
 

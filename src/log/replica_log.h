@@ -33,7 +33,7 @@ class ReplicaLog {
   void handle_lease_request(const NodeId& source, const pb::LeaseRequest& request);
   void handle_append(const NodeId& source, const pb::AppendRequest& request);
   // Renews `lease`, and fills in its reply fields.
-  void handle_heartbeat(const NodeId& source, pb::Heartbeat::Lease& lease);
+  void handle_heartbeat(const NodeId& source, MonotonicTime send_time, pb::Heartbeat::Lease& lease);
 
   // Copying from a peer replica whose tail is more recent. Also runs while reconciling.
   void request_copy(const NodeId& peer);

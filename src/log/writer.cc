@@ -23,9 +23,14 @@ constexpr int kMaxEpochChangeCount = 8;
 // Under packet loss, the lag from which heartbeats measure the loss, and the lag that ends a lease.
 constexpr Duration kLossMeasurementLag = 100ms;
 constexpr Duration kLossReleaseLag = 300ms;
-// Loss that follows the lease to its next holder is not local, so another move would only add
-// delay.
-constexpr Duration kLossOwnershipDuration = 10s;
+// Without loss, the time in the network that ends a lease. The streams have kOutageRecoveryTime to
+// catch up after an outage or a takeover.
+constexpr Duration kCongestionReleaseLag = 500ms;
+constexpr Duration kOutageRecoveryTime = 1200ms;
+// Heartbeats this late show a queue, which then also delays the owner's input.
+constexpr Duration kCongestedRenewalAge = 250ms;
+// A delay that follows the lease to its next holder is not local, so a move would only add to it.
+constexpr Duration kDegradedOwnershipDuration = 10s;
 // At 60% loss, a replica misses all copies with a probability of 0.2%.
 constexpr int kLossyReleaseCopyCount = 12;
 
@@ -66,9 +71,9 @@ Writer::Writer(Context& context, LogId log_id, const Grant& grant, pb::Record fi
       catch_up_source_(grant.tail_source),
       incarnations_(grant.incarnations),
       renewal_time_(grant.request_time),
-      earliest_loss_release_time_(grant.cause == kPacketLossCause
-                                      ? context.get_time() + kLossOwnershipDuration
-                                      : kDistantPast) {
+      earliest_release_time_(grant.cause == kDegradedLinkCause
+                                 ? context.get_time() + kDegradedOwnershipDuration
+                                 : kDistantPast) {
   first_record.mutable_epoch_start()->set_holder(context_.get_node_id());
   add_epoch_change(context_, grant, first_record);
   context_.report({.name = "lease_acquired",
@@ -87,7 +92,7 @@ void Writer::update_membership() {
   membership_number_ = get_membership().number();
   // Acknowledgements count only under the membership in which they were given.
   replicas_.clear();
-  loss_detector_ = {};
+  link_monitor_ = {};
   for (const NodeId& node_id : get_members(get_membership())) {
     replicas_[node_id].renewal_time = renewal_time_;
     replicas_[node_id].needs_retransmission = !uncommitted_.empty();
@@ -183,7 +188,8 @@ void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_tim
   update_membership();
   if (lease.epoch() != epoch_ || !replicas_.contains(source)) return;
   observe_promise(lease.promised_epoch());
-  loss_detector_.record_reply(source, send_time);
+  link_monitor_.record_reply(source, send_time, context_.get_time());
+  if (lease.disk_slow()) slow_disk_time_ = context_.get_time();
   if (!lease.renewed() || send_time > context_.get_time()) return;
   MonotonicTime& renewal_time = replicas_.at(source).renewal_time;
   renewal_time = std::max(renewal_time, send_time);
@@ -265,22 +271,48 @@ void Writer::retransmit(const NodeId& node_id, Replica& replica) {
   }
 }
 
-bool Writer::release_on_packet_loss(Duration input_lag) {
+Duration Writer::get_commit_lag() const {
+  return append_times_.empty() ? Duration::zero() : context_.get_time() - append_times_.front();
+}
+
+bool Writer::has_lossy_quorum() const {
+  return !has_quorum(get_membership(), [&](const NodeId& replica) { return !is_lossy(replica); });
+}
+
+// Counts only time in the network, so neither a slow disk nor a slow encoder moves the lease.
+bool Writer::is_congested(InputLag input_lag) const {
   const MonotonicTime now = context_.get_time();
-  const Duration lag =
-      std::max(input_lag, append_times_.empty() ? Duration::zero() : now - append_times_.front());
-  is_measuring_loss_ = lag >= kLossMeasurementLag && loss_detector_.has_any_gap();
-  if (final_status_ || !is_measuring_loss_) return false;
-  request_busy_tick(context_);
-  if (lag < kLossReleaseLag || now < earliest_loss_release_time_ ||
-      has_quorum(get_membership(), [&](const NodeId& replica) { return !is_lossy(replica); })) {
+  const pb::Membership& membership = get_membership();
+  if (now - link_monitor_.get_outage_end_time() < kOutageRecoveryTime || is_replica_full() ||
+      !membership.next_replicas().empty() || !has_quorum(membership, [&](const NodeId& replica) {
+        return !link_monitor_.is_silent(replica, now);
+      })) {
+    return false;
+  }
+  Duration lag =
+      now - slow_disk_time_ < kCongestionReleaseLag ? Duration::zero() : get_commit_lag();
+  if (input_lag.is_in_transit || now - renewal_time_ >= kCongestedRenewalAge) {
+    lag += input_lag.duration;
+  }
+  return lag >= kCongestionReleaseLag;
+}
+
+bool Writer::release_on_degraded_link(InputLag input_lag) {
+  if (final_status_) return false;
+  update_membership();
+  const MonotonicTime now = context_.get_time();
+  const Duration lag = std::max(input_lag.duration, get_commit_lag());
+  is_measuring_loss_ = lag >= kLossMeasurementLag && link_monitor_.has_any_gap();
+  if (is_measuring_loss_) request_busy_tick(context_);
+  if (lag < kLossReleaseLag || now < earliest_release_time_ ||
+      !(has_lossy_quorum() || is_congested(input_lag))) {
     return false;
   }
   context_.report({.name = "lease_lost",
                    .log_id = log_id_,
                    .epoch = epoch_,
-                   .detail = std::string(kPacketLossCause)});
-  release(kPacketLossCause);
+                   .detail = std::string(kDegradedLinkCause)});
+  release(kDegradedLinkCause);
   return true;
 }
 
@@ -289,7 +321,7 @@ void Writer::add_heartbeats(HeartbeatBatch& batch) {
   const bool is_overdue =
       context_.get_time() - renewal_time_ >= context_.get_settings().lease_duration / 2;
   if (final_status_ || (!batch.is_periodic() && !is_overdue && !is_measuring_loss_)) return;
-  loss_detector_.record_heartbeat(context_.get_time());
+  link_monitor_.record_heartbeat(context_.get_time());
   pb::Heartbeat::Lease lease;
   lease.set_channel_id(log_id_.channel_id);
   lease.set_log_number(log_id_.number);
@@ -309,7 +341,7 @@ void Writer::release(std::string_view cause, const NodeId& successor) {
   release.set_successor(successor);
   // The stream stalls if only this node's inbound traffic is lost; the datagram still arrives.
   send_to_replicas(context_, log_id_, body);
-  const int copy_count = loss_detector_.has_any_gap() ? kLossyReleaseCopyCount : 1;
+  const int copy_count = link_monitor_.has_any_gap() ? kLossyReleaseCopyCount : 1;
   for (int count = 0; count < copy_count; ++count) {
     send_to_replicas(context_, log_id_, body, Lane::kDatagram);
   }

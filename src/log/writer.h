@@ -7,11 +7,17 @@
 
 #include "log/candidate.h"
 #include "log/heartbeat_batch.h"
-#include "log/loss_detector.h"
+#include "log/link_monitor.h"
 
 namespace vmesh::log {
 
-inline constexpr std::string_view kPacketLossCause = "packet_loss";
+inline constexpr std::string_view kDegradedLinkCause = "degraded_link";
+
+// The time by which the input of a writer's owner is overdue.
+struct InputLag {
+  Duration duration{};
+  bool is_in_transit = false;  // Otherwise its sender may be the cause.
+};
 
 // Returns the epoch-start record that continues grant.tail unchanged.
 [[nodiscard]] pb::Record create_first_record(const Grant& grant);
@@ -40,12 +46,12 @@ class Writer {
   void handle_tick();
   void add_heartbeats(HeartbeatBatch& batch);
 
-  // Releases the lease with kPacketLossCause, and returns true, if the links to a quorum lose
-  // packets and either a commit or the owner's input is late. `input_lag` is the time by which the
-  // input is overdue. Call at each tick, if another node can continue the log.
-  bool release_on_packet_loss(Duration input_lag);
+  // Releases the lease with kDegradedLinkCause, and returns true, if packet loss or congestion
+  // delays the records or the owner's input. Call at each tick, if another node can continue the
+  // log.
+  bool release_on_degraded_link(InputLag input_lag);
   [[nodiscard]] bool is_lossy(const NodeId& replica) const {
-    return loss_detector_.is_lossy(replica);
+    return link_monitor_.is_lossy(replica);
   }
 
   // Lets another candidate, `successor` first, acquire the lease at once.
@@ -84,6 +90,9 @@ class Writer {
   void advance_commit();
   // Returns the latest time at which a quorum of `membership` has renewed.
   [[nodiscard]] MonotonicTime get_renewal_time(const pb::Membership& membership) const;
+  [[nodiscard]] Duration get_commit_lag() const;
+  [[nodiscard]] bool has_lossy_quorum() const;
+  [[nodiscard]] bool is_congested(InputLag input_lag) const;
   void observe_promise(Epoch promised_epoch);
   [[nodiscard]] pb::Message create_append(const Replica& replica) const;
   void retransmit(const NodeId& node_id, Replica& replica);
@@ -107,9 +116,10 @@ class Writer {
   pb::Incarnations incarnations_;
   MonotonicTime renewal_time_;  // The latest time at which a quorum is known to have renewed.
   std::optional<Status> final_status_;
-  LossDetector loss_detector_;
-  bool is_measuring_loss_ = false;  // A heartbeat is sent at every tick.
-  MonotonicTime earliest_loss_release_time_;
+  LinkMonitor link_monitor_;
+  MonotonicTime slow_disk_time_ = kDistantPast;  // When a replica last reported a slow disk.
+  bool is_measuring_loss_ = false;               // A heartbeat is sent at every tick.
+  MonotonicTime earliest_release_time_;
 };
 
 }  // namespace vmesh::log

@@ -127,7 +127,8 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 
 void Primary::handle_tick() {
   writer_.handle_tick();
-  if (writer_.release_on_packet_loss(reader_ ? reader_->get_lag() : Duration::zero())) return;
+  const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
+  if (writer_.release_on_degraded_link({input_lag, /*is_in_transit=*/true})) return;
   if (reader_) reader_->handle_tick();
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
   if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();

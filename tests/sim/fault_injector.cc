@@ -119,16 +119,22 @@ void FaultInjector::flap_link(const Target& target, Duration duration, Duration 
   }
 }
 
-void FaultInjector::drop_packets(const Target& target, Duration duration) {
+void FaultInjector::degrade_link(const Target& target, Duration duration) {
   const std::size_t direction = random_.draw_index(3);
   Partition partition{.inside = get_addresses(target),
                       .blocks_inbound = direction != 0,
                       .blocks_outbound = direction != 1,
                       .blocks_clients = false,
                       .loss_probability = random_.draw_real(0.05, 0.6)};
-  const std::string description =
-      fmt::format("packet loss of {} (probability={:.2f}, inbound={}, outbound={})", target.name,
-                  partition.loss_probability, partition.blocks_inbound, partition.blocks_outbound);
+  if (random_.draw_bool(0.3)) {
+    partition.loss_probability = 0;
+    partition.message_interval = random_.draw_duration(10ms, 300ms);
+  }
+  const std::string description = fmt::format(
+      "degraded link of {} (loss_probability={:.2f}, message_interval={:.3f} s, inbound={}, "
+      "outbound={})",
+      target.name, partition.loss_probability, to_seconds(partition.message_interval),
+      partition.blocks_inbound, partition.blocks_outbound);
   add_partition(description, std::move(partition), duration);
 }
 

@@ -34,8 +34,9 @@ class FaultInjector {
   void cut_power(const Target& target, Duration duration);
   void isolate(const Target& target, Duration duration);
   void flap_link(const Target& target, Duration duration, Duration max_outage);
-  // Drops 5% to 60% of the peer packets of `target`, in one direction or both.
-  void drop_packets(const Target& target, Duration duration);
+  // Drops 5% to 60% of the peer packets of `target`, or limits the rate of its streams, in
+  // one direction or both.
+  void degrade_link(const Target& target, Duration duration);
   void erase_disk(NodeHost& node, Duration downtime);
   // Starts a random fault that affects only `target`.
   void inject_local_fault(const Target& target, Duration duration);

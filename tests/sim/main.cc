@@ -98,8 +98,8 @@ int run_command(int argument_count, char** argument_values) {
       ->check(CLI::Range(0, 3));
   app.add_flag("--maintenance", arguments.options.runs_maintenance,
                "Restart, drain and remove nodes, instead of the seed's profile");
-  app.add_flag("--packet-loss", arguments.options.runs_packet_loss,
-               "Drop 5% to 60% of the packets of one node or cabinet")
+  app.add_flag("--degraded-link", arguments.options.runs_degraded_link,
+               "Drop or delay the packets of one node or cabinet")
       ->excludes("--maintenance");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

@@ -18,6 +18,18 @@ bool is_separated(const Partition& partition, Address inner, Address outer) {
 
 }  // namespace
 
+template <typename Value>
+Value Network::get_maximum(Address source, Address destination, Value Partition::*field) const {
+  Value maximum{};
+  for (const auto& [partition_id, partition] : partitions_) {
+    if ((partition.blocks_outbound && is_separated(partition, source, destination)) ||
+        (partition.blocks_inbound && is_separated(partition, destination, source))) {
+      maximum = std::max(maximum, partition.*field);
+    }
+  }
+  return maximum;
+}
+
 void Network::send_to_peer(Address source, Address destination, Lane lane, Task deliver) {
   Random& random = environment_.get_random();
   const auto send_late = [&](Task task) {
@@ -70,7 +82,9 @@ void Network::drain_stream(const std::shared_ptr<Stream>& stream) {
     std::exchange(stream->queue.front().second, {})();
     stream->queue.pop_front();
     if (stream->queue.empty()) return;
-    delay = stream->queue.front().first - now;
+    delay =
+        std::max(stream->queue.front().first - now,
+                 get_maximum(stream->source, stream->destination, &Partition::message_interval));
   }
   environment_.schedule(delay, [this, stream] { drain_stream(stream); });
 }
@@ -80,23 +94,12 @@ std::uint64_t Network::add_partition(Partition partition) {
   return partition_count_;
 }
 
-double Network::get_loss_probability(Address source, Address destination) const {
-  double probability = 0;
-  for (const auto& [partition_id, partition] : partitions_) {
-    if ((partition.blocks_outbound && is_separated(partition, source, destination)) ||
-        (partition.blocks_inbound && is_separated(partition, destination, source))) {
-      probability = std::max(probability, partition.loss_probability);
-    }
-  }
-  return probability;
-}
-
 bool Network::is_blocked(Address source, Address destination) const {
-  return get_loss_probability(source, destination) >= 1;
+  return get_maximum(source, destination, &Partition::loss_probability) >= 1;
 }
 
 bool Network::draw_loss(Address source, Address destination) {
-  const double probability = get_loss_probability(source, destination);
+  const double probability = get_maximum(source, destination, &Partition::loss_probability);
   return probability >= 1 || (probability > 0 && environment_.get_random().draw_bool(probability));
 }
 

@@ -27,6 +27,7 @@ struct Partition {
   bool blocks_clients = true;
   // Below 1, each packet is dropped independently, and streams back off after each loss.
   double loss_probability = 1;
+  Duration message_interval{};  // Limits the rate of each stream, but not that of datagrams.
 };
 
 // Applies to each peer message on every lane. A delayed message is reordered.
@@ -74,7 +75,10 @@ class Network {
   void set_noise(const NetworkNoise& noise) { noise_ = noise; }
 
  private:
-  [[nodiscard]] double get_loss_probability(Address source, Address destination) const;
+  // Returns the largest `field` of the partitions between the addresses, or 0.
+  template <typename Value>
+  [[nodiscard]] Value get_maximum(Address source, Address destination,
+                                  Value Partition::*field) const;
   [[nodiscard]] bool is_blocked(Address source, Address destination) const;
   [[nodiscard]] bool draw_loss(Address source, Address destination);
   [[nodiscard]] Duration draw_delay();

@@ -35,7 +35,7 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 std::string_view get_profile_name(Profile profile) {
   constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
                                  "permanent_loss", "double_disk_loss", "chaos",
-                                 "maintenance",    "packet_loss"};
+                                 "maintenance",    "degraded_link"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -80,10 +80,10 @@ Scenario draw_scenario(Random& random, Topology topology) {
   return scenario;
 }
 
-Scenario draw_packet_loss_scenario(Random& random, Topology topology) {
+Scenario draw_degraded_link_scenario(Random& random, Topology topology) {
   Scenario scenario = draw_scenario(random, topology);
   while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
-  scenario.profile = Profile::kPacketLoss;
+  scenario.profile = Profile::kDegradedLink;
   scenario.fps = random.draw_element({3, 10, 30});
   return scenario;
 }

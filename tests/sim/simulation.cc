@@ -54,8 +54,8 @@ class Simulation {
       case Profile::kMaintenance:
         run_maintenance();
         break;
-      case Profile::kPacketLoss:
-        run_packet_loss();
+      case Profile::kDegradedLink:
+        run_degraded_link();
         break;
     }
     workload_.finish_sessions();
@@ -128,10 +128,10 @@ class Simulation {
     check_no_shedding();
   }
 
-  void run_packet_loss() {
+  void run_degraded_link() {
     const auto initial_move_counts = count_moves();
     const Duration duration = random_.draw_duration(4s, 12s);
-    faults_.drop_packets(faults_.draw_target(), duration);
+    faults_.degrade_link(faults_.draw_target(), duration);
     environment_.run_for(duration + kRecoveryTimeout);
     check_move_counts(initial_move_counts, kMaxMovesPerFlapEpisode);
     wait_for_live_edge("P14", kCatchUpTimeout);
@@ -317,9 +317,9 @@ class Simulation {
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const auto draw = options.runs_maintenance   ? draw_maintenance_scenario
-                    : options.runs_packet_loss ? draw_packet_loss_scenario
-                                               : draw_scenario;
+  const auto draw = options.runs_maintenance     ? draw_maintenance_scenario
+                    : options.runs_degraded_link ? draw_degraded_link_scenario
+                                                 : draw_scenario;
   const Scenario scenario = draw(environment.get_plan_random(), options.topology);
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);

@@ -53,16 +53,16 @@ INSTANTIATE_TEST_SUITE_P(Seed, MaintenanceSeedTest, testing::Range<std::uint64_t
 INSTANTIATE_TEST_SUITE_P(RegressionSeed, MaintenanceSeedTest,
                          testing::ValuesIn(kMaintenanceRegressionSeeds));
 
-class PacketLossSeedTest : public testing::TestWithParam<std::uint64_t> {};
+class DegradedLinkSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(PacketLossSeedTest, KeepsEveryPromiseWhileStreamsBackOffAndDatagramsPass) {
+TEST_P(DegradedLinkSeedTest, KeepsEveryPromiseWhileStreamsAreSlowAndDatagramsPass) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
-    const RunResult result = run_simulation(seed, {.runs_packet_loss = true});
+    const RunResult result = run_simulation(seed, {.runs_degraded_link = true});
     EXPECT_EQ(result.violated_promise, "") << format_failure(seed, result);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(FirstSeed, PacketLossSeedTest, testing::Values(1, 11, 21));
+INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21));
 
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 

@@ -1,4 +1,4 @@
-// Faults under which a writer keeps renewing its lease: packet loss, slow disks and slow encoders.
+// Faults under which a writer keeps renewing its lease: degraded links, slow disks and encoders.
 
 #include <gmock/gmock.h>
 
@@ -51,13 +51,13 @@ TEST_P(LossRateTest, PrimaryWithStalledStreamsMovesWithin1Second) {
   drop_packets({"x"}, GetParam(), true);
   send_frames(10);
   EXPECT_EQ(get_epoch_start().holder(), "y");
-  EXPECT_EQ(get_epoch_start().cause(), "packet_loss");
+  EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
 }
 
 TEST_P(LossRateTest, IngestNodeWithStalledStreamsRefusesWithin1Second) {
   drop_packets({"d"}, GetParam(), true);
   send_frames(10);
-  EXPECT_THAT(describe_last_reply(), HasSubstr("packet loss"));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
   EXPECT_THAT(describe_last_reply(), HasSubstr(R"("retryable":true)"));
 }
 
@@ -73,7 +73,41 @@ INSTANTIATE_TEST_SUITE_P(Percentage, LossRateTest, testing::Values(20, 40, 60));
 TEST_F(DegradationTest, IngestNodeRefusesIfLossDelaysItsInput) {
   drop_packets({"d"}, 30, false);
   advance_time(1s);
-  EXPECT_THAT(describe_last_reply(), HasSubstr("packet loss"));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
+}
+
+TEST_F(DegradationTest, WritersWithStalledStreamsMoveWithoutLoss) {
+  drop_packets({"x"}, 0, true);
+  send_frames(11);
+  EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
+  drop_packets({"d"}, 0, true);
+  send_frames(8);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
+}
+
+TEST_F(DegradationTest, HeartbeatsFromGrowingQueueDoNotExtendLease) {
+  std::deque<SendMessage> queue;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == "x" && send.message.log().has_heartbeat()) queue.push_back(send);
+    return source == "x";
+  };
+  // One heartbeat interval leaves the queue in every 300 ms.
+  for (int index = 0; index < 3; ++index) {
+    send_frames(3);
+    for (int count = 0; count < 3; ++count, queue.pop_front()) {
+      deliver_input(queue.front().destination, PeerMessage{"x", queue.front().message});
+    }
+  }
+  send_frames(1);
+  EXPECT_EQ(get_epoch_start().holder(), "y");
+}
+
+TEST_F(DegradationTest, IngestNodeKeepsSlowBroadcaster) {
+  for (int index = 0; index < 5; ++index) {
+    advance_time(1s);
+    send_frames(1);
+  }
+  EXPECT_EQ(describe_last_reply(), "ACK 35");
 }
 
 TEST_F(DegradationTest, IngestNodeKeepsClientThatCannotResume) {
@@ -171,7 +205,7 @@ TEST_F(DegradationTest, FramesThatArriveLateAreNotCpuOverload) {
   };
   nodes["x"].events.clear();
   for (int index = 0; index < 60; ++index) {
-    if (index >= 6) {
+    if (index >= 3) {
       ASSERT_FALSE(delayed_replies.empty());
       deliver_input("x",
                     PeerMessage{delayed_replies.front().first, delayed_replies.front().second});

@@ -11,24 +11,32 @@ namespace vmesh::log {
 
 // Distinguishes packet loss from an outage, using one writer's heartbeats of the last second. A gap
 // is a run of unanswered heartbeats between two answered ones: an outage causes one gap, packet
-// loss causes many, and a slow or dead replica causes none. See journal/packet-loss.md.
-class LossDetector {
+// loss causes many, and a slow or dead replica causes none. See journal/degraded-links.md.
+class LinkMonitor {
  public:
   // The heartbeat goes to every replica.
   void record_heartbeat(MonotonicTime send_time);
-  // Ignores a `send_time` that is not in the window.
-  void record_reply(const NodeId& replica, MonotonicTime send_time);
+  void record_reply(const NodeId& replica, MonotonicTime send_time, MonotonicTime now);
 
   [[nodiscard]] bool has_any_gap() const;
   [[nodiscard]] bool is_lossy(const NodeId& replica) const;
+  [[nodiscard]] bool is_silent(const NodeId& replica, MonotonicTime now) const;
+  // When a silent replica last answered again, or any replica for the first time.
+  [[nodiscard]] MonotonicTime get_outage_end_time() const { return outage_end_time_; }
 
  private:
   using Replies = std::bitset<64>;  // Bit i is set if send_times_[i] was answered.
 
-  [[nodiscard]] static std::size_t count_gaps(const Replies& replies);
+  struct Link {
+    Replies replies;
+    MonotonicTime reply_time = kDistantPast;
+  };
+
+  [[nodiscard]] static std::size_t count_gaps(const Link& link);
 
   std::deque<MonotonicTime> send_times_;  // Newest first.
-  std::map<NodeId, Replies> replies_;
+  std::map<NodeId, Link> links_;
+  MonotonicTime outage_end_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::log
