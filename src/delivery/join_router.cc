@@ -183,6 +183,10 @@ void JoinRouter::advance_join(std::uint64_t token) {
   }
   if (config == nullptr) {
     refuse_join(join.request, "unavailable", "the channel was deleted during the request");
+  } else if (context_.is_draining()) {
+    refuse_join(join.request, "unavailable",
+                "the node is draining, and no other node accepted the viewer",
+                join.start_time + kRefusalDelay);
   } else {
     refuse_join(join.request, "overloaded", "no node has uplink capacity for another viewer",
                 join.start_time + kRefusalDelay);

@@ -122,6 +122,14 @@ TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
   EXPECT_LT(response.latency, 1s);
 }
 
+TEST_F(JoinRouterTest, IsolatedStoppingNodeDoesNotReportOverload) {
+  for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
+  network.get_node(kEdge).context.begin_stop();
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_EQ(response.status, 503);
+  EXPECT_THAT(*response.body, testing::HasSubstr(R"("unavailable")"));
+}
+
 TEST_F(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
   for (const char* node_id : {"c3-n0", "c3-n1", "c3-n2"})
     network.get_node(node_id).context.begin_stop();
