@@ -138,8 +138,10 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
         raise SystemExit("expected a new network namespace: run under `unshare -n -m`")
     server_core, *load_cores = sorted(os.sched_getaffinity(0))[-10:]
     run_command("ip", "link", "set", "lo", "up")
-    run_command("ip", "route", "change", "local", "127.0.0.0/8", "dev", "lo", "table", "local",
-                "src", "127.0.0.1", "congctl", options.congestion_control)
+    # Requests take the first route, and responses the second.
+    for prefix in ("127.0.0.0/8", "127.0.0.1/32"):
+        run_command("ip", "route", "change", "local", prefix, "dev", "lo", "table", "local",
+                    "src", "127.0.0.1", "congctl", options.congestion_control)
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     root = directory / "root"
     root.mkdir()
