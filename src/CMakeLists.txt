@@ -21,6 +21,6 @@ add_dependencies(vmesh vmesh-media)
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
 if(IPSEC_MB_LIBRARY)
   target_link_libraries(vmesh_library PRIVATE ${IPSEC_MB_LIBRARY})
-  set_source_files_properties(security/aes_gcm_provider.cc PROPERTIES
+  set_source_files_properties(security/aes_gcm_engine.cc PROPERTIES
                               COMPILE_DEFINITIONS VMESH_HAVE_IPSEC_MB)
 endif()

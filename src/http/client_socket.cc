@@ -1,8 +1,10 @@
 #include "http/client_socket.h"
 
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -60,7 +62,7 @@ std::size_t ClientSocket::write_file(std::string_view header, int file_descripto
   return size;
 }
 
-std::size_t ClientSocket::query_send_room() {
+std::size_t ClientSocket::query_send_room(std::size_t max_unsent_size) {
   if (closed_ || !writable_) return 0;
   // Like a write that fails with EAGAIN, a negative result makes the kernel send an event later.
   pollfd request{.fd = descriptor_.get_value(), .events = POLLOUT};
@@ -70,9 +72,12 @@ std::size_t ClientSocket::query_send_room() {
   socklen_t size = sizeof memory;
   getsockopt(descriptor_.get_value(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
   const std::size_t capacity = memory[SK_MEMINFO_SNDBUF];
-  const std::size_t room =
-      capacity - std::min<std::size_t>(memory[SK_MEMINFO_WMEM_QUEUED], capacity);
-  return std::max<std::size_t>(room - room / 8, 1);  // The kernel also charges its own structures.
+  std::size_t room = capacity - std::min<std::size_t>(memory[SK_MEMINFO_WMEM_QUEUED], capacity);
+  room -= room / 8;  // The kernel also charges its own structures.
+  unsigned unsent_size = 0;
+  if (memory[SK_MEMINFO_WMEM_QUEUED] > 0) ioctl(descriptor_.get_value(), SIOCOUTQNSD, &unsent_size);
+  room = std::min(room, max_unsent_size - std::min<std::size_t>(unsent_size, max_unsent_size));
+  return std::max<std::size_t>(room, 1);
 }
 
 std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t requested_size) {

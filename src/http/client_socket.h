@@ -25,9 +25,9 @@ class ClientSocket {
   [[nodiscard]] std::size_t write_file(std::string_view header, int file_descriptor,
                                        std::size_t file_offset, std::size_t body_size);
 
-  // Estimates how many bytes a write would transfer, considering only the send buffer's size. With
-  // TCP_NOTSENT_LOWAT, at least half of that option's value fits too. After 0, wait for an event.
-  [[nodiscard]] std::size_t query_send_room();
+  // Estimates how many bytes a write would transfer, up to `max_unsent_size`, which is the socket's
+  // TCP_NOTSENT_LOWAT. After 0, wait for an event.
+  [[nodiscard]] std::size_t query_send_room(std::size_t max_unsent_size);
 
   void shut_down_output() const;
 

@@ -45,9 +45,9 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   if (!flush_records()) return 0;
   std::size_t size = header.size() + body.size();
   if (size > kMinBatchSize) {
-    const std::size_t room = socket_->query_send_room();
+    const std::size_t room = socket_->query_send_room(kTlsBatchSize);
     if (room == 0) return 0;
-    size = std::min(size, std::clamp(room, kMinBatchSize, kTlsBatchSize));
+    size = std::min(size, std::max(room, kMinBatchSize));
   }
   header = header.substr(0, size);
   body = body.substr(0, size - header.size());
@@ -99,23 +99,19 @@ void TlsSession::handle_result(int result) {
 }
 
 void TlsSession::encrypt_bytes(std::string_view plaintext) {
-  std::size_t size = 0;
   if (plaintext.empty() || state_ != State::kEstablished) return;
-  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return;
-  state_ = State::kEnded;
-  ERR_clear_error();
+  if (!buffers_.records.encrypt_bytes(session_.get(), plaintext)) state_ = State::kEnded;
 }
 
 // Empties the shared buffer. Returns is_flushed().
 bool TlsSession::flush_records() {
-  std::string& records = buffers_.records;
+  const std::string_view records = buffers_.records.take_records();
   if (records.empty() && is_flushed()) return true;
   const std::size_t size = socket_->write_bytes(unsent_records_, records);
   const std::size_t old_size = std::min(size, unsent_records_.size());
   std::string remainder = unsent_records_.substr(old_size);
-  remainder.append(records, size - old_size);
+  remainder += records.substr(size - old_size);
   unsent_records_.swap(remainder);
-  records.clear();
   return is_flushed();
 }
 

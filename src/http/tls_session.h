@@ -9,17 +9,19 @@
 
 #include "http/client_socket.h"
 #include "security/openssl.h"
+#include "security/record_batch.h"
 #include "security/record_stream.h"
 
 namespace vmesh::http {
 
-// The most plaintext that one write encrypts. Its records stay in the L2 cache until they are sent.
-inline constexpr std::size_t kTlsBatchSize = std::size_t{128} << 10;
+// The most plaintext that one write encrypts, and TCP_NOTSENT_LOWAT. Its records stay in the L2
+// cache, and fill four offloaded TCP packets. 256 KiB would need a fifth for the last bytes.
+inline constexpr std::size_t kTlsBatchSize = std::size_t{254} << 10;
 
 // Scratch space that the sessions of one thread share.
 struct TlsBuffers {
   std::string plaintext;
-  std::string records;
+  security::RecordBatch records;
 };
 
 // The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
@@ -58,7 +60,9 @@ class TlsSession final : private security::RecordStream {
  private:
   [[nodiscard]] std::size_t read_records(std::span<char> buffer) override;
   // Appends to the thread's buffer, which flush_records sends.
-  void write_records(std::string_view records) override { buffers_.records += records; }
+  void write_records(std::string_view records) override {
+    buffers_.records.append_records(records);
+  }
   [[nodiscard]] bool prepare_read();
   void handle_result(int result);
   void encrypt_bytes(std::string_view plaintext);

@@ -37,7 +37,7 @@ Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
         algorithm, std::generic_category().message(errno));
   }
   if (secure) {  // Ciphertext is per viewer, so this bounds what a slow one holds in the kernel.
-    const int max_unsent_size = 2 * kTlsBatchSize;
+    const int max_unsent_size = kTlsBatchSize;
     setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_size,
                sizeof max_unsent_size);
   }

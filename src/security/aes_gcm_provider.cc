@@ -1,8 +1,5 @@
 #include "security/aes_gcm_provider.h"
 
-#ifdef VMESH_HAVE_IPSEC_MB
-
-#include <intel-ipsec-mb.h>
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
@@ -11,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <new>
 #include <utility>
@@ -18,38 +16,79 @@
 namespace vmesh::security {
 namespace {
 
-constexpr std::size_t kKeySize = 16;
-constexpr std::size_t kNonceSize = 12;
-constexpr std::size_t kTagSize = 16;
+constexpr std::size_t kKeySize = sizeof(AesGcmEngine::Key);
+constexpr std::size_t kNonceSize = sizeof(AesGcmEngine::Nonce);
+constexpr std::size_t kTagSize = sizeof(AesGcmEngine::Tag);
+// Excludes alerts and handshake messages, which OpenSSL may buffer before it writes them.
+constexpr std::size_t kMinRedirectedSize = 8192;
 
-// Only its table of stateless GCM functions is used, so threads can share it.
-IMB_MGR* get_manager() {
-  static IMB_MGR* const manager = [] {
-    IMB_MGR* value = alloc_mb_mgr(0);
-    if (value != nullptr) init_mb_mgr_auto(value, nullptr);
-    return value;
-  }();
-  return manager;
-}
-
+// The expanded key takes over 1 KiB, so it is in the thread's engine and not here.
 struct CipherState {
   // A message must begin with a new nonce, so kFinished accepts no input.
   enum class Phase : std::uint8_t { kNoNonce, kHasNonce, kStarted, kFinished };
 
-  alignas(64) gcm_key_data key;
-  gcm_context_data message;
-  std::array<std::uint8_t, kNonceSize> nonce;
-  std::array<std::uint8_t, kTagSize> tag;
+  std::uint64_t key_id;  // Unique in the process. 0 without a key.
+  AesGcmEngine::Key key;
+  AesGcmEngine::Nonce nonce;
+  AesGcmEngine::Tag tag;
+  AesGcmBackend backend;
   Phase phase;
   bool is_encrypting;
-  bool has_key;
   bool has_expected_tag;
 };
 using Phase = CipherState::Phase;
+std::atomic<std::uint64_t> last_key_id = 0;
+
+struct ThreadState {
+  std::unique_ptr<AesGcmEngine> engine;
+  AesGcmBackend backend = AesGcmBackend::kOpenSsl;  // Of `engine`.
+  std::uint64_t key_id = 0;                         // Of the key in `engine`.
+  CiphertextRedirection* redirection = nullptr;
+};
+thread_local ThreadState thread_state;
+
+bool load_key(const CipherState& state) {
+  if (thread_state.key_id == state.key_id) return true;
+  thread_state.key_id = 0;
+  if (!thread_state.engine || thread_state.backend != state.backend) {
+    thread_state.engine = create_aes_gcm_engine(state.backend);
+    thread_state.backend = state.backend;
+  }
+  if (!thread_state.engine || !thread_state.engine->set_key(state.key)) return false;
+  thread_state.key_id = state.key_id;
+  return true;
+}
+
+bool start_message(CipherState& state, std::span<const std::uint8_t> associated_data) {
+  if (state.key_id == 0 || state.phase != Phase::kHasNonce || !load_key(state) ||
+      !thread_state.engine->start_message(state.is_encrypting, state.nonce, associated_data)) {
+    return false;
+  }
+  state.phase = Phase::kStarted;
+  return true;
+}
+
+// Returns whether the thread's engine holds the message of `state`.
+bool continue_message(CipherState& state) {
+  if (state.phase != Phase::kStarted) return start_message(state, {});
+  return thread_state.key_id == state.key_id;
+}
+
+// Returns where to write the ciphertext for `output`, or null after an unhandled redirection.
+std::uint8_t* redirect_ciphertext(std::uint8_t* output, std::size_t size) {
+  CiphertextRedirection* redirection = thread_state.redirection;
+  if (redirection == nullptr) return output;
+  if (!redirection->bypassed_output.empty()) return nullptr;
+  if (size < kMinRedirectedSize || size > redirection->destination.size()) return output;
+  redirection->bypassed_output = {reinterpret_cast<const char*>(output), size};
+  return reinterpret_cast<std::uint8_t*>(redirection->destination.data());
+}
 
 // The callbacks below follow provider-cipher(7): 1 is success and 0 is failure.
 
-void* create_state(void* /*provider*/) { return new (std::nothrow) CipherState{}; }
+void* create_state(const AesGcmBackend* backend) {
+  return new (std::nothrow) CipherState{.backend = *backend};
+}
 
 void destroy_state(CipherState* state) {
   if (state != nullptr) OPENSSL_cleanse(state, sizeof *state);
@@ -106,8 +145,8 @@ int initialize_state(CipherState* state, const std::uint8_t* key, std::size_t ke
   state->is_encrypting = IsEncrypting;
   if (state->phase != Phase::kHasNonce) state->phase = Phase::kNoNonce;
   if (key != nullptr) {
-    IMB_AES128_GCM_PRE(get_manager(), key, &state->key);
-    state->has_key = true;
+    std::copy_n(key, kKeySize, state->key.begin());
+    state->key_id = ++last_key_id;
   }
   if (nonce != nullptr) {
     std::copy_n(nonce, kNonceSize, state->nonce.begin());
@@ -116,45 +155,30 @@ int initialize_state(CipherState* state, const std::uint8_t* key, std::size_t ke
   return set_state_parameters(state, parameters);
 }
 
-bool start_message(CipherState* state, const std::uint8_t* associated_data, std::size_t size) {
-  if (!state->has_key || state->phase != Phase::kHasNonce) return false;
-  IMB_AES128_GCM_INIT(get_manager(), &state->key, &state->message, state->nonce.data(),
-                      associated_data, size);
-  state->phase = Phase::kStarted;
-  return true;
-}
-
 // With a null `output`, `input` is the associated data.
 int update_message(CipherState* state, std::uint8_t* output, std::size_t* output_size,
                    std::size_t output_capacity, const std::uint8_t* input, std::size_t size) {
   *output_size = size;
   if (size == 0) return 1;
   if (input == nullptr) return 0;
-  if (output == nullptr) return start_message(state, input, size);
-  if (output_capacity < size) return 0;
-  if (state->phase != Phase::kStarted && !start_message(state, nullptr, 0)) return 0;
-  if (state->is_encrypting) {
-    IMB_AES128_GCM_ENC_UPDATE(get_manager(), &state->key, &state->message, output, input, size);
-  } else {
-    IMB_AES128_GCM_DEC_UPDATE(get_manager(), &state->key, &state->message, output, input, size);
-  }
-  return 1;
+  if (output == nullptr) return start_message(*state, {input, size});
+  if (output_capacity < size || !continue_message(*state)) return 0;
+  if (state->is_encrypting) output = redirect_ciphertext(output, size);
+  return output != nullptr && thread_state.engine->transform_bytes({input, size}, output);
 }
 
 int finish_message(CipherState* state, std::uint8_t* /*output*/, std::size_t* output_size,
                    std::size_t /*output_capacity*/) {
   *output_size = 0;
-  if (state->phase != Phase::kStarted && !start_message(state, nullptr, 0)) return 0;
-  state->phase = Phase::kFinished;
   const bool has_expected_tag = std::exchange(state->has_expected_tag, false);
-  if (state->is_encrypting) {
-    IMB_AES128_GCM_ENC_FINALIZE(get_manager(), &state->key, &state->message, state->tag.data(),
-                                kTagSize);
-    return 1;
+  AesGcmEngine::Tag tag{};
+  if (!continue_message(*state) || !thread_state.engine->finish_message(tag)) return 0;
+  state->phase = Phase::kFinished;
+  if (!state->is_encrypting) {
+    return has_expected_tag && CRYPTO_memcmp(tag.data(), state->tag.data(), kTagSize) == 0;
   }
-  std::array<std::uint8_t, kTagSize> tag{};
-  IMB_AES128_GCM_DEC_FINALIZE(get_manager(), &state->key, &state->message, tag.data(), kTagSize);
-  return has_expected_tag && CRYPTO_memcmp(tag.data(), state->tag.data(), kTagSize) == 0;
+  state->tag = tag;
+  return 1;
 }
 
 template <typename Function>
@@ -182,26 +206,23 @@ const OSSL_ALGORITHM* query_operation(void* /*provider*/, int operation, int* fo
   return operation == OSSL_OP_CIPHER ? algorithms.data() : nullptr;
 }
 
+template <AesGcmBackend Backend>
 int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*core_functions*/,
                         const OSSL_DISPATCH** provider_functions, void** provider) {
   static const std::array functions{
       create_dispatch(OSSL_FUNC_PROVIDER_QUERY_OPERATION, query_operation), OSSL_DISPATCH{}};
   *provider_functions = functions.data();
-  *provider = nullptr;
+  static AesGcmBackend backend = Backend;
+  *provider = &backend;
   return 1;
 }
 
+template <AesGcmBackend Backend>
 CryptoLibrary create_library() {
-  // Version 1.3 uses VAES only with AVX-512.
-  constexpr std::uint64_t kFeatures =
-      IMB_FEATURE_AVX512_SKX | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
-  if ((imb_get_feature_flags() & kFeatures) != kFeatures || get_manager() == nullptr ||
-      imb_get_errno(get_manager()) != 0) {
-    return {};
-  }
+  if (!create_aes_gcm_engine(Backend)) return {};
   OSSL_LIB_CTX* context = OSSL_LIB_CTX_new();
   if (context == nullptr) return {};
-  if (OSSL_PROVIDER_add_builtin(context, "vmesh", initialize_provider) != 1 ||
+  if (OSSL_PROVIDER_add_builtin(context, "vmesh", initialize_provider<Backend>) != 1 ||
       OSSL_PROVIDER_load(context, "default") == nullptr ||
       OSSL_PROVIDER_load(context, "vmesh") == nullptr) {
     OSSL_LIB_CTX_free(context);
@@ -212,15 +233,20 @@ CryptoLibrary create_library() {
 
 }  // namespace
 
-CryptoLibrary get_accelerated_library() {
-  static const CryptoLibrary library = create_library();
-  return library;
+CryptoLibrary get_accelerated_library(AesGcmBackend backend) {
+  if (backend == AesGcmBackend::kIpsecMb) {
+    static const CryptoLibrary library = create_library<AesGcmBackend::kIpsecMb>();
+    return library;
+  }
+  if (backend == AesGcmBackend::kLibgcrypt) {
+    static const CryptoLibrary library = create_library<AesGcmBackend::kLibgcrypt>();
+    return library;
+  }
+  return {};
 }
 
+CiphertextRedirection::CiphertextRedirection() { thread_state.redirection = this; }
+
+CiphertextRedirection::~CiphertextRedirection() { thread_state.redirection = nullptr; }
+
 }  // namespace vmesh::security
-
-#else
-
-vmesh::security::CryptoLibrary vmesh::security::get_accelerated_library() { return {}; }
-
-#endif

@@ -1,9 +1,12 @@
 #pragma once
 
-// An OpenSSL provider that forwards AES-128-GCM to Intel's IPsec multi-buffer library. That library
-// uses VAES and VPCLMULQDQ, which OpenSSL 3.0 does not. See journal/https-delivery.md.
+// An OpenSSL provider that forwards AES-128-GCM to an AesGcmEngine. See journal/https-delivery.md.
 
 #include <openssl/types.h>
+
+#include <span>
+
+#include "security/aes_gcm_engine.h"
 
 namespace vmesh::security {
 
@@ -13,9 +16,28 @@ struct CryptoLibrary {
   const char* properties = nullptr;
 };
 
-// Returns a library that prefers the provider, and lives as long as the process. Its AES-128-GCM
-// supports only what TLS 1.3 uses: 12-byte nonces, 16-byte tags, and associated data in one call.
-// Returns OpenSSL's default library if the build or the CPU lacks support. Thread-safe.
-[[nodiscard]] CryptoLibrary get_accelerated_library();
+// Returns a library that prefers the provider, and lives as long as the process. Returns OpenSSL's
+// default library if `backend` has no engine. Thread-safe.
+//
+// Its AES-128-GCM supports only what TLS 1.3 uses: 12-byte nonces, 16-byte tags, and associated
+// data in one call. The cipher contexts of a thread share one engine, so starting a message fails
+// any unfinished message of that thread. The engine keeps the last key until it gets another.
+[[nodiscard]] CryptoLibrary get_accelerated_library(
+    AesGcmBackend backend = select_aes_gcm_backend());
+
+// While it exists, the provider may write the output of a large encryption on this thread to
+// `destination`, which saves a copy. The output buffer that OpenSSL passed then keeps its
+// PLAINTEXT.
+class CiphertextRedirection {
+ public:
+  CiphertextRedirection();
+  ~CiphertextRedirection();
+  CiphertextRedirection(const CiphertextRedirection&) = delete;
+  CiphertextRedirection& operator=(const CiphertextRedirection&) = delete;
+
+  // A redirection sets `bypassed_output`. Encryption fails until the owner has emptied it again.
+  std::span<char> destination;
+  std::span<const char> bypassed_output;
+};
 
 }  // namespace vmesh::security

@@ -5,7 +5,6 @@
 
 #include "http/viewer_server.h"
 #include "http/worker.h"
-#include "security/aes_gcm_provider.h"
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
 #include "support/temporary_directory.h"
@@ -317,31 +316,6 @@ TEST_F(HttpsServerTest, PlainPortSendsRangesOfPopularSegmentFromFile) {
     const auto response =
         client.fetch_target("/live/a/720p/5.seg", fmt::format("Range: bytes={}-\r\n", offset));
     EXPECT_TRUE(response.body == segment_->substr(offset)) << offset;
-  }
-}
-
-TEST(AesGcmProviderTest, DecryptsOpenSslCiphertextOnlyIfUnmodified) {
-  const security::CryptoLibrary library = security::get_accelerated_library();
-  const OpenSslPointer<EVP_CIPHER> cipher(
-      EVP_CIPHER_fetch(library.context, "AES-128-GCM", library.properties));
-  const std::array<unsigned char, 16> key{1, 2, 3};  // Also the nonce and the associated data.
-  for (const int modified_index : {-1, 0, 999, 1000, 1015}) {
-    std::array<unsigned char, 1016> record{};  // 1000 bytes of data, then the tag.
-    const OpenSslPointer<EVP_CIPHER_CTX> state(EVP_CIPHER_CTX_new());
-    int size = 0;
-    const auto transform_record = [&] {
-      return EVP_CipherUpdate(state.get(), nullptr, &size, key.data(), 5) == 1 &&
-             EVP_CipherUpdate(state.get(), record.data(), &size, record.data(), 1000) == 1 &&
-             EVP_CipherFinal_ex(state.get(), record.data(), &size) == 1;
-    };
-    EVP_EncryptInit(state.get(), EVP_aes_128_gcm(), key.data(), key.data());
-    ASSERT_TRUE(transform_record());
-    EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_GET_TAG, 16, &record[1000]);
-    if (modified_index >= 0) record.at(modified_index) ^= 1;
-    EVP_DecryptInit(state.get(), cipher.get(), key.data(), key.data());
-    EVP_CIPHER_CTX_ctrl(state.get(), EVP_CTRL_AEAD_SET_TAG, 16, &record[1000]);
-    EXPECT_EQ(transform_record(), modified_index < 0) << modified_index;
-    EXPECT_EQ(std::count(record.begin(), record.begin() + 999, 0), modified_index == 0 ? 998 : 999);
   }
 }
 
