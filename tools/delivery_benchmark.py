@@ -22,18 +22,23 @@ from pathlib import Path
 from typing import Any
 
 NGINX_PORTS = {"http_port": 8081, "https_port": 8444}
+# Nagle's algorithm merges nginx's records into fewer packets, and can delay the end of a response.
+NGINX_NAGLE_PORT = 8445
 NGINX_CONFIG = """
 daemon off; user root; pid {root}/nginx.pid; error_log stderr crit; worker_rlimit_nofile 20000;
 events {{ worker_connections 16384; multi_accept on; }}
 http {{
-  access_log off; server_tokens off; etag off; keepalive_requests 100000000;
+  root {root}; access_log off; server_tokens off; etag off; keepalive_requests 100000000;
   open_file_cache max=10000; sendfile on; sendfile_max_chunk 0; tcp_nopush on;
   ssl_protocols TLSv1.3; ssl_buffer_size {buffer_size}; output_buffers 1 {buffer_size};
   ssl_certificate {node_directory}/https.pem; ssl_certificate_key {node_directory}/https.key;
   server {{
     listen {host}:{http_port} reuseport backlog=4096;
     listen {host}:{https_port} ssl reuseport backlog=4096;
-    root {root};
+    location ~ \\.m3u8$ {{ sendfile off; open_file_cache_valid 1s; }}
+  }}
+  server {{
+    listen {host}:{nagle_port} ssl reuseport backlog=4096; tcp_nodelay off;
     location ~ \\.m3u8$ {{ sendfile off; open_file_cache_valid 1s; }}
   }}
 }}
@@ -137,7 +142,7 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
     if len(json.loads(run_command("ip", "-json", "link"))) > 1:
         raise SystemExit("expected a new network namespace: run under `unshare -n -m`")
     server_core, *load_cores = sorted(os.sched_getaffinity(0))[-10:]
-    run_command("ip", "link", "set", "lo", "up")
+    run_command("ip", "link", "set", "lo", "up", "mtu", options.mtu)
     # Requests take the first route, and responses the second.
     for prefix in ("127.0.0.0/8", "127.0.0.1/32"):
         run_command("ip", "route", "change", "local", prefix, "dev", "lo", "table", "local",
@@ -153,7 +158,7 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
     run_command("taskset", "-a", "-p", "-c", server_core, node["pid"])
     (root / "nginx.conf").write_text(NGINX_CONFIG.format(
         root=root, host=node["host"], node_directory=Path(node["data_directory"]).parent,
-        buffer_size=options.nginx_buffer_size, **NGINX_PORTS))
+        buffer_size=options.nginx_buffer_size, nagle_port=NGINX_NAGLE_PORT, **NGINX_PORTS))
     nginx = stack.enter_context(subprocess.Popen(
         ["taskset", "-c", str(server_core), "/usr/sbin/nginx", "-e", "stderr",
          "-c", str(root / "nginx.conf"), "-g", "master_process off;"]))
@@ -168,8 +173,11 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
             continue
         mode, has_segments = FIGURES[figure]
         targets = [word for segment in segments for word in playlist + segment * has_segments]
-        rates: dict[str, list[float]] = {name: [] for name in servers}
-        for name, server in list(servers.items()) * options.runs:
+        compared = dict(servers)
+        if figure == "https":
+            compared["nginx-nagle"] = {**servers["nginx"], "https_port": NGINX_NAGLE_PORT}
+        rates: dict[str, list[float]] = {name: [] for name in compared}
+        for name, server in list(compared.items()) * options.runs:
             rate, seconds_per_gb, utilization = measure_server(
                 ["taskset", "-c", ",".join(map(str, load_cores)),
                  str(options.build / "vmesh-delivery-load"), node["host"],
@@ -180,8 +188,10 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
             # A viewer takes two responses every 2 s.
             unit = f"viewers/core, {seconds_per_gb:.3f} s/GB" if has_segments else "requests/CPU s"
             print(f"{figure} {name}: {rate:.0f} {unit}, {utilization:.0%} busy", flush=True)
-        ratio = statistics.median(rates["vmesh"]) / statistics.median(rates["nginx"])
-        print(f"{figure}: ratio of medians {ratio:.2f}", flush=True)
+        median_rate = statistics.median(rates.pop("vmesh"))
+        for name, peer_rates in rates.items():
+            ratio = median_rate / statistics.median(peer_rates)
+            print(f"{figure}: ratio of medians {ratio:.2f} to {name}", flush=True)
 
 
 def main() -> None:
@@ -192,6 +202,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=3)
     parser.add_argument("--connections", type=int, default=256)
     parser.add_argument("--congestion-control", default="cubic", help="for both servers")
+    parser.add_argument("--mtu", type=int, default=65536, help="of the loopback interface")
     parser.add_argument("--nginx-buffer-size", default="64k")
     with contextlib.ExitStack() as stack:
         run_benchmark(parser.parse_args(), stack)
