@@ -42,7 +42,7 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(PACKAGES REQUIRED IMPORTED_TARGET
-                  libgcrypt libseccomp libxxhash tomlplusplus prometheus-cpp-core)
+                  libgcrypt libseccomp liburing libxxhash tomlplusplus prometheus-cpp-core)
 pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
                   libavcodec libavformat libavutil libswscale srt x264)
 

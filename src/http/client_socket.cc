@@ -31,7 +31,7 @@ std::size_t ClientSocket::read_bytes(std::span<char> buffer) {
 }
 
 std::size_t ClientSocket::write_bytes(std::string_view header, std::string_view body) {
-  if (closed_ || !writable_) return 0;
+  if (!is_writable()) return 0;
   if (header.empty() || body.empty()) {  // The kernel need not copy and check a msghdr.
     const std::string_view data = header.empty() ? body : header;
     return handle_write_result(
@@ -46,7 +46,7 @@ std::size_t ClientSocket::write_bytes(std::string_view header, std::string_view 
 
 std::size_t ClientSocket::write_file(std::string_view header, int file_descriptor,
                                      std::size_t file_offset, std::size_t body_size) {
-  if (closed_ || !writable_) return 0;
+  if (!is_writable()) return 0;
   const int descriptor = descriptor_.get_value();
   std::size_t size = 0;
   if (!header.empty()) {
@@ -62,8 +62,13 @@ std::size_t ClientSocket::write_file(std::string_view header, int file_descripto
   return size;
 }
 
+std::size_t ClientSocket::finish_batched_write(const SendBatch::Entry& entry) {
+  if (entry.result < 0) errno = static_cast<int>(-entry.result);
+  return handle_write_result(entry.result, entry.data.size());
+}
+
 std::size_t ClientSocket::query_send_room(std::size_t max_unsent_size) {
-  if (closed_ || !writable_) return 0;
+  if (!is_writable()) return 0;
   // Like a write that fails with EAGAIN, a negative result makes the kernel send an event later.
   pollfd request{.fd = descriptor_.get_value(), .events = POLLOUT};
   writable_ = poll(&request, 1, 0) != 0;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "http/file_descriptor.h"
+#include "http/send_batch.h"
 
 namespace vmesh::http {
 
@@ -25,6 +26,12 @@ class ClientSocket {
   [[nodiscard]] std::size_t write_file(std::string_view header, int file_descriptor,
                                        std::size_t file_offset, std::size_t body_size);
 
+  // Requires is_writable(). Pass the entry to finish_batched_write before any other output.
+  void start_batched_write(SendBatch& batch, std::uint64_t tag, std::string_view data) const {
+    batch.add_entry(tag, descriptor_.get_value(), data);
+  }
+  [[nodiscard]] std::size_t finish_batched_write(const SendBatch::Entry& entry);
+
   // Estimates how many bytes a write would transfer, up to `max_unsent_size`, which is the socket's
   // TCP_NOTSENT_LOWAT. After 0, wait for an event.
   [[nodiscard]] std::size_t query_send_room(std::size_t max_unsent_size);
@@ -32,6 +39,7 @@ class ClientSocket {
   void shut_down_output() const;
 
   [[nodiscard]] bool is_readable() const { return !closed_ && (readable_ || input_ended_); }
+  [[nodiscard]] bool is_writable() const { return !closed_ && writable_; }
   // True once the client has closed its side, even if input remains.
   [[nodiscard]] bool has_input_ended() const { return closed_ || input_ended_; }
 

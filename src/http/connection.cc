@@ -53,10 +53,11 @@ Connection::Progress Connection::advance() {
   if (tls_) tls_->set_socket(socket_);
   int step_count = 0;
   while (step_count < kMaxStepsPerTurn && run_step()) {
-    // Reading a batch of requests before sending its responses saves about 4% of the CPU time.
+    // Reading a batch of requests before composing its responses saves about 4% of the CPU time.
     if (state_ == State::kResponseReady) return Progress::kRunnable;
     ++step_count;
   }
+  if (state_ == State::kBatched) return Progress::kBlocked;
   if (socket_.is_closed()) return Progress::kFinished;
   const bool is_runnable =
       step_count == kMaxStepsPerTurn || (tls_ && tls_->take_yielded() && !is_overdue());
@@ -173,7 +174,33 @@ bool Connection::start_response() {
               (response_->accepts_ranges ? kMaxUnpacedSegmentSize : kMaxUnpacedTextSize);
   state_ = State::kWriting;
   deadline_ = context_.now + context_.options.write_timeout;
-  return write_response(header);
+  const bool is_batchable =
+      unsent_body_.empty() && socket_.is_writable() && (!tls_ || tls_->is_flushed());
+  return is_batchable ? start_batched_write(header) : write_response(header);
+}
+
+bool Connection::start_batched_write(std::string_view response) {
+  context_.scheduler.charge_write(response.size(), context_.now);
+  if (tls_) response = tls_->create_records(response);
+  if (tls_ && tls_->get_state() == TlsSession::State::kEnded) return true;
+  socket_.start_batched_write(context_.send_batch, id_, response);
+  state_ = State::kBatched;
+  return false;
+}
+
+bool Connection::finish_batched_write(const SendBatch::Entry& entry) {
+  const std::string_view remainder =
+      std::string_view(entry.data).substr(socket_.finish_batched_write(entry));
+  state_ = State::kWriting;
+  if (tls_) {
+    tls_->set_socket(socket_);
+    tls_->set_unsent_records(remainder);
+  } else {
+    assign_buffer(unsent_header_, remainder);
+  }
+  if (remainder.empty()) finish_response();
+  return state_ != State::kReading || !input_.empty() || socket_.is_readable() ||
+         socket_.is_closed() || (tls_ && tls_->has_buffered_input());
 }
 
 bool Connection::write_response(std::string_view header) {

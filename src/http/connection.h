@@ -50,6 +50,7 @@ struct ConnectionContext {
   std::vector<char> read_buffer = std::vector<char>(4096);
   std::string header_buffer;
   TlsBuffers tls_buffers;
+  SendBatch send_batch;  // Its tags are WaiterIds.
 };
 
 // One viewer connection. Handles its requests one at a time, in order, and reads no further input
@@ -57,7 +58,7 @@ struct ConnectionContext {
 class Connection {
  public:
   enum class Progress : std::uint8_t {
-    kBlocked,   // Waits for a socket event, set_response, grant_bytes or a timeout.
+    kBlocked,   // Waits for a socket event, a timeout, or a call of another method.
     kRunnable,  // Has more work: call advance again after other connections have had a turn.
     kFinished,  // Remove the connection from the scheduler, and destroy it.
   };
@@ -78,7 +79,11 @@ class Connection {
   // Lets the next advance send `size` bytes of a body that waits in the scheduler.
   void grant_bytes(std::size_t size) { granted_size_ = size; }
 
-  // Does a bounded amount of work, and handles a timeout.
+  // Takes the result of the entry that advance has added to send_batch. Returns whether
+  // advance has more work.
+  [[nodiscard]] bool finish_batched_write(const SendBatch::Entry& entry);
+
+  // Does a bounded amount of work, and handles a timeout. Requires room in send_batch.
   [[nodiscard]] Progress advance();
 
  private:
@@ -86,6 +91,7 @@ class Connection {
     kReading,
     kAwaitingResponse,
     kResponseReady,
+    kBatched,  // The whole response is in send_batch.
     kWriting,
     kDraining,  // Discards input, because closing with unread input would reset the connection.
   };
@@ -97,6 +103,7 @@ class Connection {
   bool handle_input(std::string_view& input);
   bool start_response();
   bool write_response(std::string_view header);
+  bool start_batched_write(std::string_view response);
 
   // Returns the part of unsent_body_ that may be sent now.
   [[nodiscard]] std::string_view select_body_part();

@@ -62,6 +62,11 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   return state_ == State::kEstablished ? size : 0;
 }
 
+std::string_view TlsSession::create_records(std::string_view plaintext) {
+  encrypt_bytes(plaintext);
+  return buffers_.records.take_records();
+}
+
 void TlsSession::send_close_notify() {
   if (!flush_records()) return;
   if (SSL_shutdown(session_.get()) < 0) ERR_clear_error();
@@ -86,7 +91,7 @@ std::size_t TlsSession::read_records(std::span<char> buffer) {
 // Input can cause output, so none is read while output is unsent.
 bool TlsSession::prepare_read() {
   remaining_read_count_ = kMaxReadCount;
-  return flush_records() && (socket_->is_readable() || SSL_has_pending(session_.get()) == 1);
+  return flush_records() && (socket_->is_readable() || has_buffered_input());
 }
 
 // Leaves the thread's error queue empty, as SSL_get_error requires for the next call.

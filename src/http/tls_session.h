@@ -47,6 +47,11 @@ class TlsSession final : private security::RecordStream {
   [[nodiscard]] std::size_t read_bytes(std::span<char> buffer);
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
 
+  // For a caller that sends the records itself. Requires is_flushed(). The result is valid until
+  // the next call on any session of the thread. Pass what the socket refuses to set_unsent_records.
+  [[nodiscard]] std::string_view create_records(std::string_view plaintext);
+  void set_unsent_records(std::string_view records) { unsent_records_ = records; }
+
   void send_close_notify();
 
   [[nodiscard]] State get_state() const { return state_; }
@@ -54,6 +59,7 @@ class TlsSession final : private security::RecordStream {
   [[nodiscard]] bool awaits_hello() const;
   // True if the socket has accepted all records.
   [[nodiscard]] bool is_flushed() const { return unsent_records_.empty(); }
+  [[nodiscard]] bool has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
   // True once after a read or a handshake step that stopped to let other connections run.
   [[nodiscard]] bool take_yielded() { return std::exchange(yielded_, false); }
 

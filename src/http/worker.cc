@@ -121,7 +121,9 @@ void Worker::run_loop() {
     distribute_responses();
     run_handshakes();
     run_requests();
+    send_batched_responses();
     run_granted_connections();
+    send_batched_responses();
     send_requests();
   }
 }
@@ -304,7 +306,17 @@ void Worker::run_connection(SlotKey key) {
     context_.scheduler.remove_waiter(connection.get_id());
     slots_.remove_value(key);
   }
+  if (context_.send_batch.is_full()) send_batched_responses();
   context_.now = MonotonicClock::now();  // With an old time, the pacer would withhold credit.
+}
+
+void Worker::send_batched_responses() {
+  for (const SendBatch::Entry& entry : context_.send_batch.send_entries()) {
+    if (find_slot(entry.tag)->connection.finish_batched_write(entry)) {
+      schedule_slot(static_cast<SlotKey>(entry.tag));
+    }
+  }
+  context_.now = MonotonicClock::now();
 }
 
 void Worker::send_requests() {

@@ -75,6 +75,7 @@ class Worker {
   void run_requests();
   void run_granted_connections();
   void run_connection(SlotKey key);
+  void send_batched_responses();
   void send_requests();
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;

@@ -159,6 +159,24 @@ TEST_F(HttpsServerTest, AnswersPipelinedRangesThroughPartialWrites) {
   EXPECT_THAT(responses.substr(offset), EndsWith("\r\n\r\nsecure"));
 }
 
+TEST_F(HttpsServerTest, KeepsOrderOfSmallResponsesThatFillTheSocket) {
+  start_server();
+  constexpr std::size_t kRequestCount = 400;  // The responses exceed kTlsBatchSize.
+  constexpr std::size_t kBodySize = 2000;
+  std::string requests;
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    requests += format_request(fmt::format("Range: bytes={}-{}\r\n", index, index + kBodySize - 1));
+  }
+  const std::string responses = connect_client()->exchange_bytes(requests + join_request_);
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < kRequestCount; ++index, offset += kBodySize) {
+    ASSERT_EQ(responses.substr(offset, 12), "HTTP/1.1 206") << index;
+    offset = responses.find("\r\n\r\n", offset) + 4;
+    ASSERT_EQ(responses.compare(offset, kBodySize, *segment_, index, kBodySize), 0) << index;
+  }
+  EXPECT_THAT(responses.substr(offset), EndsWith("\r\n\r\nsecure"));
+}
+
 TEST_F(HttpsServerTest, SendsPacedSegmentIntactOverTlsAndFromFile) {
   start_server({.uplink_bps = 50'000'000});
   EXPECT_TRUE(connect_client()
