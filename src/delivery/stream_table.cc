@@ -3,8 +3,8 @@
 namespace vmesh::delivery {
 namespace {
 
-// Longer than a playlist window, so that a joining player finds its first segments cached.
-constexpr Duration kCacheIdleTimeout = 16s;
+// A joining player starts at the third newest segment, which is at most 6 s old, and so is cached.
+constexpr Duration kCacheIdleTimeout = 8s;
 
 }  // namespace
 

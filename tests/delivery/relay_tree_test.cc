@@ -255,6 +255,16 @@ TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
   EXPECT_EQ(network.message_count, 0);
 }
 
+TEST(RelayTreeTest, CachesOnlyTheSegmentsThatAJoiningPlayerNeedsWhileViewersAreLive) {
+  TestNetwork network(4, 1);
+  const DeliveryService& service = network.get_node("c3-n0").service;
+  network.measure_delivery({"c3-n0"});
+  const std::uint64_t segment_size = service.get_cache_size_bytes();
+  for (int index = 0; index < 8; ++index) network.measure_delivery({"c3-n0"});
+  EXPECT_GT(service.get_cache_size_bytes(), 3 * segment_size);
+  EXPECT_LT(service.get_cache_size_bytes(), 6 * segment_size);
+}
+
 TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
   TestNetwork network(12, 7);
   network.measure_delivery(network.get_node_ids());
