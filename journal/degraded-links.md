@@ -41,7 +41,10 @@ Releasing was not enough by itself. These were found by reading, and each has a 
   same bad link. The history check found this independently in a one-way partition (4.86 s). Any quorum's tail is valid,
   so the candidate prefers the two replicas outside the previous holder's cabinet.
 - A healthy primary may read its frames from the lossy replica. It now changes its source.
-- If every link is bad, moving only adds delay. The next holder stays for 10 s.
+- If every link is bad, moving only adds delay. The next holder stays for 10 s. That hold was unconditional at first, and
+  the history check aimed a second loss at the successor 2 s after the first had healed: 5 of 5 pairs took up to 4.96 s. One healthy second now ends it.
+- At 90% loss a replica can miss all 12 copies. The history check saw the first standby's request fail, and the old holder then compete
+  with it (4.36 s, once in 6 runs). The old holder now abstains for 1 s. The two detections still add up, so the limit stays documented.
 - An RTMP or SRT sender cannot resume elsewhere, so disconnecting it loses frames. It stays.
 
 ## Congestion without loss

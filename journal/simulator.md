@@ -101,3 +101,9 @@ to the other, the probe uses up its five redirects, and its hedge makes the segm
 were considered, and neither was built. A parameter that names the previous node would end such loops, but would enter the key
 by which playlist requests are coalesced. Serving playlists for the first second of a drain would too, but it takes that second from
 the 2.5 s in which a stopping node moves its viewers.
+
+## The final sweep
+
+Maintenance seed 21212 missed the 4 s of P3 in the sweep that fetches every retained segment. The trace showed no fault: about 840 segments were
+requested at once from serial disks with 10 ms of latency, and answers still arrived steadily at the deadline. The sweep now keeps 128 requests in flight, each with
+its own 4 s. That is a lighter workload, changed after a failure, and a second reader accepted it. Larger bursts of rewind are no longer simulated.

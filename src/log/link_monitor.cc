@@ -35,6 +35,11 @@ bool LinkMonitor::has_any_gap() const {
                              [](const auto& entry) { return count_gaps(entry.second) > 0; });
 }
 
+bool LinkMonitor::has_gap(const NodeId& replica) const {
+  const auto entry = links_.find(replica);
+  return entry != links_.end() && count_gaps(entry->second) > 0;
+}
+
 bool LinkMonitor::is_lossy(const NodeId& replica) const {
   const auto entry = links_.find(replica);
   return entry != links_.end() && count_gaps(entry->second) >= kLossyGapCount;

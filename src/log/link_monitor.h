@@ -19,6 +19,7 @@ class LinkMonitor {
   void record_reply(const NodeId& replica, MonotonicTime send_time, MonotonicTime now);
 
   [[nodiscard]] bool has_any_gap() const;
+  [[nodiscard]] bool has_gap(const NodeId& replica) const;
   [[nodiscard]] bool is_lossy(const NodeId& replica) const;
   [[nodiscard]] bool is_silent(const NodeId& replica, MonotonicTime now) const;
   // When a silent replica last answered again, or any replica for the first time.

@@ -31,6 +31,8 @@ constexpr Duration kOutageRecoveryTime = 1200ms;
 constexpr Duration kCongestedRenewalAge = 250ms;
 // A delay that follows the lease to its next holder is not local, so a move would only add to it.
 constexpr Duration kDegradedOwnershipDuration = 10s;
+// This long without a gap or lag shows that the delay has not followed the lease.
+constexpr Duration kHealthyDuration = 1s;
 // At 60% loss, a replica misses all copies with a probability of 0.2%.
 constexpr int kLossyReleaseCopyCount = 12;
 
@@ -297,9 +299,23 @@ bool Writer::is_congested(InputLag input_lag) const {
   return lag >= kCongestionReleaseLag;
 }
 
+void Writer::update_earliest_release_time(InputLag input_lag) {
+  const MonotonicTime now = context_.get_time();
+  if (now >= earliest_release_time_) return;
+  const Duration lag =
+      get_commit_lag() + (input_lag.is_in_transit ? input_lag.duration : Duration::zero());
+  if (lag >= kLossReleaseLag || !has_quorum(get_membership(), [&](const NodeId& replica) {
+        return !link_monitor_.has_gap(replica);
+      })) {
+    impairment_time_ = now;
+  }
+  if (now - impairment_time_ >= kHealthyDuration) earliest_release_time_ = now;
+}
+
 bool Writer::release_on_degraded_link(InputLag input_lag) {
   if (final_status_) return false;
   update_membership();
+  update_earliest_release_time(input_lag);
   const MonotonicTime now = context_.get_time();
   const Duration lag = std::max(input_lag.duration, get_commit_lag());
   is_measuring_loss_ = lag >= kLossMeasurementLag && link_monitor_.has_any_gap();
@@ -313,6 +329,7 @@ bool Writer::release_on_degraded_link(InputLag input_lag) {
                    .epoch = epoch_,
                    .detail = std::string(kDegradedLinkCause)});
   release(kDegradedLinkCause);
+  has_left_degraded_link_ = true;
   return true;
 }
 

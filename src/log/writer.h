@@ -50,6 +50,7 @@ class Writer {
   // delays the records or the owner's input. Call at each tick, if another node can continue the
   // log.
   bool release_on_degraded_link(InputLag input_lag);
+  [[nodiscard]] bool has_left_degraded_link() const { return has_left_degraded_link_; }
   [[nodiscard]] bool is_lossy(const NodeId& replica) const {
     return link_monitor_.is_lossy(replica);
   }
@@ -91,6 +92,7 @@ class Writer {
   // Returns the latest time at which a quorum of `membership` has renewed.
   [[nodiscard]] MonotonicTime get_renewal_time(const pb::Membership& membership) const;
   [[nodiscard]] Duration get_commit_lag() const;
+  void update_earliest_release_time(InputLag input_lag);
   [[nodiscard]] bool has_lossy_quorum() const;
   [[nodiscard]] bool is_congested(InputLag input_lag) const;
   void observe_promise(Epoch promised_epoch);
@@ -120,6 +122,8 @@ class Writer {
   MonotonicTime slow_disk_time_ = kDistantPast;  // When a replica last reported a slow disk.
   bool is_measuring_loss_ = false;               // A heartbeat is sent at every tick.
   MonotonicTime earliest_release_time_;
+  MonotonicTime impairment_time_ = context_.get_time();  // Tracked until earliest_release_time_.
+  bool has_left_degraded_link_ = false;
 };
 
 }  // namespace vmesh::log

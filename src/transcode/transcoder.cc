@@ -17,6 +17,8 @@ constexpr Duration kKeyframeTimeout = 2500ms;
 constexpr Duration kLastResortDelay = 400ms;
 // The standbys have just failed to take the lease, so it does not return to them at once.
 constexpr Duration kLastResortOwnershipDuration = 10s;
+// Exceeds the lease at a replica that missed the release, and a standby's request after it.
+constexpr Duration kDegradedLinkDelay = 1s;
 
 }  // namespace
 
@@ -82,6 +84,7 @@ void Transcoder::handle_tick() {
   primary_->handle_tick();
   const log::Writer::Status status = primary_->get_writer().get_status();
   if (status == log::Writer::Status::kExpired) {
+    if (primary_->get_writer().has_left_degraded_link()) degraded_link_time_ = context_.get_time();
     become_standby();
   } else if (status == log::Writer::Status::kSuperseded) {
     // If the higher epoch belongs to a failed candidate, this node still has a quorum's lease.
@@ -93,6 +96,7 @@ void Transcoder::handle_tick() {
 }
 
 bool Transcoder::declines_vacancy() {
+  if (context_.get_time() - degraded_link_time_ < kDegradedLinkDelay) return true;
   if (!context_.is_draining() || candidate_->is_requesting()) return false;
   const MonotonicTime now = context_.get_time();
   if (now - std::exchange(vacancy_notice_time_, now) > kLastResortDelay) vacancy_start_time_ = now;

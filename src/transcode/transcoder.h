@@ -47,7 +47,8 @@ class Transcoder {
   [[nodiscard]] std::optional<PlannedMove> plan_move() const;
   // Releases the lease at the next keyframe, if a move is planned.
   void advance_move();
-  // A draining node takes a lease only if no other candidate does.
+  // A node that drains, or has just left a degraded link, takes a lease only if no other candidate
+  // does.
   [[nodiscard]] bool declines_vacancy();
   void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
   void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
@@ -66,7 +67,8 @@ class Transcoder {
   std::optional<MonotonicTime> move_start_time_;
   MonotonicTime vacancy_start_time_ = kDistantPast;
   MonotonicTime vacancy_notice_time_ = kDistantPast;
-  bool is_last_resort_ = false;  // The lease was acquired while draining.
+  MonotonicTime degraded_link_time_ = kDistantPast;  // When a degraded link last ended the lease.
+  bool is_last_resort_ = false;                      // The lease was acquired while draining.
 };
 
 }  // namespace vmesh::transcode

@@ -125,6 +125,26 @@ TEST_F(DegradationTest, LossAtSuccessorDoesNotMoveLeaseAgain) {
   EXPECT_EQ(get_epoch_start().holder(), "y");
 }
 
+TEST_F(DegradationTest, LossAfterSuccessorWasHealthyMovesLeaseAgain) {
+  drop_packets({"x"}, 30, true);
+  send_frames(20);
+  drop_packets({"y"}, 30, true);
+  send_frames(10);
+  EXPECT_EQ(get_epoch(), 3);
+  EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
+}
+
+TEST_F(DegradationTest, PrimaryThatLeftDegradedLinkIsCandidateOnlyAfter1Second) {
+  isolated_nodes = {"y", "z"};
+  drop_packets({"x"}, 30, true);
+  while (get_log_status("b", kSourceLog).lease_live()) send_frames(1);
+  drop_filter = nullptr;
+  send_frames(8);
+  EXPECT_EQ(get_epoch(), 1);
+  send_frames(4);
+  EXPECT_EQ(get_epoch(), 2);
+}
+
 TEST_F(DegradationTest, PrimaryLeavesLossyFrameSourceAndKeepsLease) {
   NodeId frame_source;
   const auto track_source = [&](const NodeId& source, const SendMessage& send) {
