@@ -7,7 +7,8 @@ per viewer, so without kernel TLS each byte is encrypted once and copied into th
 costs 0.25 s/GB and the fastest cipher 0.10, so the floor is about 0.35 s/GB: 7,600 viewers per core at 750 KB every 2 s.
 
 All figures are from `tools/delivery_benchmark.py` on a shared 32-vCPU AMD EPYC guest, over loopback. Other work ran at the same
-time, often two more of these benchmarks, and repeats drifted by up to 30%. Compare ratios, not rows.
+time, often two more of these benchmarks, and repeats drifted by up to 30%. Compare ratios, not rows. These runs used BBR by mistake, and lack nginx's
+best setting for loopback: [https-without-avx512.md](https-without-avx512.md) corrects both.
 
 ## Cipher
 
@@ -146,3 +147,5 @@ model 1) has VAES and no AVX-512, so both builds link intel-ipsec-mb and neither
 
 The old commit has 1.6 here too, so the drop comes from the machine. The median ratio of 619e9eb is 4% lower, with overlapping ranges; a small cost of pacing is not
 excluded. The first guest probably had the same CPU. **The goal of 2 is missed without AVX-512.** A cipher that uses VAES on 256-bit registers was not tried.
+
+[https-without-avx512.md](https-without-avx512.md), [playlist-sends.md](playlist-sends.md) and [viewer-memory.md](viewer-memory.md) continue.
