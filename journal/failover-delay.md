@@ -145,7 +145,7 @@ Twelve more, at a lower load, moved nothing.
 
 Alone on a guest, the p99 is 57, 49 and 67 ms, against 48, 37 and 66 for `baseline`. With 480 samples it is the fifth worst, and 16 samples are first
 segments. Those took 25 to 62 ms to deliver in the worst cases, where the median is 7 to 19. The guess is connections that open on first use; it was
-not tested. On a busy machine, the late generator timers were those of the viewer processes (8 to 10 ms at p99), more than the probes' (4.5).
+not tested then; [segment-delay.md](segment-delay.md) continues. On a busy machine, the late generator timers were those of the viewer processes (8 to 10 ms at p99), more than the probes' (4.5).
 
 ### Waits at ten times the size
 
