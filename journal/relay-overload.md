@@ -80,7 +80,7 @@ also reports a segment that no probe has verified.
 Two things changed. A push now overtakes fetch replies, so rewind does not delay the live edge. And a probe requests segments by number
 while its playlist is refused, which moves that load into the overload itself. It also fixes a run that ends overloaded: `uplink_overload`
 cut off at 40 s with a drain of 2 s has no violation. The scenario no longer tests a mass rewind; `full_bitrate_overload` has
-viewers that rewind. **Open:** placement does not balance replication traffic over slots.
+viewers that rewind. The slot is explained in [slot-balance.md](slot-balance.md).
 
 **The remaining P10 reports are lost handshakes.** At 0.1% loss each way, 924 of 445,779 refused joins (0.21%) took a second longer, which is
 one retransmitted SYN. Two in a row take 2.7 to 3 s, and are expected 1.9 times in such a run; the runs with 60 nodes had 1, 2 and 0. In the one

@@ -9,6 +9,7 @@
 #include "control/admin_json.h"
 #include "control/channel_request.h"
 #include "control/placement.h"
+#include "control/slot_balance.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
@@ -29,6 +30,8 @@ constexpr Duration kPushInterval = 500ms;
 constexpr Duration kKeyPropagationDelay = 2s;
 // Rounds of restore_takeover_bound per creation. Rebalancing corrects what remains.
 constexpr int kMaxCorrectionCount = 8;
+// Placements per creation that are repeated because their slot is crowded.
+constexpr int kMaxSlotChangeCount = 4;
 // Rounds of spread_primaries per creation.
 constexpr int kMaxSpreadCount = 8;
 // Replicas that have just restarted need this long to reconcile.
@@ -362,6 +365,11 @@ std::optional<AdminService::Reply> AdminService::await_replicas(Operation& opera
   }
   if (inactive.empty()) {
     if (!state_.get_mirror().has_passed(operation.validation_barrier)) return std::nullopt;
+    if (operation.slot_change_count < kMaxSlotChangeCount &&
+        exceeds_slot_share(state_.get_load_model(), state_.get_mirror().get_channels(), config)) {
+      ++operation.slot_change_count;
+      return write_placement(operation, stored);
+    }
     pb::ChannelRecord record = stored;
     if (operation.spread_count < kMaxSpreadCount &&
         spread_primaries(state_.get_load_model(), record)) {

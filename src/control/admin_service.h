@@ -41,6 +41,7 @@ class AdminService {
     // A read that started after the mirror showed this version of the channel.
     std::uint64_t validated_version = 0;
     std::uint64_t validation_barrier = 0;
+    int slot_change_count = 0;
     int spread_count = 0;
     int correction_count = 0;
     LifecycleChange lifecycle_change;

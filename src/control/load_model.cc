@@ -68,8 +68,8 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
   const auto add_role = [&](const NodeId& node_id, Role role) {
     const auto index = node_indexes_.find(node_id);
     if (index == node_indexes_.end()) return;
-    role.node_index = index->second;
-    role.cabinet_index = nodes_[index->second].cabinet_index;
+    role.node_index = static_cast<std::uint32_t>(index->second);
+    role.cabinet_index = static_cast<std::uint32_t>(nodes_[index->second].cabinet_index);
     apply_role(role, 1);
     roles.push_back(role);
   };
@@ -86,9 +86,10 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
     if (primary == nullptr) continue;
     for (int rank = 0; rank < rendition.candidates_size(); ++rank) {
       const Role::Kind standby_kind = rank == 1 ? Role::Kind::kFirstStandby : Role::Kind::kStandby;
-      add_role(rendition.candidates(rank), {.kind = rank == 0 ? Role::Kind::kPrimary : standby_kind,
-                                            .primary_cabinet_index = primary->cabinet_index,
-                                            .cost = get_rendition_cost(record, rendition)});
+      add_role(rendition.candidates(rank),
+               {.kind = rank == 0 ? Role::Kind::kPrimary : standby_kind,
+                .primary_cabinet_index = static_cast<std::uint32_t>(primary->cabinet_index),
+                .cost = get_rendition_cost(record, rendition)});
     }
   }
 }

@@ -77,9 +77,9 @@ class LoadModel {
   struct Role {
     enum class Kind : std::uint8_t { kPrimary, kFirstStandby, kStandby, kReplica, kRepair };
     Kind kind = Kind::kPrimary;
-    std::size_t node_index = 0;
-    std::size_t cabinet_index = 0;
-    std::size_t primary_cabinet_index = 0;  // kFirstStandby only.
+    std::uint32_t node_index = 0;
+    std::uint32_t cabinet_index = 0;
+    std::uint32_t primary_cabinet_index = 0;  // kFirstStandby only.
     Microcores cost = 0;
   };
   struct Cabinet {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/slot_balance.h"
 #include "core/digest.h"
 
 namespace vmesh::control {
@@ -144,33 +145,6 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
     return std::tuple(get_overload(node, cost) > 0, node.slot != slot, node.standby_count,
                       spread.get_count(node));
   });
-}
-
-// Returns the least loaded slot, preferring slots that three cabinets have.
-std::uint32_t choose_slot(const LoadModel& model, ChannelId channel_id) {
-  struct SlotLoad {
-    int node_count = 0;
-    int replica_count = 0;
-    Microcores load = 0;
-    Microcores budget = 0;
-  };
-  std::map<std::uint32_t, SlotLoad> slots;
-  for (const Node& node : model.get_nodes()) {
-    if (node.health != NodeHealth::kHealthy) continue;
-    SlotLoad& slot = slots[node.slot];
-    ++slot.node_count;
-    slot.replica_count += node.replica_count;
-    slot.load += node.primary_load;
-    slot.budget += node.budget;
-  }
-  const auto best = std::ranges::min_element(slots, {}, [&](const auto& entry) {
-    const SlotLoad& slot = entry.second;
-    return std::tuple(slot.node_count < kReplicaCount,
-                      static_cast<double>(slot.load) / static_cast<double>(slot.budget),
-                      static_cast<double>(slot.replica_count) / slot.node_count,
-                      compute_hash({}, channel_id + entry.first));
-  });
-  return best == slots.end() ? 0 : best->first;
 }
 
 double get_mean_utilization(const LoadModel& model) {

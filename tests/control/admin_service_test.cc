@@ -103,6 +103,33 @@ TEST(ConcurrentCreationTest, SpreadsEncoderLoadWhenSixControllersPlaceAtOnce) {
   EXPECT_THAT(loads, testing::Each(testing::Pair(testing::_, testing::Le(1'570'000))));
 }
 
+TEST(ConcurrentCreationTest, BalancesSlotsAndReplicasWhenSixControllersPlaceAtOnce) {
+  constexpr int kChannelCount = 75;
+  for (const int batch_size : {6, 12, 30, kChannelCount}) {
+    TestCluster cluster(6, 10, 6);
+    std::map<std::uint32_t, int> channel_counts;  // By slot, which also selects the relays.
+    std::map<NodeId, int> replica_counts;
+    for (int first = 0; first < kChannelCount; first += batch_size) {
+      std::map<std::string, RequestId> request_ids;
+      for (int index = first; index < std::min(first + batch_size, kChannelCount); ++index) {
+        const std::string name = fmt::format("channel{}", index);
+        request_ids[name] =
+            cluster.start_creation(name, fmt::format("c{}-controller", index % 6 + 1));
+      }
+      for (const auto& [name, request_id] : request_ids) {
+        ASSERT_EQ(cluster.wait_for_reply(request_id).status, 200);
+        const pb::ChannelConfig config = cluster.get_stored_config(name);
+        ++channel_counts[config.slot()];
+        for (const NodeId& node_id : config.membership().replicas()) ++replica_counts[node_id];
+      }
+    }
+    SCOPED_TRACE(fmt::format("batch_size={}", batch_size));
+    // The means are 7.5 and 3.75.
+    EXPECT_THAT(channel_counts, testing::Each(testing::Pair(testing::_, testing::Le(8))));
+    EXPECT_THAT(replica_counts, testing::Each(testing::Pair(testing::_, testing::Le(6))));
+  }
+}
+
 TEST_F(AdminServiceTest, PlacesAgainUnderNewIdWhenReplicaDiesDuringCreation) {
   set_activation(false);
   const RequestId request_id = cluster.start_creation("final");
