@@ -144,7 +144,7 @@ not try it: it changes placement for a cost that a node with its own cores does 
 | 140 | | Stalls from the last wave on, at 28 cores, and then a collapse |
 
 So the limit moved from 25 to 100, but a saturated host still does not recover: overdue leases send five times the heartbeats, and
-probes try a new node every 0.7 s.
+probes try a new node every 0.7 s. ([congestion-collapse.md](congestion-collapse.md) later found another cause, and the fix.)
 
 **The 5% of uninvolved renditions.** That run's logs are gone, but the effect returned in saturated runs: 6.5%, 16% and 30%, and
 0% in all four runs with spare CPU. In the 6.5% run, the lost cabinet caused 15 takeovers at once. From 6 s later, healthy holders logged

@@ -20,6 +20,10 @@ constexpr Duration kProbeInterval = 5s;
 constexpr std::size_t kSearchFailoverCount = 2;
 constexpr std::size_t kFirstSearchSize = 4;
 constexpr std::size_t kSearchRoundCount = 6;
+// Controllers that accept connections and do not answer are overloaded, and more connections would
+// keep them so. One alone may be paused. See journal/congestion-collapse.md.
+constexpr std::size_t kCongestedControllerCount = 2;
+constexpr std::size_t kMaxTimeoutExponent = 4;
 // While the store is down every controller is degraded, and a walk would connect to them all.
 constexpr std::size_t kMaxPromptDegradedCount = 3;
 constexpr Duration kDegradedWalkInterval = 10s;
@@ -66,14 +70,27 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
   }
 }
 
+void Agent::handle_handshake(const NodeId& peer) {
+  if (unanswered_since_ && controllers_.contains(peer)) slow_controllers_.insert(peer);
+}
+
+Duration Agent::get_response_timeout() const {
+  // A controller that accepts no connection is lost, and is left promptly.
+  const bool is_slow = std::ranges::any_of(
+      slow_controllers_, [&](const NodeId& id) { return controllers_.is_selected(id); });
+  return kResponseTimeout *
+         (is_slow ? 1 << std::min(slow_controllers_.size(), kMaxTimeoutExponent) : 1);
+}
+
 void Agent::handle_tick() {
   const MonotonicTime now = context_.get_time();
-  if (failover_time_ && now >= *failover_time_) {
-    failover_time_.reset();
+  if (unanswered_since_ && now - *unanswered_since_ >= get_response_timeout()) {
+    unanswered_since_.reset();
     controllers_.select_next();
     // Once every controller has failed, reports continue at the normal interval.
     if (++failover_count_ < controllers_.get_count()) request_report();
-    if (failover_count_ >= kSearchFailoverCount &&
+    if (slow_controllers_.size() < kCongestedControllerCount &&
+        failover_count_ >= kSearchFailoverCount &&
         failover_count_ < kSearchFailoverCount + kSearchRoundCount) {
       controllers_.send_to_next(create_probe(),
                                 kFirstSearchSize << (failover_count_ - kSearchFailoverCount));
@@ -105,16 +122,17 @@ pb::Message Agent::create_report_message(Revision revision) const {
 void Agent::send_report() {
   // While an earlier report is unanswered its page may still arrive. A second copy would only add
   // to the load of a slow node, so this report claims to need nothing.
-  const bool awaits_response = failover_time_.has_value() || failover_count_ != 0;
+  const bool awaits_response = unanswered_since_.has_value() || failover_count_ != 0;
   controllers_.send(create_report_message(awaits_response ? kNoChangesNeeded : revision_));
 
   const MonotonicTime now = context_.get_time();
   const bool is_registering = !is_registered() && failover_count_ == 0;
   next_report_time_ = now + (is_registering ? kRegistrationInterval : kReportInterval);
-  if (!failover_time_) failover_time_ = now + kResponseTimeout;
+  if (!unanswered_since_) unanswered_since_ = now;
 }
 
 void Agent::handle_report_response(const NodeId& source, const pb::ReportResponse& response) {
+  slow_controllers_.erase(source);
   apply_entries(response.entries());
   const bool advances = response.from_revision() <= revision_ && response.to_revision() > revision_;
   if (advances) revision_ = response.to_revision();
@@ -124,7 +142,8 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
     controllers_.select_if_preferred(source);
   }
   if (!controllers_.is_selected(source)) return;
-  failover_time_.reset();
+  unanswered_since_.reset();
+  slow_controllers_.clear();
   if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.
   if (!response.degraded()) degraded_count_ = 0;
   if (advances && response.has_more()) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/channel_lookup.h"
@@ -24,6 +25,8 @@ class Agent : public ChannelResolver {
   void resolve_channel(const std::string& name, std::function<void(Resolution)> callback) override;
   void confirm_channel(const std::string& name, std::function<void(Resolution)> callback) override;
   void handle_message(const NodeId& source, const pb::Message& message);
+  // The host of `peer`, which may be any process, has accepted a new connection.
+  void handle_handshake(const NodeId& peer);
   void handle_tick();  // At least every 250 ms.
 
   // Sends a report at the next tick, because a controller may be waiting for a change in it.
@@ -38,6 +41,7 @@ class Agent : public ChannelResolver {
   void save_snapshot_if_changed();
   // Returns a value that rises whenever an entry of the snapshot changes, from any source.
   [[nodiscard]] std::uint64_t sum_versions() const;
+  [[nodiscard]] Duration get_response_timeout() const;
   void leave_degraded_controller();
   void apply_entries(const pb::DirectoryEntries& entries);
   void send_report();
@@ -51,10 +55,12 @@ class Agent : public ChannelResolver {
 
   Revision revision_ = 0;  // The directory has every change up to this store revision.
   MonotonicTime next_report_time_ = kDistantPast;
-  std::optional<MonotonicTime> failover_time_;  // Set while a report is unanswered.
-  std::size_t failover_count_ = 0;              // Since the last response.
-  std::size_t degraded_count_ = 0;              // Consecutive controllers left for being degraded.
-  MonotonicTime degraded_time_;                 // When the last of them was left.
+  std::optional<MonotonicTime> unanswered_since_;  // Of a report to the selected controller.
+  std::size_t failover_count_ = 0;                 // Since the last response.
+  std::size_t degraded_count_ = 0;  // Consecutive controllers left for being degraded.
+  MonotonicTime degraded_time_;     // When the last of them was left.
+  // The controllers that have accepted a connection since the last response, and not answered.
+  std::set<NodeId> slow_controllers_;
   Throttle probe_throttle_;
 
   std::uint64_t saved_version_sum_ = 0;

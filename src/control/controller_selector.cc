@@ -32,7 +32,7 @@ void ControllerSelector::update_controller(const pb::NodeInfo& controller) {
 }
 
 void ControllerSelector::add_to_ranking(const NodeId& controller_id) {
-  if (contains_node(ranking_, controller_id)) return;
+  if (contains(controller_id)) return;
   const std::string& cabinet = context_.get_settings().self.cabinet();
   const auto position = std::ranges::find_if(ranking_, [&](const NodeId& other) {
     return get_owner_weight(other, cabinet) < get_owner_weight(controller_id, cabinet);
@@ -40,6 +40,10 @@ void ControllerSelector::add_to_ranking(const NodeId& controller_id) {
   const auto index = static_cast<std::size_t>(position - ranking_.begin());
   if (!ranking_.empty() && index <= selected_index_) ++selected_index_;
   ranking_.insert(position, controller_id);
+}
+
+bool ControllerSelector::contains(const NodeId& controller_id) const {
+  return contains_node(ranking_, controller_id);
 }
 
 bool ControllerSelector::is_selected(const NodeId& controller_id) const {

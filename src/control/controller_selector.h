@@ -17,6 +17,7 @@ class ControllerSelector {
   void update_controller(const pb::NodeInfo& controller);
   [[nodiscard]] const std::map<NodeId, pb::NodeInfo>& get_learned() const { return learned_; }
 
+  [[nodiscard]] bool contains(const NodeId& controller_id) const;
   [[nodiscard]] std::size_t get_count() const { return ranking_.size(); }
   [[nodiscard]] bool is_selected(const NodeId& controller_id) const;
   void select_next();

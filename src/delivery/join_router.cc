@@ -32,6 +32,8 @@ constexpr Duration kHeartbeatTimeout = 300ms;
 constexpr Duration kHeartbeatLifetime = 8s;
 constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
+// A channel cools within 15 s of a surge of any size.
+constexpr double kMaxRecentJoinCount = 8;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 constexpr int kRetryAfterSpreadS = 3;
 // A draining node spreads a channel's viewers over this many nodes.
@@ -205,7 +207,7 @@ bool JoinRouter::count_join(ChannelId channel_id) {
   const MonotonicTime now = context_.get_time();
   JoinRate& rate = join_rates_.try_emplace(channel_id, JoinRate{0, now}).first->second;
   const double age = to_seconds(now - rate.update_time) / to_seconds(kJoinRateTimeConstant);
-  rate = {rate.count * std::exp(-age) + 1, now};
+  rate = {std::min(rate.count * std::exp(-age) + 1, kMaxRecentJoinCount), now};
   return rate.count > kHotJoinCount;
 }
 

@@ -48,7 +48,7 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
     if (!has_quorum(membership, has_answered)) return;
   }
   confirmed_number_ = barrier->number;
-  barriers_.erase(barriers_.begin(), barrier + 1);
+  barriers_.erase(barriers_.begin(), std::next(barrier));
 }
 
 void ReadBarrier::update() {
@@ -57,9 +57,8 @@ void ReadBarrier::update() {
     barriers_.pop_front();
   }
   if (!is_waiting()) return;
-  if (now - start_time_ >= (issued_number_ > started_number_ ? kPacingInterval : kRetryInterval)) {
-    start_barrier();
-  }
+  const Duration interval = issued_number_ > started_number_ ? kPacingInterval : kRetryInterval;
+  if (now - start_time_ >= interval * upstream_.get_backoff_factor()) start_barrier();
   if (!barriers_.empty() && now - barriers_.front().start_time >= kProbeDelay) {
     for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
   }
@@ -68,8 +67,9 @@ void ReadBarrier::update() {
 void ReadBarrier::start_barrier() {
   start_time_ = context_.get_time();
   barriers_.push_back({++started_number_, context_.generate_token(), start_time_});
+  const Duration age = start_time_ - barriers_.front().start_time;
   const bool bypass =
-      upstream_.is_using_fallback() || start_time_ - barriers_.front().start_time >= kBypassDelay;
+      upstream_.is_using_fallback() || age >= kBypassDelay * upstream_.get_backoff_factor();
   pb::DeliveryMessage request;
   request.mutable_barrier_request()->set_token(barriers_.back().token);
   request.mutable_barrier_request()->set_next_log_index(upstream_.get_next_log_index());

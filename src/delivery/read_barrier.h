@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <map>
 
 #include "core/context.h"
@@ -45,7 +45,7 @@ class ReadBarrier {
 
   Context& context_;
   Upstream& upstream_;
-  std::deque<Barrier> barriers_;  // Outstanding, oldest first. Bounded by pacing and kTimeout.
+  std::list<Barrier> barriers_;  // Outstanding, oldest first. Bounded by pacing and kTimeout.
   Ticket issued_number_ = 0;
   Ticket started_number_ = 0;
   Ticket confirmed_number_ = 0;

@@ -39,13 +39,13 @@ bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
 
 }  // namespace
 
-Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
-               const Route& route)
+Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender,
+               CongestionBackoff& backoff, LogId log_id, const Route& route)
     : context_(context),
       cache_(cache),
       sender_(sender),
       log_id_(log_id),
-      upstream_(context, log_id),
+      upstream_(context, backoff, log_id),
       barrier_(context, upstream_),
       fetcher_(context, upstream_),
       subscribers_(context, sender, log_id) {
@@ -96,6 +96,7 @@ void Stream::refresh_subscribers() {
     audience += static_cast<std::uint32_t>(std::max(1.0, std::round(get_recent_join_count())));
   }
   upstream_.set_audience(audience);
+  upstream_.set_has_viewers(context_.get_time() < demand_end_time_);
 }
 
 void Stream::handle_message(const NodeId& source, pb::Message message) {

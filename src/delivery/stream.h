@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,8 +23,8 @@ namespace vmesh::delivery {
 // in a FetchResult matches its digest.
 class Stream {
  public:
-  Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
-         const Route& route);
+  Stream(Context& context, SegmentCache& cache, SegmentSender& sender, CongestionBackoff& backoff,
+         LogId log_id, const Route& route);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 
@@ -104,7 +104,7 @@ class Stream {
   SubscriberTable subscribers_;
   ChunkBuffer chunks_;
   std::optional<pb::LiveEdge> live_edge_;
-  std::deque<BarrierWaiter> barrier_waiters_;  // Oldest first.
+  std::list<BarrierWaiter> barrier_waiters_;  // Oldest first. An empty deque would take 600 bytes.
   std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
   MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment.
   MonotonicTime demand_end_time_ = kDistantPast;

@@ -14,6 +14,9 @@ constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kLiveRenewalInterval = 5s;
 constexpr Duration kAnnouncementTimeout = 2200ms;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kMaxRetryInterval = 2s;
+// Per step of the backoff factor above 1. A fallback costs the replicas two handshakes each.
+constexpr Duration kFallbackDelay = 500ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kMinReplyTimeout = 150ms;
 constexpr Duration kMaxReplyTimeout = 1s;
@@ -70,6 +73,9 @@ void Upstream::set_next_log_index(LogIndex next_log_index) {
 
 void Upstream::handle_notice(const pb::Notice& notice) {
   Link& link = *find_mutable_link(notice.token());
+  if (notice.has_request_time_ns() && !context_.is_connecting(link.source.node_id)) {
+    backoff_.record_reply(MonotonicTime(Duration(notice.request_time_ns())));
+  }
   if (!link.subscribed) return;
   if (notice.is_reply() && link.unanswered_since) {
     // The estimate at most doubles per sample, so one outage does not slow the next detection.
@@ -88,9 +94,7 @@ void Upstream::handle_notice(const pb::Notice& notice) {
 
 void Upstream::update(bool push) {
   const MonotonicTime now = context_.get_time();
-  using_fallback_ = std::none_of(links_.begin(), links_.end(), [&](const Link& link) {
-    return link.source.role == Source::Role::kRegular && is_responsive(link);
-  });
+  update_fallback();
   for (Link& link : links_) {
     if (!is_healthy(link)) link.unhealthy_time = now;
     if (!is_enabled(link)) cancel_subscription(link);
@@ -112,7 +116,7 @@ void Upstream::update(bool push) {
 void Upstream::probe_link(std::uint64_t token) {
   Link* link = find_mutable_link(token);
   if (link != nullptr && link->subscribed && !link->unanswered_since &&
-      context_.get_time() - link->request_time >= kProbeInterval) {
+      context_.get_time() - link->request_time >= kProbeInterval * backoff_.get_factor()) {
     send_subscribe(*link, link->push_requested);
   }
 }
@@ -163,6 +167,7 @@ bool Upstream::will_push(const Link& link, Sequence sequence) {
 }
 
 bool Upstream::is_connected() const {
+  if (silent_since_ && !using_fallback_) return true;
   return std::any_of(links_.begin(), links_.end(),
                      [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
 }
@@ -188,14 +193,15 @@ int Upstream::compute_penalty(const Link& link) const {
 }
 
 Duration Upstream::get_renewal_interval(const Link& link) const {
-  if (!is_healthy(link)) return kRetryInterval;
+  if (!is_healthy(link)) return std::min(kRetryInterval * backoff_.get_factor(), kMaxRetryInterval);
   const bool is_live = context_.get_time() - link.announcement_time < kAnnouncementTimeout;
   const bool has_stale_audience = link.push_requested && link.audience != audience_;
   return is_live && !has_stale_audience ? kLiveRenewalInterval : kRenewalInterval;
 }
 
 bool Upstream::accepts_feeder(const Link& link) const {
-  return tier_ == pb::DeliveryMessage::TIER_EDGE && link.source.role == Source::Role::kRegular &&
+  return has_viewers_ && tier_ == pb::DeliveryMessage::TIER_EDGE &&
+         link.source.role == Source::Role::kRegular &&
          context_.get_time() - feeder_failure_time_ >= kFeederRetryInterval;
 }
 
@@ -208,6 +214,19 @@ const Upstream::Link* Upstream::select_push_link() const {
     }
   }
   return best_link;
+}
+
+void Upstream::update_fallback() {
+  if (std::any_of(links_.begin(), links_.end(), [&](const Link& link) {
+        return link.source.role == Source::Role::kRegular && is_responsive(link);
+      })) {
+    silent_since_.reset();
+    using_fallback_ = false;
+    return;
+  }
+  const MonotonicTime now = context_.get_time();
+  if (!silent_since_) silent_since_ = now;
+  using_fallback_ |= now - *silent_since_ >= kFallbackDelay * (backoff_.get_factor() - 1);
 }
 
 void Upstream::update_feeder(bool push) {
@@ -244,6 +263,7 @@ void Upstream::send_subscribe(Link& link, bool push) {
   pb::DeliveryMessage request;
   request.mutable_subscribe()->set_token(link.token);
   request.mutable_subscribe()->set_next_log_index(next_log_index_);
+  request.mutable_subscribe()->set_send_time_ns(link.request_time.time_since_epoch().count());
   request.mutable_subscribe()->set_push(push);
   request.mutable_subscribe()->set_accepts_feeder(link.accepts_feeder);
   request.mutable_subscribe()->set_accepts_chunks(push);

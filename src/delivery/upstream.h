@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/context.h"
+#include "delivery/congestion_backoff.h"
 #include "delivery/relay_tree.h"
 
 namespace vmesh::delivery {
@@ -38,7 +39,8 @@ class Upstream {
     std::optional<MonotonicTime> lagging_since;
   };
 
-  Upstream(Context& context, LogId log_id) : context_(context), log_id_(log_id) {}
+  Upstream(Context& context, CongestionBackoff& backoff, LogId log_id)
+      : context_(context), backoff_(backoff), log_id_(log_id) {}
 
   // Keeps the links whose source stays, and cancels the others. Invalidates pointers to links.
   void set_route(const Route& route);
@@ -46,6 +48,8 @@ class Upstream {
   void set_next_log_index(LogIndex next_log_index);
   // Sets the audience that later push subscriptions report.
   void set_audience(std::uint32_t audience) { audience_ = audience; }
+  // An edge without viewers declines feeders. The relay then also reassigns its leaves.
+  void set_has_viewers(bool has_viewers) { has_viewers_ = has_viewers; }
   // Requires that find_link(notice.token()) is not null.
   void handle_notice(const pb::Notice& notice);
   // Sends the subscription requests that are due. `push` asks one source for segments.
@@ -61,14 +65,15 @@ class Upstream {
   [[nodiscard]] std::vector<const Link*> rank_links() const;
   [[nodiscard]] bool is_healthy(const Link& link) const;
   [[nodiscard]] static bool will_push(const Link& link, Sequence sequence);
-  // True if a subscribed source is responsive.
+  // True if a subscribed source is responsive, or the fallback is being deferred.
   [[nodiscard]] bool is_connected() const;
-  // True if no regular source was responsive at the last update.
+  // True if no regular source was responsive at the last update, nor during the backoff's delay.
   [[nodiscard]] bool is_using_fallback() const { return using_fallback_; }
   [[nodiscard]] bool has_feeder() const {
     return !links_.empty() && links_.front().source.role == Source::Role::kFeeder;
   }
   [[nodiscard]] LogIndex get_next_log_index() const { return next_log_index_; }
+  [[nodiscard]] int get_backoff_factor() const { return backoff_.get_factor(); }
 
  private:
   [[nodiscard]] bool is_responsive(const Link& link) const;
@@ -79,17 +84,21 @@ class Upstream {
   [[nodiscard]] bool accepts_feeder(const Link& link) const;
   // Returns the link that should push or name a feeder. Null if no link is enabled.
   [[nodiscard]] const Link* select_push_link() const;
+  void update_fallback();
   void update_feeder(bool push);
   void send_subscribe(Link& link, bool push);
   void cancel_subscription(Link& link);
 
   Context& context_;
+  CongestionBackoff& backoff_;
   LogId log_id_;
   Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
   std::vector<Link> links_;  // A feeder is first.
   MonotonicTime feeder_failure_time_ = kDistantPast;
   LogIndex next_log_index_ = 0;
   std::uint32_t audience_ = 0;
+  std::optional<MonotonicTime> silent_since_;  // Empty while a regular source is responsive.
+  bool has_viewers_ = true;
   bool using_fallback_ = false;
 };
 

@@ -78,10 +78,13 @@ class NodeCore::Services {
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const bool has_logs = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy();
-    const bool is_busy = (has_logs && has_log_input_) || delivery_.is_busy() ||
-                         channel_status_.is_busy() || context_.is_stopping();
+    const bool is_busy =
+        (has_logs && has_log_input_) || channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
                                   tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
+    if (delivery_.is_busy()) {
+      time = std::min(time, tick_time_ + kBusyTickInterval * delivery_.get_backoff_factor());
+    }
     if (has_logs) time = std::min(time, next_heartbeat_time_);
     return std::max({time, tick_time_ + kMinTickInterval, context_.get_time()});
   }
@@ -122,7 +125,10 @@ class NodeCore::Services {
         Overloaded{
             [&](Tick&) { handle_tick(); },
             [&](PeerMessage& peer) { handle_message(peer.source, std::move(peer.message)); },
-            [&](PeerHandshakeStarted& started) { context_.record_handshake(started.peer); },
+            [&](PeerHandshakeStarted& started) {
+              context_.record_handshake(started.peer);
+              agent_.handle_handshake(started.peer);
+            },
             [&](WalSynced& synced) { replicas_.get_wal().handle_synced(synced); },
             [&](WalFailed& failed) { replicas_.get_wal().handle_failed(failed); },
             [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },

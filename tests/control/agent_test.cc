@@ -112,6 +112,33 @@ TEST(AgentTest, ReportsToFewControllersWhileStoreIsDownAndThenReturns) {
   EXPECT_EQ(cluster.get_event_count("node_down"), 0);
 }
 
+// Returns how many of 25 silent controllers an agent contacts in `duration`.
+std::size_t count_contacted_controllers(bool accept_connections, Duration duration) {
+  Settings settings{.self = create_node_info(1, 1)};
+  for (int index = 0; index < 25; ++index) {
+    settings.controllers.emplace_back().set_id("controller" + std::to_string(index));
+  }
+  Context context(settings, 1, {});
+  Agent agent(context, {}, [] { return pb::NodeReport(); });
+  std::set<NodeId> contacted_ids;
+  for (MonotonicTime time; time.time_since_epoch() < duration; time += 50ms) {
+    context.set_time(time);
+    agent.handle_tick();
+    for (const Effect& effect : context.take_effects()) {
+      const auto* send = std::get_if<SendMessage>(&effect);
+      if (send != nullptr && contacted_ids.insert(send->destination).second && accept_connections) {
+        agent.handle_handshake(send->destination);
+      }
+    }
+  }
+  return contacted_ids.size();
+}
+
+TEST(AgentTest, SearchesAllLostControllersButContactsFewOverloadedOnes) {
+  EXPECT_EQ(count_contacted_controllers(false, 3s), 25U);
+  EXPECT_LE(count_contacted_controllers(true, 20s), 5U);
+}
+
 TEST(AgentTest, NeverConfirmsAbsenceWhileStoreIsDown) {
   TestCluster cluster(3, 1, 2);
   cluster.set_store_available(false);

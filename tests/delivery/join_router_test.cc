@@ -110,6 +110,13 @@ TEST_F(JoinRouterTest, ServesHotChannelAtEntryNode) {
   EXPECT_EQ(response.latency, 0ms);
 }
 
+TEST_F(JoinRouterTest, PacksJoinsAgainSoonAfterSurge) {
+  for (int index = 0; index < 200; ++index)
+    network.start_request(kEdge, ViewerRequest::Kind::kJoin);
+  network.run_for(20s);
+  EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n0");
+}
+
 TEST_F(JoinRouterTest, SkipsDeadRelay) {
   network.dead_nodes = {"c3-n0"};
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");

@@ -197,6 +197,23 @@ TEST(RelayTreeTest, DeliversWithoutTimeoutAndRestoresFanOutWhenFeederOrRelayDies
   }
 }
 
+TEST(RelayTreeTest, UnsubscribesFeedersWhoseViewersHaveLeft) {
+  TestNetwork network(4, 40);
+  std::vector<NodeId> node_ids = list_last_cabinet(network);
+  const std::map<NodeId, int> sent_counts = count_sent_segments(network, node_ids);
+  std::erase_if(node_ids, [&](const NodeId& node_id) { return sent_counts.contains(node_id); });
+  for (int index = 0; index < 12; ++index) {
+    EXPECT_LT(network.measure_delivery(node_ids), 150ms);
+    network.run_for(2s);
+  }
+  network.received_segment_counts.clear();
+  network.measure_delivery(node_ids);
+  node_ids.emplace_back("c3-n0");  // The first relay.
+  for (const auto& [node_id, count] : network.received_segment_counts) {
+    EXPECT_THAT(node_ids, testing::Contains(node_id));
+  }
+}
+
 TEST(RelayTreeTest, CountsAudienceOfLeafOnce) {
   TestNetwork network(4, 12);
   for (int index = 0; index < 3; ++index) network.measure_delivery(list_last_cabinet(network));
@@ -241,6 +258,58 @@ TEST(RelayTreeTest, DefersFallbackToReplicasWhileHandshakesWithRelaysRun) {
   EXPECT_EQ(response.next_sequence, 1U);
   EXPECT_GT(response.latency, 600ms);
   EXPECT_LT(response.latency, 900ms);
+}
+
+// Requests one playlist per 500 ms at c3-n2, whose relays' messages take `delay` longer. Returns
+// the number of messages that c3-n2 sends, and how many of them go to replicas.
+std::pair<int, int> count_edge_messages(TestNetwork& network, Duration delay, Duration duration) {
+  std::pair<int, int> counts;
+  network.added_delays = {{"c3-n0", delay}, {"c3-n1", delay}};
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    counts.first += source == "c3-n2" ? 1 : 0;
+    counts.second += source == "c3-n2" && send.message.delivery().to_origin() ? 1 : 0;
+    return true;
+  };
+  for (const MonotonicTime end_time = network.get_time() + duration;
+       network.get_time() < end_time;) {
+    network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+    network.run_for(500ms);
+  }
+  network.filter = nullptr;
+  return counts;
+}
+
+TEST(RelayTreeTest, KeepsMessageRateAndAsksNoReplicaWhileRelaysAreCongested) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  const int healthy_count = count_edge_messages(network, 0s, 10s).first;
+  count_edge_messages(network, 1200ms, 10s);
+  const auto [total_count, replica_count] = count_edge_messages(network, 1200ms, 10s);
+  EXPECT_LE(total_count, healthy_count * 5 / 4);
+  EXPECT_EQ(replica_count, 0);
+
+  count_edge_messages(network, 0s, 20s);
+  EXPECT_EQ(network.get_node("c3-n2").service.get_backoff_factor(), 1);
+}
+
+TEST(RelayTreeTest, FallsBackToReplicasWhenCongestedRelaysDie) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  count_edge_messages(network, 1200ms, 10s);
+  network.dead_nodes = {"c3-n0", "c3-n1"};
+  count_edge_messages(network, 0s, 7s);
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
+}
+
+TEST(RelayTreeTest, KeepsRetryTimersAfterOneOutage) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  count_edge_messages(network, 0s, 1s);
+  network.dead_nodes = {"c3-n0", "c3-n1"};
+  count_edge_messages(network, 0s, 2s);
+  network.dead_nodes.clear();
+  count_edge_messages(network, 0s, 1s);
+  EXPECT_EQ(network.get_node("c3-n2").service.get_backoff_factor(), 1);
 }
 
 TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {

@@ -252,7 +252,8 @@ void TestNetwork::transmit_message(const NodeId& source, SendMessage send) {
   }
   const Duration jitter{
       std::uniform_int_distribution<Duration::rep>(0, max_jitter.count())(random_)};
-  packets_.emplace(now_ + (is_remote ? 5ms : 1ms) + jitter, Packet{source, std::move(send)});
+  packets_.emplace(now_ + (is_remote ? 5ms : 1ms) + jitter + added_delays[source],
+                   Packet{source, std::move(send)});
 }
 
 void TestNetwork::run_step() {

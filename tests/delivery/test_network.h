@@ -111,8 +111,9 @@ class TestNetwork {
   std::set<NodeId> dead_nodes;
   std::set<std::string> isolated_cabinets;
   std::map<NodeId, double> egress_bps;
-  Duration queue_delay{};  // Of every node's viewer server.
-  std::string query;       // Of every request.
+  std::map<NodeId, Duration> added_delays;  // Of the messages that a node sends.
+  Duration queue_delay{};                   // Of every node's viewer server.
+  std::string query;                        // Of every request.
   Filter filter;
   double loss_probability = 0;
   Duration max_jitter{};
