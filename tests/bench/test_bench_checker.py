@@ -285,6 +285,14 @@ def test_remote_logs_audit_syncs_beyond_clock_skew(history, tmp_path, sync_delay
     assert set(report["violation_counts"]) == ({"P1", "P2"} if violates else set())
 
 
+def test_retained_subscriptions_compare_end_of_load_with_peak(history):
+    for time_s in (1, 2, 3, 4, 30):
+        history.add_record("stream_opened", time_s)
+    for time_s in (20, 21, 22, 23, 41):
+        history.add_record("stream_closed", time_s)
+    assert history.create_report()["measured"]["max_retained_subscription_pct"] == 25
+
+
 def test_missing_remote_log_invalidates_run(history, tmp_path):
     replace_events_with_remote_logs(history, tmp_path)
     (tmp_path / "n7").rmdir()

@@ -101,6 +101,7 @@ void Connection::open(const Endpoint& endpoint) {
     throw std::system_error(errno, std::system_category(), "connect to " + endpoint.host);
   }
   if (endpoint.uses_tls) tls_.emplace();
+  established_time_ = kNever;
   unanswered_host_ = endpoint.host;
   loop_.get_host_health().record_attempt(endpoint.host, loop_.get_time());
   update_events();
@@ -148,7 +149,10 @@ void Connection::handle_ready() {
 
 void Connection::flush() {
   const ssize_t size = ::send(descriptor_, unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
-  if (size > 0) unsent_.erase(0, static_cast<std::size_t>(size));
+  if (size > 0) {
+    unsent_.erase(0, static_cast<std::size_t>(size));
+    established_time_ = std::min(established_time_, loop_.get_time());
+  }
   update_events();
 }
 

@@ -108,7 +108,11 @@ void History::record_failure(const std::string& client, std::string_view request
                                        get_error_code(response), response.retry_after >= 0}];
   ++summary.count;
   summary.time = std::max(summary.time, response.start_time);
-  summary.max_duration = std::max(summary.max_duration, loop_.get_time() - response.start_time);
+  if (const Seconds duration = loop_.get_time() - response.start_time;
+      duration > summary.max_duration) {
+    summary.max_duration = duration;
+    summary.connect_duration = response.connect_duration;
+  }
 }
 
 void History::record_startup(const std::string& group, bool is_admitted, Seconds duration) {
@@ -129,7 +133,8 @@ void History::write_interval() {
                              {"code", code},
                              {"has_retry_after", retry},
                              {"count", summary.count},
-                             {"duration_s", summary.max_duration}});
+                             {"duration_s", summary.max_duration},
+                             {"connect_s", summary.connect_duration}});
   }
   write_record("interval", {{"groups", std::exchange(experiences_, {})},
                             {"playlist_count", std::exchange(playlist_count_, 0)},

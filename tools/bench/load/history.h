@@ -75,6 +75,7 @@ class History {
     std::uint64_t count = 0;
     Seconds time = 0;
     Seconds max_duration = 0;
+    Seconds connect_duration = 0;  // Of the request that took max_duration.
   };
 
   void record_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);

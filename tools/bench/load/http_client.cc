@@ -6,6 +6,7 @@
 #include <xxh_x86dispatch.h>
 #endif
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -149,6 +150,9 @@ void HttpClient::finish(int status) {
   timeout_timer_.cancel();
   HttpResponse response = std::move(response_);
   response.status = status;
+  response.connect_duration =
+      std::clamp(connection_.get_established_time(), response.start_time, loop_.get_time()) -
+      response.start_time;
   response.url = std::move(request_.url);
   response.body_hash = XXH3_64bits_digest(hash_state_.get());
   std::exchange(handler_, nullptr)(response);

@@ -32,6 +32,7 @@ struct HttpResponse {
   std::uint64_t body_size = 0;
   Seconds retry_after = -1;  // Negative without a Retry-After header.
   Seconds start_time = 0;
+  Seconds connect_duration = 0;  // From start_time to the end of the last TCP handshake.
 };
 
 // Runs one GET at a time on one persistent connection, and follows redirects.

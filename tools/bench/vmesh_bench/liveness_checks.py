@@ -141,7 +141,8 @@ def check_joins(timeline: Timeline) -> Violations:
             continue
         name = f"{item['count']} joins of {item['channel']} at host {item['host']}"
         if item["duration_s"] > JOIN_LIMIT_S:
-            yield Violation("P10", start_s, f"{name} took {item['duration_s']:.1f} s")
+            detail = f", {item['connect_s']:.1f} s of it to connect" if "connect_s" in item else ""
+            yield Violation("P10", start_s, f"{name} took {item['duration_s']:.1f} s{detail}")
         elif status != STATUS_TIMEOUT and not (status == 503 and item["has_retry_after"]):
             outcome = "a closed connection" if status == STATUS_CLOSED else f"status={status}"
             yield Violation("P10", start_s, f"{name} got {outcome} and no Retry-After")

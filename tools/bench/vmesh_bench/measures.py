@@ -157,6 +157,18 @@ def measure_memory_growth(history: History) -> float | None:
     return compute_percentage(get_size(history.scenario["duration_s"]) - baseline, baseline)
 
 
+def measure_retained_subscriptions(history: History) -> float | None:
+    """Return the nodes' subscriptions at duration_s, as a percentage of their peak."""
+    changes = [(item["time_s"], 1) for item in history["stream_opened"]]
+    changes += [(item["time_s"], -1) for item in history["stream_closed"]]
+    count = peak_count = 0
+    for time_s, change in sorted(changes):
+        if time_s <= history.scenario["duration_s"]:
+            count += change
+            peak_count = max(peak_count, count)
+    return compute_percentage(count, peak_count)
+
+
 def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]:
     """Return every measure but max_violations, and the distributions behind them.
 
@@ -181,6 +193,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "max_moves_per_rendition": count_worst_moves(timeline),
         "max_bystander_moved_pct": get_worst("bystander_moved_pct"),
         "max_failover_cabinet_pct": get_worst("failover_cabinet_pct"),
+        "max_retained_subscription_pct": measure_retained_subscriptions(history),
         "max_rss_growth_pct": measure_memory_growth(history),
     }
     by_group = {item["group"]: measure_experience(history, {item["group"]}) for item in groups}

@@ -14,6 +14,8 @@ AUDITED_EVENTS = (
     "segment_synced",
     "segment_cached",
     "checkpoint_received",
+    "stream_opened",
+    "stream_closed",
 )
 
 

@@ -33,6 +33,7 @@ PASS_KEYS = (
     "max_moves_per_rendition",
     "max_bystander_moved_pct",
     "max_failover_cabinet_pct",
+    "max_retained_subscription_pct",
     "max_rss_growth_pct",
 )
 CHANNEL_ROLES = ("ingest", "transcoder", "standby", "replica", "delivery")
