@@ -62,7 +62,11 @@ arrive at full rate and no lease moves; the runs ended after 50 s. Each row is o
 The controller change cut connections during the starvation by about a seventh, but its effect on the recovery is within the noise. What remains is a backlog of about
 20,000 handshakes at 3 ms each. Edges whose relays answer nothing at all still fall back, since they see no late reply.
 
-These builds also sent no extra heartbeats to a replica that answered late. I removed that: the table above shows that heartbeats are not in the loop, and the
+On the final build, 1,000 nodes with 100 channels used 25 of 32 cores. After 20 s on 8 cores they delivered nothing for another 10 s, 91% of the segments
+after 30 s, and had recovered after 50 s. Open connections had risen from 85,000 to 324,000 socket ends. I have no such run of the old build, nor one with 140 channels.
+`thousand_nodes.json` then ran twice: the first run moved one uninvolved rendition for `cpu_overload` on the shared host, and the second had no violation.
+
+The builds of the table also sent no extra heartbeats to a replica that answered late. I removed that: the table above shows that heartbeats are not in the loop, and the
 detector of packet loss would have read the skipped heartbeats as lost.
 
 ## The cost of a channel

@@ -149,3 +149,18 @@ probes try a new node every 0.7 s. ([congestion-collapse.md](congestion-collapse
 **The 5% of uninvolved renditions.** That run's logs are gone, but the effect returned in saturated runs: 6.5%, 16% and 30%, and
 0% in all four runs with spare CPU. In the 6.5% run, the lost cabinet caused 15 takeovers at once. From 6 s later, healthy holders logged
 hundreds of `lease_lost expired`. A starved process cannot renew, so those moves are correct.
+
+## Memory, again
+
+| 2,400 nodes, seed 1; mean and maximum | With feeders | Also balanced slots, and the two changes below |
+| --- | --- | --- |
+| Node heap, MiB | 7.6, 11.1 | 7.3, 7.7 |
+| Node messages per second | 1,831, 3,681 | 1,842, 2,679 |
+| Controller heap, MiB | 11.6 | 10.9 |
+| Creating 3,000 channels, s | 6.0 | 10.3 |
+
+The largest needless part was imbalance: the busiest node relayed for a crowded slot ([slot-balance.md](slot-balance.md)). Placing some channels twice costs
+creation time. A stream's two empty deques took 1.2 KiB, and are now lists; a role in the load model shrank from 40 to 24 bytes.
+
+The means still grow. A node's follows the renditions that its cabinet watches. A controller keeps every record parsed; keeping them serialized, as a node does,
+would lower the slope and not bound it, and I did not build it.

@@ -158,3 +158,25 @@ redirects viewers to the other. A probe gets six 307 responses in 26 ms, exceeds
 | Subscriptions and uplink crossings could not be seen from outside | The events `stream_opened`, `stream_closed` and `segment_crossed_uplink` |
 | 2,703 violations of P7 past capacity. While the source is withdrawn, its playlist is refused, and the checker takes the time of the second copy from the nodes' logs, which these runs lack | Without logs, such a segment must still arrive with all its frames, but is not timed. The report says so |
 | Up to 13 remain: after a withdrawal, a probe fetches its whole backlog before it reloads the playlist | See [relay-overload.md](relay-overload.md) |
+
+## The cold surge with secure defaults
+
+Two of 240 VMs had broken tunnels, and I started the load before reading that; the attempt was lost. The run then used 9 cabinets, so each node had 8,500
+viewers instead of 7,700. Startup p99 was 503 ms, against 313 ms on 120 nodes with plain peers and no pacing.
+
+It failed on one move, which P16 reports once per surge entry. At 52.9 s the primary of another channel's source released its lease for `degraded_link`. In that
+second its VM lost 1.8 cores to the hypervisor and retransmitted 877 segments, against 90 to 240 in the seconds before, and the node logged replies over 300 ms late.
+So the link was degraded, by the tunnel's lack of CPU. Whether the lease would have survived without the release is unknown. The run was not repeated.
+
+The logs also have 71 `feeder_failed` and 43 `unsolicited_output_rejected`. I read the latter as pushes that crossed a cancellation, and did not confirm it.
+
+## The slow joins past capacity
+
+The load generator now records the connect time of a failed request. With 36 nodes and 18 generators, of 288,116 refused joins:
+
+| Connect time | Records of a second's slowest join | Total time |
+| --- | --- | --- |
+| 1 s: one lost packet | 568 | 1.3 to 1.9 s |
+| 2.06 s: two | 2 | 2.70 s |
+
+No join took over 1.2 s with a prompt connect, and `ListenOverflows` stayed 0. The rate of one loss, squared, predicts 1.1 double losses. The checker still reports them.
