@@ -44,8 +44,20 @@ Releasing was not enough by itself. These were found by reading, and each has a 
 - If every link is bad, moving only adds delay. The next holder stays for 10 s. That hold was unconditional at first, and
   the history check aimed a second loss at the successor 2 s after the first had healed: 5 of 5 pairs took up to 4.96 s. One healthy second now ends it.
 - At 90% loss a replica can miss all 12 copies. The history check saw the first standby's request fail, and the old holder then compete
-  with it (4.36 s, once in 6 runs). The old holder now abstains for 1 s. The two detections still add up, so the limit stays documented.
+  with it (4.36 s, once in 6 runs). The old holder now abstains for 1 s. That was not the whole cause: see below.
 - An RTMP or SRT sender cannot resume elsewhere, so disconnecting it loses frames. It stays.
+
+## Almost total loss
+
+The simulator drew loss rates up to 60%. With 60% to 99%, 12 of 1,000 seeds violated P9. When about 4% of the round trips succeed, a
+writer's 100 heartbeats a second still renew its lease, but three gaps need four replies in the window, and it rarely has them. It then
+waited for the 2 s commit timeout. A primary whose ingest node shared its cabinet also had no lag until that node had moved, so the two
+detections added up.
+
+A lower gap count would mistake a flapping link for loss. Instead, a writer releases when two replicas have answered no two
+*consecutive* heartbeats for as long as a lease takes to expire, with or without lag. After an outage the second reply follows the first
+by 10 ms, so no outage that a lease survives by more than that is affected. At the periodic rate, 60% loss often gave no such pair either, which
+moved a writer that had no lag and failed its test; heartbeats now speed up after half that time. None of 4,000 such seeds fails, and the profile now draws up to 99%.
 
 ## Congestion without loss
 

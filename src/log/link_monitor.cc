@@ -24,10 +24,13 @@ void LinkMonitor::record_heartbeat(MonotonicTime send_time) {
 
 void LinkMonitor::record_reply(const NodeId& replica, MonotonicTime send_time, MonotonicTime now) {
   if (is_silent(replica, now)) outage_end_time_ = now;
-  Link& link = links_[replica];
+  Link& link = links_.try_emplace(replica, Link{.stable_time = now}).first->second;
   link.reply_time = now;
   const auto entry = std::ranges::find(send_times_, send_time);
-  if (entry != send_times_.end()) link.replies.set(entry - send_times_.begin());
+  if (entry == send_times_.end()) return;
+  const auto index = static_cast<std::size_t>(entry - send_times_.begin());
+  link.replies.set(index);
+  if (((link.replies >> 1) | (link.replies << 1)).test(index)) link.stable_time = now;
 }
 
 bool LinkMonitor::has_any_gap() const {
@@ -48,6 +51,11 @@ bool LinkMonitor::is_lossy(const NodeId& replica) const {
 bool LinkMonitor::is_silent(const NodeId& replica, MonotonicTime now) const {
   const auto entry = links_.find(replica);
   return entry == links_.end() || now - entry->second.reply_time >= kSilenceTimeout;
+}
+
+Duration LinkMonitor::get_unstable_duration(const NodeId& replica, MonotonicTime now) const {
+  const auto entry = links_.find(replica);
+  return entry == links_.end() ? Duration::zero() : now - entry->second.stable_time;
 }
 
 std::size_t LinkMonitor::count_gaps(const Link& link) {

@@ -22,6 +22,9 @@ class LinkMonitor {
   [[nodiscard]] bool has_gap(const NodeId& replica) const;
   [[nodiscard]] bool is_lossy(const NodeId& replica) const;
   [[nodiscard]] bool is_silent(const NodeId& replica, MonotonicTime now) const;
+  // Time since the replica last answered two consecutive heartbeats, or 0 if it never answered any.
+  // Unlike gaps, this also shows a loss at which hardly any reply arrives.
+  [[nodiscard]] Duration get_unstable_duration(const NodeId& replica, MonotonicTime now) const;
   // When a silent replica last answered again, or any replica for the first time.
   [[nodiscard]] MonotonicTime get_outage_end_time() const { return outage_end_time_; }
 
@@ -31,6 +34,7 @@ class LinkMonitor {
   struct Link {
     Replies replies;
     MonotonicTime reply_time = kDistantPast;
+    MonotonicTime stable_time;
   };
 
   [[nodiscard]] static std::size_t count_gaps(const Link& link);

@@ -281,6 +281,13 @@ bool Writer::has_lossy_quorum() const {
   return !has_quorum(get_membership(), [&](const NodeId& replica) { return !is_lossy(replica); });
 }
 
+// Single replies keep a lease from expiring, on a link that no stream can use.
+bool Writer::has_unstable_quorum(Duration min_duration) const {
+  return !has_quorum(get_membership(), [&](const NodeId& replica) {
+    return link_monitor_.get_unstable_duration(replica, context_.get_time()) < min_duration;
+  });
+}
+
 // Counts only time in the network, so neither a slow disk nor a slow encoder moves the lease.
 bool Writer::is_congested(InputLag input_lag) const {
   const MonotonicTime now = context_.get_time();
@@ -318,10 +325,13 @@ bool Writer::release_on_degraded_link(InputLag input_lag) {
   update_earliest_release_time(input_lag);
   const MonotonicTime now = context_.get_time();
   const Duration lag = std::max(input_lag.duration, get_commit_lag());
-  is_measuring_loss_ = lag >= kLossMeasurementLag && link_monitor_.has_any_gap();
+  const Duration lease_duration = context_.get_settings().lease_duration;
+  is_measuring_loss_ = (lag >= kLossMeasurementLag && link_monitor_.has_any_gap()) ||
+                       has_unstable_quorum(lease_duration / 2);
   if (is_measuring_loss_) request_busy_tick(context_);
-  if (lag < kLossReleaseLag || now < earliest_release_time_ ||
-      !(has_lossy_quorum() || is_congested(input_lag))) {
+  const bool is_delayed = lag >= kLossReleaseLag && (has_lossy_quorum() || is_congested(input_lag));
+  if (now < earliest_release_time_ ||
+      !(is_delayed || has_unstable_quorum(lease_duration + kSuspensionTimeout))) {
     return false;
   }
   context_.report({.name = "lease_lost",

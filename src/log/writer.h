@@ -94,6 +94,7 @@ class Writer {
   [[nodiscard]] Duration get_commit_lag() const;
   void update_earliest_release_time(InputLag input_lag);
   [[nodiscard]] bool has_lossy_quorum() const;
+  [[nodiscard]] bool has_unstable_quorum(Duration min_duration) const;
   [[nodiscard]] bool is_congested(InputLag input_lag) const;
   void observe_promise(Epoch promised_epoch);
   [[nodiscard]] pb::Message create_append(const Replica& replica) const;

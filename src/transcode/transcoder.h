@@ -47,8 +47,8 @@ class Transcoder {
   [[nodiscard]] std::optional<PlannedMove> plan_move() const;
   // Releases the lease at the next keyframe, if a move is planned.
   void advance_move();
-  // A node that drains, or has just left a degraded link, takes a lease only if no other candidate
-  // does.
+  // A draining node takes a lease only if no other candidate does. One that has just left a
+  // degraded link takes none.
   [[nodiscard]] bool declines_vacancy();
   void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
   void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,

@@ -125,7 +125,7 @@ void FaultInjector::degrade_link(const Target& target, Duration duration) {
                       .blocks_inbound = direction != 0,
                       .blocks_outbound = direction != 1,
                       .blocks_clients = false,
-                      .loss_probability = random_.draw_real(0.05, 0.6)};
+                      .loss_probability = random_.draw_real(0.05, 0.99)};
   if (random_.draw_bool(0.3)) {
     partition.loss_probability = 0;
     partition.message_interval = random_.draw_duration(10ms, 300ms);

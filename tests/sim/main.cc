@@ -68,7 +68,8 @@ Totals run_seeds(const Arguments& arguments) {
   const auto run_job = [&] {
     for (std::uint64_t seed = next_seed++; seed <= range.second; seed = next_seed++) {
       const std::string command = format_replay_command(seed, arguments.options.topology) +
-                                  (arguments.options.runs_maintenance ? " --maintenance" : "");
+                                  (arguments.options.runs_maintenance ? " --maintenance" : "") +
+                                  (arguments.options.runs_degraded_link ? " --degraded-link" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
       const std::scoped_lock lock(mutex);

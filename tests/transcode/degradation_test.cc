@@ -70,6 +70,18 @@ TEST_P(LossRateTest, WritersWithoutLagKeepTheirLeases) {
 
 INSTANTIATE_TEST_SUITE_P(Percentage, LossRateTest, testing::Values(20, 40, 60));
 
+TEST_F(DegradationTest, WritersMoveIfOnlySingleHeartbeatsAreAnswered) {
+  std::map<std::pair<NodeId, NodeId>, int> heartbeat_counts;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source != "d" && source != "x") return false;
+    if (!send.message.log().has_heartbeat()) return send.lane != Lane::kDatagram;
+    return ++heartbeat_counts[{source, send.destination}] % 25 != 0;
+  };
+  send_frames(9);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
+  EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
+}
+
 TEST_F(DegradationTest, IngestNodeRefusesIfLossDelaysItsInput) {
   drop_packets({"d"}, 30, false);
   advance_time(1s);
