@@ -72,7 +72,7 @@ def test_revoked_replica_is_replaced_and_stays_refused_without_etcd(unstarted_cl
 
     # Without controllers, only the answer of a peer can make a restarted node ready.
     cluster.run_command("fault", "kill", "--node", controller["id"])
-    spare = next(node for node in cluster.nodes if node not in (revoked, other))
+    spare = next(node for node in cluster.nodes if node["id"] not in (revoked["id"], other["id"]))
     cluster.run_command("fault", "kill", "--node", spare["id"])
     cluster.run_command("fault", "restart", "--node", spare["id"])
     wait_until(lambda: fetch_public_route(spare, "/readyz").status == 200, "readiness")
