@@ -59,6 +59,11 @@ A lower gap count would mistake a flapping link for loss. Instead, a writer rele
 by 10 ms, so no outage that a lease survives by more than that is affected. At the periodic rate, 60% loss often gave no such pair either, which
 moved a writer that had no lag and failed its test; heartbeats now speed up after half that time. None of 4,000 such seeds fails, and the profile now draws up to 99%.
 
+One of the next 5,000 seeds still failed (32056, 79% loss). One healthy replica had missed all 12 copies of the release. The other woke the
+standbys, whose requests it then refused for 630 ms, and they kept colliding after that. More copies would leave together, and a real link
+loses packets in bursts. So a replica now forwards a release to its peers, over links that are healthy. If both miss it, no standby asks
+early, and the lease just expires.
+
 ## Congestion without loss
 
 I expected a narrow link to show as loss, or to expire the lease. With a cabinet limited by HTB to 1 to 40 Mbit/s, that was

@@ -5,6 +5,7 @@
 #include "core/busy_tick.h"
 #include "core/channel.h"
 #include "core/defects.h"
+#include "log/candidate.h"
 #include "log/incarnations.h"
 
 namespace vmesh::log {
@@ -104,9 +105,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_read_request()) {
     if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
   } else if (body.has_lease_release()) {
-    // A release is sent once. It holds under any membership, and after a reconciliation.
-    logs_[number]->get_lease().handle_release(source, body.lease_release());
-    if (is_active() && number != kFrameLog) supervise_primary(number);
+    handle_release(source, number, body.lease_release());
   } else if (message.membership_number() == config_.membership().number()) {
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
@@ -114,6 +113,23 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
     frame_feed_.push_records();
     if (is_active()) track_session();
   }
+}
+
+// A release holds under any membership, and after a reconciliation. It is forwarded, because the
+// holder's link may lose every copy to one replica, which would then refuse the successor.
+void ChannelReplica::handle_release(const NodeId& source, LogNumber number,
+                                    const pb::LeaseRelease& release) {
+  const bool is_forwarded = !release.holder().empty();
+  if (is_forwarded && !is_member(config_.membership(), source)) return;
+  ReplicaLog& log = *logs_[number];
+  if (log.get_lease().handle_release(is_forwarded ? release.holder() : source, release) &&
+      !is_forwarded) {
+    pb::LogMessage body;
+    *body.mutable_lease_release() = release;
+    body.mutable_lease_release()->set_holder(source);
+    send_to_replicas(context_, log.get_id(), body, Lane::kDatagram);
+  }
+  if (is_active() && number != kFrameLog) supervise_primary(number);
 }
 
 void ChannelReplica::handle_member_message(const NodeId& source, const pb::Message& message) {

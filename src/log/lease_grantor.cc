@@ -69,11 +69,13 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
   return reply;
 }
 
-void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release) {
-  if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_) return;
-  if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return;
+bool LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release) {
+  if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_)
+    return false;
+  if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return false;
   release_ = release;
   expiry_time_ = std::min(expiry_time_, context_.get_time());
+  return true;
 }
 
 void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t token) {

@@ -23,7 +23,8 @@ class LeaseGrantor {
   // Answers a probe or a request. The caller adds the tail and the incarnations to a grant.
   [[nodiscard]] pb::LeaseReply handle_request(const NodeId& source, const pb::LeaseRequest& request,
                                               const RecordLog& records);
-  void handle_release(const NodeId& source, const pb::LeaseRelease& release);
+  // Returns true if this ends the lease.
+  bool handle_release(const NodeId& source, const pb::LeaseRelease& release);
 
   // Raises the fence to `epoch`, which others granted. `holder` is empty if it is not known.
   void observe_epoch(Epoch epoch, const NodeId& holder);

@@ -89,6 +89,23 @@ TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
+TEST_F(ReplicaTest, LearnsReleaseFromAnotherReplicaButNotFromOtherNode) {
+  ASSERT_TRUE(is_granted(1, 11));
+  pb::Message message = create_message();
+  message.mutable_log()->mutable_lease_request()->set_epoch(1);
+  message.mutable_log()->mutable_lease_request()->set_token(11);
+  send_request("b", message);
+  pb::LeaseRelease& release = *message.mutable_log()->mutable_lease_release();
+  release.set_epoch(1);
+  release.set_token(11);
+  release.set_holder("script");
+  deliver_input("a", PeerMessage{"x", message});
+  EXPECT_FALSE(is_granted(2, 13));
+  release.clear_holder();
+  send_request("b", message);
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
 TEST_F(ReplicaTest, AcceptsReleaseFromBeforeMembershipChange) {
   ASSERT_TRUE(is_granted(1, 11));
   pb::Message message = create_message();

@@ -62,7 +62,8 @@ TEST_P(DegradedLinkSeedTest, KeepsEveryPromiseWhileStreamsAreSlowAndDatagramsPas
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21));
+// Under seed 32056, one replica missed every copy of a release.
+INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21, 32056));
 
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
