@@ -158,12 +158,21 @@ syncs of live channels was not measured.
 
 ## The repeat with secure defaults, at 619e9eb
 
-The same method with seeds 401 to 403, two clusters at once. `docs/performance.md` has the rows. None of the twelve cluster runs had a violation or was invalid.
+The same method with seeds 401 to 403, two clusters at once. None of the twelve cluster runs had a violation or was invalid.
 This time the host was quiet for both versions: it withheld 2.9, 1.6 and 3.4 CPU seconds from 619e9eb, and 5.1, 17.9 and 1.3 from `baseline`.
 At 10 ms the p99 is 686, 671 and 694 ms against 730, 766 and 764, so the ranges no longer overlap. At 20 ms there is no gain: 748 / 788 against
 752 / 779, where 929af0c had 727 / 791 with another seed. One pair cannot separate that from the phases of the seed.
 
-These rows, of 929af0c, were replaced. The hypervisor withheld 1,142 CPU seconds from vmesh at seed 301, and about 200 from `baseline` at each other seed.
+| Round trip | Seed | p99 / maximum, ms | Tag `baseline` | The worst sample: detection | Acquire | Replay | Commit | Delivery |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 ms | 401 | **686 / 703** | 730 / 791 | 555 | 23 | 99 | 12 | 14 |
+| 10 ms | 402 | **671 / 713** | 766 / 813 | 596 | 12 | 50 | 17 | 38 |
+| 10 ms | 403 | **694 / 713** | 764 / 841 | 659 | 16 | 10 | 6 | 22 |
+| 0 ms | 403 | 641 / 694 | 716 / 790 | 657 | 1 | 23 | 1 | 11 |
+| 20 ms | 402 | 748 / 788 | 752 / 779 | 650 | 29 | 60 | 11 | 38 |
+| 50 ms | 401 | 903 / 932 | 979 / 1,059 | 797 | 51 | 0 | 0 | 83 |
+
+The next rows are those of 929af0c. The hypervisor withheld 1,142 CPU seconds from vmesh at seed 301, and about 200 from `baseline` at each other seed.
 
 | Round trip | Seed | p99 / maximum, ms | Tag `baseline` | The worst sample: detection | Acquire | Replay | Commit | Delivery |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -173,3 +182,43 @@ These rows, of 929af0c, were replaced. The hypervisor withheld 1,142 CPU seconds
 | 0 ms | 303 | 654 / 689 | 709 / 801 | 667 | 1 | 18 | 1 | 2 |
 | 20 ms | 302 | 727 / 791 | 811 / 855 | 733 | 22 | 0 | 0 | 36 |
 | 50 ms | 301 | 960 / 995 | 1,025 / 1,070 | 616 | 51 | 181 | 63 | 83 |
+
+## The repeat at f1ca743
+
+Since 619e9eb, chunks are pushed ahead, writers release degraded links, and a new writer prefers a quorum outside the previous holder's
+cabinet. The concern was that the delivery and acquire stages had grown. The method is the same, with seeds 501 to 503. No run was repeated,
+and none of the twelve had a violation or was invalid. Delays are p99 / maximum in ms, in the order of the runs.
+
+| Commit | Seed | Withheld, s | CPU time, s | 10 ms | The other round trip |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 501 | 3.1 | 2,469 | 783 / 859 | 50 ms: 995 / 1,110 |
+| f1ca743 | 501 | 1.1 | 2,653 | 709 / 751 | 50 ms: 965 / 974 |
+| `baseline` | 502 | 1.0 | 2,396 | 745 / 852 | 20 ms: 819 / 911 |
+| f1ca743 | 502 | 0.9 | 2,605 | 683 / 718 | 20 ms: 761 / 810 |
+| `baseline` | 503 | 1.0 | 2,384 | 748 / 857 | 0 ms: 651 / 769 |
+| f1ca743 | 503 | 2.5, with the outage run | 3,145, with the outage run | 716 / 741 | 0 ms: 631 / 702 |
+
+All six pairs favor f1ca743, by 20 to 74 ms at p99. The guest used 7 and 9% more CPU time in the two comparable pairs, generators and checker included.
+At 10 ms the median p99 is 709 ms against 748, a gain of 5% where 619e9eb had 10% (686 against 764). The ranges of 619e9eb and f1ca743
+overlap, and their seeds differ, so these runs neither show nor exclude a regression of about 20 ms. At 50 ms the margin to the goal is only 35 ms.
+
+The stages of the worst sample of each run, and the upper median / maximum of two stages over its 20 worst samples, in ms:
+
+| Round trip | Seed | Due after the loss | Delay | Detection | Acquire | Replay | Commit | Delivery | Acquire, 20 worst | Delivery, 20 worst |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 ms | 501 | 12 | 751 | 648 | 28 | 48 | 9 | 18 | 14 / 31 | 15 / 28 |
+| 10 ms | 502 | 26 | 718 | 629 | 13 | 50 | 8 | 18 | 12 / 15 | 15 / 22 |
+| 10 ms | 503 | -38 | 741 | 696 | 12 | 17 | 7 | 9 | 12 / 17 | 16 / 31 |
+| 0 ms | 503 | 84 | 702 | 573 | 25 | 99 | 1 | 4 | 2 / 25 | 4 / 16 |
+| 20 ms | 502 | -61 | 810 | 728 | 25 | 0 | 0 | 57 | 22 / 27 | 25 / 57 |
+| 50 ms | 501 | -26 | 974 | 671 | 51 | 139 | 30 | 83 | 52 / 54 | 60 / 84 |
+
+- **Acquire** is still one round trip and 2 to 4 ms at the median. Two worst samples took 18 and 25 ms more than a round trip, where those of 619e9eb
+  took at most 13 ms more. The cause was not examined.
+- **Delivery** shows no growth at 10 ms: 9 to 18 ms in the worst samples, against 14 to 38. At 20 ms it is 57 against 38, in one sample each.
+- **Detection** is the stage that is longer in the worst samples at 10 ms: 629 to 696 ms, against 555 to 659. It counts from the due time, so it depends on
+  the phase. Counted from the loss, it is 645 to 667 ms in all six worst samples, which matches the 660 ms lease.
+
+`link_flap.json` with `--set faults.0.for_s=0.5 --set seed=504` then ran alone, and passed without a violation. Its three outages of 500 ms moved no lease.
+Its six outages of 2 s caused two moves, both at the first, and no rendition moved twice. Earlier commits had no expired lease in 24 outages of 500 ms.
+The later release of a lease on an unstable quorum ([degraded-links.md](degraded-links.md)) is not in f1ca743, so these runs do not cover it.
