@@ -27,6 +27,7 @@ controllers' logs showed the other cause: about 4 s into the partition they remo
 learning that, the node drops the transcoder. The defect now disables both. The test then passed three runs of three.
 
 So a real deposed primary is stopped three times before fencing matters: by its lease, by the reassignment, and by missing input.
+The reassignment no longer stops a holder, but its release of a [degraded link](degraded-links.md) does, which failed this test. The defect disables that too.
 
 ## The first runs of the whole suite
 

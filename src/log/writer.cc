@@ -320,7 +320,7 @@ void Writer::update_earliest_release_time(InputLag input_lag) {
 }
 
 bool Writer::release_on_degraded_link(InputLag input_lag) {
-  if (final_status_) return false;
+  if (final_status_ || ignores_deposition()) return false;
   update_membership();
   update_earliest_release_time(input_lag);
   const MonotonicTime now = context_.get_time();
