@@ -180,3 +180,51 @@ The load generator now records the connect time of a failed request. With 36 nod
 | 2.06 s: two | 2 | 2.70 s |
 
 No join took over 1.2 s with a prompt connect, and `ListenOverflows` stayed 0. The rate of one loss, squared, predicts 1.1 double losses. The checker still reports them.
+
+## Faults and full bitrate at 2a9bcd6
+
+The full bitrate had not run since chunks are pushed ahead and writers release degraded links. The risk was that 0.1% loss would look like a degraded
+link. Both scenarios ran once, unchanged, with TLS between peers, stepped clocks and debug logs. Neither has a violation. The forwarding of lease
+releases (dadd6cf) came later, and is in neither run.
+
+| `multi_host_full_bitrate` | Previous run | 2a9bcd6 |
+| --- | --- | --- |
+| Segment delay p50, p99 | 183, 475 ms | 178, 413 ms |
+| Startup p99 | 465 ms | 534 ms |
+| Cabinet loss: longest wait; delay p50, p99 | 2.78 s; 342, 971 ms | 3.36 s; 343, 1,178 ms |
+| Peer traffic per node: mean, most | 126, 202 Mbit/s | 130, 235 Mbit/s |
+| `degraded_link` releases | | 0 |
+
+These are single runs on different VMs, so no difference is attributed to a change. The previous run's round trip was given as 25 ms; with the same
+settings, the least of 40 UDP samples per VM was now 20.0 to 21.7 ms. The median stages are 71 ms until the last chunk is appended, 17 for the commit, 43 in the relay tree
+and 42 on the viewer's link.
+
+**The wait of 3.36 s** involves no lease. The segment was due 4 ms after the loss and had two syncs 80 ms later, but its probe was on a lost node. My first
+guess, a viewer's 1 s timeout, was wrong: a probe hedges after 0.3 s, and again 0.7 s later. One node subscribed to the rendition 55 ms after the second hedge was due, and another 1.05 s after
+the first. That fits a lost SYN on the first, but cancelled requests are not recorded. The second hedge's node had the segment in 114 ms, and the probe after another 336 ms, which is unexplained. The next
+worst delays, 1.03 to 1.26 s, are lost ingest nodes or primaries. The worst of them has 544 ms of detection and 452 ms of replay.
+
+**Three 720p leases moved for `cpu_overload`**, 1.7 to 1.8 s after the loss. Each node had taken over two renditions, and its encoders had gone from 1.1 or 1.2 cores to between 2.0
+and 2.3. With the tunnel and 0.3 to 0.4 stolen cores, 15 to 34 of 400 ticks a second were idle. One of the three renditions had just been taken over, and so moved twice.
+
+Three nodes logged `peer_queue_full` 12 to 14 s after the loss: each had queued 32 MiB for a lost peer. In the one case examined, the connection timed out 3 s later.
+
+| `multi_host_faults` | Previous run | 2a9bcd6 |
+| --- | --- | --- |
+| Longest wait in a bounded fault; worst delay | 2.62, 0.67 s | 2.67, 0.70 s |
+| Worst delay after all cabinets lost power | 6.46 s | 7.09 s |
+| Segment delay p50, p99 | 30, 74 ms | 33, 75 ms |
+
+All 188 moves of renditions were for `lease_expired`, each in a fault. Four ingest writers logged `degraded_link` as their cabinet resumed from the pause. Other nodes had held
+those leases for 7 s, so nothing moved. The delays exclude the partial last segment of a broadcaster that vanishes; one of those took 9.6 s, because only the next session closes it.
+
+The faults are scheduled before the load starts, so their targets were fixed cabinets and a fixed node, not the scenario's `most_transcoders` and replica of `sport/0`.
+The replaced node's log was copied between its power loss and its destruction, so the audit has its syncs.
+
+| Least time from the second sync to the first listing | ms | Negative, of all segments |
+| --- | --- | --- |
+| Full bitrate, as recorded | 13.1 | 0 of 13,496 |
+| Faults, as recorded; offsets of -3.1 to 11.7 ms after the run | -7.3 | 780 of 9,284 |
+| Faults, with each clock's drift removed by linear interpolation | -0.1 | 1 of 9,284 |
+
+The last figure is within the 1.7 ms error of the clock measurement. Its second sync was on the destroyed VM, whose drift could not be measured.
