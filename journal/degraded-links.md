@@ -64,6 +64,10 @@ standbys, whose requests it then refused for 630 ms, and they kept colliding aft
 loses packets in bursts. So a replica now forwards a release to its peers, over links that are healthy. If both miss it, no standby asks
 early, and the lease just expires.
 
+That expiry can still be too late. Seed 55714, one of 10,000, had 96% loss: a lucky pair of replies delayed the release to 1.4 s, both replicas
+missed it, and two standbys then split the vote. A writer on such a link now sends 64 copies. That makes the case about 70 times rarer at that
+rate, and does not remove it, so docs/guarantees.md states it.
+
 ## Congestion without loss
 
 I expected a narrow link to show as loss, or to expire the lease. With a cabinet limited by HTB to 1 to 40 Mbit/s, that was

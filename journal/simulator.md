@@ -107,3 +107,11 @@ the 2.5 s in which a stopping node moves its viewers.
 Maintenance seed 21212 missed the 4 s of P3 in the sweep that fetches every retained segment. The trace showed no fault: about 840 segments were
 requested at once from serial disks with 10 ms of latency, and answers still arrived steadily at the deadline. The sweep now keeps 128 requests in flight, each with
 its own 4 s. That is a lighter workload, changed after a failure, and a second reader accepted it. Larger bursts of rewind are no longer simulated.
+
+## Seed 827985: a backfill that trusted an old inventory
+
+One seed of a third 100,000 lost a saved segment. A replica restarted with a rolled-back disk, and adopted a peer's base, which skipped
+a segment. It compared its files with that peer's last inventory, which predated the segment, and reported a complete backfill. The
+simulator then considered the loss repaired, and rolled back the only other copy 0.35 s later. Two such losses exceed the fault model, but
+controllers delete a retiring replica's segments on the same report. A replica with a gap now needs each member's inventory to reach its
+own base. Requiring that without a gap would make the report false for up to 500 ms after every trim.

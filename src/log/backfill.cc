@@ -109,6 +109,14 @@ void Backfill::handle_tick() {
   }
 }
 
+bool Backfill::has_outdated_inventory(const pb::Membership& membership, LogNumber number) const {
+  return std::ranges::any_of(inventories_, [&](const auto& entry) {
+    return is_member(membership, entry.first) &&
+           entry.second.status.logs(static_cast<int>(number)).commit_index() <
+               logs_[number]->get_records().get_base_index();
+  });
+}
+
 bool Backfill::is_complete(const pb::Membership& membership) const {
   for (const NodeId& peer : get_members(membership)) {
     if (peer != context_.get_node_id() && !inventories_.contains(peer)) return false;
@@ -118,7 +126,10 @@ bool Backfill::is_complete(const pb::Membership& membership) const {
                           [&](const NodeId& peer) { return !inventories_.contains(peer); });
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     // A former member deletes its segments after this report, and may hold the only copy of one.
-    if (has_silent_former_member && has_gap(logs_[number]->get_store())) return false;
+    if ((has_silent_former_member || has_outdated_inventory(membership, number)) &&
+        has_gap(logs_[number]->get_store())) {
+      return false;
+    }
     // The newest segment may still be being written, if the log holds its records.
     const RenditionStore& store = logs_[number]->get_store();
     const Sequence required_end =

@@ -33,7 +33,7 @@ class Backfill {
   void handle_tick();
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
-  // a retiring replica is silent, any missing segment counts as held by it.
+  // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.
   [[nodiscard]] bool is_complete(const pb::Membership& membership) const;
 
  private:
@@ -52,6 +52,10 @@ class Backfill {
 
   [[nodiscard]] std::optional<MissingSegment> find_missing(LogNumber number,
                                                            std::uint64_t random_value) const;
+
+  // True if a member's inventory predates this replica's base, which may have skipped segments.
+  [[nodiscard]] bool has_outdated_inventory(const pb::Membership& membership,
+                                            LogNumber number) const;
 
   ReplicaEnvironment& environment_;
   Context& context_;

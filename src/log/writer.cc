@@ -33,8 +33,9 @@ constexpr Duration kCongestedRenewalAge = 250ms;
 constexpr Duration kDegradedOwnershipDuration = 10s;
 // This long without a gap or lag shows that the delay has not followed the lease.
 constexpr Duration kHealthyDuration = 1s;
-// At 60% loss, a replica misses all copies with a probability of 0.2%.
+// Two replicas miss all copies with a probability of 0.5%: at 80% loss, and at 96%.
 constexpr int kLossyReleaseCopyCount = 12;
+constexpr int kUnstableReleaseCopyCount = 64;
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
 
@@ -368,7 +369,11 @@ void Writer::release(std::string_view cause, const NodeId& successor) {
   release.set_successor(successor);
   // The stream stalls if only this node's inbound traffic is lost; the datagram still arrives.
   send_to_replicas(context_, log_id_, body);
-  const int copy_count = link_monitor_.has_any_gap() ? kLossyReleaseCopyCount : 1;
+  int copy_count = link_monitor_.has_any_gap() ? kLossyReleaseCopyCount : 1;
+  if (cause == kDegradedLinkCause &&
+      has_unstable_quorum(context_.get_settings().lease_duration / 2)) {
+    copy_count = kUnstableReleaseCopyCount;
+  }
   for (int count = 0; count < copy_count; ++count) {
     send_to_replicas(context_, log_id_, body, Lane::kDatagram);
   }

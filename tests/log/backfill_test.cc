@@ -6,11 +6,13 @@ namespace vmesh::log {
 namespace {
 
 constexpr Sequence kNextSequence = 3;
+constexpr LogIndex kBaseIndex = 30;
 
 // Returns whether node d, which has replaced node c and holds `stored_sequences`, has backfilled.
 // The `reporting_peers` hold no segment.
 bool is_backfilled(const std::vector<Sequence>& stored_sequences,
-                   const std::vector<NodeId>& reporting_peers) {
+                   const std::vector<NodeId>& reporting_peers,
+                   LogIndex peer_commit_index = kBaseIndex) {
   Settings settings;
   settings.self.set_id("d");
   Context context(settings, 1, MonotonicTime());
@@ -23,6 +25,7 @@ bool is_backfilled(const std::vector<Sequence>& stored_sequences,
 
   StoredLog source_log;
   source_log.header.emplace().mutable_base()->mutable_live_edge()->set_next_sequence(kNextSequence);
+  source_log.header->mutable_base()->mutable_summary()->set_index(kBaseIndex);
   source_log.segment_sequences = stored_sequences;
   ReplicaLogs logs;
   logs.push_back(std::make_unique<ReplicaLog>(environment, config, kFrameLog, StoredLog{}));
@@ -32,7 +35,7 @@ bool is_backfilled(const std::vector<Sequence>& stored_sequences,
   Backfill backfill(environment, logs, budget);
   pb::ReplicaStatus status;
   status.add_logs();
-  status.add_logs();
+  status.add_logs()->set_commit_index(peer_commit_index);
   for (const NodeId& peer : reporting_peers) backfill.handle_peer_status(peer, status);
   return backfill.is_complete(config.membership());
 }
@@ -43,6 +46,11 @@ TEST(BackfillTest, IsIncompleteWhileSilentRetiringReplicaMayHoldMissingSegment) 
 
 TEST(BackfillTest, IsCompleteWithoutRetiringReplicaIfNoSegmentIsMissing) {
   EXPECT_TRUE(is_backfilled({0, 1, 2}, {"a", "b"}));
+}
+
+TEST(BackfillTest, IsIncompleteWhileInventoriesPredateMissingSegment) {
+  EXPECT_FALSE(is_backfilled({0, 1}, {"a", "b", "c"}, kBaseIndex - 1));
+  EXPECT_TRUE(is_backfilled({0, 1, 2}, {"a", "b", "c"}, kBaseIndex - 1));
 }
 
 TEST(BackfillTest, IsCompleteIfRetiringReplicaAlsoLacksMissingSegment) {

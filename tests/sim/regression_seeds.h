@@ -12,6 +12,7 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
     18665,   // A controller unassigned a live primary that was still marked down.
     104130,  // Replicas adopted a peer's base, and discarded the records of a saved segment.
     206815,  // A relay kept the refusals of a segment that a viewer had requested early.
+    827985,  // A backfill counted as complete by an inventory that predated an adopted base.
 };
 
 inline constexpr std::uint64_t kMaintenanceRegressionSeeds[] = {

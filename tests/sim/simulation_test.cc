@@ -62,8 +62,8 @@ TEST_P(DegradedLinkSeedTest, KeepsEveryPromiseWhileStreamsAreSlowAndDatagramsPas
   }
 }
 
-// Under seed 32056, one replica missed every copy of a release.
-INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21, 32056));
+// Under seeds 32056 and 55714, one or both healthy replicas missed every copy of a release.
+INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21, 32056, 55714));
 
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
