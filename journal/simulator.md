@@ -115,3 +115,7 @@ a segment. It compared its files with that peer's last inventory, which predated
 simulator then considered the loss repaired, and rolled back the only other copy 0.35 s later. Two such losses exceed the fault model, but
 controllers delete a retiring replica's segments on the same report. A replica with a gap now needs each member's inventory to reach its
 own base. Requiring that without a gap would make the report false for up to 500 ms after every trim.
+
+A second reader showed that this rule omits retiring replicas, whose commit index no longer advances. Their inventory from the joint phase
+stayed valid for 2 s, and could predate their last segment. A membership change now discards all inventories. Statuses are accepted only
+under the current number, and nobody copies a base from a replica that retires under it. No seed had shown this case.

@@ -31,6 +31,8 @@ class Backfill {
   void handle_request(const NodeId& source, LogNumber number, const pb::BackfillRequest& request);
   void handle_reply(LogNumber number, pb::BackfillReply reply);
   void handle_tick();
+  // Call at a membership change. A retiring replica may have saved segments since its last status.
+  void clear_inventories() { inventories_.clear(); }
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
   // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.

@@ -52,6 +52,7 @@ void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
   if (!membership_changed) return;
   write_header();
   earlier_tails_.clear();
+  backfill_.clear_inventories();
   const pb::Membership& membership = config_.membership();
   if (!is_member(membership, context_.get_node_id())) {
     environment_.active = false;

@@ -326,6 +326,25 @@ TEST_F(ReplicaTest, LeasesSurviveJointPhaseWithoutQuorumUntilItIsAborted) {
   EXPECT_EQ(get_log_status("a", kSourceLog).fence().promised_epoch(), epoch);
 }
 
+TEST_F(ReplicaTest, BackfillNeedsInventoriesOfCurrentMembership) {
+  start_stream(25);
+  begin_joint_phase();
+  advance_time(2s);
+  const auto is_backfilled = [&] {
+    return nodes["d"].core->create_report().replicas(0).backfilled();
+  };
+  ASSERT_TRUE(is_backfilled());
+  pb::Membership& membership = *config.mutable_membership();
+  membership.set_number(3);
+  *membership.mutable_replicas() = membership.next_replicas();
+  membership.clear_next_replicas();
+  membership.add_retiring_replicas("c");
+  publish_config();
+  EXPECT_FALSE(is_backfilled());
+  advance_time(600ms);
+  EXPECT_TRUE(is_backfilled());
+}
+
 TEST_F(ReplicaTest, RestartedNewMemberDoesNotJoin) {
   start_stream(25);
   begin_joint_phase();
