@@ -68,6 +68,13 @@ That expiry can still be too late. Seed 55714, one of 10,000, had 96% loss: a lu
 missed it, and two standbys then split the vote. A writer on such a link now sends 64 copies. That makes the case about 70 times rarer at that
 rate, and does not remove it, so docs/guarantees.md states it.
 
+### Open: a late release
+
+Two of the next 10,000 seeds miss P9, and in both the primary never releases. Seed 76571 has 66% loss each way, so 12% of round trips
+succeed: probably too few for three gaps on two links, while an occasional pair resets the other rule. In seed 71201, at 93%, a pair
+arrives 10 ms before that rule would fire. Both rules are thresholds on rare events, and the range between them is thin. Untried: replace
+both with the share of answered heartbeats since the end of the window's longest gap, which an outage leaves near 100%.
+
 ## Congestion without loss
 
 I expected a narrow link to show as loss, or to expire the lease. With a cabinet limited by HTB to 1 to 40 Mbit/s, that was

@@ -83,12 +83,13 @@ sending a frame and reading its acknowledgement, gave the same line. The session
 acknowledged, which P7 allows, and `session_closed` said so. That client builds its reference from the acknowledged frames alone. Built
 from the 200 frames sent, it matched all four renditions byte for byte. The original run cannot be shown to be this case.
 
-## Open: a primary behind heavy packet loss
+## A primary behind heavy packet loss
 
 With 30% loss in both directions at one cabinet, an independent recorder saw the live edge wait 4.03 s once in 15 such faults, and up
 to 3.97 s in the others. Heartbeats are datagrams and keep the lease, while TCP backs off. Only `progress_timeout` deposes the primary,
 and every record that gets through restarts it. Untried: the primary releases its lease when its oldest uncommitted record, or the oldest
 committed frame that it has not received, is over about 1.2 s old. That must not move leases on a saturated uplink or a slow disk.
+[Degraded links](degraded-links.md) has what was built instead.
 
 ## The independent history check
 
@@ -101,11 +102,11 @@ acknowledged frame or a playlist that went backwards.
 | First | A replica move and one failure stalled a channel for 6.6 s | Fixed, except as below |
 | First | A new stream key got `unauthorized`; `READY 0` after `channel recover`; 503 for a number inside a pause; `overloaded` at a draining node; a last segment after 16.5 s | Fixed, and checked in the second pass |
 | Second | A cabinet loss delayed the abort of a move; rebalancing deposed a new primary | Fixed. Ten runs were repeated on that build, not all 22 |
-| Second | 4.03 s at 30% packet loss | Open, above |
-| Second | One cabinet holds a replica and the controller of a move that has just started. In nine aimed faults, 19 healthy primaries moved, and one wait was 4.40 s | Open. The abort waits for the controller's timeout. Untried: choose a move's owner outside the replicas' cabinets |
+| Second | 4.03 s at 30% packet loss | Fixed: see above |
+| Second | One cabinet holds a replica and the controller of a move that has just started. In nine aimed faults, 19 healthy primaries moved, and one wait was 4.40 s | Fixed: [joining a membership](joining-a-membership.md) |
 
 Reading the code suggested one more case, which was not reproduced. A replica that catches up after a long isolation, just as the ingest node
-fails, may take the copied frames for delayed ones, and close the session before its 10 s have passed.
+fails, may take the copied frames for delayed ones, and close the session before its 10 s have passed. A later test confirmed this, and it is fixed.
 
 A third pass ran all 22 scenarios on 695ba2d with a fresh seed, 20 of them at once, which overloaded the 32 cores at times. It found no
 safety violation, and 17 scenarios passed. The other five were not traced or repeated:
@@ -116,3 +117,20 @@ safety violation, and 17 scenarios passed. The other five were not traced or rep
 | CPU overload | P14, P15, P17: 720p returned late, and moved | The same; the recorder itself lagged |
 | Drain; membership changes | P12: 1 and 5 checkpoints reached one other cabinet | Handovers, whose successor gets the checkpoint with its lease. The ones read were within a second of a drain's start |
 | Partial partitions | P17: a primary was `reassigned` and back, 3 s after the partition healed | A candidate list built from stale reports, as in the rebalancing race |
+
+### Later passes, with one scenario per VM
+
+Starvation had made those five impossible to judge, so each scenario then got its own VM: about 20 minutes and 22 core-hours a pass, and no
+starved run. All five passed there on the same product code with the same seed. The check also grew to 48 scenarios, and most new bugs came from the new
+ones: partial partitions and packet loss, also during drains and replica moves. Each pass had a fresh seed.
+
+| Build | Passed | Found | State |
+| --- | --- | --- | --- |
+| 24d3b31 | 24 of the first 26 | A new writer adopted a tail that only an unreachable replica held (7.16 s). A lossy ingest node kept its broadcaster (5.16 s). At 50% loss, 7.06 s. Controllers marked healthy nodes down in turn | Fixed: [degraded links](degraded-links.md), [control plane](control-plane.md#partial-partitions) |
+| c171133, 0774b5e | 24 and 28 of 29 selected runs | A successor could not leave a second lossy link (4.96 s); 4.36 s at 90% loss; `overloaded` from a removed node | Fixed |
+| f1ca743 | 47 of 48 | Eight moves to one cabinet, against a bound of 7 | The checker counted `cpu_overload` moves between healthy nodes as takeovers, and is corrected. Five of them did reach one node within 0.75 s and overload it, because separate primaries accept the same offer. That is left |
+| f960440 | 48 of 48 | Nothing; the longest wait was 3.38 s. The simulator beside it found seeds 827985 and 55714 | [Fixed](simulator.md), and [made rarer](degraded-links.md#almost-total-loss) |
+| 2e2ae5a | 46 of 47, without the soak | With one cabinet's egress policed to 60 kB/s, a controller marked a healthy node down twice in 0.5 s. The simulator failed two degraded-link seeds | Open. The first is probably the partial view again: the policed controller could still write to etcd, while nobody heard its summaries. [The seeds](degraded-links.md#open-a-late-release) |
+
+No pass found wrong bytes, a second version, a lost acknowledged frame or a playlist that went backwards. Two of five runs of 100,000
+simulator seeds found a bug that loses a segment, each in one seed, so a clean run of that size is weak evidence of absence. One backfill fix followed the last pass.

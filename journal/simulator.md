@@ -95,12 +95,15 @@ three fixes.
 | 7404a47 | 200001..215000; `--maintenance` 1..1500 | 206815; 11: seven releases dropped across a membership change, one in a reconciliation, three by the probes' single redirect |
 | 1d3e575 | 300001..325000; `--maintenance` 1..3000 | 0; 0 |
 | 619e9eb | 400001..500000; `--maintenance` 10001..15000 | 0; 10082 |
+| f1ca743 | 600001..700000; `--maintenance` and `--degraded-link` 30001..35000, with loss up to 60% | 0; 0; 0 |
+| f960440 | 800001..900000; `--maintenance` 40001..45000; `--degraded-link` 50001..60000, with loss up to 99% | 827985; 0; 55714 |
+| 2e2ae5a | 1000001..1100000; `--maintenance` 60001..65000; `--degraded-link` 70001..80000 | 0; 0; 71201 and 76571, [open](degraded-links.md#open-a-late-release) |
 
-Seed 10082 is open. One node begins a drain while another has not yet learned that its own has ended. For 36 ms each redirects
+In seed 10082, one node begins a drain while another has not yet learned that its own has ended. For 36 ms each redirects
 to the other, the probe uses up its five redirects, and its hedge makes the segment 312 ms late against a limit of 295. Two fixes
 were considered, and neither was built. A parameter that names the previous node would end such loops, but would enter the key
 by which playlist requests are coalesced. Serving playlists for the first second of a drain would too, but it takes that second from
-the 2.5 s in which a stopping node moves its viewers.
+the 2.5 s in which a stopping node moves its viewers. The second was [built later](drain.md), for an operator's drain only.
 
 ## The final sweep
 
@@ -110,7 +113,7 @@ its own 4 s. That is a lighter workload, changed after a failure, and a second r
 
 ## Seed 827985: a backfill that trusted an old inventory
 
-One seed of a third 100,000 lost a saved segment. A replica restarted with a rolled-back disk, and adopted a peer's base, which skipped
+One seed in 100,000 lost a saved segment. A replica restarted with a rolled-back disk, and adopted a peer's base, which skipped
 a segment. It compared its files with that peer's last inventory, which predated the segment, and reported a complete backfill. The
 simulator then considered the loss repaired, and rolled back the only other copy 0.35 s later. Two such losses exceed the fault model, but
 controllers delete a retiring replica's segments on the same report. A replica with a gap now needs each member's inventory to reach its
