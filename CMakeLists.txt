@@ -12,7 +12,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(VMESH_TESTS "Build the unit tests and the simulator" ON)
-option(VMESH_TEST_HOOKS "Compile the deliberate defects of src/core/defects.h" OFF)
+option(VMESH_TEST_HOOKS "Compile the deliberate defects of src/base/core/defects.h" OFF)
 option(VMESH_FUZZ "Build the libFuzzer executable of tests/fuzz; requires clang" OFF)
 set(VMESH_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
@@ -41,8 +41,9 @@ find_package(PkgConfig REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
-pkg_check_modules(PACKAGES REQUIRED IMPORTED_TARGET
-                  libgcrypt libseccomp liburing libxxhash tomlplusplus prometheus-cpp-core)
+pkg_check_modules(BASE_PACKAGES REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(IO_PACKAGES REQUIRED IMPORTED_TARGET libgcrypt libseccomp liburing tomlplusplus)
+pkg_check_modules(APP_PACKAGES REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
                   libavcodec libavformat libavutil libswscale srt x264)
 

@@ -27,4 +27,4 @@ add_custom_command(
   DEPENDS ${pages} ${hls_js} embed_assets.cmake
   VERBATIM)
 add_library(vmesh_web STATIC embedded_assets.cc)
-target_include_directories(vmesh_web PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(vmesh_web PRIVATE ${PROJECT_SOURCE_DIR}/src/io)

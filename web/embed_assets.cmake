@@ -1,4 +1,4 @@
-# Writes OUTPUT, which defines get_assets of src/web/assets.h with the files PAGES and HLS_JS.
+# Writes OUTPUT, which defines get_assets of src/io/web/assets.h with the files PAGES and HLS_JS.
 set(type.css "text/css; charset=utf-8")
 set(type.html "text/html; charset=utf-8")
 set(type.js "text/javascript; charset=utf-8")

@@ -50,7 +50,7 @@ def vmesh(request, tmp_path):
 
 @pytest.fixture
 def enable_defect(vmesh):
-    """A function that activates a defect of src/core/defects.h in processes started later."""
+    """A function that activates a defect of src/base/core/defects.h in processes started later."""
     if "VMESH_TEST_HOOKS:BOOL=ON" not in (vmesh.path.parent / "CMakeCache.txt").read_text():
         pytest.skip("needs a build with VMESH_TEST_HOOKS")
     return lambda name: vmesh.environment.update(VMESH_DEFECT=name)

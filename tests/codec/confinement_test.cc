@@ -1,4 +1,4 @@
-#include "codec/confinement.h"
+#include "encoding/confinement.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "codec/encoder_pool.h"
+#include "encoding/encoder_pool.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
@@ -6,6 +6,7 @@
 #include <atomic>
 #include <ctime>
 
+#include "encoding/encoder_factory.h"
 #include "support/blocking_queue.h"
 
 namespace vmesh::codec {

@@ -1,4 +1,4 @@
-#include "codec/h264_encoder.h"
+#include "encoding/h264_encoder.h"
 
 #include <gmock/gmock.h>
 

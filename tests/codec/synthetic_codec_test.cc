@@ -4,6 +4,7 @@
 #include "codec/synthetic_segment.h"
 #include "core/digest.h"
 #include "core/error.h"
+#include "encoding/encoder_factory.h"
 
 namespace vmesh::codec {
 namespace {

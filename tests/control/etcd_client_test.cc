@@ -1,4 +1,4 @@
-#include "control/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -11,9 +11,9 @@
 #include <filesystem>
 #include <random>
 
-#include "control/child_process.h"
 #include "support/memory_store.h"
 #include "support/test_authority.h"
+#include "system/child_process.h"
 
 namespace vmesh::control {
 namespace {

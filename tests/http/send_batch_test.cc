@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "http/file_descriptor.h"
+#include "system/file_descriptor.h"
 
 namespace vmesh::http {
 namespace {

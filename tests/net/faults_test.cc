@@ -1,4 +1,4 @@
-#include "net/faults.h"
+#include "system/faults.h"
 
 #include <gmock/gmock.h>
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "core/inputs.h"
 #include "net/peer_transport.h"
+#include "runtime/inputs.h"
 #include "support/test_authority.h"
 
 namespace vmesh::net {

@@ -1,4 +1,4 @@
-#include "node/node_config.h"
+#include "host/node_config.h"
 
 #include <gmock/gmock.h>
 

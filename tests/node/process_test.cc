@@ -1,4 +1,4 @@
-#include "node/process.h"
+#include "host/process.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -9,9 +9,9 @@
 #include <csignal>
 #include <thread>
 
+#include "host/process_routes.h"
 #include "net/http_client.h"
 #include "net/test_peer.h"
-#include "node/process_routes.h"
 #include "support/error_text.h"
 #include "support/tcp_client.h"
 #include "support/temporary_directory.h"

@@ -1,4 +1,4 @@
-#include "node/revocation_store.h"
+#include "host/revocation_store.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc fleet/*.cc)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
 add_library(simulator_library STATIC ${sources})
 target_include_directories(simulator_library PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(simulator_library PUBLIC vmesh_library)
+target_link_libraries(simulator_library PUBLIC vmesh_app)
 
 add_executable(vmesh-sim main.cc)
 target_link_libraries(vmesh-sim simulator_library)

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "core/channel.h"
-#include "core/context.h"
 #include "core/digest.h"
 #include "core/overloaded.h"
+#include "runtime/context.h"
 
 namespace vmesh::sim {
 namespace {

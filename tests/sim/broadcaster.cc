@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "ingest/protocol.h"
+#include "core/ingest_protocol.h"
 
 namespace vmesh::sim {
 namespace {

@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "core/inputs.h"
+#include "runtime/inputs.h"
 #include "sim/environment.h"
 
 namespace vmesh::sim {
@@ -29,7 +29,7 @@ struct DiskFaults {
   int failing_file_count = 0;  // Spares the write-ahead log.
 };
 
-// Executes the storage effects of one node, as src/core/effects.h specifies them.
+// Executes the storage effects of one node, as src/protocol/runtime/effects.h specifies them.
 class Disk {
  public:
   struct Callbacks {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "codec/synthetic_segment.h"
-#include "core/viewer.h"
+#include "runtime/viewer.h"
 #include "sim/environment.h"
 #include "sim/scenario.h"
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <tuple>
 
-#include "core/effects.h"
+#include "runtime/effects.h"
 #include "sim/environment.h"
 #include "sim/scenario.h"
 

@@ -1,6 +1,7 @@
 #include "sim/node_host.h"
 
 #include "core/overloaded.h"
+#include "encoding/encoder_factory.h"
 
 namespace vmesh::sim {
 namespace {

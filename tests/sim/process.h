@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "core/inputs.h"
+#include "runtime/inputs.h"
 #include "sim/environment.h"
 #include "sim/network.h"
 

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "core/channel.h"
+#include "core/ingest_protocol.h"
 #include "core/overloaded.h"
-#include "ingest/protocol.h"
 #include "node/node_core.h"
 
 namespace vmesh::test {

@@ -1,6 +1,6 @@
 #include "sim/fleet/publisher.h"
 
-#include "ingest/protocol.h"
+#include "core/ingest_protocol.h"
 #include "sim/broadcaster.h"
 
 namespace vmesh::sim::fleet {

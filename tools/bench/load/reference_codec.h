@@ -1,6 +1,6 @@
 #pragma once
 
-// The synthetic codec of docs/protocols.md, implemented independently of src/codec/.
+// The synthetic codec of docs/protocols.md, implemented independently of src/base/codec/.
 
 #include <cstdint>
 #include <functional>

@@ -1,0 +1,11 @@
+add_layer(vmesh_app vmesh_io CLI11::CLI11 PkgConfig::APP_PACKAGES)
+
+add_executable(vmesh cli/main.cc)
+target_compile_definitions(vmesh PRIVATE VMESH_VERSION="${PROJECT_VERSION}")
+target_link_libraries(vmesh PRIVATE vmesh_app)
+
+# Only vmesh-media links the FFmpeg libraries, whose loading costs every process time and memory.
+file(GLOB media_sources CONFIGURE_DEPENDS media/*.cc)
+add_executable(vmesh-media ${media_sources})
+target_link_libraries(vmesh-media PRIVATE vmesh_app PkgConfig::MEDIA_PACKAGES)
+add_dependencies(vmesh vmesh-media)

@@ -1,0 +1,230 @@
+#include "client/broadcaster.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <thread>
+
+#include "client/ingest_connection.h"
+#include "client/media_input.h"
+#include "codec/synthetic_segment.h"
+#include "core/error.h"
+#include "core/ingest_protocol.h"
+#include "ingest/hello.h"
+#include "system/system.h"
+
+namespace vmesh::client {
+namespace {
+
+constexpr Duration kSilenceTimeout = 600ms;
+constexpr Duration kReadyTimeout = 2s;
+constexpr Duration kRetryDelay = 20ms;
+
+class Broadcaster {
+ public:
+  explicit Broadcaster(const BroadcastConfig& config)
+      : config_(config), frame_count_(config.frame_count) {
+    result_.session_id = ingest::derive_session_id(generate_seed());
+  }
+
+  BroadcastResult run() {
+    while (true) {
+      try {
+        run_attempt();
+        report_event("ended", fmt::format("{} frames are committed", result_.acknowledged_count));
+        if (config_.input != nullptr) config_.input->throw_if_failed();
+        return result_;
+      } catch (const Error& error) {
+        if (!is_resumable(error)) throw;
+        last_failure_ = fmt::format("{}: {}", get_node().id, error.get_message());
+        report_event("disconnected", last_failure_);
+      }
+      select_next_node();
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
+ private:
+  [[nodiscard]] const cluster::Process& get_node() const { return config_.nodes.at(node_index_); }
+
+  void report_event(const std::string& event, const std::string& detail) const {
+    if (config_.on_event) config_.on_event(event, detail);
+  }
+
+  bool is_resumable(const Error& error) {
+    if (error.get_code() != "bad_certificate") return error.get_code() == "disconnected";
+    // select_next_node can skip nodes, so a repeated failure also ends the search.
+    const bool is_new = unverified_indexes_.insert(node_index_).second;
+    return is_new && unverified_indexes_.size() < config_.nodes.size();
+  }
+
+  void select_next_node() {
+    const std::string cabinet = get_node().cabinet;
+    for (std::size_t step = 0; step <= config_.nodes.size(); ++step) {
+      node_index_ = (node_index_ + 1) % config_.nodes.size();
+      if (get_node().cabinet != cabinet) return;
+    }
+  }
+
+  // Returns when the session has ended. Throws Error "disconnected" if it can be resumed.
+  void run_attempt() {
+    ++result_.attempt_count;
+    next_index_.reset();
+    is_hello_sent_ = is_end_sent_ = false;
+    const cluster::Process& node = get_node();
+    IngestConnection connection(node.get_public_host(),
+                                config_.tls_context ? node.ingest_tls_port : node.ingest_port,
+                                config_.tls_context.get());
+    const MonotonicTime ready_deadline = MonotonicClock::now() + kReadyTimeout;
+    MonotonicTime silence_deadline = MonotonicClock::now() + kSilenceTimeout;
+    while (true) {
+      check_progress();
+      // The demultiplexer of a client whose key is unchecked must not start.
+      if (config_.input != nullptr && next_index_) read_input(connection);
+      if (connection.is_writable() && !is_hello_sent_) {
+        silence_deadline = MonotonicClock::now() + kSilenceTimeout;  // The handshake was an answer.
+      }
+      if (connection.is_writable()) send_due_message(connection);
+      MonotonicTime deadline = silence_deadline;
+      if (connection.is_writable() && next_index_ && !is_end_sent_) {
+        deadline = std::min(deadline, get_due_time(*next_index_));
+      }
+      if (const auto message = connection.receive_message(deadline)) {
+        silence_deadline = MonotonicClock::now() + kSilenceTimeout;
+        if (handle_message(*message)) return;
+      }
+      if (MonotonicClock::now() >= silence_deadline) {
+        throw Error("disconnected", "no message for {} s", to_seconds(kSilenceTimeout));
+      }
+      if (!next_index_ && MonotonicClock::now() >= ready_deadline) {
+        throw Error("disconnected", "no READY within {} s", to_seconds(kReadyTimeout));
+      }
+    }
+  }
+
+  void read_input(IngestConnection& connection) {
+    MediaInput& input = *config_.input;
+    input.release_frames(result_.acknowledged_count);
+    input.read_frames();
+    if (input.has_ended()) frame_count_ = std::min(frame_count_, input.get_frame_count());
+    connection.watch_descriptor(input.get_descriptor());
+  }
+
+  [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
+    if (config_.input == nullptr) return config_.get_send_time(index);
+    return index < config_.input->get_frame_count() ? kDistantPast : MonotonicTime::max();
+  }
+
+  [[nodiscard]] std::string create_hello() const {
+    nlohmann::json hello = {
+        {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
+        {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
+        {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
+    if (config_.input != nullptr) {
+      hello["codec"] = "h264";
+    } else {
+      hello.update({{"fps", config_.fps}, {"gop_frames", 2 * config_.fps}});
+    }
+    return hello.dump();
+  }
+
+  void check_progress() {
+    if (config_.should_stop()) {
+      if (sent_count_ == 0) throw Error("interrupted", "stopped before the first frame");
+      frame_count_ = sent_count_;
+    }
+    if (MonotonicClock::now() - progress_time_ < config_.progress_timeout) return;
+    throw Error("unavailable", "no frame acknowledged for {} s (acknowledged_count={}, last {})",
+                to_seconds(config_.progress_timeout), result_.acknowledged_count, last_failure_);
+  }
+
+  void send_due_message(IngestConnection& connection) {
+    if (!is_hello_sent_) {
+      connection.send_message(ingest::kHello, create_hello());
+      is_hello_sent_ = true;
+    } else if (!next_index_ || is_end_sent_) {
+      return;
+    } else if (*next_index_ == frame_count_) {
+      connection.send_message(ingest::kEnd, "");
+      is_end_sent_ = true;
+    } else if (MonotonicClock::now() >= get_due_time(*next_index_)) {
+      const std::string payload =
+          config_.input != nullptr
+              ? config_.input->get_frame(*next_index_)
+              : codec::generate_payload(result_.session_id, *next_index_, config_.get_frame_size());
+      connection.send_message(ingest::kFrame, ingest::encode_frame_index(*next_index_) + payload);
+      sent_count_ = std::max(sent_count_, ++*next_index_);
+    }
+  }
+
+  // Returns true if the session has ended.
+  bool handle_message(const net::FramedMessage& message) {
+    switch (message.type) {
+      case ingest::kKeepalive:
+        return false;
+      case ingest::kReady:
+        record_acknowledgement(message.body);
+        next_index_ = result_.acknowledged_count;
+        unverified_indexes_.clear();
+        report_event("ready", fmt::format("{} from frame {}", get_node().id, *next_index_));
+        return false;
+      case ingest::kAck:
+        record_acknowledgement(message.body);
+        return false;
+      case ingest::kError:
+        handle_error(message.body);
+        break;
+      default:
+        if (message.type == ingest::kEnd && is_end_sent_) break;
+        throw Error("protocol_violation", "{} sent an unexpected message of type={}", get_node().id,
+                    message.type);
+    }
+    result_.acknowledged_count = frame_count_;
+    return true;
+  }
+
+  // Returns only if the error replaces a lost echo of END.
+  void handle_error(const std::string& body) const {
+    const auto error = nlohmann::json::parse(body, nullptr, false);
+    if (!error.contains("code")) throw Error("protocol_violation", "ERROR has body {:.200}", body);
+    const std::string code = error.value("code", "");
+    const std::string message = error.value("message", "");
+    if (error.value("retryable", false)) throw Error("disconnected", "{}: {}", code, message);
+    if (error.contains("next_frame_index") && error["next_frame_index"] == frame_count_) return;
+    throw Error(code, "{}", message);
+  }
+
+  void record_acknowledgement(const std::string& body) {
+    if (body.size() != ingest::kFrameIndexSize) {
+      throw Error("protocol_violation", "next_frame_index has {} bytes, expected 8", body.size());
+    }
+    const std::uint64_t count = ingest::decode_frame_index(body);
+    if (count < result_.acknowledged_count || count > sent_count_) {
+      throw Error("protocol_violation", "{} sent next_frame_index={}, expected {} to {}",
+                  get_node().id, count, result_.acknowledged_count, sent_count_);
+    }
+    if (count > result_.acknowledged_count) progress_time_ = MonotonicClock::now();
+    result_.acknowledged_count = count;
+  }
+
+  const BroadcastConfig& config_;
+  BroadcastResult result_;
+  std::uint64_t frame_count_;
+  std::uint64_t sent_count_ = 0;  // Over all attempts.
+  MonotonicTime progress_time_ = MonotonicClock::now();
+  std::string last_failure_ = "failure: none";
+  std::size_t node_index_ = 0;
+  std::set<std::size_t> unverified_indexes_;  // Since the last READY.
+
+  // State of the current attempt.
+  std::optional<std::uint64_t> next_index_;  // Empty before READY.
+  bool is_hello_sent_ = false;
+  bool is_end_sent_ = false;
+};
+
+}  // namespace
+
+BroadcastResult publish_session(const BroadcastConfig& config) { return Broadcaster(config).run(); }
+
+}  // namespace vmesh::client

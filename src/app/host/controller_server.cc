@@ -1,0 +1,164 @@
+#include "host/controller_server.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "core/overloaded.h"
+#include "host/process_routes.h"
+#include "security/secret.h"
+#include "system/system.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+
+constexpr std::size_t kMaxAdminConnectionCount = 2048;
+constexpr Duration kStoreWarningInterval = 10s;
+
+}  // namespace
+
+ControllerServer::ControllerServer(ControllerConfig config)
+    : config_(std::move(config)),
+      credentials_(node::load_credentials(config_.process, security::Role::kController)),
+      process_(config_.process),
+      core_(config_.settings, generate_seed(), MonotonicClock::now()),
+      transport_(
+          process_.get_io_context(),
+          {.self = config_.process.self,
+           .bind_host = config_.process.bind_host,
+           .credentials = credentials_,
+           .revocations = &process_.get_revocations().get_list()},
+          [this](const NodeId& source, pb::Message message) {
+            handle_input(PeerMessage{source, std::move(message)});
+          },
+          [this](const Event& event) { process_.report_event(event); }),
+      admin_server_(process_.get_io_context(),
+                    {.host = config_.process.bind_host,
+                     .port = static_cast<std::uint16_t>(config_.process.self.admin_port()),
+                     .max_connection_count = kMaxAdminConnectionCount,
+                     .credentials = credentials_,
+                     .revocations = &process_.get_revocations().get_list()}),
+      etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints,
+            std::make_shared<security::MutualTlsContext>(config_.process.credentials_directory,
+                                                         security::TrustDomain::kEtcd)),
+      etcd_members_(config_, etcd_, generate_seed(),
+                    [this](const Event& event) { process_.report_event(event); }) {
+  add_routes();
+  add_metrics();
+}
+
+void ControllerServer::run() {
+  process_.schedule_tick(MonotonicClock::now());
+  process_.run([this] {
+    process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
+    handle_input(Tick{});
+    etcd_members_.handle_tick(core_.can_declare_failures());
+  });
+}
+
+void ControllerServer::add_routes() {
+  node::add_process_routes(
+      admin_server_, process_, config_.process,
+      [this]() -> std::optional<Error> {
+        if (core_.is_ready() && etcd_members_.has_members()) return std::nullopt;
+        return Error("not_ready", "etcd does not answer, or fewer than three cabinets are up");
+      },
+      [this](const net::EmulatedFaults& faults) {
+        transport_.set_faults(faults);
+        etcd_.set_faults(faults);
+      });
+  add_control_route("POST", "/v1/channels", Kind::kCreateChannel);
+  add_control_route("GET", "/v1/channels", Kind::kListChannels);
+  add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
+  add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
+  add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey);
+  add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
+  add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
+  add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
+}
+
+void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
+  admin_server_.add_route(
+      std::move(method), std::move(path),
+      [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
+        const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey;
+        std::string stream_key = needs_key ? security::generate_secret() : std::string();
+        responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
+          if (kind == Kind::kGetCluster && reply.status == 200) {
+            nlohmann::json body = nlohmann::json::parse(reply.body);
+            body["etcd"] = etcd_members_.format_members();
+            reply.body = body.dump();
+          }
+          respond(std::move(reply));
+        };
+        handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
+                                    std::move(stream_key)});
+      });
+}
+
+void ControllerServer::add_metrics() {
+  process_.add_transport_metrics(transport_);
+  node::Metrics& metrics = process_.get_metrics();
+  metrics.add_gauge("vmesh_controller_store_available", "1 if the last read of etcd succeeded.",
+                    [this] { return is_store_available_ ? 1 : 0; });
+  metrics.add_gauge("vmesh_controller_repair_enabled",
+                    "1 if this controller hears enough of the fleet to declare failures.",
+                    [this] { return core_.can_declare_failures() ? 1 : 0; });
+  const auto add_count = [&](const char* name, const char* help, int HealthCounts::*field) {
+    metrics.add_gauge(name, help, [this, field] { return core_.count_health().*field; });
+  };
+  add_count("vmesh_nodes_up", "Active nodes that report.", &HealthCounts::up_node_count);
+  add_count("vmesh_nodes_down", "Active nodes that do not report.", &HealthCounts::down_node_count);
+  add_count("vmesh_controllers_up", "Controllers that this one hears, and itself.",
+            &HealthCounts::up_controller_count);
+  add_count("vmesh_channels", "Channels that this controller owns.", &HealthCounts::channel_count);
+  add_count("vmesh_under_replicated_channels", "Owned channels without three complete replicas.",
+            &HealthCounts::under_replicated_count);
+  add_count("vmesh_channels_without_quorum", "Owned channels without two active replicas.",
+            &HealthCounts::no_quorum_count);
+  metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
+                    [this] { return etcd_members_.count_healthy_voters(); });
+}
+
+void ControllerServer::handle_input(ControllerInput input) {
+  for (ControllerEffect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
+    execute_effect(effect);
+  }
+}
+
+void ControllerServer::execute_effect(ControllerEffect& effect) {
+  std::visit(
+      Overloaded{
+          [&](SendMessage& send) { transport_.send(send.destination, send.lane, send.message); },
+          [&](UpdatePeer& update) { transport_.update_peer(update.node); },
+          [&](StoreRead& read) {
+            etcd_.read_entries(read, [this](StoreReadResult result) {
+              report_store_result(result.error);
+              handle_input(std::move(result));
+            });
+          },
+          [&](StoreWrite& write) {
+            etcd_.write_entry(write, [this](StoreWriteResult result) { handle_input(result); });
+          },
+          [&](AdminResponse& response) {
+            responders_.at(response.request_id)({response.status, std::move(response.json)});
+            responders_.erase(response.request_id);
+          },
+          [&](Event& event) { process_.report_event(event); },
+      },
+      effect);
+}
+
+void ControllerServer::report_store_result(const std::string& error) {
+  const bool was_available = std::exchange(is_store_available_, error.empty());
+  if (is_store_available_ && !was_available) process_.report_event({.name = "etcd_available"});
+  if (!is_store_available_ &&
+      store_warning_throttle_.try_acquire(MonotonicClock::now(), kStoreWarningInterval)) {
+    process_.report_event(
+        {.severity = Severity::kWarning, .name = "etcd_unavailable", .detail = error});
+  }
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "control/controller_core.h"
+#include "etcd/etcd_client.h"
+#include "host/controller_config.h"
+#include "host/etcd_member_manager.h"
+#include "host/process.h"
+#include "net/admin_server.h"
+#include "net/peer_transport.h"
+
+namespace vmesh::control {
+
+// The controller process: it connects a ControllerCore to etcd, the peer transport and the admin
+// port, all on one thread.
+class ControllerServer {
+ public:
+  // Locks the data directory and binds the ports. Throws Error if that fails.
+  explicit ControllerServer(ControllerConfig config);
+
+  // Returns after SIGINT, SIGTERM or stop().
+  void run();
+  void stop() { process_.stop(); }  // Thread-safe.
+
+ private:
+  void add_routes();
+  void add_control_route(std::string method, std::string path, ControlRequest::Kind kind);
+  void add_metrics();
+  void handle_input(ControllerInput input);
+  void execute_effect(ControllerEffect& effect);
+  void report_store_result(const std::string& error);
+
+  const ControllerConfig config_;
+  const security::MutualTlsPointer credentials_;
+  node::Process process_;
+  ControllerCore core_;
+  net::PeerTransport transport_;
+  net::AdminServer admin_server_;
+  EtcdClient etcd_;
+  EtcdMemberManager etcd_members_;
+  RequestId last_request_id_ = 0;
+  std::map<RequestId, net::AdminResponder> responders_;
+  bool is_store_available_ = true;
+  Throttle store_warning_throttle_;
+};
+
+}  // namespace vmesh::control

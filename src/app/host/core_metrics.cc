@@ -1,0 +1,51 @@
+#include "host/core_metrics.h"
+
+#include <algorithm>
+#include <functional>
+#include <string>
+
+namespace vmesh::node {
+
+void add_core_metrics(Metrics& metrics, const NodeCore& core) {
+  const auto add_gauge = [&](const char* name, const char* help, auto read_value) {
+    metrics.add_gauge(name, help, [&core, read_value] {
+      return static_cast<double>(std::invoke(read_value, core.create_report()));
+    });
+  };
+  using Report = pb::NodeReport;
+  metrics.add_gauge("vmesh_ready", "1 while /readyz answers 200.",
+                    [&core] { return core.find_readiness_error() ? 0 : 1; });
+  add_gauge("vmesh_drained", "1 once a drain has finished.", &Report::drained);
+  add_gauge("vmesh_replicas", "Channels of which the node is a replica.", &Report::replicas_size);
+  add_gauge("vmesh_primaries", "Renditions whose lease the node holds.", &Report::primaries_size);
+  add_gauge("vmesh_paused_renditions", "Primaries that are shed for lack of CPU.",
+            [](const Report& report) {
+              return std::ranges::count_if(report.primaries(), &pb::PrimaryReport::paused);
+            });
+  add_gauge("vmesh_cpu_overloaded", "1 while the encoders exceed the node's cores.",
+            &Report::cpu_overloaded);
+  add_gauge("vmesh_disk_unavailable", "1 while the disk is full or failing.",
+            &Report::disk_unavailable);
+
+  const Statistics& statistics = core.get_statistics();
+  metrics.add_gauge("vmesh_stalled_renditions",
+                    "Renditions of this node's replicas whose next segment is 4 s overdue.",
+                    [&core] { return core.count_stalled_renditions(); });
+  metrics.add_gauge("vmesh_withdrawn_renditions",
+                    "Top renditions of each channel that the node withholds for lack of uplink.",
+                    [&core] { return core.get_withdrawn_count(); });
+  metrics.add_histogram("vmesh_segment_delay_seconds",
+                        "From the commit of a segment's last frame to that of the segment.",
+                        statistics.segment_delay);
+  std::size_t index = 0;
+  for (const std::string_view cause : kTakeoverCauses) {
+    metrics.add_labeled_counter(
+        "vmesh_takeovers_total", "Rendition leases that the node acquired.", "cause",
+        std::string(cause), [&count = statistics.takeover_counts.at(index++)] { return count; });
+  }
+  for (const char* name : {"invariant_violated", "segment_corrupt", "wal_corrupt"}) {
+    metrics.declare_event(name);
+  }
+}
+
+}  // namespace vmesh::node

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "runtime/statistics.h"
+
+namespace vmesh::node {
+
+// The Prometheus metrics of one process. Not thread-safe.
+class Metrics {
+ public:
+  using Reader = std::function<double()>;
+
+  Metrics();
+  ~Metrics();
+  Metrics(const Metrics&) = delete;
+  Metrics& operator=(const Metrics&) = delete;
+
+  // Increments vmesh_events_total{event=name}. `name` comes from a fixed set.
+  void count_event(std::string_view name);
+  // Exports the event's counter from zero, so that a rule sees its first increase.
+  void declare_event(std::string_view name);
+
+  // Each adds a metric without labels. format_text calls `read_value`.
+  void add_gauge(std::string name, std::string help, Reader read_value);
+  void add_counter(std::string name, std::string help, Reader read_value);
+  // Adds the series with label=value to the counter `name`. Calls for one name are consecutive.
+  void add_labeled_counter(std::string name, std::string help, std::string label, std::string value,
+                           Reader read_value);
+  // `histogram` must outlive each format_text call.
+  void add_histogram(std::string name, std::string help, const DelayHistogram& histogram);
+
+  // Returns the body of GET /metrics.
+  [[nodiscard]] std::string format_text() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace vmesh::node

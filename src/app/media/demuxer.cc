@@ -1,0 +1,206 @@
+#include "media/demuxer.h"
+
+extern "C" {
+#include <libavformat/avformat.h>
+}
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <thread>
+
+#include "core/error_json.h"
+#include "core/time.h"
+#include "encoding/confinement.h"
+#include "media/libav.h"
+#include "net/ingest_framing.h"
+#include "source/normalizer.h"
+
+namespace vmesh::media {
+namespace {
+
+using source::Ticks;
+
+struct InputDeleter {
+  void operator()(AVFormatContext* context) const { avformat_close_input(&context); }
+};
+
+void check_status(int status, std::string_view action, std::string_view path) {
+  if (status >= 0) return;
+  throw Error("bad_input", "cannot {} input \"{}\": {}", action, path, describe_status(status));
+}
+
+void write_message(ingest::MessageType type, std::string_view body) {
+  const std::string bytes = net::encode_ingest_message(type, body);
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() ||
+      std::fflush(stdout) != 0) {
+    std::_Exit(0);  // The parent process has exited.
+  }
+}
+
+std::string_view to_view(const std::uint8_t* data, std::size_t size) {
+  return {reinterpret_cast<const char*>(data), size};
+}
+
+class Demuxer {
+ public:
+  explicit Demuxer(const DemuxOptions& options) : options_(options) {
+    std::error_code error;
+    is_paced_ = std::filesystem::is_regular_file(
+        options.path == "-" ? "/proc/self/fd/0" : options.path, error);
+  }
+
+  void run() {
+    if (options_.loops && (!is_paced_ || options_.path == "-")) {
+      throw Error("bad_option", "input is \"{}\", expected a regular file for --loop",
+                  options_.path);
+    }
+    do {
+      read_input();
+      normalizer_.finish();
+      write_frames();
+      if (!start_time_) {
+        throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio");
+      }
+      loop_offset_ += end_time_ - first_time_;
+    } while (options_.loops);
+  }
+
+ private:
+  [[nodiscard]] std::unique_ptr<AVFormatContext, InputDeleter> open_input() const {
+    const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
+    AVDictionary* settings = nullptr;
+    av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
+    AVFormatContext* opened = nullptr;
+    const int status = avformat_open_input(
+        &opened, url.c_str(), av_find_input_format(options_.format.c_str()), &settings);
+    av_dict_free(&settings);
+    check_status(status, "open", options_.path);
+    std::unique_ptr<AVFormatContext, InputDeleter> context(opened);
+    // Analysis would delay a live input by seconds. Some file formats need it to derive a DTS.
+    if (is_paced_) avformat_find_stream_info(opened, nullptr);
+    return context;
+  }
+
+  void read_input() {
+    const auto context = open_input();
+    const Packet packet = take_ownership(av_packet_alloc());
+    stream_indexes_ = {-1, -1};
+    for (int status = 0; (status = av_read_frame(context.get(), packet.get())) != AVERROR_EOF;) {
+      if (status == AVERROR(EAGAIN)) continue;
+      check_status(status, "read", options_.path);
+      add_packet(*context->streams[packet->stream_index], *packet);
+      av_packet_unref(packet.get());
+      write_frames();
+    }
+  }
+
+  // Uses the first video stream and the first audio stream that have a packet.
+  void add_packet(const AVStream& stream, const AVPacket& packet) {
+    const AVCodecParameters& codec = *stream.codecpar;
+    const bool is_video = codec.codec_type == AVMEDIA_TYPE_VIDEO;
+    if (!is_video && codec.codec_type != AVMEDIA_TYPE_AUDIO) return;
+    if ((stream.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0) return;
+    int& selected_index = stream_indexes_.at(is_video ? 0 : 1);
+    if (selected_index < 0) {
+      selected_index = stream.index;
+      if (codec.codec_id != (is_video ? AV_CODEC_ID_H264 : AV_CODEC_ID_AAC)) {
+        throw source::create_codec_error(is_video ? "video" : "audio",
+                                         avcodec_get_name(codec.codec_id));
+      }
+      set_configuration(is_video, to_view(codec.extradata, codec.extradata_size));
+    }
+    if (selected_index != stream.index) return;
+    std::size_t size = 0;
+    if (const auto* data = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size)) {
+      set_configuration(is_video, to_view(data, size));
+    }
+    const std::optional<Ticks> pts = convert_time(stream, packet.pts);
+    std::optional<Ticks> dts = convert_time(stream, packet.dts);
+    if (pts && !dts && is_video && is_paced_) dts = estimate_initial_dts(stream, packet, *pts);
+    if (dts && loop_offset_ == 0) extend_time_range(stream, packet, *dts);
+    const std::string_view bytes = to_view(packet.data, packet.size);
+    if (!is_video) return normalizer_.add_audio(bytes, pts);
+    normalizer_.add_video(bytes, dts ? dts : pts, pts && dts ? *pts - *dts : 0);
+  }
+
+  void set_configuration(bool is_video, std::string_view bytes) {
+    is_video ? normalizer_.set_video_configuration(bytes)
+             : normalizer_.set_audio_configuration(bytes);
+  }
+
+  static Ticks to_ticks(const AVStream& stream, std::int64_t time) {
+    constexpr Ticks kLimit = Ticks{1} << 56;
+    return std::clamp(av_rescale_q(time, stream.time_base, {1, source::kTicksPerSecond}), -kLimit,
+                      kLimit);
+  }
+
+  [[nodiscard]] std::optional<Ticks> convert_time(const AVStream& stream, std::int64_t time) const {
+    if (time == AV_NOPTS_VALUE) return std::nullopt;
+    return to_ticks(stream, time) + loop_offset_;
+  }
+
+  // Matroska stores no DTS, and libavformat derives none for the first reordered pictures.
+  Ticks estimate_initial_dts(const AVStream& stream, const AVPacket& packet, Ticks pts) {
+    const Ticks duration = std::min(to_ticks(stream, packet.duration), source::kMaxGap);
+    estimated_dts_ = (packet.flags & AV_PKT_FLAG_KEY) != 0
+                         ? pts - stream.codecpar->video_delay * duration
+                         : estimated_dts_ + duration;
+    return estimated_dts_;
+  }
+
+  // A loop lasts as long as the video, or as the audio if there is no video.
+  void extend_time_range(const AVStream& stream, const AVPacket& packet, Ticks dts) {
+    if (stream_indexes_[0] >= 0 && stream.index != stream_indexes_[0]) return;
+    if (std::exchange(range_stream_index_, stream.index) != stream.index) first_time_ = dts;
+    end_time_ = dts + to_ticks(stream, packet.duration);
+  }
+
+  void write_frames() {
+    while (const std::optional<pb::MediaFrame> frame = normalizer_.pop_frame()) {
+      const double seconds =
+          frame->has_video()
+              ? static_cast<double>(frame->video().dts()) / source::kTicksPerSecond
+              : static_cast<double>(frame->audio(0).pts()) / frame->config().audio().sample_rate();
+      if (!start_time_) start_time_ = MonotonicClock::now();
+      if (is_paced_) std::this_thread::sleep_until(*start_time_ + from_seconds(seconds));
+      if (frame->ByteSizeLong() > ingest::kMaxFramePayloadSize) {
+        throw Error("bad_input", "a frame has {} bytes, expected at most {}", frame->ByteSizeLong(),
+                    ingest::kMaxFramePayloadSize);
+      }
+      write_message(ingest::kFrame, frame->SerializeAsString());
+    }
+  }
+
+  const DemuxOptions& options_;
+  bool is_paced_ = false;
+  // libavformat unwraps FLV timestamps. The period is harmless for formats that never wrap.
+  source::Normalizer normalizer_{source::kMpegTsWrapPeriod};
+  std::array<int, 2> stream_indexes_{};      // Of video and audio, or -1.
+  std::optional<MonotonicTime> start_time_;  // Of the first frame.
+  Ticks estimated_dts_ = 0;
+  int range_stream_index_ = -1;
+  Ticks first_time_ = 0;
+  Ticks end_time_ = 0;
+  Ticks loop_offset_ = 0;
+};
+
+}  // namespace
+
+void run_demuxer(const DemuxOptions& options) {
+  std::signal(SIGINT, SIG_IGN);  // After Ctrl-C, the parent process ends the session.
+  av_log_set_level(AV_LOG_QUIET);
+  try {
+    Demuxer demuxer(options);
+    if (options.path == "-") codec::confine_process();
+    demuxer.run();
+    write_message(ingest::kEnd, "");
+  } catch (const Error& error) {
+    write_message(ingest::kError, format_error_json(error.get_code(), error.get_message(), false));
+  }
+}
+
+}  // namespace vmesh::media

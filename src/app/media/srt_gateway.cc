@@ -1,0 +1,268 @@
+#include "media/srt_gateway.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <srt/access_control.h>
+#include <srt/srt.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "client/broadcaster.h"
+#include "client/media_input.h"
+#include "core/channel.h"
+#include "encoding/confinement.h"
+#include "media/key_client.h"
+#include "source/publish_address.h"
+#include "system/file_descriptor.h"
+
+namespace vmesh::media {
+namespace {
+
+constexpr int kPeerIdleTimeoutMs = 2000;
+constexpr int kPollTimeoutMs = 100;
+constexpr int kMaxPublisherCount = 64;
+constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kAcceptTimeout = 2s;
+// The listen callback blocks the thread that receives for all publishers, and a node may need a
+// round trip to a controller before it answers.
+constexpr Duration kShortAdmissionTimeout = 10ms;
+constexpr Duration kLongAdmissionTimeout = 100ms;
+constexpr Duration kLongWaitInterval = 1s;
+constexpr Duration kIdleLookupTimeout = 1500ms;  // With no publisher to delay.
+
+void report_failure(std::string_view text) {
+  const std::string line = fmt::format("{:.1000}\n", text);
+  std::ignore = ::write(STDOUT_FILENO, line.data(), line.size());
+}
+
+int get_reject_reason(std::string_view code) {
+  if (code == "unauthorized") return SRT_REJX_UNAUTHORIZED;
+  if (code == "unencrypted") return SRT_REJX_FORBIDDEN;
+  if (code == "unknown_channel") return SRT_REJX_NOTFOUND;
+  if (code == "codec_mismatch") return SRT_REJX_NOTSUP_MEDIA;
+  if (code == "overloaded") return SRT_REJX_OVERLOAD;
+  return code == "bad_url" ? SRT_REJX_BAD_REQUEST : SRT_REJX_DOWN;
+}
+
+void set_passphrase(SRTSOCKET socket, const std::string& passphrase) {
+  if (srt_setsockflag(socket, SRTO_PASSPHRASE, passphrase.data(),
+                      static_cast<int>(passphrase.size())) != 0) {
+    throw Error("unavailable", "cannot set SRTO_PASSPHRASE: {}", srt_getlasterror_str());
+  }
+}
+
+// One publisher, from its handshake to the end of its session.
+class Publisher {
+ public:
+  Publisher(SRTSOCKET socket, client::BroadcastConfig config)
+      : socket_(socket), config_(std::move(config)) {}
+
+  // Returns the reject reason, or 0 if the node accepted the session or has not answered.
+  int wait_for_admission(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, timeout, [this] { return reject_reason_.has_value(); });
+    return reject_reason_.value_or(0);
+  }
+
+  // libsrt checks the passphrase after the listen callback. Until then the caller is
+  // unauthenticated, and must not replace the channel's session.
+  void run_after_handshake() {
+    if (wait_for_handshake()) return run();
+    report_failure(fmt::format(
+        "unauthorized: the SRT passphrase is missing, or is not the stream key of channel {}",
+        config_.channel));
+  }
+
+  void run() {
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return finish_admission(SRT_REJX_OVERLOAD);
+    const std::jthread receiver([this, output = http::FileDescriptor(ends[1])]() mutable {
+      copy_packets(http::FileDescriptor(std::move(output)).get_value());
+    });
+    const http::FileDescriptor read_end(ends[0]);
+    try {
+      client::MediaInput input({"--format=mpegts", "-"}, read_end.get_value());
+      config_.input = &input;
+      config_.on_event = [this](const std::string& event, const std::string&) {
+        if (event == "ready") finish_admission(0);
+      };
+      client::publish_session(config_);
+    } catch (const Error& error) {
+      finish_admission(get_reject_reason(error.get_code()));
+      report_failure(
+          fmt::format("{} (channel {})", error.what(), describe_client_name(config_.channel)));
+    }
+    is_finished_ = true;
+  }
+
+ private:
+  void finish_admission(int reject_reason) {
+    const std::lock_guard lock(mutex_);
+    reject_reason_ = reject_reason_.value_or(reject_reason);
+    condition_.notify_all();
+  }
+
+  // Returns false if the handshake failed.
+  [[nodiscard]] bool wait_for_handshake() const {
+    const MonotonicTime deadline = MonotonicClock::now() + kAcceptTimeout;
+    while (srt_getsockstate(socket_) < SRTS_CONNECTED && MonotonicClock::now() < deadline) {
+      std::this_thread::sleep_for(2ms);
+    }
+    return srt_getsockstate(socket_) == SRTS_CONNECTED;
+  }
+
+  // Copies from the socket to `output` until either closes, or the session ends.
+  void copy_packets(int output) {
+    std::ignore = wait_for_handshake();
+    // A blocking srt_recv that the peer's shutdown interrupts consumes a packet, and then fails.
+    const bool blocks = false;
+    srt_setsockflag(socket_, SRTO_RCVSYN, &blocks, sizeof(blocks));
+    const int poll_id = srt_epoll_create();
+    const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+    srt_epoll_add_usock(poll_id, socket_, &events);
+    std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
+    while (!is_finished_) {
+      const int size = srt_recv(socket_, packet.data(), packet.size());
+      if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
+        SRT_EPOLL_EVENT event;
+        srt_epoll_uwait(poll_id, &event, 1, kPollTimeoutMs);
+        continue;
+      }
+      if (size <= 0 && wait_for_buffered_packet()) continue;
+      if (size <= 0 || ::write(output, packet.data(), size) != size) break;
+    }
+    srt_epoll_release(poll_id);
+    srt_close(socket_);
+  }
+
+  // After the peer closes, srt_recv fails whenever the next packet of the latency buffer is not yet
+  // due. Returns false if the buffer is empty.
+  [[nodiscard]] bool wait_for_buffered_packet() const {
+    int packet_count = 0;
+    int size = sizeof(packet_count);
+    if (srt_getsockflag(socket_, SRTO_RCVDATA, &packet_count, &size) != 0 || packet_count == 0) {
+      return false;
+    }
+    std::this_thread::sleep_for(2ms);
+    return true;
+  }
+
+  SRTSOCKET socket_;
+  client::BroadcastConfig config_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::optional<int> reject_reason_;
+  std::atomic<bool> is_finished_ = false;
+};
+
+class Gateway {
+ public:
+  explicit Gateway(GatewayOptions options) : options_(std::move(options)) {}
+
+  [[noreturn]] void run() {
+    const SRTSOCKET listener = open_listener();
+    std::thread([listener] {
+      while (true) srt_accept(listener, nullptr, nullptr);  // Publisher already has the socket.
+    }).detach();
+    MonotonicTime busy_time = MonotonicClock::now();
+    pollfd output{.fd = STDOUT_FILENO};  // Reports POLLHUP once the node has exited.
+    while (::poll(&output, 1, 1000) <= 0 && MonotonicClock::now() - busy_time < kIdleTimeout) {
+      if (publisher_count_ > 0) busy_time = MonotonicClock::now();
+    }
+    std::_Exit(0);
+  }
+
+ private:
+  SRTSOCKET open_listener() {
+    srt_startup();
+    srt_setloglevel(LOG_CRIT);  // Lower levels can quote a stream id.
+    const SRTSOCKET listener = srt_create_socket();
+    srt_setsockflag(listener, SRTO_PEERIDLETIMEO, &kPeerIdleTimeoutMs, sizeof(int));
+    const auto callback = [](void* self, SRTSOCKET socket, int, const sockaddr*, const char* id) {
+      const int reject_reason = static_cast<Gateway*>(self)->admit_publisher(socket, id);
+      if (reject_reason != 0) srt_setrejectreason(socket, reject_reason);
+      return reject_reason == 0 ? 0 : -1;
+    };
+    if (srt_listen_callback(listener, callback, this) != 0 ||
+        srt_bind_acquire(listener, STDIN_FILENO) != 0 ||
+        srt_listen(listener, kMaxPublisherCount) != 0) {
+      report_failure(fmt::format("listen_failed: {}", srt_getlasterror_str()));
+      std::_Exit(1);
+    }
+    return listener;
+  }
+
+  // Returns a reject reason, or 0.
+  int admit_publisher(SRTSOCKET socket, const char* stream_id) {
+    try {
+      source::PublishAddress address = source::parse_srt_stream_id(stream_id);
+      if (publisher_count_ >= kMaxPublisherCount) {
+        throw Error("overloaded", "the node has its limit of {} SRT publishers",
+                    kMaxPublisherCount);
+      }
+      const bool may_wait =
+          long_wait_throttle_.try_acquire(MonotonicClock::now(), kLongWaitInterval);
+      const Duration timeout = may_wait ? kLongAdmissionTimeout : kShortAdmissionTimeout;
+      if (address.stream_key.empty()) {
+        address.stream_key = key_client_.fetch_stream_key(
+            address, publisher_count_ == 0 && may_wait ? kIdleLookupTimeout : timeout);
+        set_passphrase(socket, address.stream_key);
+        start_publisher(socket, address, &Publisher::run_after_handshake);
+        return 0;
+      }
+      if (options_.requires_passphrase) {
+        throw Error("unencrypted",
+                    "require_encrypted_ingest=true, but the stream id has s=KEY; rotate the key of "
+                    "channel {}",
+                    describe_client_name(address.channel));
+      }
+      return start_publisher(socket, address, &Publisher::run)->wait_for_admission(timeout);
+    } catch (const Error& error) {
+      report_failure(error.what());
+      return get_reject_reason(error.get_code());
+    }
+  }
+
+  std::shared_ptr<Publisher> start_publisher(SRTSOCKET socket,
+                                             const source::PublishAddress& address,
+                                             void (Publisher::*run_publisher)()) {
+    const cluster::Process node{
+        .id = options_.host, .host = options_.host, .ingest_port = options_.ingest_port};
+    auto publisher = std::make_shared<Publisher>(
+        socket, client::BroadcastConfig{.channel = address.channel,
+                                        .stream_key = address.stream_key,
+                                        .nodes = {node},
+                                        .progress_timeout = 10s});
+    ++publisher_count_;
+    std::thread([this, publisher, run_publisher] {
+      std::invoke(run_publisher, publisher);
+      --publisher_count_;
+    }).detach();
+    return publisher;
+  }
+
+  GatewayOptions options_;
+  KeyClient key_client_{STDOUT_FILENO};
+  std::atomic<int> publisher_count_ = 0;
+  Throttle long_wait_throttle_;
+};
+
+}  // namespace
+
+void run_srt_gateway(const GatewayOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  if (codec::confine_gateway(options.ingest_port) == 0) {
+    fmt::print(stderr,
+               "vmesh-media: the kernel has no Landlock, so the SRT gateway is not confined\n");
+  }
+  Gateway(options).run();
+}
+
+}  // namespace vmesh::media

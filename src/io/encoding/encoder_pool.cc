@@ -1,0 +1,243 @@
+#include "encoding/encoder_pool.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <condition_variable>
+#include <ctime>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "core/error.h"
+#include "core/time.h"
+#include "encoding/encoder_factory.h"
+#include "system/system.h"
+
+namespace vmesh::codec {
+namespace {
+
+constexpr double kMaxCores = 4096;
+constexpr int kCostlyNiceIncrement = 10;
+constexpr int kCheapNiceIncrement = 2;
+// Budget that a fractional pool may carry over while jobs wait, so that late wake-ups do not waste
+// it. A busy host delays a thread of low priority by several scheduler periods.
+constexpr Duration kBudgetCarryOver = 200ms;
+
+void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
+  while (!stopped) {
+    const Duration remaining = end_cpu_time - read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+    if (remaining <= Duration::zero()) return;
+    // Reading the CPU clock is a system call, so the inner loop reads the monotonic clock.
+    const MonotonicTime end_time = MonotonicClock::now() + std::min<Duration>(remaining, 1ms);
+    while (MonotonicClock::now() < end_time) {
+    }
+  }
+}
+
+struct EncoderSlot {
+  EncoderId id = 0;
+  EncoderParameters parameters;
+  std::unique_ptr<Encoder> encoder;  // Used only by the thread that runs the current job.
+  std::deque<EncoderJob> jobs;
+  bool scheduled = false;  // In a RunQueue, or running.
+  std::atomic<bool> stopped = false;
+};
+using SlotPointer = std::shared_ptr<EncoderSlot>;
+
+struct RunQueue {
+  std::size_t max_thread_count = 1;
+  int nice_increment = 0;
+  std::deque<SlotPointer> slots;
+  std::size_t running_count = 0;
+  MonotonicTime next_start_time = kDistantPast;  // Enforces a fractional budget.
+  std::condition_variable changed;
+  std::vector<std::thread> threads;
+};
+
+// A real transcoder is costly whatever its configuration claims.
+bool is_cheap(const EncoderParameters& parameters) {
+  return parameters.cpu_us_per_frame == 0 && parameters.width == 0;
+}
+
+Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
+  return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
+}
+
+}  // namespace
+
+class EncoderPool::Implementation {
+ public:
+  Implementation(const EncoderPoolOptions& options, ResultHandler result_handler)
+      : options_(options), result_handler_(std::move(result_handler)) {
+    if (std::isnan(options.cores) || options.cores <= 0 || options.cores > kMaxCores) {
+      throw Error("bad_config", "cores={}, expected above 0 and at most {}", options.cores,
+                  kMaxCores);
+    }
+    costly_queue_.max_thread_count = static_cast<std::size_t>(std::ceil(options.cores));
+    costly_queue_.nice_increment = kCostlyNiceIncrement;
+    cheap_queue_.nice_increment = kCheapNiceIncrement;
+  }
+
+  void stop_threads() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+      while (!slots_.empty()) remove_slot(slots_.begin()->first);
+    }
+    for (RunQueue* queue : {&costly_queue_, &cheap_queue_}) {
+      queue->changed.notify_all();
+      for (std::thread& thread : queue->threads) thread.join();
+    }
+  }
+
+  void start_encoder(StartEncoder effect) {
+    auto slot = std::make_shared<EncoderSlot>();
+    slot->id = effect.encoder_id;
+    slot->parameters = std::move(effect.parameters);
+    const std::lock_guard lock(mutex_);
+    remove_slot(effect.encoder_id);
+    if (!stopping_) slots_[effect.encoder_id] = std::move(slot);
+  }
+
+  void add_job(RunEncoder effect) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = slots_.find(effect.encoder_id);
+    if (entry == slots_.end()) return;
+    const SlotPointer& slot = entry->second;
+    slot->jobs.push_back(std::move(effect.job));
+    if (std::exchange(slot->scheduled, true)) return;
+    RunQueue& queue = is_cheap(slot->parameters) ? cheap_queue_ : costly_queue_;
+    if (queue.slots.empty() && queue.running_count == 0) {
+      queue.next_start_time = std::max(queue.next_start_time, MonotonicClock::now());
+    }
+    queue.slots.push_back(slot);
+    if (queue.threads.size() <
+        std::min(queue.max_thread_count, queue.running_count + queue.slots.size())) {
+      queue.threads.emplace_back([this, &queue] { run_thread(queue); });
+    }
+    queue.changed.notify_one();
+  }
+
+  void stop_encoder(EncoderId encoder_id) {
+    const std::lock_guard lock(mutex_);
+    remove_slot(encoder_id);
+  }
+
+  void set_hung(bool hung) {
+    const std::lock_guard lock(mutex_);
+    hung_ = hung;
+    costly_queue_.changed.notify_all();
+    cheap_queue_.changed.notify_all();
+  }
+
+ private:
+  // Requires mutex_.
+  void remove_slot(EncoderId encoder_id) {
+    const auto entry = slots_.extract(encoder_id);
+    if (entry.empty()) return;
+    entry.mapped()->stopped = true;
+    std::erase(costly_queue_.slots, entry.mapped());
+    std::erase(cheap_queue_.slots, entry.mapped());
+    slot_stopped_.notify_all();
+  }
+
+  // Returns the next encoder that may run a job, or null when the pool stops.
+  SlotPointer wait_for_slot(RunQueue& queue, std::unique_lock<std::mutex>& lock) {
+    while (!stopping_) {
+      if (hung_ || queue.slots.empty()) {
+        queue.changed.wait(lock);
+      } else if (const auto start_time = queue.next_start_time;
+                 MonotonicClock::now() < start_time) {
+        queue.changed.wait_until(lock, start_time);
+      } else {
+        SlotPointer slot = std::move(queue.slots.front());
+        queue.slots.pop_front();
+        return slot;
+      }
+    }
+    return nullptr;
+  }
+
+  // The thread count alone enforces an integral budget.
+  void charge_budget(RunQueue& queue, Duration cost) const {
+    if (options_.cores == std::ceil(options_.cores)) return;
+    queue.next_start_time =
+        std::max(queue.next_start_time, MonotonicClock::now() - kBudgetCarryOver) +
+        from_seconds(to_seconds(cost) / options_.cores);
+  }
+
+  void run_thread(RunQueue& queue) {
+    pthread_setname_np(pthread_self(), "vmesh-encoder");
+    lower_thread_priority(queue.nice_increment);
+    std::unique_lock lock(mutex_);
+    while (const SlotPointer slot = wait_for_slot(queue, lock)) {
+      EncoderJob job = std::move(slot->jobs.front());
+      slot->jobs.pop_front();
+      charge_budget(queue, get_cost(*slot, job));
+      ++queue.running_count;
+      lock.unlock();
+      const bool succeeded = run_job(*slot, std::exchange(job, {}));
+      lock.lock();
+      --queue.running_count;
+      if (!succeeded && !slot->stopped) remove_slot(slot->id);
+      slot->scheduled = !slot->stopped && !slot->jobs.empty();
+      if (slot->scheduled) queue.slots.push_back(slot);
+    }
+  }
+
+  // The cost includes the encoder's own work. A real encoder has no other.
+  bool run_job(EncoderSlot& slot, const EncoderJob& job) {
+    const Duration cost =
+        slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
+    const MonotonicTime end_time = MonotonicClock::now() + cost;
+    const Duration end_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost;
+    EncoderFinished result{.encoder_id = slot.id};
+    try {
+      if (!slot.encoder) slot.encoder = create_encoder(slot.parameters);
+      result.output = slot.encoder->encode(job);
+    } catch (const std::exception& error) {
+      result.error = error.what();
+    }
+    if (options_.cost_mode == CostMode::kCpu) {
+      burn_cpu(end_cpu_time, slot.stopped);
+    } else if (cost > Duration::zero()) {
+      std::unique_lock lock(mutex_);
+      slot_stopped_.wait_until(lock, end_time, [&slot] { return slot.stopped.load(); });
+    }
+    const bool succeeded = result.error.empty();
+    if (!slot.stopped) result_handler_(std::move(result));
+    return succeeded;
+  }
+
+  const EncoderPoolOptions options_;
+  const ResultHandler result_handler_;
+  std::mutex mutex_;  // Guards the members below, and `jobs` and `scheduled` of each slot.
+  std::condition_variable slot_stopped_;
+  std::map<EncoderId, SlotPointer> slots_;
+  RunQueue costly_queue_;
+  RunQueue cheap_queue_;
+  bool hung_ = false;
+  bool stopping_ = false;
+};
+
+EncoderPool::EncoderPool(const EncoderPoolOptions& options, ResultHandler result_handler)
+    : implementation_(std::make_unique<Implementation>(options, std::move(result_handler))) {}
+
+EncoderPool::~EncoderPool() { implementation_->stop_threads(); }
+
+void EncoderPool::execute(StartEncoder effect) {
+  implementation_->start_encoder(std::move(effect));
+}
+void EncoderPool::execute(RunEncoder effect) { implementation_->add_job(std::move(effect)); }
+void EncoderPool::execute(const StopEncoder& effect) {
+  implementation_->stop_encoder(effect.encoder_id);
+}
+void EncoderPool::set_hung(bool hung) { implementation_->set_hung(hung); }
+
+}  // namespace vmesh::codec

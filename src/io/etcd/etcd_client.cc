@@ -1,0 +1,205 @@
+#include "etcd/etcd_client.h"
+
+#include <fmt/core.h>
+#include <openssl/evp.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <charconv>
+#include <utility>
+
+#include "core/error.h"
+
+namespace vmesh::control {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kProbeTimeout = 600ms;
+constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kRangeTimeout = 5s;
+constexpr Revision kCompactionInterval = 4096;
+
+std::string encode_base64(std::string_view data) {
+  std::string text((data.size() + 2) / 3 * 4, '\0');  // OpenSSL also writes the terminator.
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(data.data()),
+                  static_cast<int>(data.size()));
+  return text;
+}
+
+std::string decode_base64(const std::string& text) {
+  std::string data(text.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(data.data()),
+                                   reinterpret_cast<const unsigned char*>(text.data()),
+                                   static_cast<int>(text.size()));
+  const int padding_size = text.ends_with("==") ? 2 : static_cast<int>(text.ends_with('='));
+  if (size < padding_size) throw Error("bad_response", "etcd returned invalid base64");
+  data.resize(static_cast<std::size_t>(size - padding_size));
+  return data;
+}
+
+std::string encode_key(std::string_view key) {
+  return encode_base64(std::string(kEtcdKeyPrefix).append(key));
+}
+
+Revision get_revision(const Json& body) {
+  return body.contains("header") ? get_etcd_integer(body["header"], "revision") : 0;
+}
+
+StoreReadResult parse_range(RequestId request_id, const EtcdClient::Response& response) {
+  StoreReadResult result{request_id, response.error, get_revision(response.body)};
+  if (!result.error.empty() || !response.body.contains("kvs")) return result;
+  try {
+    for (const Json& entry : response.body["kvs"]) {
+      result.entries.push_back({decode_base64(entry.at("key")).substr(kEtcdKeyPrefix.size()),
+                                decode_base64(entry.value("value", "")),
+                                get_etcd_integer(entry, "mod_revision")});
+    }
+  } catch (const std::exception& error) {
+    result.error = error.what();
+  }
+  return result;
+}
+
+}  // namespace
+
+std::optional<net::HttpAddress> parse_etcd_url(std::string_view url) {
+  constexpr std::string_view kScheme = "https://";
+  if (!url.starts_with(kScheme)) return std::nullopt;
+  try {
+    return net::parse_http_address(url.substr(kScheme.size()));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::uint64_t get_etcd_integer(const Json& object, const char* key) {
+  std::uint64_t value = 0;
+  if (object.contains(key) && object[key].is_string()) {
+    const auto& text = object[key].get_ref<const std::string&>();
+    std::from_chars(text.data(), text.data() + text.size(), value);
+  }
+  return value;
+}
+
+EtcdClient::EtcdClient(boost::asio::io_context& io_context, const std::string& source_host,
+                       std::vector<net::HttpAddress> endpoints,
+                       security::MutualTlsPointer credentials)
+    : io_context_(io_context),
+      credentials_(std::move(credentials)),
+      http_(io_context, source_host),
+      endpoints_(std::move(endpoints)),
+      selected_endpoint_(endpoints_.at(0)) {}
+
+void EtcdClient::call_method(const net::HttpAddress& endpoint, std::string_view method,
+                             const Json& body, Duration timeout, Callback callback) {
+  if ((faults_.drops_inbound || faults_.drops_outbound) &&
+      !faults_.except_hosts.contains(endpoint.host)) {
+    boost::asio::post(io_context_, [lifetime = std::weak_ptr(lifetime_), endpoint,
+                                    callback = std::move(callback)] {
+      if (!lifetime.expired()) callback({"isolated by an emulated fault", {}, endpoint});
+    });
+    return;
+  }
+  http_.send_request(
+      {endpoint.host, endpoint.port, credentials_},
+      {"POST", fmt::format("/v3/{}", method), body.dump(), timeout},
+      [callback = std::move(callback)](const net::ClientResponse& http_response) {
+        Response response{http_response.error, Json::parse(http_response.body, nullptr, false),
+                          http_response.address};
+        if (response.error.empty() && (http_response.status != 200 || !response.body.is_object())) {
+          response.error = fmt::format("{}: status={}, body={:.200}",
+                                       net::format_http_address(response.endpoint),
+                                       http_response.status, http_response.body);
+        }
+        callback(response);
+      });
+}
+
+void EtcdClient::read_revision_at(const net::HttpAddress& endpoint, Callback callback) {
+  call_method(endpoint, "kv/range", {{"key", encode_key("")}}, kProbeTimeout,
+              [this, min_revision = std::max<Revision>(highest_revision_, 1),
+               callback = std::move(callback)](Response response) {
+                const Revision revision = get_revision(response.body);
+                // Only a member of another cluster, or one that lost data, can be behind.
+                if (response.error.empty() && revision < min_revision) {
+                  response.error = fmt::format("{}: revision={}, expected at least {}",
+                                               net::format_http_address(response.endpoint),
+                                               revision, min_revision);
+                }
+                highest_revision_ = std::max(highest_revision_, revision);
+                callback(response);
+              });
+}
+
+void EtcdClient::read_revision(Callback callback) {
+  read_revision_at(selected_endpoint_,
+                   [this, callback = std::move(callback)](const Response& response) {
+                     if (!response.error.empty()) select_endpoint();
+                     callback(response);
+                   });
+}
+
+void EtcdClient::select_endpoint() {
+  if (probe_count_ != 0) return;
+  is_selecting_ = true;
+  probe_count_ = endpoints_.size();
+  for (const net::HttpAddress& endpoint : endpoints_) {
+    read_revision_at(endpoint, [this](const Response& response) {
+      --probe_count_;
+      if (response.error.empty() && std::exchange(is_selecting_, false)) {
+        selected_endpoint_ = response.endpoint;
+      }
+    });
+  }
+}
+
+void EtcdClient::read_entries(const StoreRead& read,
+                              std::function<void(StoreReadResult)> callback) {
+  // etcd loads every key of a range before it filters by revision, so check the revision first.
+  read_revision([this, read, callback = std::move(callback)](const Response& probe) {
+    const Revision revision = get_revision(probe.body);
+    if (!probe.error.empty() || revision <= read.after_revision) {
+      return callback({read.request_id, probe.error, revision});
+    }
+    std::string range_end(kEtcdKeyPrefix);
+    ++range_end.back();
+    call_method(probe.endpoint, "kv/range",
+                {{"key", encode_key("")},
+                 {"range_end", encode_base64(range_end)},
+                 {"min_mod_revision", std::to_string(read.after_revision + 1)}},
+                read.after_revision == 0 ? kRangeTimeout : kWriteTimeout,
+                [read, callback](const Response& response) {
+                  callback(parse_range(read.request_id, response));
+                });
+  });
+}
+
+void EtcdClient::write_entry(const StoreWrite& write,
+                             std::function<void(StoreWriteResult)> callback) {
+  const std::string key = encode_key(write.key);
+  const Json comparison = {{"key", key},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(write.expected_revision)}};
+  const Json put = {{"request_put", {{"key", key}, {"value", encode_base64(write.value)}}}};
+  call_method(
+      selected_endpoint_, "kv/txn",
+      {{"compare", Json::array({comparison})}, {"success", Json::array({put})}}, kWriteTimeout,
+      [this, request_id = write.request_id,
+       callback = std::move(callback)](const Response& response) {
+        const bool succeeded = response.error.empty() && response.body.contains("succeeded") &&
+                               response.body["succeeded"] == true;
+        const Revision revision = succeeded ? get_revision(response.body) : 0;
+        // Each revision has one writer, so controllers need no agreement on who compacts.
+        if (revision > kCompactionInterval && revision % kCompactionInterval == 0) {
+          call_method(response.endpoint, "kv/compaction",
+                      {{"revision", std::to_string(revision - kCompactionInterval)}}, kRangeTimeout,
+                      [](const Response&) {});
+        }
+        callback({request_id, revision});
+      });
+}
+
+}  // namespace vmesh::control

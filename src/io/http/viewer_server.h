@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/time.h"
+#include "http/tls_context.h"
+#include "runtime/viewer.h"
+
+namespace vmesh::http {
+
+struct ViewerServerOptions {
+  std::string host;              // An IP address.
+  std::uint16_t port = 0;        // 0 selects a free port.
+  std::uint16_t https_port = 0;  // Likewise.
+  TlsOptions tls;  // Without a certificate file, the server does not listen on https_port.
+  std::string congestion_control;  // Empty for the system's default.
+  std::size_t thread_count = 1;
+  std::uint64_t uplink_bps = 0;  // Segments are paced to stay below it. 0 is unlimited.
+  // Of all threads, and lowered to fit RLIMIT_NOFILE. Further connections get 503.
+  std::size_t max_connection_count = 500'000;
+  Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
+  Duration idle_timeout = 60s;       // Between requests.
+  Duration request_timeout = 10s;    // From the first to the last byte of a request.
+  Duration write_timeout = 30s;      // Without progress in sending a response.
+  Duration response_timeout = 10s;   // Without a ViewerResponse; viewers then get 503.
+};
+
+struct ViewerStatistics {
+  std::uint64_t bytes_total = 0;  // Bytes of responses, counted when queued.
+  std::uint64_t connection_count = 0;
+  Duration queue_delay{};                 // How long the oldest paced response has been waiting.
+  std::uint64_t core_requests_total = 0;  // Calls of the RequestHandler.
+  std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
+};
+
+struct SharedServerState;
+class Worker;
+
+// The HTTP/1.1 server for viewers, on threads of its own. Each thread coalesces requests, so the
+// number of ViewerRequests follows the number of streams and joins, not of viewers. Thread-safe.
+class ViewerServer {
+ public:
+  // Called concurrently on the server's threads, and not after the destructor returns. Must not
+  // block. Request ids are unique within the server.
+  using RequestHandler = std::function<void(ViewerRequest)>;
+
+  // Starts listening. Throws Error "listen_failed" or "bad_certificate".
+  ViewerServer(const ViewerServerOptions& options, const RequestHandler& request_handler);
+  ~ViewerServer();
+  ViewerServer(const ViewerServer&) = delete;
+  ViewerServer& operator=(const ViewerServer&) = delete;
+
+  // Ignores an unknown request_id.
+  void execute(ViewerResponse response);
+
+  // Records `size` bytes that the node has sent to peers, so that viewers leave room for them.
+  void charge_peer_bytes(std::size_t size);
+
+  // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
+  void set_frozen(bool frozen);
+
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+  [[nodiscard]] std::uint16_t get_https_port() const { return https_port_; }
+  // Null without a certificate.
+  [[nodiscard]] const TlsContext* find_tls_context() const;
+  [[nodiscard]] ViewerStatistics get_statistics() const;
+
+ private:
+  std::uint16_t port_ = 0;
+  std::uint16_t https_port_ = 0;
+  std::shared_ptr<SharedServerState> shared_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace vmesh::http

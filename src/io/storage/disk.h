@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "storage/file.h"
+#include "system/faults.h"
+
+namespace vmesh::storage {
+
+// Every change to a data directory passes through this class, which enforces the storage limit and
+// emulates disk faults. Methods throw as throw_file_error does. Thread-safe.
+class Disk {
+ public:
+  // Creates `root` if it is missing. A `limit_bytes` of 0 leaves only the file system's limit.
+  Disk(std::filesystem::path root, std::uint64_t limit_bytes);
+
+  [[nodiscard]] const std::filesystem::path& get_root() const { return root_; }
+  [[nodiscard]] std::uint64_t get_free_bytes() const;  // Does not throw.
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
+  void set_faults(const net::EmulatedFaults& faults);
+
+  [[nodiscard]] std::string read_file(const std::filesystem::path& path);
+  // Creates an empty file for appending, and its directory if that is missing.
+  [[nodiscard]] File create_file(const std::filesystem::path& path);
+  void append_bytes(const File& file, std::initializer_list<std::string_view> parts);
+  void truncate_file(const File& file, std::uint64_t size);
+  void sync_file(const File& file);
+  void sync_directory(const std::filesystem::path& path);
+  // Needs no free space. Ignores a missing file.
+  void remove_file(const std::filesystem::path& path);
+  // Replaces `path` atomically and durably, through `path` + kTemporarySuffix.
+  void replace_file(const std::filesystem::path& path,
+                    std::initializer_list<std::string_view> parts);
+
+  static constexpr std::string_view kTemporarySuffix = ".tmp";
+
+ private:
+  void release_bytes(std::uint64_t size);
+  void wait_for_operation_slot();
+
+  const std::filesystem::path root_;
+  const std::uint64_t limit_bytes_;
+  mutable std::mutex mutex_;  // Never held during I/O.
+  std::uint64_t used_bytes_ = 0;
+  net::EmulatedFaults faults_;
+  MonotonicTime next_operation_time_ = kDistantPast;
+};
+
+}  // namespace vmesh::storage

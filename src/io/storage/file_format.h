@@ -1,0 +1,71 @@
+#pragma once
+
+// The bytes of the files in a data directory. Pure functions. See docs/formats.md.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/effects.h"
+
+namespace vmesh::storage {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::string_view kWalMagic = "VMESHWAL";
+inline constexpr std::string_view kSegmentMagic = "VMESHSEG";
+inline constexpr std::string_view kDirectoryMagic = "VMESHDIR";
+
+// Every file starts with this header, whose layout is the same in all format versions.
+struct FileHeader {
+  std::string_view payload;
+  std::size_t size = 0;  // Of the whole header.
+};
+
+[[nodiscard]] std::string encode_file_header(std::string_view magic, std::string_view payload,
+                                             std::uint32_t version = kFormatVersion);
+
+// Throws Error("corrupt_file") if the header is incomplete or fails its checksum, and
+// Error("unsupported_format") if it is intact but has another version.
+[[nodiscard]] FileHeader decode_file_header(std::string_view magic, std::string_view file);
+
+// A segment file is this header, then segment.body().
+[[nodiscard]] std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info);
+// Throws as decode_file_header does, also if the file has another key or a damaged body.
+[[nodiscard]] pb::Segment decode_segment_file(const SegmentKey& key, std::string file);
+
+[[nodiscard]] std::string format_segment_file_name(const SegmentKey& key);
+[[nodiscard]] std::optional<SegmentKey> parse_segment_file_name(std::string_view name);
+[[nodiscard]] std::string format_wal_file_name(std::uint64_t file_number);
+[[nodiscard]] std::optional<std::uint64_t> parse_wal_file_name(std::string_view name);
+
+// The end of the synced part of a write-ahead log file.
+struct WalPosition {
+  std::uint64_t file_number = 0;  // 0: no file.
+  std::uint64_t size = 0;
+};
+
+struct WalHeader {
+  std::uint64_t salt = 0;  // Random, so that no entry's content can pass for a batch.
+  WalPosition previous;
+};
+inline constexpr std::size_t kWalHeaderSize = 48;
+
+[[nodiscard]] std::string encode_wal_header(const WalHeader& header);
+void append_wal_entry(std::string& batch_body, std::string_view entry);
+// A batch at `offset` of its file is this header, then `batch_body`.
+[[nodiscard]] std::string encode_wal_batch_header(std::uint64_t salt, std::uint64_t offset,
+                                                  std::string_view batch_body);
+
+struct WalContent {
+  WalHeader header;
+  std::vector<std::string> entries;
+  std::uint64_t valid_size = 0;  // What follows is a torn write.
+};
+
+// Returns nothing for a file that was torn within its header. Throws as decode_file_header does,
+// also if a valid batch follows an invalid one.
+[[nodiscard]] std::optional<WalContent> decode_wal_file(std::string_view file);
+
+}  // namespace vmesh::storage

@@ -1,0 +1,136 @@
+#include "storage/wal_files.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+#include <cerrno>
+#include <iterator>
+
+#include "core/error.h"
+#include "system/system.h"
+
+namespace vmesh::storage {
+
+std::vector<std::string> WalFiles::recover_entries(const std::function<void(Event)>& on_event) {
+  const std::vector<std::uint64_t> file_numbers = list_file_numbers();
+  if (file_numbers.empty()) return {};
+  last_file_number_ = file_numbers.back();
+  try {
+    return read_chain(file_numbers, on_event);
+  } catch (const Error& error) {
+    if (error.get_code() != "corrupt_file") throw;
+    on_event({.severity = Severity::kWarning, .name = "wal_corrupt", .detail = error.what()});
+    end_ = {};  // The next file has no predecessor, so no later recovery reads these files.
+    return {};
+  }
+}
+
+std::vector<std::string> WalFiles::read_chain(const std::vector<std::uint64_t>& file_numbers,
+                                              const std::function<void(Event)>& on_event) {
+  std::vector<WalContent> chain;  // Newest first.
+  for (const auto number : boost::adaptors::reverse(file_numbers)) {
+    if (chain.empty()) {
+      auto content = read_content(number, std::string::npos);
+      if (!content) continue;
+      end_ = {number, content->valid_size};
+      if (const auto size = File(get_path(number), O_RDONLY).get_size(); size > end_.size) {
+        on_event({.name = "wal_torn_write",
+                  .detail = fmt::format("dropped {} bytes at offset {} of {}", size - end_.size,
+                                        end_.size, get_path(number).string())});
+      }
+      chain.push_back(std::move(*content));
+    } else if (const WalPosition expected = chain.back().header.previous;
+               number == expected.file_number) {
+      auto content = read_content(number, expected.size);
+      if (!content || content->valid_size != expected.size) {
+        throw Error("corrupt_file", "{}: valid_size={}, expected {}", get_path(number).string(),
+                    content ? content->valid_size : 0, expected.size);
+      }
+      chain.push_back(std::move(*content));
+    }
+  }
+  std::vector<std::string> entries;
+  for (WalContent& content : boost::adaptors::reverse(chain)) {
+    std::move(content.entries.begin(), content.entries.end(), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+std::optional<WalContent> WalFiles::read_content(std::uint64_t file_number, std::size_t max_size) {
+  const File file(get_path(file_number), O_RDONLY);
+  try {
+    // After a process crash, the last batch may be only in the page cache.
+    disk_.sync_file(file);
+    return decode_wal_file(file.read_bytes(std::min<std::uint64_t>(file.get_size(), max_size)));
+  } catch (const Error& error) {
+    throw Error(error.get_code() == "unsupported_format" ? error.get_code() : "corrupt_file",
+                "{}: {}", file.get_path().string(), error.get_message());
+  }
+}
+
+void WalFiles::append_batch(std::string_view batch_body) {
+  if (!file_) {
+    create_file(batch_body);
+    return;
+  }
+  try {
+    write_batch(*file_, end_.size, batch_body);
+    end_.size = file_->get_size();
+  } catch (const Error&) {
+    // After a failed sync the kernel may have discarded the dirty pages, so the file is not reused.
+    const File file = std::move(*file_);
+    file_.reset();
+    disk_.truncate_file(file, end_.size);
+    throw;
+  }
+}
+
+void WalFiles::create_file(std::string_view first_batch_body) {
+  salt_ = generate_seed();
+  File file = disk_.create_file(get_path(++last_file_number_));
+  try {
+    disk_.append_bytes(file, {encode_wal_header({salt_, end_})});
+    disk_.sync_file(file);
+    disk_.sync_directory(directory_);
+    write_batch(file, kWalHeaderSize, first_batch_body);
+    end_ = {last_file_number_, file.get_size()};
+  } catch (const Error&) {
+    disk_.remove_file(file.get_path());
+    throw;
+  }
+  file_.emplace(std::move(file));
+}
+
+void WalFiles::write_batch(const File& file, std::uint64_t offset, std::string_view batch_body) {
+  disk_.append_bytes(file, {encode_wal_batch_header(salt_, offset, batch_body), batch_body});
+  disk_.sync_file(file);
+  if (file.is_deleted()) throw_file_error("write", file.get_path(), ENOENT);
+}
+
+void WalFiles::delete_closed_files() {
+  bool deleted_file = false;
+  for (const std::uint64_t file_number : list_file_numbers()) {  // Oldest first.
+    if (file_ && file_number == end_.file_number) continue;
+    disk_.remove_file(get_path(file_number));
+    deleted_file = true;
+  }
+  if (!file_) end_ = {};
+  if (deleted_file) disk_.sync_directory(directory_);
+}
+
+std::vector<std::uint64_t> WalFiles::list_file_numbers() const {
+  std::vector<std::uint64_t> file_numbers;
+  for (const std::filesystem::path& path : list_directory(directory_)) {
+    if (const auto number = parse_wal_file_name(path.filename().string())) {
+      file_numbers.push_back(*number);
+    }
+  }
+  return file_numbers;
+}
+
+std::filesystem::path WalFiles::get_path(std::uint64_t file_number) const {
+  return directory_ / format_wal_file_name(file_number);
+}
+
+}  // namespace vmesh::storage

@@ -1,0 +1,38 @@
+#include "system/system.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <random>
+
+namespace vmesh {
+
+std::uint64_t generate_seed() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>()(random);
+}
+
+std::int64_t read_unix_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+}
+
+Duration read_cpu_time(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// On Linux the nice value belongs to the thread.
+void lower_thread_priority(int nice_increment) {
+  const auto thread_id = static_cast<id_t>(gettid());
+  setpriority(PRIO_PROCESS, thread_id, getpriority(PRIO_PROCESS, thread_id) + nice_increment);
+}
+
+std::uint64_t raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
+}
+
+}  // namespace vmesh

@@ -1,0 +1,1 @@
+add_layer(vmesh_protocol vmesh_base)

@@ -1,0 +1,138 @@
+#include "control/admin_json.h"
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "control/lifecycle.h"
+#include "core/channel.h"
+#include "core/error_json.h"
+
+namespace vmesh::control {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string dump_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Json convert_node_ids(const google::protobuf::RepeatedPtrField<std::string>& node_ids) {
+  return std::vector<std::string>(node_ids.begin(), node_ids.end());
+}
+
+Json convert_channel(const pb::ChannelConfig& config) {
+  Json renditions = Json::array();
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    renditions.push_back({{"name", rendition.name()},
+                          {"bitrate_bps", rendition.bitrate_bps()},
+                          {"cpu_us_per_frame", rendition.cpu_us_per_frame()},
+                          {"candidates", convert_node_ids(rendition.candidates())}});
+  }
+  const pb::Membership& membership = config.membership();
+  return {{"channel", config.name()},
+          {"generation", config.generation()},
+          {"codec", get_codec_name(config.codec())},
+          {"divergent", config.divergent()},
+          {"initialized", config.initialized()},
+          {"membership_number", membership.number()},
+          {"replicas", convert_node_ids(membership.replicas())},
+          {"next_replicas", convert_node_ids(membership.next_replicas())},
+          {"retiring_replicas", convert_node_ids(membership.retiring_replicas())},
+          {"renditions", std::move(renditions)}};
+}
+
+Json convert_process(const pb::NodeInfo& info, bool is_up) {
+  return {{"id", info.id()},
+          {"cabinet", info.cabinet()},
+          {"host", info.host()},
+          {"peer_port", info.peer_port()},
+          {"admin_port", info.admin_port()},
+          {"up", is_up}};
+}
+
+Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
+  const pb::NodeSummary& summary = monitor.get_node_state(info.id()).summary;
+  Json node = convert_process(info, monitor.is_up(info.id()));
+  node.update({{"slot", info.slot()},
+               {"http_port", info.http_port()},
+               {"https_port", info.https_port()},
+               {"ingest_port", info.ingest_port()},
+               {"rtmp_port", info.rtmp_port()},
+               {"srt_port", info.srt_port()},
+               {"ingest_tls_port", info.ingest_tls_port()},
+               {"rtmps_port", info.rtmps_port()},
+               {"public_host", info.public_host()},
+               {"cores", info.cores()},
+               {"uplink_bps", info.uplink_bps()},
+               {"suppressed", info.suppressed()},
+               {"lifecycle", get_lifecycle_name(info.lifecycle())},
+               {"drained", summary.drained()},
+               {"encoder_cores", summary.encoder_cores()},
+               {"primary_count", summary.primary_count()},
+               {"replica_count", summary.replica_count()},
+               {"egress_bps", summary.egress_bps()},
+               {"viewer_connection_count", summary.viewer_connection_count()},
+               {"disk_unavailable", summary.disk_unavailable()},
+               {"cpu_overloaded", summary.cpu_overloaded()}});
+  return node;
+}
+
+}  // namespace
+
+std::string format_error(const Error& error) {
+  return format_error_json(error.get_code(), error.get_message());
+}
+
+std::string format_channel_list(const StoreMirror& mirror) {
+  Json channels = Json::array();
+  for (const auto& [name, entry] : mirror.get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    if (!config.deleted() && (config.initialized() || entry.record.recovering())) {
+      channels.push_back(convert_channel(config));
+    }
+  }
+  return dump_json({{"channels", std::move(channels)}});
+}
+
+std::string format_cluster(const ClusterState& state) {
+  const FleetMonitor& monitor = state.get_monitor();
+  Json nodes = Json::array();
+  for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
+    if (entry.record.info().lifecycle() == pb::LIFECYCLE_REMOVED) continue;
+    nodes.push_back(convert_node(entry.record.info(), monitor));
+  }
+  Json controllers = Json::array();
+  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    if (!monitor.is_controller_up(id) && state.is_cabinet_removed(entry.record.cabinet())) continue;
+    controllers.push_back(convert_process(entry.record, monitor.is_controller_up(id)));
+  }
+  return dump_json({{"nodes", std::move(nodes)},
+                    {"controllers", std::move(controllers)},
+                    {"store_available", state.get_mirror().is_fresh()},
+                    {"store_revision", state.get_mirror().get_revision()}});
+}
+
+std::string format_primaries(const ClusterState& state, MonotonicTime now) {
+  Json primaries = Json::array();
+  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+      const auto* primary = state.get_reports().find_primary({config.id(), number});
+      if (primary == nullptr) continue;
+      const auto age = std::chrono::floor<std::chrono::milliseconds>(now - primary->time);
+      primaries.push_back({{"channel", name},
+                           {"generation", config.generation()},
+                           {"rendition", get_rendition(config, number).name()},
+                           {"node", primary->node_id},
+                           {"epoch", primary->report.epoch()},
+                           {"cause", primary->report.cause()},
+                           {"next_sequence", primary->report.next_sequence()},
+                           {"paused", primary->report.paused()},
+                           {"on_air", primary->report.on_air()},
+                           {"age_ms", age.count()}});
+    }
+  }
+  return dump_json({{"primaries", std::move(primaries)}});
+}
+
+}  // namespace vmesh::control

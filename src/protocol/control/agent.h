@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "control/channel_lookup.h"
+#include "control/controller_selector.h"
+#include "control/store.h"
+#include "runtime/channel_resolver.h"
+#include "runtime/context.h"
+
+namespace vmesh::control {
+
+// A node's side of the control plane: it registers the node, reports its load, and keeps the
+// directory current and persisted. Performs no I/O.
+class Agent : public ChannelResolver {
+ public:
+  // Loads `directory_snapshot`, the last SaveDirectory, into the context's directory.
+  Agent(Context& context, const std::string& directory_snapshot,
+        std::function<pb::NodeReport()> create_report);
+
+  void resolve_channel(const std::string& name, std::function<void(Resolution)> callback) override;
+  void confirm_channel(const std::string& name, std::function<void(Resolution)> callback) override;
+  void handle_message(const NodeId& source, const pb::Message& message);
+  // The host of `peer`, which may be any process, has accepted a new connection.
+  void handle_handshake(const NodeId& peer);
+  void handle_tick();  // At least every 250 ms.
+
+  // Sends a report at the next tick, because a controller may be waiting for a change in it.
+  void request_report();
+  // True once the directory lists this node.
+  [[nodiscard]] bool is_registered() const;
+
+ private:
+  void load_snapshot(const std::string& directory_snapshot);
+  // Returns false at the first malformed entry.
+  [[nodiscard]] bool load_entries(const pb::DirectorySnapshot::Entries& entries);
+  void save_snapshot_if_changed();
+  // Returns a value that rises whenever an entry of the snapshot changes, from any source.
+  [[nodiscard]] std::uint64_t sum_versions() const;
+  [[nodiscard]] Duration get_response_timeout() const;
+  void leave_degraded_controller();
+  void apply_entries(const pb::DirectoryEntries& entries);
+  void send_report();
+  [[nodiscard]] pb::Message create_report_message(Revision revision) const;
+  void handle_report_response(const NodeId& source, const pb::ReportResponse& response);
+
+  Context& context_;
+  std::function<pb::NodeReport()> create_report_;
+  ControllerSelector controllers_;
+  ChannelLookup lookup_;
+
+  Revision revision_ = 0;  // The directory has every change up to this store revision.
+  MonotonicTime next_report_time_ = kDistantPast;
+  std::optional<MonotonicTime> unanswered_since_;  // Of a report to the selected controller.
+  std::size_t failover_count_ = 0;                 // Since the last response.
+  std::size_t degraded_count_ = 0;  // Consecutive controllers left for being degraded.
+  MonotonicTime degraded_time_;     // When the last of them was left.
+  // The controllers that have accepted a connection since the last response, and not answered.
+  std::set<NodeId> slow_controllers_;
+  Throttle probe_throttle_;
+
+  std::uint64_t saved_version_sum_ = 0;
+  MonotonicTime next_save_time_ = kDistantPast;
+};
+
+}  // namespace vmesh::control

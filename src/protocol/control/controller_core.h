@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/store.h"
+#include "core/time.h"
+#include "runtime/inputs.h"
+
+namespace vmesh::control {
+
+inline constexpr Duration kControllerTickInterval = 50ms;
+
+struct ControllerSettings {
+  pb::NodeInfo self;  // id, cabinet, host, peer_port and admin_port.
+  // A node that no controller has heard for this long is marked down and suppressed.
+  Duration node_timeout = 4s;
+  // A replica is replaced once its node has been marked down, or without a disk, for this long.
+  Duration replica_timeout = 20s;
+  // The survivors of a recovered channel keep their segments for this long.
+  Duration archive_retention = 660s;
+  // A node takes part in rebalancing once it has been stable for this long.
+  Duration rebalance_delay = 600s;
+};
+
+// A request to the admin API. Answered by one AdminResponse within 20 s.
+struct ControlRequest {
+  enum class Kind : std::uint8_t {
+    kCreateChannel,
+    kListChannels,
+    kDeleteChannel,
+    kRecoverChannel,
+    kRotateKey,
+    kGetCluster,
+    kListPrimaries,
+    kSetLifecycle,
+  };
+
+  RequestId request_id = 0;  // Not 0.
+  Kind kind = Kind::kGetCluster;
+  std::string channel;  // kDeleteChannel, kRecoverChannel and kRotateKey.
+  // kSetLifecycle: JSON {"nodes", "lifecycle"}.
+  std::string body;        // kCreateChannel: JSON {"channel", "ladder", "divergent"}.
+  std::string stream_key;  // kCreateChannel and kRotateKey: a new random key.
+};
+
+// Each channel counts at its owner only, so that sums over the controllers are the fleet's.
+struct HealthCounts {
+  int up_node_count = 0;
+  int down_node_count = 0;  // Excludes the nodes that an operator took out of service.
+  int up_controller_count = 0;
+  int channel_count = 0;
+  int under_replicated_count = 0;  // Fewer than three replicas hold every retained segment.
+  int no_quorum_count = 0;
+};
+
+using ControllerInput =
+    std::variant<Tick, PeerMessage, StoreReadResult, StoreWriteResult, ControlRequest>;
+using ControllerEffect =
+    std::variant<SendMessage, UpdatePeer, StoreRead, StoreWrite, AdminResponse, Event>;
+
+// All logic of one controller: registration, directory distribution, placement and repair. It has
+// no durable state outside the store. Performs no I/O and reads no clock; equal seeds and inputs
+// give equal effects. Not thread-safe.
+class ControllerCore {
+ public:
+  // `seed` must differ between controllers, and between two starts of one.
+  ControllerCore(ControllerSettings settings, std::uint64_t seed, MonotonicTime now);
+  ~ControllerCore();
+  ControllerCore(const ControllerCore&) = delete;
+  ControllerCore& operator=(const ControllerCore&) = delete;
+
+  // `now` never decreases. The host sends a Tick every kControllerTickInterval, and executes the
+  // effects in order. No message is addressed to this controller itself.
+  [[nodiscard]] std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now);
+
+  // True if the store answers and nodes in three cabinets are up, so channels can be created.
+  [[nodiscard]] bool is_ready() const;
+  // True if this controller has heard most of the fleet for long enough to declare failures.
+  [[nodiscard]] bool can_declare_failures() const;
+  [[nodiscard]] HealthCounts count_health() const;
+
+ private:
+  class Services;
+  std::unique_ptr<Services> services_;
+};
+
+}  // namespace vmesh::control

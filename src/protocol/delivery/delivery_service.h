@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "delivery/admission.h"
+#include "delivery/join_router.h"
+#include "delivery/media_responder.h"
+#include "delivery/origin.h"
+#include "delivery/stream_table.h"
+#include "log/saved_segments.h"
+#include "runtime/channel_resolver.h"
+#include "runtime/context.h"
+#include "runtime/inputs.h"
+
+namespace vmesh::delivery {
+
+// A node's part of the relay tree, and its answers to viewers. Performs no I/O. `resolver` and
+// `saved_segments` must run no callback after this object is destroyed.
+class DeliveryService {
+ public:
+  DeliveryService(Context& context, ChannelResolver& resolver, log::SavedSegments& saved_segments);
+
+  void handle_request(const ViewerRequest& request);
+  // If message.channel_id is set, the directory has that channel and message.log_number is valid.
+  void handle_message(const NodeId& source, pb::Message message);
+  // `source` sent a heartbeat of a lease, or a reply to one.
+  void handle_heartbeat(const NodeId& source) { join_router_.handle_heartbeat(source); }
+  // Also called after the channel was deleted.
+  void handle_channel_change(ChannelId channel_id);
+  void handle_resource_sample(const ResourceSample& sample);
+  void handle_tick();
+
+  // False while one tick per 250 ms is enough. Otherwise ticks are 10 ms apart, times the
+  // backoff factor.
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] int get_backoff_factor() const { return streams_.get_backoff_factor(); }
+  // Sets egress_bps and viewer_connection_count.
+  void fill_report(pb::NodeReport& report) const;
+  // Returns the estimated viewers that this node's replica of `log_id` supplies.
+  [[nodiscard]] std::uint32_t get_audience(LogId log_id) const {
+    return origin_.get_audience(log_id);
+  }
+  [[nodiscard]] std::size_t get_withdrawn_count() const { return admission_.get_withdrawn_count(); }
+  [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
+    return streams_.get_cache_size_bytes();
+  }
+
+ private:
+  void dispatch_request(const ViewerRequest& request, const pb::ChannelConfig& config,
+                        MonotonicTime arrival_time);
+  void handle_resolution(const ViewerRequest& request, Resolution resolution,
+                         MonotonicTime arrival_time);
+  void handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
+                             pb::Message message);
+  [[nodiscard]] bool could_form_cycle(const pb::ChannelConfig& config, LogId log_id,
+                                      Tier sender_tier);
+  void update_stream(LogId log_id);
+
+  Context& context_;
+  ChannelResolver& resolver_;
+  SegmentSender sender_;
+  Origin origin_;
+  StreamTable streams_;
+  Admission admission_;
+  MediaResponder responder_;
+  JoinRouter join_router_;
+  std::set<LogId> busy_streams_;  // Updated on every tick; the others only on each sweep.
+  Throttle sweep_throttle_;
+};
+
+}  // namespace vmesh::delivery

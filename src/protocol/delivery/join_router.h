@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "delivery/admission.h"
+#include "delivery/playlist.h"
+#include "delivery/stream_table.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+// Answers joins with a multivariant playlist that leads to a node with room, without a controller.
+//
+// The entry node asks candidates in turn. A candidate's reply both proves that it is alive and
+// reserves bandwidth under its own bound, so no decision rests on a stale load report.
+class JoinRouter {
+ public:
+  JoinRouter(Context& context, StreamTable& streams, Admission& admission)
+      : context_(context), streams_(streams), admission_(admission) {}
+
+  // Answers within 1 s. Subscribes to the notices of every rendition.
+  void handle_join(const ViewerRequest& request, const pb::ChannelConfig& config);
+  // Redirects a playlist request to another cabinet. Returns false if none has a stable node,
+  // or if the drain has just begun.
+  [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
+  void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
+  void handle_heartbeat(const NodeId& source);
+  // Continues the joins of `channel_id` that wait for its live edges.
+  void handle_live_edge(ChannelId channel_id);
+  void handle_tick();
+  void remove_expired();
+
+  [[nodiscard]] bool is_busy() const { return !joins_.empty() || !held_refusals_.empty(); }
+
+ private:
+  using Bound = pb::AdmitRequest::Bound;
+  struct Candidate {
+    NodeId node_id;
+    Bound bound = pb::AdmitRequest::BOUND_PACK;
+  };
+  struct Join {
+    ViewerRequest request;
+    ChannelId channel_id = 0;
+    MonotonicTime start_time;
+    std::deque<Candidate> candidates;
+    std::optional<MonotonicTime> ask_time;  // Set while candidates.front() is being asked.
+  };
+  struct JoinRate {
+    double count = 0;  // Decays exponentially.
+    MonotonicTime update_time;
+  };
+  struct Refusal {
+    Bound bound = pb::AdmitRequest::BOUND_PACK;  // The node refuses this and every lower bound.
+    MonotonicTime expiry_time;
+  };
+
+  void advance_join(std::uint64_t token);
+  [[nodiscard]] bool has_live_edges(const pb::ChannelConfig& config);
+  // Counts one join. Returns true if the channel is hot at this node.
+  [[nodiscard]] bool count_join(ChannelId channel_id);
+  [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
+                                                        bool is_admitted);
+  [[nodiscard]] bool has_refused(const Candidate& candidate) const;
+  // Returns a cabinet whose heartbeats have just stopped, or an empty name.
+  [[nodiscard]] std::string find_silent_cabinet() const;
+  [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
+                                                  const pb::NodeInfo& target);
+  [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,
+                                                   std::size_t withdrawn_count);
+  [[nodiscard]] pb::AdmitRequest create_admit_request(const pb::ChannelConfig& config,
+                                                      std::uint64_t token, Bound bound);
+  void accept_join(std::uint64_t token, const pb::ChannelConfig& config, const pb::NodeInfo& target,
+                   std::size_t withdrawn_count);
+  // Sends the 503 no earlier than `send_time`.
+  void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason,
+                   MonotonicTime send_time = kDistantPast);
+
+  Context& context_;
+  StreamTable& streams_;
+  Admission& admission_;
+  MonotonicTime active_time_ = kDistantPast;  // The last tick at which the node was not draining.
+  std::map<std::uint64_t, Join> joins_;       // By token.
+  std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;
+  std::map<ChannelId, JoinRate> join_rates_;
+  std::map<std::string, MonotonicTime> heartbeat_times_;  // The last of each cabinet.
+  std::map<NodeId, Refusal> refusals_;
+  std::multimap<MonotonicTime, ViewerResponse> held_refusals_;  // By the time to send them.
+};
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "delivery/admission.h"
+#include "delivery/stream_table.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+// Answers requests for media playlists and segments, and holds those that must wait for a live
+// edge, a read barrier or a fetch.
+class MediaResponder {
+ public:
+  MediaResponder(Context& context, StreamTable& streams, Admission& admission)
+      : context_(context), streams_(streams), admission_(admission) {}
+
+  // Answers or holds `request`, and returns the stream that it uses.
+  Stream& handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
+                         MonotonicTime arrival_time);
+  // Answers the held requests that the state of `stream`, `results` or a timeout decides.
+  void update(Stream& stream, const std::vector<FetchResult>& results);
+  // Answers 503 to the held requests whose channel was deleted or has a new generation.
+  void abort_obsolete_requests();
+
+ private:
+  struct HeldRequest {
+    ViewerRequest request;
+    MonotonicTime arrival_time;
+    std::uint32_t channel_generation = 0;
+    std::uint32_t generation = 0;  // Of the rendition's name.
+    std::optional<ReadBarrier::Ticket> ticket;
+    bool is_rewind_admitted = false;
+    bool fetching = false;
+    bool was_known_saved = false;  // When the fetch started.
+  };
+  using Decision = std::optional<ViewerResponse>;  // Empty while the request must wait.
+
+  [[nodiscard]] Decision decide_response(HeldRequest& held, Stream& stream,
+                                         const std::vector<FetchResult>& results);
+  [[nodiscard]] Decision decide_playlist(HeldRequest& held, Stream& stream,
+                                         const pb::ChannelConfig& config);
+  [[nodiscard]] Decision decide_segment(HeldRequest& held, Stream& stream,
+                                        const pb::ChannelConfig& config,
+                                        const std::vector<FetchResult>& results);
+  [[nodiscard]] Decision fetch_segment(HeldRequest& held, Stream& stream);
+  // Starts a barrier for `held` on the first call.
+  [[nodiscard]] static bool confirm_live_edge(HeldRequest& held, Stream& stream);
+  // Returns 503 if `held` arrived `timeout` or longer ago.
+  [[nodiscard]] Decision check_timeout(const HeldRequest& held, Duration timeout,
+                                       std::string_view reason) const;
+
+  Context& context_;
+  StreamTable& streams_;
+  Admission& admission_;
+  std::map<LogId, std::vector<HeldRequest>> held_requests_;
+  std::size_t held_count_ = 0;
+};
+
+}  // namespace vmesh::delivery

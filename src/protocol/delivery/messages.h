@@ -1,0 +1,29 @@
+#pragma once
+
+// Helpers for the messages that replicas and relays both send.
+
+#include "proto/delivery.pb.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+// Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries bytes of a segment.
+void send_message(Context& context, const NodeId& destination, LogId log_id,
+                  pb::DeliveryMessage body);
+
+// Returns the value of a next_log_index field. `live_edge` may be null.
+[[nodiscard]] inline LogIndex get_next_log_index(const pb::LiveEdge* live_edge) {
+  return live_edge == nullptr ? 0 : live_edge->log_index() + 1;
+}
+
+// Returns the entry of live_edge.window for `sequence`, or null.
+[[nodiscard]] const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge,
+                                                       Sequence sequence);
+
+[[nodiscard]] pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
+                                                       const pb::LiveEdge& live_edge);
+
+// The reply has no segment.
+[[nodiscard]] pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request, bool expired);
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "runtime/viewer.h"
+
+namespace vmesh::delivery {
+
+inline constexpr int kStatusOk = 200;
+inline constexpr int kStatusTemporaryRedirect = 307;
+inline constexpr int kStatusBadRequest = 400;
+inline constexpr int kStatusNotFound = 404;
+inline constexpr int kStatusGone = 410;
+inline constexpr int kStatusUnavailable = 503;
+
+[[nodiscard]] ViewerResponse create_text_response(const ViewerRequest& request, std::string text);
+
+// The JSON message is `reason`, then the request's channel, rendition and sequence. A 503 response
+// has retry_after_s = 1.
+[[nodiscard]] ViewerResponse create_error_response(const ViewerRequest& request, int status,
+                                                   std::string_view code, std::string_view reason);
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+
+#include "core/time.h"
+#include "runtime/effects.h"
+
+namespace vmesh::delivery {
+
+// Verified segments, evicted in least-recently-used order above `capacity_bytes`.
+class SegmentCache {
+ public:
+  explicit SegmentCache(std::uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Returns null on a miss. A hit counts as a use.
+  [[nodiscard]] SegmentPointer find_segment(SegmentKey key, MonotonicTime now);
+  // Keeps an existing entry for `key`.
+  void insert_segment(SegmentKey key, SegmentPointer segment, MonotonicTime now);
+  void remove_log(LogId log_id);
+  void remove_unused_since(MonotonicTime time);
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
+
+ private:
+  struct Entry {
+    SegmentKey key;
+    SegmentPointer segment;
+    MonotonicTime use_time;
+  };
+
+  void remove_entry(std::list<Entry>::iterator entry);
+
+  std::uint64_t capacity_bytes_;
+  std::uint64_t size_bytes_ = 0;
+  std::list<Entry> entries_;  // Least recently used first.
+  std::map<SegmentKey, std::list<Entry>::iterator> index_;
+};
+
+}  // namespace vmesh::delivery

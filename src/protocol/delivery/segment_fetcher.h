@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "delivery/upstream.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+struct FetchResult {
+  Sequence sequence = 0;
+  SegmentPointer segment;  // Null if the segment expired, or no source supplied it.
+  bool expired = false;
+  bool is_live = false;  // As passed to start_fetch.
+};
+
+// Obtains one rendition's missing segments. Concurrent requests for a segment share one fetch. A
+// fetch waits for a promised push or asks the best source, and asks the next source when that one
+// refuses, becomes unhealthy or times out. Each started fetch yields one FetchResult.
+class SegmentFetcher {
+ public:
+  SegmentFetcher(Context& context, Upstream& upstream) : context_(context), upstream_(upstream) {}
+
+  // `is_live` marks a segment that the live edge has just added, which a source may be pushing.
+  // Returns false if too many fetches are in progress.
+  bool start_fetch(Sequence sequence, bool is_live);
+  // `sequence` has just been saved, so earlier refusals say nothing about it.
+  void handle_listing(Sequence sequence);
+  // `segment` is verified.
+  void handle_segment(const SegmentPointer& segment);
+  void handle_expiry(Sequence sequence);
+  // The source of link `token` has no valid copy.
+  void handle_refusal(Sequence sequence, std::uint64_t token);
+  // The push of link `token` omitted chunks that never arrived, so the source must be asked.
+  void handle_incomplete_push(Sequence sequence, std::uint64_t token);
+  void update();
+
+  [[nodiscard]] std::vector<FetchResult> take_results() { return std::exchange(results_, {}); }
+  [[nodiscard]] bool is_idle() const { return fetches_.empty(); }
+
+ private:
+  struct Fetch {
+    MonotonicTime start_time;
+    bool is_live = false;
+    std::uint64_t token = 0;  // The link of the current attempt.
+    bool awaits_push = false;
+    bool link_was_healthy = true;  // At attempt_time.
+    MonotonicTime attempt_time;
+    std::set<std::uint64_t> asked_tokens;
+    std::set<std::uint64_t> refused_tokens;
+  };
+
+  [[nodiscard]] bool has_attempt_failed(Sequence sequence, const Fetch& fetch) const;
+  // Returns the sources that `fetch` may ask now, best first.
+  [[nodiscard]] std::vector<const Upstream::Link*> list_candidates(const Fetch& fetch) const;
+  // Returns false if every source has refused.
+  bool start_attempt(Sequence sequence, Fetch& fetch);
+  void finish_fetch(FetchResult result);
+
+  Context& context_;
+  Upstream& upstream_;
+  std::map<Sequence, Fetch> fetches_;
+  std::vector<FetchResult> results_;
+  Duration transfer_duration_{};  // Of the last successful fetch.
+};
+
+}  // namespace vmesh::delivery

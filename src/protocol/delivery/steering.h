@@ -1,0 +1,29 @@
+#pragma once
+
+// HLS content steering. A pathway is a node, and has the node's id. A viewer's steering server is
+// its backup node, which is in another cabinet and so survives the node that the viewer plays from.
+// All state is in the viewer's steering URL.
+
+#include <string>
+#include <vector>
+
+#include "runtime/context.h"
+#include "runtime/viewer.h"
+
+namespace vmesh::delivery {
+
+// Returns "SCHEME://HOST:PORT/live/CHANNEL/" at `node`, for the scheme and channel of `request`.
+[[nodiscard]] std::string format_channel_url(const pb::NodeInfo& node,
+                                             const ViewerRequest& request);
+
+// `listed` are the pathways of the viewer's multivariant playlist.
+[[nodiscard]] std::string format_steering_url(const pb::NodeInfo& server,
+                                              const ViewerRequest& request,
+                                              const std::vector<NodeId>& listed);
+
+// Answers a kSteering request. The viewer stays on its node unless that is suppressed, and always
+// gets a backup in another cabinet if there is one.
+[[nodiscard]] ViewerResponse create_steering_response(Context& context,
+                                                      const ViewerRequest& request);
+
+}  // namespace vmesh::delivery

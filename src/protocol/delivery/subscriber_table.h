@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/partial_segment.h"
+#include "delivery/segment_sender.h"
+#include "proto/delivery.pb.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+// The subscribers of one rendition at a replica or a relay. A subscription lapses unless renewed.
+//
+// A relay pushes to about the square root of its edges, and assigns each other edge one of those as
+// its feeder. Invariant: a subscriber's feeder is a subscriber that has `accepts_feeder` and no
+// feeder.
+class SubscriberTable {
+ public:
+  SubscriberTable(Context& context, SegmentSender& sender, LogId log_id)
+      : context_(context), sender_(sender), log_id_(log_id) {}
+
+  // Applies `request` and answers it. `live_edge` is null if the publisher has none yet.
+  void handle_subscribe(const NodeId& source, const pb::Subscribe& request,
+                        const pb::LiveEdge* live_edge, bool connected);
+
+  // Sends a notice to every subscriber.
+  void publish_live_edge(const pb::LiveEdge& live_edge);
+  // Sends each subscriber for which is_pushed is true the bytes of `partial` that it lacks, unless
+  // they are few or the uplink is busy.
+  void publish_chunks(const PartialSegment& partial);
+  // Sends those subscribers `segment`, without the bytes that publish_chunks has sent.
+  void publish_segment(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  // Makes later notices state that no segment below `sequence` will be pushed.
+  void skip_pushes(Sequence sequence);
+
+  void remove_expired();
+
+  [[nodiscard]] bool is_pushed(const NodeId& node_id, Sequence sequence) const;
+  [[nodiscard]] bool has_push_subscriber() const { return push_count_ > 0; }
+  // Returns the sum of the audiences that the push subscribers reported.
+  [[nodiscard]] std::uint32_t get_audience() const;
+  [[nodiscard]] bool is_empty() const { return subscribers_.empty(); }
+
+ private:
+  struct Subscriber {
+    std::uint64_t token = 0;
+    MonotonicTime renewal_time;
+    bool push = false;
+    bool accepts_feeder = false;  // Implies `push`.
+    NodeId feeder_id;             // Empty unless another edge supplies the segments.
+    std::uint32_t audience = 0;
+    std::optional<Sequence> first_push_sequence;  // Empty unless this node pushes.
+    bool accepts_chunks = false;
+    Sequence chunk_sequence = 0;
+    std::size_t sent_chunk_size = 0;  // Of segment chunk_sequence.
+
+    [[nodiscard]] std::size_t get_sent_size(Sequence sequence) const {
+      return sequence == chunk_sequence ? sent_chunk_size : 0;
+    }
+  };
+
+  [[nodiscard]] static pb::DeliveryMessage create_notice(Subscriber& subscriber,
+                                                         const pb::LiveEdge* live_edge);
+  void set_push(Subscriber& subscriber, bool push);
+  // Returns the feeder for `node_id`, or an empty id if this node should push to it.
+  [[nodiscard]] NodeId select_feeder(const NodeId& node_id) const;
+  // Makes this node push to the subscribers whose feeder is `feeder_id`.
+  void release_leaves(const NodeId& feeder_id);
+
+  Context& context_;
+  SegmentSender& sender_;
+  LogId log_id_;
+  std::map<NodeId, Subscriber> subscribers_;
+  std::size_t push_count_ = 0;
+};
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "core/error.h"
+#include "ingest/hello.h"
+#include "runtime/channel_resolver.h"
+
+namespace vmesh::ingest {
+
+[[nodiscard]] bool has_stream_key(const Hello& hello, const pb::ChannelConfig& config);
+
+// Returns why `hello` may not publish, or nothing. `config` is the directory's entry of
+// hello.channel after `resolution`, or null.
+[[nodiscard]] std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
+                                                const pb::ChannelConfig* config);
+
+}  // namespace vmesh::ingest

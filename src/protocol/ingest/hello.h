@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "proto/directory.pb.h"
+
+namespace vmesh::ingest {
+
+struct Hello {
+  std::string channel;
+  std::string stream_key;
+  std::uint64_t session_id = 0;
+  std::uint64_t attempt = 0;
+  pb::Codec codec = pb::CODEC_SYNTHETIC;
+  std::uint32_t fps = 0;  // Synthetic codec only.
+  bool resumable = true;  // The client resumes its session at another node without losing frames.
+};
+
+// Maps the random `seed` to a valid session_id for a new HELLO.
+[[nodiscard]] std::uint64_t derive_session_id(std::uint64_t seed);
+
+// Parses the body of a HELLO message. Throws Error with code bad_message or unknown_channel.
+[[nodiscard]] Hello parse_hello(std::string_view body);
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,301 @@
+#include "ingest/media_segmenter.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cstdlib>
+
+#include "codec/media_config.h"
+#include "core/error.h"
+#include "core/ingest_protocol.h"
+#include "log/sessions.h"
+
+namespace vmesh::ingest {
+namespace {
+
+using codec::kTicksPerMillisecond;
+using codec::kTicksPerSecond;
+
+constexpr std::int64_t kSegmentDuration = kSegmentSeconds * kTicksPerSecond;
+constexpr std::int64_t kMinAlignedDuration = 1500 * kTicksPerMillisecond;
+constexpr std::int64_t kMaxSegmentDuration = 2450 * kTicksPerMillisecond;  // Rounds to 2 s.
+// Covers the 2.002 s GOPs of NTSC frame rates, and timestamps in milliseconds.
+constexpr std::int64_t kAlignmentTolerance = 10 * kTicksPerMillisecond;
+// Leaves room for audio and pictures that precede the first decoding time.
+constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
+constexpr std::int64_t kMaxCompositionOffset = 10 * kTicksPerSecond;
+constexpr std::int64_t kMaxTime = std::int64_t{1} << 45U;  // 12 years.
+// Exceeds any pause that a session survives. A longer gap is a timestamp jump, which would move the
+// dates of all later segments into the future.
+constexpr std::int64_t kMaxGapDuration = 30 * kTicksPerSecond;
+// A takeover decodes the GOP again, from the replicas' memory.
+constexpr std::int64_t kMaxGopDuration = 20 * kTicksPerSecond;
+constexpr std::uint64_t kMaxGopByteCount = 48 << 20;
+// Checkpoints list the samples of the segment in progress.
+constexpr std::uint32_t kMaxSegmentSampleCount = 1024;
+constexpr std::uint32_t kMaxAudioSampleCount = 8192;
+
+void check_video(const pb::VideoPacket& packet) {
+  std::string_view data = packet.data();
+  while (data.size() > 4) {
+    const std::size_t size =
+        boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(data.data()));
+    if (size > data.size() - 4) break;
+    data.remove_prefix(4 + size);
+  }
+  if (packet.data().empty() || !data.empty()) {
+    throw Error("bad_message", "video has {} bytes, expected NAL units with 4-byte lengths",
+                packet.data().size());
+  }
+  if (std::abs(std::int64_t{packet.composition_offset()}) > kMaxCompositionOffset ||
+      packet.dts() < -kMaxTime || packet.dts() > kMaxTime) {
+    throw Error("bad_message",
+                "video has dts={}, composition_offset={}, expected magnitudes of at most {} and {}",
+                packet.dts(), packet.composition_offset(), kMaxTime, kMaxCompositionOffset);
+  }
+}
+
+void check_audio(const pb::AudioPacket& packet) {
+  if (packet.data().empty() || packet.pts() < -kMaxTime || packet.pts() > kMaxTime ||
+      packet.sample_count() == 0 || packet.sample_count() > kMaxAudioSampleCount) {
+    throw Error("bad_message",
+                "audio has {} bytes, pts={}, sample_count={}, expected data, a magnitude of at "
+                "most {}, and 1 to {}",
+                packet.data().size(), packet.pts(), packet.sample_count(), kMaxTime,
+                kMaxAudioSampleCount);
+  }
+}
+
+void check_packets(const pb::MediaFrame& frame, const pb::MediaConfig& config) {
+  if (frame.has_video() != config.has_video() || (!config.has_audio() && frame.audio_size() > 0) ||
+      (!frame.has_video() && frame.audio().empty()) ||
+      static_cast<std::uint32_t>(frame.audio_size()) > kMaxSegmentSampleCount) {
+    throw Error("bad_message",
+                "the frame has {:d} video and {} audio packets, expected those of the tracks "
+                "\"{}\", and at most {}",
+                frame.has_video(), frame.audio_size(), codec::format_codecs(config),
+                kMaxSegmentSampleCount);
+  }
+  if (frame.has_video()) check_video(frame.video());
+  for (const pb::AudioPacket& packet : frame.audio()) check_audio(packet);
+}
+
+// True if a whole number of GOPs of `gop_duration` makes a segment.
+bool divides_segment(std::int64_t gop_duration) {
+  const std::int64_t gop_count = (kSegmentDuration + gop_duration / 2) / gop_duration;
+  return std::abs(gop_count * gop_duration - kSegmentDuration) <= kAlignmentTolerance;
+}
+
+// Applies one frame to a FrameState.
+class FrameStep {
+ public:
+  FrameStep(const pb::FrameState& state, std::string_view payload)
+      : state_(state), media_(*state_.mutable_media()), byte_count_(payload.size()) {
+    if (!frame_.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+      throw Error("bad_message", "the payload is not a MediaFrame");
+    }
+    frame_.DiscardUnknownFields();
+  }
+
+  FrameStates apply(std::int64_t unix_time_ms) {
+    const bool begins_session = state_.next_frame_index() == 0;
+    const bool changes_config = check_config(begins_session);
+    const pb::MediaConfig config = changes_config ? frame_.config() : media_.config();
+    check_packets(frame_, config);
+    read_times(config);
+    if (changes_config) {
+      if (!begins_session) begin_discontinuity();
+      *media_.mutable_config() = config;
+      restart_timeline(begins_session ? std::optional(unix_time_ms) : std::nullopt);
+    } else {
+      continue_timeline();
+    }
+    if (frame_.has_video()) add_video();
+    add_to_segment();
+    return {std::move(before_), std::move(state_)};
+  }
+
+ private:
+  // Returns true if the frame starts a session or changes its configuration.
+  [[nodiscard]] bool check_config(bool begins_session) const {
+    if (!begins_session && (!frame_.has_config() || frame_.config().SerializeAsString() ==
+                                                        media_.config().SerializeAsString())) {
+      return false;
+    }
+    codec::check_media_config(frame_.config());
+    if (frame_.has_video() && !frame_.video().keyframe()) {
+      throw Error("bad_message", "a new media configuration starts without a keyframe");
+    }
+    return true;
+  }
+
+  void read_times(const pb::MediaConfig& config) {
+    std::int64_t duration = frame_.duration();
+    time_ = frame_.video().dts();
+    if (!frame_.has_video()) {
+      const pb::AudioPacket& last = *frame_.audio().rbegin();
+      const std::int64_t rate = config.audio().sample_rate();
+      time_ = frame_.audio(0).pts() * kTicksPerSecond / rate;
+      duration = (last.pts() + last.sample_count()) * kTicksPerSecond / rate - time_;
+    }
+    if (duration <= 0) throw Error("bad_message", "duration={}, expected above 0", duration);
+    duration_ = std::min(duration, kSegmentDuration);
+  }
+
+  // The timeline never runs backwards, so a player that ignores discontinuities still plays.
+  void restart_timeline(std::optional<std::int64_t> unix_time_ms) {
+    const std::int64_t composition_offset = frame_.video().composition_offset();
+    const std::int64_t min_time = std::max({kTimelineStart, media_.end_time(),
+                                            media_.max_presentation_time() + media_.end_time() -
+                                                media_.frame_time() - composition_offset});
+    if (unix_time_ms || time_ + media_.time_offset() + duration_ / 2 < min_time) {
+      media_.set_time_offset(min_time - time_);
+    }
+    time_ += media_.time_offset();
+    if (unix_time_ms) {  // RFC 8216, section 6.2.1: no two segments have the same date.
+      media_.set_unix_time_offset_ms(
+          std::max(media_.unix_time_offset_ms(), *unix_time_ms - time_ / kTicksPerMillisecond));
+    }
+    media_.set_end_time(time_);
+    media_.set_keyframe_time(time_);
+    media_.set_gop_frame_count(0);
+  }
+
+  void continue_timeline() {
+    time_ += media_.time_offset();
+    if (time_ <= media_.frame_time()) {
+      throw Error("bad_message", "the frame has time={}, expected above the previous frame's {}",
+                  time_ - media_.time_offset(), media_.frame_time() - media_.time_offset());
+    }
+    if (state_.segment_frame_count() > 0 && ends_segment_before()) {
+      set_end_time(time_);
+      end_segment_before();
+    }
+    if (time_ + duration_ - media_.end_time() > kMaxSegmentDuration) {
+      // No segment can cover this gap. It does not count towards the GOP's duration.
+      begin_discontinuity();
+      const std::int64_t excess =
+          std::max<std::int64_t>(time_ - media_.end_time() - kMaxGapDuration, 0);
+      media_.set_time_offset(media_.time_offset() - excess);
+      time_ -= excess;
+      media_.set_keyframe_time(media_.keyframe_time() + time_ - media_.end_time());
+      media_.set_end_time(time_);
+    }
+  }
+
+  [[nodiscard]] bool ends_segment_before() const {
+    const std::int64_t elapsed = time_ - media_.segment_start_time();
+    if (elapsed + duration_ > kMaxSegmentDuration) return true;
+    if (!frame_.video().keyframe()) return false;
+    if (elapsed >= kSegmentDuration - kAlignmentTolerance) return true;
+    const std::int64_t gop_duration = time_ - media_.keyframe_time();
+    if (gop_duration > kSegmentDuration + kAlignmentTolerance) return false;
+    // One short segment restores the alignment of a regular source.
+    if (!media_.segment_starts_with_keyframe() && divides_segment(gop_duration)) return true;
+    return elapsed >= kMinAlignedDuration &&
+           elapsed + gop_duration > kSegmentDuration + kAlignmentTolerance;
+  }
+
+  // `time` precedes the segment's start if the previous segment's last duration was too long.
+  void set_end_time(std::int64_t time) {
+    media_.set_end_time(std::clamp(time, media_.segment_start_time() + kTicksPerMillisecond,
+                                   media_.segment_start_time() + kMaxSegmentDuration));
+  }
+
+  void end_segment_before() {
+    if (state_.segment_frame_count() == 0) return;
+    log::end_segment(state_);
+    before_ = state_;
+  }
+
+  void begin_discontinuity() {
+    end_segment_before();
+    state_.set_discontinuity_sequence(state_.discontinuity_sequence() + 1);
+  }
+
+  void add_video() {
+    const pb::VideoPacket& video = frame_.video();
+    if (video.keyframe()) {
+      media_.set_gop_frame_count(0);
+      media_.set_gop_byte_count(0);
+      media_.set_keyframe_time(time_);
+      media_.set_keyframe_composition_offset(video.composition_offset());
+      media_.set_reorder_end_time(time_);
+    }
+    media_.set_gop_frame_count(media_.gop_frame_count() + 1);
+    media_.set_gop_byte_count(media_.gop_byte_count() + byte_count_);
+    media_.set_max_presentation_time(
+        std::max(media_.max_presentation_time(), time_ + video.composition_offset()));
+    const std::int64_t gop_duration = time_ - media_.keyframe_time();
+    if (gop_duration > kMaxGopDuration + kAlignmentTolerance ||
+        media_.gop_byte_count() > kMaxGopByteCount) {
+      throw Error("gop_too_long",
+                  "the GOP reaches {} ms and {} bytes, expected at most {} ms and {} bytes; set "
+                  "the encoder's keyframe interval to 2 s",
+                  gop_duration / kTicksPerMillisecond, media_.gop_byte_count(),
+                  kMaxGopDuration / kTicksPerMillisecond, kMaxGopByteCount);
+    }
+  }
+
+  void add_to_segment() {
+    if (state_.segment_frame_count() == 0) {
+      // Starting at the previous end keeps errors in `duration` from accumulating.
+      media_.set_segment_start_time(media_.end_time());
+      media_.set_segment_starts_with_keyframe(frame_.video().keyframe());
+      media_.set_segment_audio_packet_count(0);
+    }
+    media_.set_frame_time(time_);
+    set_end_time(time_ + duration_);
+    media_.set_segment_audio_packet_count(media_.segment_audio_packet_count() +
+                                          frame_.audio_size());
+    state_.set_fps(
+        std::clamp<std::int64_t>((kTicksPerSecond + duration_ / 2) / duration_, 1, kMaxFps));
+    state_.set_next_frame_index(state_.next_frame_index() + 1);
+    state_.set_segment_frame_count(state_.segment_frame_count() + 1);
+    state_.set_segment_byte_count(state_.segment_byte_count() + byte_count_);
+    if (ends_segment_after()) log::end_segment(state_);
+    if (!awaits_reordered_frame()) media_.set_reorder_end_time(media_.end_time());
+  }
+
+  // Presentation times are the decoding times, reordered and delayed by a keyframe's offset. A
+  // picture beyond that delay has skipped over B-frames that have not arrived yet.
+  [[nodiscard]] bool awaits_reordered_frame() const {
+    return frame_.has_video() && media_.max_presentation_time() >
+                                     time_ + media_.keyframe_composition_offset() + duration_ / 2;
+  }
+
+  [[nodiscard]] bool ends_segment_after() const {
+    if (std::max(state_.segment_frame_count(), media_.segment_audio_packet_count()) >=
+            kMaxSegmentSampleCount ||
+        state_.segment_byte_count() >= kMaxGopByteCount) {
+      return true;
+    }
+    if (awaits_reordered_frame()) return false;
+    const std::int64_t elapsed = media_.end_time() - media_.segment_start_time();
+    const std::int64_t reorder_duration =
+        frame_.has_video() ? media_.end_time() - media_.reorder_end_time() : 0;
+    return elapsed + duration_ / 2 >= kSegmentDuration ||
+           (elapsed >= kMinAlignedDuration && elapsed + reorder_duration > kMaxSegmentDuration);
+  }
+
+  pb::FrameState state_;
+  pb::MediaState& media_;  // Part of state_.
+  std::size_t byte_count_;
+  pb::MediaFrame frame_;
+  std::optional<pb::FrameState> before_;
+  std::int64_t time_ = 0;
+  std::int64_t duration_ = 0;
+};
+
+}  // namespace
+
+FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
+                            std::int64_t unix_time_ms) {
+  try {
+    return FrameStep(state, payload).apply(unix_time_ms);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "frame_index={}: {}", state.next_frame_index(),
+                error.get_message());
+  }
+}
+
+}  // namespace vmesh::ingest

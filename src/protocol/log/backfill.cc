@@ -1,0 +1,145 @@
+#include "log/backfill.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "core/channel.h"
+#include "core/digest.h"
+#include "runtime/busy_tick.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kInventoryLifetime = 2s;
+constexpr Duration kTransferTimeout = 5s;
+constexpr Duration kBurstDuration = 100ms;
+constexpr std::size_t kMaxUnsyncedSegments = 4;
+
+// True if `store` lacks any sequence number between its retention floor and its live edge.
+bool has_gap(const RenditionStore& store) {
+  const Sequence next_sequence = store.get_live_edge().next_sequence();
+  pb::LogStatus complete_status;
+  complete_status.add_stored_segments()->set_end(next_sequence);
+  return store.get_archive().find_missing(complete_status, next_sequence).has_value();
+}
+
+}  // namespace
+
+void RepairBudget::charge(std::size_t byte_count) {
+  const auto rate = static_cast<double>(context_.get_settings().repair_bytes_per_second);
+  available_time_ = std::max(available_time_, context_.get_time() - kBurstDuration) +
+                    from_seconds(static_cast<double>(byte_count) / rate);
+}
+
+void Backfill::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
+  inventories_[source] = {status, context_.get_time()};
+  needs_scan_ = true;
+}
+
+void Backfill::handle_request(const NodeId& source, LogNumber number,
+                              const pb::BackfillRequest& request) {
+  ReplicaLog& log = *logs_[number];
+  log.get_store().get_archive().read(
+      request.sequence(), [&context = context_, source, log_id = log.get_id(),
+                           sequence = request.sequence()](const SegmentRead& result) {
+        pb::Message message = context.create_message(log_id);
+        pb::BackfillReply& reply = *message.mutable_log()->mutable_backfill_reply();
+        reply.set_sequence(sequence);
+        if (result.segment) *reply.mutable_segment() = *result.segment;
+        context.send(source, std::move(message), Lane::kBulk);
+      });
+}
+
+void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
+  const pb::Segment& segment = reply.segment();
+  const bool valid = reply.has_segment() && segment.info().sequence() == reply.sequence() &&
+                     compute_digest(segment.body()) == segment.info().digest();
+  const auto transfer = transfers_.find(number);
+  if (transfer != transfers_.end() && transfer->second.segment.sequence == reply.sequence()) {
+    if (!valid) inventories_.erase(transfer->second.segment.source);
+    transfers_.erase(transfer);
+  }
+  needs_scan_ = true;
+  budget_.charge(segment.body().size());
+  SegmentArchive& archive = logs_[number]->get_store().get_archive();
+  if (valid && !archive.contains(reply.sequence())) {
+    archive.add(std::make_shared<pb::Segment>(std::move(*reply.mutable_segment())));
+  }
+}
+
+std::optional<Backfill::MissingSegment> Backfill::find_missing(LogNumber number,
+                                                               std::uint64_t random_value) const {
+  const RenditionStore& store = logs_[number]->get_store();
+  std::vector<MissingSegment> candidates;
+  for (const auto& [peer, inventory] : inventories_) {
+    // Later segments arrive through the log.
+    if (const auto sequence =
+            store.get_archive().find_missing(inventory.status.logs(static_cast<int>(number)),
+                                             store.get_live_edge().next_sequence())) {
+      candidates.push_back({peer, *sequence});
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  return candidates[(random_value >> 1U) % candidates.size()];
+}
+
+void Backfill::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  std::erase_if(inventories_,
+                [&](const auto& entry) { return now - entry.second.time > kInventoryLifetime; });
+  std::erase_if(transfers_, [&](const auto& entry) {
+    return now >= entry.second.deadline || !inventories_.contains(entry.second.segment.source);
+  });
+  if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
+  if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
+      !environment_.wal.has_spare_space()) {
+    return;
+  }
+  needs_scan_ = false;
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    if (transfers_.contains(number)) continue;
+    if (logs_[number]->get_store().get_archive().get_unsynced_count() >= kMaxUnsyncedSegments) {
+      needs_scan_ = true;
+    } else if (const auto missing = find_missing(number, context_.generate_token())) {
+      transfers_[number] = {*missing, now + kTransferTimeout};
+      pb::Message message = context_.create_message(logs_[number]->get_id());
+      message.mutable_log()->mutable_backfill_request()->set_sequence(missing->sequence);
+      context_.send(missing->source, std::move(message));
+    }
+  }
+}
+
+bool Backfill::has_outdated_inventory(const pb::Membership& membership, LogNumber number) const {
+  return std::ranges::any_of(inventories_, [&](const auto& entry) {
+    return is_member(membership, entry.first) &&
+           entry.second.status.logs(static_cast<int>(number)).commit_index() <
+               logs_[number]->get_records().get_base_index();
+  });
+}
+
+bool Backfill::is_complete(const pb::Membership& membership) const {
+  for (const NodeId& peer : get_members(membership)) {
+    if (peer != context_.get_node_id() && !inventories_.contains(peer)) return false;
+  }
+  const bool has_silent_former_member =
+      std::ranges::any_of(membership.retiring_replicas(),
+                          [&](const NodeId& peer) { return !inventories_.contains(peer); });
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    // A former member deletes its segments after this report, and may hold the only copy of one.
+    if ((has_silent_former_member || has_outdated_inventory(membership, number)) &&
+        has_gap(logs_[number]->get_store())) {
+      return false;
+    }
+    // The newest segment may still be being written, if the log holds its records.
+    const RenditionStore& store = logs_[number]->get_store();
+    const Sequence required_end =
+        std::max(std::max<Sequence>(store.get_live_edge().next_sequence(), 1) - 1,
+                 logs_[number]->get_records().get_base().live_edge().next_sequence());
+    if (find_missing(number, 0) || !store.get_archive().is_synced_below(required_end)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,196 @@
+#include "log/candidate.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "log/incarnations.h"
+#include "runtime/busy_tick.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kResendInterval = 50ms;
+constexpr Duration kNoticeLifetime = 250ms;
+// After a refusal, the other replicas get this long to complete a quorum. Each attempt adds a
+// random part of it again, so that two candidates do not retry together.
+constexpr Duration kRefusalTimeout = 120ms;
+// The reply to the first resend ends the wait, which is before kRefusalTimeout.
+constexpr Duration kPreferredQuorumTimeout = kResendInterval;
+
+}  // namespace
+
+void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body, Lane lane) {
+  const pb::ChannelConfig* config = context.get_directory().find_channel(log_id.channel_id);
+  if (config == nullptr) return;
+  pb::Message message = context.create_message(log_id);
+  *message.mutable_log() = body;
+  for (const NodeId& replica : get_members(config->membership())) {
+    context.send(replica, message, lane);
+  }
+}
+
+Candidate::Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim)
+    : context_(context),
+      log_id_(log_id),
+      claim_(std::move(claim)),
+      token_(context.generate_token()) {}
+
+const pb::Membership& Candidate::get_membership() const {
+  return context_.get_directory().find_channel(log_id_.channel_id)->membership();
+}
+
+void Candidate::probe_until(MonotonicTime deadline) {
+  probe_deadline_ = deadline;
+  handle_tick();
+}
+
+const Candidate::Reply* Candidate::find_reply(const NodeId& replica,
+                                              pb::LeaseReply::Result result) const {
+  const auto entry = replies_.find(replica);
+  const bool matches = entry != replies_.end() && entry->second.reply.result() == result &&
+                       entry->second.membership_number == get_membership().number();
+  return matches ? &entry->second : nullptr;
+}
+
+std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Message& message) {
+  const pb::LeaseReply& reply = message.log().lease_reply();
+  if (reply.token() != token_ && (reply.token() != 0 || request_)) return std::nullopt;
+  highest_epoch_ = std::max(highest_epoch_, reply.promised_epoch());
+  merge_incarnations(incarnations_, reply.incarnations());
+  if (reply.result() == pb::LeaseReply::RESULT_SESSION_CLOSED) {
+    session_end_ = reply.final_frame_index();
+  }
+  const bool granted = reply.result() == pb::LeaseReply::RESULT_GRANTED;
+  if (request_ && !granted) {
+    // An answer to an earlier probe is no refusal.
+    request_->refused |= reply.result() != pb::LeaseReply::RESULT_AVAILABLE ||
+                         reply.promised_epoch() >= request_->epoch;
+    if (find_reply(source, pb::LeaseReply::RESULT_GRANTED) != nullptr) return std::nullopt;
+  }
+  if (granted && (!request_ || reply.promised_epoch() != request_->epoch)) return std::nullopt;
+  replies_[source] = {reply, message.membership_number(), context_.get_time()};
+  if (request_) return collect_grant();
+
+  if (has_quorum(get_membership(), [&](const NodeId& replica) {
+        const Reply* notice = find_reply(replica, pb::LeaseReply::RESULT_AVAILABLE);
+        return notice != nullptr && context_.get_time() - notice->time < kNoticeLifetime;
+      })) {
+    const Duration jitter(context_.generate_token() % kRefusalTimeout.count());
+    request_ = Request{highest_epoch_ + 1, context_.get_time(), kRefusalTimeout + jitter,
+                       reply.vacancy_cause()};
+    highest_epoch_ = request_->epoch;
+    context_.report({.severity = Severity::kDebug,
+                     .name = "lease_requested",
+                     .log_id = log_id_,
+                     .epoch = request_->epoch});
+    replies_.clear();
+    send_throttle_.reset();
+    handle_tick();
+  }
+  return std::nullopt;
+}
+
+const pb::LeaseReply* Candidate::find_grant(const NodeId& replica) const {
+  const Reply* entry = find_reply(replica, pb::LeaseReply::RESULT_GRANTED);
+  // A replica that has restarted since may have forgotten its grant.
+  const bool current = entry != nullptr && get_incarnation(entry->reply.incarnations(), replica) ==
+                                               get_incarnation(incarnations_, replica);
+  return current ? &entry->reply : nullptr;
+}
+
+// Requires a grant of `replica`. False in the candidate's own cabinet.
+bool Candidate::is_in_previous_cabinet(const NodeId& replica) const {
+  const Directory& directory = context_.get_directory();
+  const pb::NodeInfo* node = directory.find_node(replica);
+  const pb::NodeInfo* holder =
+      directory.find_node(find_grant(replica)->tail().epoch_start().holder());
+  return node != nullptr && holder != nullptr && node->cabinet() == holder->cabinet() &&
+         node->cabinet() != context_.get_settings().self.cabinet();
+}
+
+NodeId Candidate::select_tail_source(bool includes_previous_cabinet) const {
+  NodeId source;
+  for (const NodeId& replica : get_members(get_membership())) {
+    const pb::LeaseReply* reply = find_grant(replica);
+    if (reply == nullptr || (!includes_previous_cabinet && is_in_previous_cabinet(replica)))
+      continue;
+    if (source.empty() || get_position(reply->tail()) > get_position(find_grant(source)->tail())) {
+      source = replica;
+    }
+  }
+  return source;
+}
+
+// The tail of any quorum is valid. A quorum outside the previous holder's cabinet is preferred,
+// because the fault that ended the lease may also delay a copy of records from that cabinet.
+std::optional<Grant> Candidate::collect_grant() const {
+  const auto has_granted = [&](const NodeId& replica) { return find_grant(replica) != nullptr; };
+  if (!has_quorum(get_membership(), has_granted)) return std::nullopt;
+  NodeId source = select_tail_source(false);
+  if (!has_quorum(get_membership(), [&](const NodeId& replica) {
+        return has_granted(replica) && !is_in_previous_cabinet(replica);
+      })) {
+    const NodeId newest = select_tail_source(true);
+    if (source.empty() ||
+        get_position(find_grant(newest)->tail()) > get_position(find_grant(source)->tail())) {
+      if (context_.get_time() - request_->start_time < kPreferredQuorumTimeout) return std::nullopt;
+      source = newest;
+    }
+  }
+  return Grant{.epoch = request_->epoch,
+               .token = token_,
+               .tail = find_grant(source)->tail(),
+               .tail_source = source,
+               .cause = request_->cause,
+               .request_time = request_->start_time,
+               .incarnations = incarnations_};
+}
+
+void Candidate::handle_tick() {
+  if (request_) {
+    const Duration age = context_.get_time() - request_->start_time;
+    if (age >= context_.get_settings().lease_duration ||
+        (request_->refused && age >= request_->refusal_timeout)) {
+      withdraw();
+    }
+  }
+  if (!request_ && !is_probing()) return;
+  request_busy_tick(context_);
+  if (send_throttle_.try_acquire(context_.get_time(), kResendInterval)) send_request();
+}
+
+void Candidate::send_request() {
+  pb::LogMessage body;
+  pb::LeaseRequest& request = *body.mutable_lease_request();
+  request.set_epoch(request_ ? request_->epoch : 0);
+  request.set_token(token_);
+  if (claim_) *request.mutable_claim() = *claim_;
+  send_to_replicas(context_, log_id_, body);
+}
+
+void Candidate::withdraw() {
+  if (!request_) return;
+  pb::LogMessage body;
+  body.mutable_lease_release()->set_epoch(request_->epoch);
+  body.mutable_lease_release()->set_token(token_);
+  body.mutable_lease_release()->set_cause(request_->cause);
+  send_to_replicas(context_, log_id_, body);
+  request_.reset();
+  replies_.clear();
+}
+
+std::string Candidate::describe_replies() const {
+  std::vector<std::string> parts;
+  for (const NodeId& replica : get_members(get_membership())) {
+    const auto entry = replies_.find(replica);
+    parts.push_back(fmt::format("{}={}", replica,
+                                entry == replies_.end()
+                                    ? "NO_REPLY"
+                                    : pb::LeaseReply::Result_Name(entry->second.reply.result())));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "log/record_log.h"
+#include "runtime/context.h"
+
+namespace vmesh::log {
+
+// A lease and an epoch that a quorum of replicas has granted.
+struct Grant {
+  Epoch epoch = 0;
+  std::uint64_t token = 0;
+  pb::LogSummary tail;  // The most recent one in a quorum.
+  NodeId tail_source;
+  std::string cause;           // Why the lease was available.
+  MonotonicTime request_time;  // The lease counts from here.
+  pb::Incarnations incarnations;
+};
+
+// Acquires the lease of one log. It raises the epoch only after a quorum has said that the lease is
+// available, so a candidate that is cut off cannot depose a healthy holder. The directory must list
+// the channel whenever a method other than withdraw is called.
+class Candidate {
+ public:
+  // The candidate is passive: it waits for the replicas' vacancy notices.
+  Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim = {});
+
+  // Also asks the replicas, until `deadline`.
+  void probe_until(MonotonicTime deadline);
+
+  // Returns the grant once a quorum has made it. The candidate must then be discarded.
+  [[nodiscard]] std::optional<Grant> handle_reply(const NodeId& source, const pb::Message& message);
+  void handle_tick();
+  // Returns the grants of an unfinished request to their replicas.
+  void withdraw();
+
+  [[nodiscard]] bool is_probing() const { return context_.get_time() < probe_deadline_; }
+  [[nodiscard]] bool is_requesting() const { return request_.has_value(); }
+  // Set once a replica has reported that the claimed session has ended.
+  [[nodiscard]] std::optional<std::uint64_t> get_session_end() const { return session_end_; }
+  // Returns each replica's last answer, for error messages.
+  [[nodiscard]] std::string describe_replies() const;
+
+ private:
+  struct Reply {
+    pb::LeaseReply reply;
+    std::uint64_t membership_number = 0;
+    MonotonicTime time;
+  };
+  struct Request {
+    Epoch epoch = 0;
+    MonotonicTime start_time;
+    Duration refusal_timeout;
+    std::string cause;
+    bool refused = false;
+  };
+
+  [[nodiscard]] const pb::Membership& get_membership() const;
+  [[nodiscard]] const Reply* find_reply(const NodeId& replica, pb::LeaseReply::Result result) const;
+  [[nodiscard]] const pb::LeaseReply* find_grant(const NodeId& replica) const;
+  [[nodiscard]] bool is_in_previous_cabinet(const NodeId& replica) const;
+  // Returns the granting replica with the most recent tail, or an empty id if none has granted.
+  [[nodiscard]] NodeId select_tail_source(bool includes_previous_cabinet) const;
+  [[nodiscard]] std::optional<Grant> collect_grant() const;
+  void send_request();
+
+  Context& context_;
+  LogId log_id_;
+  std::optional<pb::SessionClaim> claim_;
+  std::uint64_t token_;
+  MonotonicTime probe_deadline_ = kDistantPast;
+  std::optional<Request> request_;
+  Epoch highest_epoch_ = 0;
+  std::map<NodeId, Reply> replies_;
+  pb::Incarnations incarnations_;
+  std::optional<std::uint64_t> session_end_;
+  Throttle send_throttle_;
+};
+
+// Sends `body` to every replica of `log_id`. Does nothing if the channel has been deleted.
+void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body,
+                      Lane lane = Lane::kStream);
+
+}  // namespace vmesh::log

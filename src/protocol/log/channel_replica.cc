@@ -1,0 +1,402 @@
+#include "log/channel_replica.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "core/defects.h"
+#include "log/candidate.h"
+#include "log/incarnations.h"
+#include "runtime/busy_tick.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kStatusInterval = 500ms;
+constexpr Duration kSegmentDuration = 2s;
+// Above this, only the source rendition keeps frames from being trimmed.
+constexpr std::size_t kMaxBackfillFrameBytes = 64 << 20;
+// Leaves a broadcaster time to resume, which also commits the tail.
+constexpr Duration kUncommittedTailDelay = 1s;
+constexpr Duration kOrphanRankDelay = 300ms;
+
+ReplicaLogs create_logs(ReplicaEnvironment& environment, const pb::ChannelConfig& config,
+                        StoredChannel& stored) {
+  ReplicaLogs logs;
+  for (LogNumber number = 0; number < get_log_count(config); ++number) {
+    logs.push_back(std::make_unique<ReplicaLog>(environment, config, number, stored.logs[number]));
+  }
+  return logs;
+}
+
+}  // namespace
+
+ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
+                               const SavedSegments::Listener& listener,
+                               const pb::ChannelConfig& config, StoredChannel stored)
+    : context_(context),
+      environment_{context, wal, listener},
+      logs_(create_logs(environment_, config, stored)),
+      frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
+      backfill_(environment_, logs_, budget),
+      progress_(logs_.size()) {
+  if (stored.header) {
+    environment_.incarnations = stored.header->incarnations();
+    intact_ = stored.header->intact();
+  }
+  handle_config(config);
+}
+
+void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
+  const bool membership_changed = config.membership().number() != config_.membership().number();
+  config_ = config;
+  if (!membership_changed) return;
+  write_header();
+  earlier_tails_.clear();
+  backfill_.clear_inventories();
+  const pb::Membership& membership = config_.membership();
+  if (!is_member(membership, context_.get_node_id())) {
+    environment_.active = false;
+    reconciler_.reset();
+    activation_entry_number_.reset();
+  } else if (!is_active() || !contains_node(membership.replicas(), context_.get_node_id())) {
+    begin_reconciliation();
+  }
+}
+
+void ChannelReplica::begin_reconciliation() {
+  environment_.active = false;
+  activation_entry_number_.reset();
+  reconciler_.emplace(environment_, logs_, config_, intact_);
+  advance_reconciliation();
+}
+
+void ChannelReplica::advance_reconciliation() {
+  if (reconciler_ && (reconciler_->advance() || has_defect("empty_disk_votes"))) {
+    reconciler_.reset();
+    intact_ = true;
+    write_header();
+    activation_entry_number_ = environment_.wal.get_last_entry_number();
+  }
+  if (!activation_entry_number_ || !environment_.wal.is_synced(*activation_entry_number_)) return;
+  activation_entry_number_.reset();
+  environment_.active = true;
+  reconciled_membership_number_ = config_.membership().number();
+  last_frame_time_ = context_.get_time();
+  context_.report({.name = "replica_active", .log_id = {config_.id(), kFrameLog}});
+  for (const auto& log : logs_) {
+    log->get_lease().assume_renewed();
+    progress_[log->get_id().number] = {0, context_.get_time(), context_.get_time()};
+    if (log->get_id().number != kFrameLog && environment_.listener.on_live_edge) {
+      environment_.listener.on_live_edge(log->get_id(), log->get_store().get_live_edge(), nullptr);
+    }
+  }
+}
+
+void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
+  const pb::LogMessage& body = message.log();
+  const LogNumber number = message.log_number();
+  if (body.has_status_request()) {
+    pb::Message reply = context_.create_message(get_log_id(message));
+    *reply.mutable_log()->mutable_status_reply() = create_status(body.status_request().token());
+    context_.send(source, std::move(reply));
+  } else if (body.has_backfill_request() && number != kFrameLog) {
+    backfill_.handle_request(source, number, body.backfill_request());
+  } else if (body.has_backfill_reply() && number != kFrameLog) {
+    backfill_.handle_reply(number, std::move(*message.mutable_log()->mutable_backfill_reply()));
+  } else if (body.has_read_request()) {
+    if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
+  } else if (body.has_lease_release()) {
+    handle_release(source, number, body.lease_release());
+  } else if (message.membership_number() == config_.membership().number()) {
+    handle_member_message(source, message);
+    if (is_active() && config_.initialized()) handle_writer_message(source, message);
+    if (number != kFrameLog) return;
+    frame_feed_.push_records();
+    if (is_active()) track_session();
+  }
+}
+
+// A release holds under any membership, and after a reconciliation. It is forwarded, because the
+// holder's link may lose every copy to one replica, which would then refuse the successor.
+void ChannelReplica::handle_release(const NodeId& source, LogNumber number,
+                                    const pb::LeaseRelease& release) {
+  const bool is_forwarded = !release.holder().empty();
+  if (is_forwarded && !is_member(config_.membership(), source)) return;
+  ReplicaLog& log = *logs_[number];
+  if (log.get_lease().handle_release(is_forwarded ? release.holder() : source, release) &&
+      !is_forwarded) {
+    pb::LogMessage body;
+    *body.mutable_lease_release() = release;
+    body.mutable_lease_release()->set_holder(source);
+    send_to_replicas(context_, log.get_id(), body, Lane::kDatagram);
+  }
+  if (is_active() && number != kFrameLog) supervise_primary(number);
+}
+
+void ChannelReplica::handle_member_message(const NodeId& source, const pb::Message& message) {
+  const pb::LogMessage& body = message.log();
+  const auto is_valid = [&](const pb::ReplicaStatus& status) {
+    return static_cast<std::size_t>(status.logs_size()) == logs_.size();
+  };
+  const bool is_replica = is_member(config_.membership(), source) ||
+                          contains_node(config_.membership().retiring_replicas(), source);
+  if (body.has_peer_status() && is_replica && is_valid(body.peer_status())) {
+    return handle_peer_status(source, body.peer_status());
+  }
+  if (!is_member(config_.membership(), source)) return;
+  if (body.has_reconcile_request()) {
+    handle_reconcile_request(source, body.reconcile_request());
+    if (reconciler_) reconciler_->handle_peer_request(source);
+  } else if (body.has_reconcile_reply() && reconciler_ && is_valid(body.reconcile_reply())) {
+    reconciler_->handle_reply(source, body.reconcile_reply());
+    advance_reconciliation();
+  } else if (body.has_copy_request()) {
+    logs_[message.log_number()]->handle_copy_request(source, body.copy_request());
+  } else if (body.has_copy_reply()) {
+    logs_[message.log_number()]->handle_copy_reply(source, body.copy_reply());
+  }
+}
+
+void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Message& message) {
+  const pb::LogMessage& body = message.log();
+  ReplicaLog& log = *logs_[message.log_number()];
+  if (body.has_append_request()) {
+    log.handle_append(source, body.append_request());
+  } else if (body.has_lease_request()) {
+    log.handle_lease_request(source, body.lease_request());
+  }
+}
+
+void ChannelReplica::handle_reconcile_request(const NodeId& source,
+                                              const pb::ReconcileRequest& request) {
+  if (request.incarnation() > get_incarnation(environment_.incarnations, source)) {
+    (*environment_.incarnations.mutable_by_node())[source] = request.incarnation();
+    write_header();
+  }
+  pb::Message reply = context_.create_message({config_.id(), kFrameLog});
+  *reply.mutable_log()->mutable_reconcile_reply() = create_status(request.incarnation());
+  environment_.wal.send_after_sync(source, std::move(reply));
+}
+
+void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
+  backfill_.handle_peer_status(source, status);
+  if (status.logs(kFrameLog).lease_live()) {
+    vacant_peer_tail_.reset();  // This replica may only be cut off from the ingest node.
+  } else if (status.active()) {
+    vacant_peer_tail_ = get_position(status.logs(kFrameLog).tail());
+  }
+  std::vector<Position>& earlier_tails = earlier_tails_[source];
+  earlier_tails.resize(logs_.size());
+  for (std::size_t number = 0; number < logs_.size(); ++number) {
+    const pb::LogStatus& log_status = status.logs(static_cast<int>(number));
+    logs_[number]->handle_peer_status(log_status);
+    // The peer's current tail may only be ahead by appends that are in flight.
+    if (is_active() && earlier_tails[number] > logs_[number]->get_records().get_tail()) {
+      logs_[number]->request_copy(source);
+    }
+    earlier_tails[number] = get_position(log_status.tail());
+  }
+  // A delayed request of an earlier process can outrank this one, whose votes writers then discard.
+  const NodeId& self = context_.get_node_id();
+  const std::uint64_t known = get_incarnation(status.incarnations(), self);
+  if (is_active() && known > get_incarnation(environment_.incarnations, self)) {
+    (*environment_.incarnations.mutable_by_node())[self] = known;
+    begin_reconciliation();
+  }
+}
+
+void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime send_time,
+                                      pb::Heartbeat::Lease& lease) {
+  if (!is_active() || lease.log_number() >= logs_.size()) return;
+  logs_[lease.log_number()]->handle_heartbeat(source, send_time, lease);
+  if (lease.log_number() == kFrameLog) frame_feed_.push_records();
+  lease.set_frame_commit_index(logs_[kFrameLog]->get_records().get_commit_index());
+}
+
+void ChannelReplica::handle_tick() {
+  advance_reconciliation();
+  for (const auto& log : logs_) log->handle_tick();
+  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) send_peer_status();
+  if (!is_active()) return request_busy_tick(context_);
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
+  trim_frames();
+  track_session();
+  delay_tracker_.handle_tick();
+  backfill_.handle_tick();
+}
+
+void ChannelReplica::supervise_primary(LogNumber number) {
+  const MonotonicTime now = context_.get_time();
+  ReplicaLog& log = *logs_[number];
+  LeaseGrantor& lease = log.get_lease();
+  if (!config_.initialized()) return lease.assume_renewed();
+
+  const pb::Checkpoint& checkpoint =
+      log.get_records().get_state(log.get_records().get_tail().index).checkpoint();
+  Progress& progress = progress_[number];
+  if (std::exchange(progress.input_index, checkpoint.input_index()) != checkpoint.input_index()) {
+    progress.consume_time = now;
+  }
+  // A replica that cannot store the primary's output cannot judge its progress.
+  if (checkpoint.paused() || !environment_.wal.accepts_records() ||
+      checkpoint.input_index() >= logs_[kFrameLog]->get_records().get_commit_index()) {
+    progress.idle_time = now;
+  }
+  const MonotonicTime progress_time =
+      std::max({progress.idle_time, log.get_append_time(), lease.get_grant_time()});
+  lease.set_stalled(now - progress_time > context_.get_settings().progress_timeout);
+  if (lease.is_live()) {
+    context_.request_tick(lease.get_vacancy_time());
+  } else {
+    request_busy_tick(context_);
+  }
+
+  for (const NodeId& standby : lease.take_due_standbys(get_rendition(config_, number))) {
+    pb::Message message = context_.create_message(log.get_id());
+    *message.mutable_log()->mutable_lease_reply() = lease.create_vacancy_notice();
+    context_.send(standby, std::move(message), Lane::kDatagram);
+  }
+}
+
+void ChannelReplica::trim_frames() {
+  RecordLog& frames = logs_[kFrameLog]->get_records();
+  // A deposed primary can encode a second version only from frames that its successor has consumed.
+  if (has_defect("zombie_primary") && frames.get_byte_count() <= kMaxBackfillFrameBytes) return;
+  const Sequence live_sequence =
+      frames.get_state(frames.get_commit_index()).frames().next_sequence();
+  const Duration max_lag = context_.get_settings().max_backfill_lag;
+  LogIndex trim_index = frames.get_commit_index();
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    const RecordLog& records = logs_[number]->get_records();
+    const pb::Checkpoint& checkpoint = records.get_state(records.get_commit_index()).checkpoint();
+    const bool abandoned =
+        frames.get_byte_count() > kMaxBackfillFrameBytes ||
+        (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
+         context_.get_time() - progress_[number].consume_time > max_lag);
+    if (number == kSourceLog || !abandoned) {
+      trim_index = std::min(trim_index, get_resume_index(checkpoint) - 1);
+    } else if (trim_index > 0) {
+      // The rendition's next generation starts from the last committed record at the earliest.
+      trim_index = std::min(trim_index, frames.get_commit_index() - 1);
+    }
+  }
+  if (trim_index > frames.get_base_index()) frames.trim(trim_index, {});
+}
+
+void ChannelReplica::track_session() {
+  const RecordLog& frames = logs_[kFrameLog]->get_records();
+  const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
+  const std::pair frame(state.session_id(), state.next_frame_index());
+  if (logs_[kFrameLog]->get_lease().is_live()) vacant_peer_tail_.reset();
+  // A frame that a quorum lacked when the lease expired was only delayed, as by a partition.
+  // Frames up to the peer's tail are not: this replica was behind, and does not know their age.
+  const Position previous_tail = std::exchange(tracked_tail_, frames.get_tail());
+  const bool is_delayed = vacant_peer_tail_ && *vacant_peer_tail_ <= previous_tail;
+  if (std::exchange(last_frame_, frame) != frame && !is_delayed) {
+    last_frame_time_ = context_.get_time();
+  }
+}
+
+std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
+  if (!is_active()) return std::nullopt;
+  const ReplicaLog& log = *logs_[kFrameLog];
+  if (log.get_lease().is_live()) return std::nullopt;
+  const std::vector<NodeId> members = get_members(config_.membership());
+  const auto rank = std::ranges::find(members, context_.get_node_id()) - members.begin();
+  const MonotonicTime time = context_.get_time() - rank * kOrphanRankDelay;
+  const RecordLog& frames = log.get_records();
+  const bool session_expired = frames.get_state(frames.get_tail().index).frames().open() &&
+                               time - last_frame_time_ >= context_.get_settings().session_timeout;
+  const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
+                           time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
+  if (!session_expired && !uncommitted) return std::nullopt;
+  return OrphanedFrameLog{config_.id(), frames.get_tail(), session_expired};
+}
+
+void ChannelReplica::send_peer_status() {
+  pb::Message message = context_.create_message({config_.id(), kFrameLog});
+  *message.mutable_log()->mutable_peer_status() = create_status(0);
+  for (const NodeId& peer : get_members(config_.membership())) {
+    if (peer != context_.get_node_id()) context_.send(peer, message);
+  }
+}
+
+pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) const {
+  pb::ReplicaStatus status;
+  status.set_active(is_active());
+  status.set_intact(intact_);
+  status.set_request_token(request_token);
+  status.set_disk_error(environment_.wal.describe_error());
+  *status.mutable_incarnations() = environment_.incarnations;
+  for (const auto& log : logs_) *status.add_logs() = log->create_status();
+  if (request_token == 0) {
+    for (pb::LogStatus& log : *status.mutable_logs()) {
+      log.mutable_tail()->mutable_epoch_start()->clear_recent_changes();
+    }
+  } else if (is_active()) {
+    status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
+  }
+  if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
+    // `channel show` needs the windows, which the periodic statuses leave out.
+    for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+      *status.mutable_logs(static_cast<int>(number))->mutable_live_edge() =
+          logs_[number]->get_store().get_live_edge();
+    }
+  }
+  return status;
+}
+
+void ChannelReplica::write_header() {
+  pb::WalEntry entry;
+  *entry.mutable_channel_header()->mutable_config() = config_;
+  *entry.mutable_channel_header()->mutable_incarnations() = environment_.incarnations;
+  entry.mutable_channel_header()->set_intact(intact_);
+  environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
+}
+
+void ChannelReplica::handle_wal_rotation() {
+  for (const auto& log : logs_) log->handle_wal_rotation();
+}
+
+void ChannelReplica::write_snapshot() {
+  for (const auto& log : logs_) log->write_snapshot();
+  write_header();  // Last, so that `intact` is never durable without the logs.
+}
+
+void ChannelReplica::drop() {
+  pb::WalEntry entry;
+  entry.set_channel_dropped(true);
+  environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    logs_[number]->get_store().get_archive().drop();
+  }
+}
+
+RenditionStore* ChannelReplica::find_store(LogNumber number) {
+  return number >= kSourceLog && number < logs_.size() ? &logs_[number]->get_store() : nullptr;
+}
+
+pb::ReplicaReport ChannelReplica::create_report() const {
+  pb::ReplicaReport report;
+  report.set_channel_id(config_.id());
+  report.set_active(is_active());
+  report.set_intact(intact_);
+  report.set_reconciled_membership_number(reconciled_membership_number_);
+  report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
+  const ReplicaLog& log = *logs_[kFrameLog];
+  const RecordLog& records = log.get_records();
+  const pb::FrameState& state = records.get_state(records.get_tail().index).frames();
+  if (state.fps() != 0 && !(is_active() && log.get_lease().is_live())) {
+    report.mutable_last_session()->set_session_id(state.session_id());
+    report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
+  }
+  return report;
+}
+
+std::size_t ChannelReplica::get_byte_count() const {
+  std::size_t byte_count = 0;
+  for (const auto& log : logs_) byte_count += log->get_records().get_byte_count();
+  return byte_count;
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "log/record_log.h"
+#include "runtime/context.h"
+
+namespace vmesh::log {
+
+// Pushes the committed records of a replica's frame log to the primaries that subscribe to it.
+class FrameFeed {
+ public:
+  FrameFeed(Context& context, ChannelId channel_id, const RecordLog& frames)
+      : context_(context), channel_id_(channel_id), frames_(frames) {}
+
+  // `reader_log` is the rendition log that `source` writes.
+  void handle_request(const NodeId& source, LogNumber reader_log, const pb::ReadRequest& request);
+  // Call after the commit index may have advanced.
+  void push_records();
+
+ private:
+  struct Subscription {
+    LogIndex next_index = 0;
+    LogIndex limit_index = 0;
+    MonotonicTime expiry_time;
+  };
+
+  // Returns false if the subscription has ended.
+  bool push_to(const NodeId& reader, LogNumber reader_log, Subscription& subscription);
+
+  Context& context_;
+  ChannelId channel_id_;
+  const RecordLog& frames_;
+  std::map<std::pair<NodeId, LogNumber>, Subscription> subscriptions_;
+};
+
+}  // namespace vmesh::log

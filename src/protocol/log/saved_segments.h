@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "core/partial_segment.h"
+#include "runtime/effects.h"
+
+namespace vmesh::log {
+
+struct SegmentRead {
+  enum class Status : std::uint8_t {
+    kFound,
+    kExpired,
+    kUnknown,  // This replica has no valid copy. That does not prove that none exists.
+  };
+  Status status = Status::kUnknown;
+  SegmentPointer segment;  // Set for kFound.
+};
+
+// What a node's replicas offer to the relay tree. Callbacks may run before the call returns.
+class SavedSegments {
+ public:
+  struct Listener {
+    // `segment` is the segment that `live_edge` added, or null if something else changed.
+    std::function<void(LogId, const pb::LiveEdge& live_edge, const SegmentPointer& segment)>
+        on_live_edge;
+    // Runs when the segment in progress has committed further chunks.
+    std::function<void(LogId, const PartialSegment&)> on_chunks;
+  };
+
+  virtual ~SavedSegments() = default;
+
+  // `listener` runs for the changes of active replicas.
+  virtual void set_listener(Listener listener) = 0;
+
+  // Returns null unless this node is an active replica of `log_id`. The live edge may be stale.
+  [[nodiscard]] virtual const pb::LiveEdge* find_live_edge(LogId log_id) const = 0;
+
+  // One replica's part of a read barrier. Calls `callback` once every record accepted so far that
+  // changes the playlist is committed or truncated. Never calls it if that takes over 2 s, or this
+  // node is no active replica. The highest live edge from a quorum under one membership number
+  // includes every segment that was saved before the calls.
+  virtual void confirm_live_edge(LogId log_id,
+                                 std::function<void(const pb::LiveEdge&)> callback) = 0;
+
+  // Calls `callback` exactly once, unless the disk hangs.
+  virtual void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) = 0;
+};
+
+}  // namespace vmesh::log

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/partial_segment.h"
+#include "log/record_log.h"
+#include "runtime/effects.h"
+
+namespace vmesh::log {
+
+// Folds the committed records of a rendition's log into its live edge and its saved segments. Every
+// replica derives the same values from the same records.
+class SegmentAssembler {
+ public:
+  struct Step {
+    bool live_edge_changed = false;
+    SegmentPointer segment;
+  };
+
+  // Continues after `base`, which is never inside a segment.
+  explicit SegmentAssembler(const pb::LogBase& base);
+
+  // Applies the record after get_applied_index(), which must be committed.
+  Step apply_next(const RecordLog& records);
+
+  [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
+  [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return live_edge_; }
+  // True if no segment is in progress, so that the log may be trimmed to get_applied_index().
+  [[nodiscard]] bool is_at_boundary() const { return boundary_index_ == applied_index_; }
+  // Requires that is_at_boundary() is false. Valid until `records` changes.
+  [[nodiscard]] PartialSegment get_partial_segment(const RecordLog& records) const;
+
+  // True if committing `record` would change a playlist.
+  [[nodiscard]] bool changes_playlist(const pb::Record& record) const;
+
+ private:
+  [[nodiscard]] SegmentPointer assemble_segment(const RecordLog& records) const;
+  void add_skipped_range(Sequence end);
+  void add_to_window(const pb::SegmentInfo& info);
+
+  pb::LiveEdge live_edge_;
+  LogIndex applied_index_;
+  LogIndex boundary_index_;  // The chunks of the segment in progress follow this record.
+};
+
+}  // namespace vmesh::log

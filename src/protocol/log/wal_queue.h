@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <string>
+#include <utility>
+
+#include "runtime/context.h"
+#include "runtime/inputs.h"
+
+namespace vmesh::log {
+
+// The state machines' view of the node's write-ahead log. Replicas change their state in memory,
+// append the change here, and pass the replies that depend on it to send_after_sync. All logs of
+// the node thus share each sync.
+class WalQueue {
+ public:
+  explicit WalQueue(Context& context) : context_(context) {}
+
+  // Does nothing while the disk has failed: recovery writes the whole state again.
+  void append(LogId log_id, pb::WalEntry entry);
+
+  // Sends `message` once every entry appended so far is durable, or drops it if the disk fails.
+  void send_after_sync(const NodeId& destination, pb::Message message);
+
+  // Reports `event` once the entry appended last is durable, or drops it if the disk fails.
+  void report_after_sync(Event event);
+
+  void rotate();
+
+  // After a failure, the caller appends its whole state between these two calls. The failure ends
+  // when that state is durable.
+  void begin_recovery();
+  void end_recovery();
+
+  void handle_synced(const WalSynced& synced);
+  void handle_failed(const WalFailed& failed);
+  void set_disk_free_bytes(std::uint64_t byte_count) { disk_free_bytes_ = byte_count; }
+
+  [[nodiscard]] std::uint64_t get_last_entry_number() const { return last_entry_number_; }
+  [[nodiscard]] bool is_synced(std::uint64_t entry_number) const {
+    return state_ == State::kHealthy && entry_number <= synced_entry_number_;
+  }
+  [[nodiscard]] bool is_healthy() const { return state_ == State::kHealthy; }
+  [[nodiscard]] bool needs_recovery() const { return state_ == State::kFailed; }
+  // False while the disk has failed, or lags so far that more records would exhaust memory.
+  [[nodiscard]] bool accepts_records() const;
+  // True while the disk has failed, or a sync is overdue.
+  [[nodiscard]] bool is_slow() const;
+  // False while less than Settings::disk_reserve_bytes is free.
+  [[nodiscard]] bool has_spare_space() const;
+  [[nodiscard]] std::uint64_t get_disk_free_bytes() const { return disk_free_bytes_; }
+  [[nodiscard]] std::uint64_t get_file_byte_count() const { return file_byte_count_; }
+  // Returns why the disk takes no new work, or an empty string.
+  [[nodiscard]] std::string describe_error() const;
+
+ private:
+  enum class State : std::uint8_t { kHealthy, kFailed, kRecovering };
+
+  struct UnsyncedEntry {
+    std::size_t size = 0;
+    MonotonicTime append_time;
+  };
+
+  Context& context_;
+  State state_ = State::kHealthy;
+  std::string failure_reason_;
+  std::uint64_t last_entry_number_ = 0;
+  std::uint64_t synced_entry_number_ = 0;
+  std::uint64_t recovery_entry_number_ = 0;
+  std::deque<UnsyncedEntry> unsynced_entries_;  // The entries after synced_entry_number_.
+  std::uint64_t unsynced_byte_count_ = 0;
+  std::uint64_t file_byte_count_ = 0;
+  std::uint64_t disk_free_bytes_ = ResourceSample{}.disk_free_bytes;
+  std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
+  std::deque<std::pair<std::uint64_t, Event>> waiting_events_;
+};
+
+}  // namespace vmesh::log

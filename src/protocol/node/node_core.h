@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/error.h"
+#include "core/settings.h"
+#include "core/time.h"
+#include "runtime/inputs.h"
+#include "runtime/statistics.h"
+
+namespace vmesh::node {
+
+// All protocol logic of one node: replicas, transcoders, ingest, delivery and the control agent.
+// Performs no I/O and reads no clock; the server and the simulator run this same class. Equal seeds
+// and inputs give equal effects. Not thread-safe.
+class NodeCore {
+ public:
+  // `seed` must differ between two starts of one node.
+  NodeCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
+           MonotonicTime now);
+  ~NodeCore();
+  NodeCore(const NodeCore&) = delete;
+  NodeCore& operator=(const NodeCore&) = delete;
+
+  // `now` never decreases. The host executes the effects in order.
+  [[nodiscard]] std::vector<Effect> handle(Input input, MonotonicTime now);
+
+  // When the next Tick is due. May change after each call of handle.
+  [[nodiscard]] MonotonicTime get_next_tick_time() const;
+
+  // True once the node is in its own directory, and can therefore serve.
+  [[nodiscard]] bool is_ready() const;
+  // Returns why clients should avoid the node, and no node of another cabinet may restart:
+  // "not_ready", "draining" or "reconciling".
+  [[nodiscard]] std::optional<Error> find_readiness_error() const;
+  // True once a StopRequest has been carried out.
+  [[nodiscard]] bool can_exit() const;
+  [[nodiscard]] const Statistics& get_statistics() const;
+  [[nodiscard]] std::size_t count_stalled_renditions() const;
+  [[nodiscard]] std::size_t get_withdrawn_count() const;
+  [[nodiscard]] pb::NodeReport create_report() const;
+
+ private:
+  class Services;
+  std::unique_ptr<Services> services_;
+};
+
+}  // namespace vmesh::node

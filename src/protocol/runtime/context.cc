@@ -1,0 +1,54 @@
+#include "runtime/context.h"
+
+#include "core/channel.h"
+
+namespace vmesh {
+namespace {
+
+constexpr Duration kConnectingDuration = 750ms;
+
+}  // namespace
+
+std::int64_t Context::get_unix_time_ms() const {
+  const auto& [sample_time, unix_time_ms] = wall_clock_sample_;
+  return unix_time_ms == 0 ? 0 : unix_time_ms + (now_ - sample_time) / 1ms;
+}
+
+bool Context::is_draining() const {
+  const pb::NodeInfo* self = directory_.find_node(get_node_id());
+  return is_stopping_ || (self != nullptr && self->lifecycle() != pb::LIFECYCLE_ACTIVE);
+}
+
+void Context::record_handshake(const NodeId& peer) {
+  std::erase_if(handshake_times_,
+                [&](const auto& entry) { return now_ - entry.second >= kConnectingDuration; });
+  handshake_times_[peer] = now_;
+}
+
+bool Context::is_connecting(const NodeId& peer) const {
+  const auto entry = handshake_times_.find(peer);
+  return entry != handshake_times_.end() && now_ - entry->second < kConnectingDuration;
+}
+
+pb::Message Context::create_message(LogId log_id) const {
+  pb::Message message;
+  message.set_channel_id(log_id.channel_id);
+  message.set_log_number(log_id.number);
+  if (const pb::ChannelConfig* config = directory_.find_channel(log_id.channel_id)) {
+    message.set_config_version(config->version());
+    message.set_membership_number(config->membership().number());
+  }
+  return message;
+}
+
+void Context::report(Event event) {
+  if (const pb::ChannelConfig* config = directory_.find_channel(event.log_id.channel_id)) {
+    event.channel = config->name();
+    if (event.log_id.number != kFrameLog) {
+      event.rendition = get_rendition(*config, event.log_id.number).name();
+    }
+  }
+  emit(std::move(event));
+}
+
+}  // namespace vmesh

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/settings.h"
+#include "core/time.h"
+#include "runtime/directory.h"
+#include "runtime/effects.h"
+#include "runtime/statistics.h"
+
+namespace vmesh {
+
+// What the state machines of one process share: settings, the current time, the directory, a seeded
+// random generator and the queue of effects. Performs no I/O. Not thread-safe.
+class Context {
+ public:
+  Context(Settings settings, std::uint64_t seed, MonotonicTime now)
+      : settings_(std::move(settings)), random_(seed), now_(now) {}
+
+  [[nodiscard]] const Settings& get_settings() const { return settings_; }
+  [[nodiscard]] const NodeId& get_node_id() const { return settings_.self.id(); }
+  // Distinguishes this process from every other one of the same node.
+  [[nodiscard]] std::uint64_t get_process_token() const { return process_token_; }
+  [[nodiscard]] Directory& get_directory() { return directory_; }
+  [[nodiscard]] const Directory& get_directory() const { return directory_; }
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+  void set_time(MonotonicTime now) { now_ = now; }
+  // Wall-clock time, extrapolated from the last sample, or 0 without one. Decides nothing.
+  [[nodiscard]] std::int64_t get_unix_time_ms() const;
+  void set_unix_time_ms(std::int64_t unix_time_ms) { wall_clock_sample_ = {now_, unix_time_ms}; }
+
+  // The process exits once it has handed over its work. Final.
+  void begin_stop() { is_stopping_ = true; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  // True if the node is stopping, or an operator has drained or removed it.
+  [[nodiscard]] bool is_draining() const;
+
+  [[nodiscard]] Statistics& get_statistics() { return statistics_; }
+  [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
+
+  // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
+  void request_tick(MonotonicTime time) { tick_request_ = std::min(tick_request_, time); }
+  void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
+  [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
+
+  void record_handshake(const NodeId& peer);
+  // True shortly after record_handshake. The peer's host is then reachable, but a reply may wait
+  // for a handshake in each direction, so silence is no sign of a failure.
+  [[nodiscard]] bool is_connecting(const NodeId& peer) const;
+
+  // Returns a non-zero random number.
+  [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
+
+  // Returns an envelope for `log_id`, with the directory's versions of its channel.
+  [[nodiscard]] pb::Message create_message(LogId log_id) const;
+
+  // `destination` may be this node: the message is then handled after the current input.
+  void send(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream) {
+    emit(SendMessage{destination, lane, std::move(message)});
+  }
+  void emit(Effect effect) { effects_.push_back(std::move(effect)); }
+
+  // Emits `event` after filling in the channel and rendition names of event.log_id.
+  void report(Event event);
+
+  [[nodiscard]] std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
+
+ private:
+  Settings settings_;
+  Directory directory_;
+  std::mt19937_64 random_;
+  std::uint64_t process_token_ = generate_token();
+  MonotonicTime now_;
+  MonotonicTime tick_request_ = MonotonicTime::max();
+  std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
+  std::map<NodeId, MonotonicTime> handshake_times_;
+  bool is_stopping_ = false;
+  Statistics statistics_;
+  std::vector<Effect> effects_;
+};
+
+[[nodiscard]] inline LogId get_log_id(const pb::Message& message) {
+  return {message.channel_id(), message.log_number()};
+}
+
+}  // namespace vmesh

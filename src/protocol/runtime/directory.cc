@@ -1,0 +1,148 @@
+#include "runtime/directory.h"
+
+#include "core/channel.h"
+
+namespace vmesh {
+namespace {
+
+template <typename Value>
+std::vector<Value> take_all(std::set<Value>& values) {
+  std::vector<Value> result(values.begin(), values.end());
+  values.clear();
+  return result;
+}
+
+// Has no members, candidates or stream key, so nothing can write its logs.
+pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
+                                        const pb::ArchivedGeneration& archive) {
+  pb::ChannelConfig result;
+  result.set_id(archive.id());
+  result.set_name(config.name() + '@' + std::to_string(archive.generation()));
+  result.set_version(config.version());
+  result.set_generation(archive.generation());
+  result.set_initialized(true);
+  result.set_codec(config.codec());
+  result.set_slot(config.slot());
+  *result.mutable_membership() = archive.membership();
+  *result.mutable_renditions() = config.renditions();
+  for (pb::RenditionConfig& rendition : *result.mutable_renditions()) rendition.clear_candidates();
+  return result;
+}
+
+}  // namespace
+
+bool Directory::update_channel(const pb::ChannelConfig& config) {
+  const pb::ChannelConfig* known = find_channel(config.id());
+  if (known != nullptr && !config.deleted() && get_log_count(config) != get_log_count(*known)) {
+    return false;
+  }
+  if (!replace_channel(config)) return false;
+  update_archives(config);
+  return true;
+}
+
+void Directory::update_archives(const pb::ChannelConfig& config) {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    replace_channel(create_archive_config(config, archive));
+    // An entry of this version may have arrived before the configuration that it replaces.
+    const std::string name = config.name() + '@' + std::to_string(archive.generation());
+    if (find_channel(name) != nullptr) channels_by_id_[archive.id()] = &channels_.at(name);
+  }
+  // An archive with a lower version is one that `config` no longer lists.
+  const std::string prefix = config.name() + '@';
+  for (auto entry = channels_.lower_bound(prefix);
+       entry != channels_.end() && entry->first.starts_with(prefix); ++entry) {
+    const pb::ChannelConfig& archive_config = entry->second.get_message();
+    if (archive_config.deleted()) continue;
+    pb::ChannelConfig tombstone;
+    tombstone.set_id(archive_config.id());
+    tombstone.set_name(entry->first);
+    tombstone.set_version(config.version());
+    tombstone.set_deleted(true);
+    replace_channel(tombstone);
+  }
+}
+
+bool Directory::replace_channel(const pb::ChannelConfig& config) {
+  const auto [entry, inserted] = channels_.try_emplace(config.name());
+  if (!inserted) {
+    const pb::ChannelConfig& known = entry->second.get_message();
+    if (config.version() <= known.version()) return false;
+    channels_by_id_.erase(known.id());
+    changed_channels_.insert(known.id());
+  }
+  entry->second.set_message(config);
+  if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
+  ++channel_change_count_;
+  changed_channels_.insert(config.id());
+  return true;
+}
+
+bool Directory::update_node(const pb::NodeInfo& node) {
+  const pb::NodeInfo* known = find_node(node.id());
+  if (known != nullptr && node.version() <= known->version()) return false;
+  remove_node(node.id());
+  nodes_[node.id()].set_message(node);
+  if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
+  changed_nodes_.insert(node.id());
+  ++node_change_count_;
+  return true;
+}
+
+void Directory::remove_node(const NodeId& node_id) {
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end()) return;
+  const auto cabinet = cabinets_.find(node->second.get_message().cabinet());
+  if (cabinet != cabinets_.end()) {
+    cabinet->second.erase(node_id);
+    if (cabinet->second.empty()) cabinets_.erase(cabinet);
+  }
+  changed_nodes_.insert(node_id);
+  ++node_change_count_;
+  nodes_.erase(node);
+}
+
+const pb::ChannelConfig* Directory::find_channel(ChannelId channel_id) const {
+  const auto entry = channels_by_id_.find(channel_id);
+  return entry == channels_by_id_.end() ? nullptr : &entry->second->get_message();
+}
+
+const pb::ChannelConfig* Directory::find_channel(std::string_view name) const {
+  const auto entry = channels_.find(name);
+  if (entry == channels_.end()) return nullptr;
+  const pb::ChannelConfig& config = entry->second.get_message();
+  return config.deleted() ? nullptr : &config;
+}
+
+const pb::ChannelConfig* Directory::find_archive(const pb::ChannelConfig& config,
+                                                 Sequence sequence) const {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    if (archive.generation() == get_generation(sequence)) return find_channel(archive.id());
+  }
+  return nullptr;
+}
+
+const pb::NodeInfo* Directory::find_node(const NodeId& node_id) const {
+  const auto node = nodes_.find(node_id);
+  return node == nodes_.end() ? nullptr : &node->second.get_message();
+}
+
+void Directory::release_channel(ChannelId channel_id) {
+  const auto entry = channels_by_id_.find(channel_id);
+  if (entry != channels_by_id_.end()) entry->second->release();
+}
+
+void Directory::release_node(const NodeId& node_id) {
+  if (const auto node = nodes_.find(node_id); node != nodes_.end()) node->second.release();
+}
+
+void Directory::release_unused_entries() {
+  for (auto& [name, config] : channels_) config.release_if_unused();
+  for (auto& [node_id, node] : nodes_) node.release_if_unused();
+}
+
+std::vector<ChannelId> Directory::take_changed_channels() { return take_all(changed_channels_); }
+
+std::vector<NodeId> Directory::take_changed_nodes() { return take_all(changed_nodes_); }
+
+}  // namespace vmesh

@@ -1,0 +1,126 @@
+#pragma once
+
+// What the state machines ask their host to do. The server and the simulator each execute these.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "codec/encoder.h"
+#include "core/error.h"
+#include "core/ids.h"
+#include "proto/message.pb.h"
+#include "proto/segment.pb.h"
+#include "runtime/viewer.h"
+
+namespace vmesh {
+
+using SegmentPointer = std::shared_ptr<const pb::Segment>;
+
+// Every lane may lose a message. A stream lane otherwise preserves order; the protocols need that
+// only for speed.
+enum class Lane : std::uint8_t {
+  kDatagram,  // UDP, at most kMaxDatagramMessageSize.
+  kStream,    // TCP: log records and small messages.
+  kBulk,      // A second TCP connection, so that whole segments delay nothing on kStream.
+};
+inline constexpr std::size_t kMaxDatagramMessageSize = 1200;
+
+struct SendMessage {
+  NodeId destination;
+  Lane lane = Lane::kStream;
+  pb::Message message;
+};
+
+// Tells the transport the address of a peer.
+struct UpdatePeer {
+  pb::NodeInfo node;
+};
+
+// The host executes the three write-ahead log effects in order. It answers AppendWal with
+// WalSynced or WalFailed. After a failure it discards AppendWal and TrimWal until RotateWal.
+struct AppendWal {
+  std::uint64_t entry_number = 0;  // Consecutive, starting at 1 in each process.
+  std::string entry;
+};
+struct RotateWal {};  // Continues in a new file.
+struct TrimWal {};    // Syncs the current file, then deletes all earlier ones.
+
+// The host executes the effects on one segment in order.
+struct StoreSegment {  // Writes and syncs; answered by SegmentStored.
+  SegmentKey key;
+  SegmentPointer segment;
+};
+struct LoadSegment {  // Answered by SegmentLoaded.
+  SegmentKey key;
+};
+struct DeleteSegment {
+  SegmentKey key;
+};
+
+// Atomically replaces the persisted directory, which becomes RecoveredState::directory.
+struct SaveDirectory {
+  std::string snapshot;
+};
+
+struct StartEncoder {
+  EncoderId encoder_id = 0;
+  codec::EncoderParameters parameters;
+};
+struct RunEncoder {  // Jobs of one encoder run in order; each is answered by EncoderFinished.
+  EncoderId encoder_id = 0;
+  codec::EncoderJob job;
+};
+struct StopEncoder {  // Discards the queued jobs.
+  EncoderId encoder_id = 0;
+};
+
+// Sends one native ingest message. The host adds the length prefix.
+struct SendIngest {
+  ConnectionId connection_id = 0;
+  std::uint8_t type = 0;
+  std::string body;
+};
+struct CloseIngest {  // Closes after the queued messages. No IngestClosed follows.
+  ConnectionId connection_id = 0;
+};
+struct PauseIngest {  // Stops or resumes reading from the connection.
+  ConnectionId connection_id = 0;
+  bool paused = false;
+};
+
+// Answers a StreamKeyRequest at once. With neither field, a lookup has begun, and another follows.
+struct StreamKeyResponse {
+  RequestId request_id = 0;
+  std::string stream_key;
+  std::optional<Error> refusal;
+};
+
+struct AdminResponse {
+  RequestId request_id = 0;
+  int status = 0;  // HTTP status code.
+  std::string json;
+};
+
+enum class Severity : std::uint8_t { kDebug, kInfo, kWarning };
+
+// One structured log line, which also increments the counter vmesh_events_total{event=name}.
+struct Event {
+  Severity severity = Severity::kInfo;
+  std::string_view name;  // A string literal.
+  LogId log_id;           // Zero if the event concerns no channel.
+  std::string channel;
+  std::string rendition;  // Empty for the frame log.
+  Epoch epoch = 0;
+  std::optional<Sequence> sequence;
+  std::string detail;
+};
+
+using Effect =
+    std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, StoreSegment, LoadSegment,
+                 DeleteSegment, SaveDirectory, StartEncoder, RunEncoder, StopEncoder, SendIngest,
+                 CloseIngest, PauseIngest, StreamKeyResponse, ViewerResponse, AdminResponse, Event>;
+
+}  // namespace vmesh

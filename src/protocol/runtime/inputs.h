@@ -1,0 +1,100 @@
+#pragma once
+
+// What a host tells the state machines.
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/time.h"
+#include "runtime/effects.h"
+
+namespace vmesh {
+
+// What a node finds on its disk at startup.
+struct RecoveredState {
+  std::vector<std::string> wal_entries;  // In order. Empty if the write-ahead log was corrupt.
+  std::vector<SegmentKey> segment_keys;  // Not yet verified.
+  std::string directory;                 // Empty if missing or corrupt.
+};
+
+struct Tick {};  // Due at NodeCore::get_next_tick_time.
+
+struct PeerMessage {
+  NodeId source;
+  pb::Message message;
+};
+
+// The host of `peer` has accepted a connection, whose TLS handshake delays the messages to it.
+struct PeerHandshakeStarted {
+  NodeId peer;
+};
+
+struct WalSynced {
+  std::uint64_t entry_number = 0;  // This and all earlier entries since RotateWal are durable.
+};
+struct WalFailed {
+  std::string reason;
+};
+
+struct SegmentStored {
+  SegmentKey key;
+  std::string error;  // Empty on success.
+};
+struct SegmentLoaded {
+  SegmentKey key;
+  SegmentPointer segment;  // Null if the file is missing, unreadable or fails its checksums.
+  // The failure says nothing about the file's content, as after EMFILE or EACCES.
+  bool may_be_intact = false;
+};
+
+struct EncoderFinished {
+  EncoderId encoder_id = 0;
+  codec::EncoderOutput output;
+  std::string error;  // Non-empty if the job failed. The encoder then runs no further job.
+};
+
+// One complete native ingest message, without its length prefix. The first opens the connection.
+struct IngestMessage {
+  ConnectionId connection_id = 0;
+  std::uint8_t type = 0;
+  std::string body;
+  std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. Only labels segments.
+};
+// Asks for the stream key of an SRT publisher, which is its passphrase. See apply_key_mask.
+struct StreamKeyRequest {
+  RequestId request_id = 0;
+  std::string channel;
+  std::string masked_key;
+};
+struct IngestClosed {
+  ConnectionId connection_id = 0;
+};
+
+// Asks for a channel's state as its replicas know it. Answered by AdminResponse within 2 s.
+struct ChannelStatusRequest {
+  RequestId request_id = 0;
+  std::string channel;
+};
+
+// Measurements of the host, taken every 250 ms while it has viewers and every second otherwise.
+struct ResourceSample {
+  std::uint64_t disk_free_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t viewer_bytes_total = 0;  // Bytes of responses to viewers, counted when queued.
+  std::uint64_t peer_bytes_total = 0;    // Bytes sent to peers.
+  std::uint64_t viewer_connection_count = 0;
+  Duration viewer_queue_delay{};  // How long the oldest response has waited for the uplink.
+  std::int64_t unix_time_ms = 0;  // Wall-clock time. Only labels epoch changes.
+};
+
+// Asks the node to hand over its work. The host exits once NodeCore::can_exit.
+struct StopRequest {};
+
+using Input =
+    std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
+                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, StreamKeyRequest,
+                 ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
+
+}  // namespace vmesh

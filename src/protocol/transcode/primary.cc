@@ -1,0 +1,483 @@
+#include "transcode/primary.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "codec/media_config.h"
+#include "core/channel.h"
+#include "core/defects.h"
+#include "core/digest.h"
+#include "core/ingest_protocol.h"
+#include "delivery/push_message.h"
+
+namespace vmesh::transcode {
+namespace {
+
+constexpr std::size_t kMaxPendingJobs = 3;
+constexpr std::size_t kMaxChunkBytes = 2 << 20;
+constexpr std::uint32_t kAssumedFps = 30;
+constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
+// A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
+constexpr Duration kMaxResumeBacklog = 8s;
+// Bounds the return of a rendition on a node that has little spare CPU for its backlog.
+constexpr Duration kBackfillTimeout = 6s;
+constexpr Duration kCaughtUpBacklog = 300ms;
+constexpr Duration kAccelerationBacklog = 250ms;  // Below the backlog that CpuGovernor acts on.
+constexpr Duration kOffAirTimeout = 2s;
+constexpr Duration kMinEncoderQueue = 150ms;
+constexpr Duration kInputStallDuration = 250ms;  // In addition to the frame interval.
+
+pb::Record create_first_record(const log::Grant& grant) {
+  pb::Record record = log::create_first_record(grant);
+  if (has_defect("counter_reset")) {
+    record.mutable_state()->mutable_checkpoint()->set_next_sequence(0);
+  }
+  return record;
+}
+
+// Returns the duration of the segment of the last frame, which has `frame_count` frames.
+std::uint32_t get_segment_duration_us(const pb::FrameState& input, std::uint32_t frame_count) {
+  if (!input.has_media()) return frame_count * kMicrosecondsPerSecond / input.fps();
+  const pb::MediaState& media = input.media();
+  return (media.end_time() - media.segment_start_time()) * kMicrosecondsPerSecond /
+         codec::kTicksPerSecond;
+}
+
+bool is_keyframe(const pb::Record& record) {
+  return record.has_frame() && record.state().frames().media().gop_frame_count() == 1;
+}
+
+// Takes the payload of `record`.
+codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
+  const pb::FrameState& input = record.state().frames();
+  codec::EncoderJob job{.sequence = sequence, .media = input.media()};
+  if (record.has_frame()) {
+    job.frame = {input.session_id(),
+                 input.next_frame_index() - 1,
+                 input.fps(),
+                 sequence,
+                 std::move(*record.mutable_frame()->mutable_payload()),
+                 input.discontinuity_sequence()};
+  }
+  return job;
+}
+
+}  // namespace
+
+Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
+    : context_(context),
+      log_id_(log_id),
+      writer_(context, log_id, grant, transcode::create_first_record(grant)),
+      frame_source_(grant.tail_source),
+      submitted_(writer_.get_state().checkpoint()),
+      encoded_(submitted_),
+      fps_(encoded_.fps() != 0 ? encoded_.fps() : kAssumedFps) {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  if (contains_node(config.membership().replicas(), context_.get_node_id())) {
+    frame_source_ = context_.get_node_id();
+  }
+  if (!encoded_.paused()) read_from(log::get_resume_index(encoded_));
+}
+
+const pb::RenditionConfig& Primary::get_config() const {
+  return get_rendition(*context_.get_directory().find_channel(log_id_.channel_id), log_id_.number);
+}
+
+void Primary::read_from(LogIndex next_index) {
+  reader_.emplace(context_, log_id_, next_index, frame_source_);
+}
+
+void Primary::handle_message(const NodeId& source, pb::Message message) {
+  if (message.log().has_append_reply()) {
+    writer_.handle_append_reply(source, message);
+    send_checkpoint();
+  } else if (message.log().has_standby_status()) {
+    checkpoint_sender_.handle_reply(source);
+  } else if (message.log().has_read_reply() && reader_) {
+    frame_source_ = source;
+    const MonotonicTime now = context_.get_time();
+    const Duration interval = now - std::exchange(input_time_, now);
+    if (!is_waiting_for_encoder() && interval >= Duration(1s) / fps_ + kInputStallDuration) {
+      input_stall_time_ = now;
+    }
+    reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
+  }
+  submit_jobs();
+}
+
+void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                                     const pb::Heartbeat::Lease& lease) {
+  writer_.handle_heartbeat_reply(source, send_time, lease);
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  audiences_[source] = lease.audience();
+  std::erase_if(audiences_,
+                [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
+  if (lease.frame_commit_index() > frame_commit_index_) {
+    frame_commit_index_ = lease.frame_commit_index();
+    frame_commit_time_ = context_.get_time();
+    if (!reader_) frame_source_ = source;
+  }
+  if (!reader_) return;
+  if (lease.renewed()) {
+    reader_->handle_replica_state(source, lease.stopping() || writer_.is_lossy(source));
+  }
+  reader_->handle_commit_notice(source, lease.frame_commit_index());
+}
+
+void Primary::handle_tick() {
+  writer_.handle_tick();
+  const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
+  if (writer_.release_on_degraded_link({input_lag, /*is_in_transit=*/true})) return;
+  if (reader_) reader_->handle_tick();
+  // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
+  if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
+  if (encoded_.paused() &&
+      context_.get_time() - progress_time_ > context_.get_settings().progress_timeout) {
+    context_.report({.name = "lease_lost",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .detail = "no_progress"});
+    return writer_.release("no_progress");
+  }
+  if (chunk_start_time_ &&
+      context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
+    append_chunk();
+  }
+  if (chunk_start_time_) {
+    context_.request_tick(*chunk_start_time_ + context_.get_settings().chunk_duration);
+  }
+  if (backfill_start_time_) advance_backfill();
+  if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
+  send_checkpoint();
+  submit_jobs();
+}
+
+void Primary::advance_backfill() {
+  if (get_backlog() <= kCaughtUpBacklog) {
+    backfill_start_time_.reset();
+    encoded_.set_paused(false);
+    append_chunk();
+    context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
+  } else if (context_.get_time() - *backfill_start_time_ >= kBackfillTimeout) {
+    skip_to_live_edge(frame_commit_index_);
+  }
+}
+
+void Primary::set_holding(bool holding) {
+  if (std::exchange(holding_, holding) && !holding) submit_jobs();
+}
+
+bool Primary::is_between_segments() const {
+  return (!is_running() || (jobs_.empty() && submitted_.segment_frame_count() == 0)) &&
+         writer_.is_all_committed();
+}
+
+void Primary::submit_jobs() {
+  while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
+         writer_.get_status() == log::Writer::Status::kLeading) {
+    if (holding_ && submitted_.segment_frame_count() == 0) return;
+    std::optional<pb::Record> record = reader_->pop_record();
+    if (!record) {
+      // Replicas trim the source rendition's frames only after a successor has consumed them.
+      const std::optional<LogIndex> restart_index = reader_->get_restart_index();
+      if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
+      return;
+    }
+    const pb::FrameState& input = record->state().frames();
+    media_session_ended_ = input.has_media() && !input.open();
+    if (record->has_frame()) {
+      fps_ = input.fps();
+      has_video_ = !input.has_media() || input.media().config().has_video();
+    }
+    if (skipping_) {
+      skip_record(std::move(*record));
+    } else if (record->index() <= submitted_.input_index()) {
+      submit_replay(std::move(*record));
+    } else {
+      submit_job(std::move(*record));
+    }
+  }
+}
+
+// A new generation starts at a segment boundary, once the decoder has seen a keyframe.
+void Primary::skip_record(pb::Record record) {
+  const pb::FrameState input = record.state().frames();
+  const LogIndex index = record.index();
+  const bool needs_keyframe = input.open() && input.media().gop_frame_count() > 0;
+  if (is_keyframe(record)) skipped_keyframe_index_ = index;
+  if (!needs_keyframe) skipped_keyframe_index_ = 0;
+  if (skipped_keyframe_index_ != 0) submit_replay(std::move(record));
+  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_keyframe_index_ != 0)) {
+    begin_generation(index, input.next_sequence());
+  }
+}
+
+void Primary::submit_replay(pb::Record record) {
+  if (!record.has_frame()) return;
+  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
+  encoder_job.replay = true;
+  jobs_.push_back({.runs_encoder = true, .replay = true});
+  run_encoder(std::move(encoder_job));
+}
+
+void Primary::submit_job(pb::Record record) {
+  const pb::FrameState& input = record.state().frames();
+  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
+  submitted_.set_input_index(record.index());
+  if (record.has_frame()) {
+    submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
+    submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
+    submitted_.set_fps(input.fps());
+  }
+  if (record.has_frame() || (input.has_media() && submitted_.segment_frame_count() > 0)) {
+    submitted_.set_segment_duration_us(
+        get_segment_duration_us(input, submitted_.segment_frame_count()));
+  }
+  if (is_keyframe(record) && log_id_.number != kSourceLog) {
+    submitted_.set_keyframe_index(record.index());
+  } else if (!input.open() || input.next_frame_index() == 0 ||
+             input.media().gop_frame_count() == 0) {
+    submitted_.clear_keyframe_index();
+  }
+  Job job{.has_frame = record.has_frame(),
+          .begins_session = record.has_frame() && input.next_frame_index() == 1};
+  if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
+      (record.has_frame() || !has_defect("no_final_segment"))) {
+    encoder_job.ends_segment = true;
+    job.segment_duration_us = submitted_.segment_duration_us();
+    submitted_.set_next_sequence(submitted_.next_sequence() + 1);
+    submitted_.set_segment_frame_count(0);
+    submitted_.set_segment_duration_us(0);
+  }
+  job.checkpoint = submitted_;
+  job.runs_encoder = encoder_job.frame || encoder_job.ends_segment;
+  jobs_.push_back(std::move(job));
+  if (jobs_.back().runs_encoder) {
+    run_encoder(std::move(encoder_job));
+  } else if (jobs_.size() == 1) {
+    complete_job({});
+  }
+}
+
+void Primary::run_encoder(codec::EncoderJob job) {
+  if (encoder_id_ == 0) start_encoder();
+  job.has_backlog = get_backlog() > kAccelerationBacklog;
+  context_.emit(RunEncoder{encoder_id_, std::move(job)});
+}
+
+void Primary::start_encoder() {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  encoder_id_ = context_.generate_token();
+  context_.emit(
+      StartEncoder{encoder_id_,
+                   {.channel = config.name(),
+                    .rendition = format_rendition_name(get_config().name(), encoded_.generation()),
+                    .bitrate_bps = get_config().bitrate_bps(),
+                    .cpu_us_per_frame = get_config().cpu_us_per_frame(),
+                    .salt = config.divergent() ? context_.generate_token() : 0,
+                    .state = skipping_ ? std::string() : encoded_.encoder_state(),
+                    .codec = config.codec(),
+                    .width = get_config().width(),
+                    .height = get_config().height()}});
+}
+
+void Primary::handle_encoder_result(EncoderFinished result) {
+  if (!result.error.empty()) {
+    record_error("encoder_failed", result.error);
+    append_chunk();
+    failed_ = true;
+    return stop();
+  }
+  if (jobs_.front().begins_session) encoded_.clear_encoder_error();
+  if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
+    record_error("input_concealed", result.output.warning);
+  }
+  complete_job(std::move(result.output));
+  while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
+  submit_jobs();
+}
+
+void Primary::record_error(std::string_view event_name, const std::string& error) {
+  context_.report({.severity = Severity::kWarning,
+                   .name = event_name,
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .detail = error});
+  encoded_.set_encoder_error(error);
+}
+
+void Primary::complete_job(codec::EncoderOutput output) {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  progress_time_ = context_.get_time();
+  // During a replay this appends empty chunks, which show the replicas that the primary is not
+  // hung.
+  if (!chunk_start_time_) chunk_start_time_ = context_.get_time();
+  if (job.replay) return;
+  job.checkpoint.set_paused(encoded_.paused());
+  job.checkpoint.set_encoder_error(encoded_.encoder_error());
+  if (!job.runs_encoder) output.state = encoded_.encoder_state();
+  job.checkpoint.set_encoder_state(std::move(output.state));
+  encoded_ = std::move(job.checkpoint);
+  *chunk_.mutable_payload() += output.payload;
+  *chunk_.mutable_trailing_payload() += output.trailing_payload;
+  if (job.has_frame) {
+    ++chunk_frame_count_;
+    encoded_cost_ += std::chrono::microseconds(get_config().cpu_us_per_frame());
+  }
+  if (job.segment_duration_us) {
+    chunk_.set_ends_segment(true);
+    chunk_.set_segment_prefix(std::move(output.segment_prefix));
+    chunk_.set_segment_duration_us(*job.segment_duration_us);
+    if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
+  }
+  if (is_chunk_complete()) append_chunk();
+}
+
+// A chunk is no longer than the rest of its segment. A successor then replays it before the last
+// frame is due, so the replay delays no segment (journal/failover-delay.md).
+bool Primary::is_chunk_complete() const {
+  Duration limit = context_.get_settings().chunk_duration;
+  const Duration remaining = std::chrono::seconds(ingest::kSegmentSeconds) -
+                             std::chrono::microseconds(encoded_.segment_duration_us());
+  if (remaining > Duration::zero()) limit = std::min(limit, remaining);
+  return chunk_.ends_segment() ||
+         chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
+         chunk_frame_count_ * Duration(1s) >= fps_ * limit;
+}
+
+void Primary::append_chunk() {
+  if (has_defect("zombie_primary")) offer_stale_segment(chunk_);
+  if (chunk_.ends_segment()) {
+    context_.report({.severity = Severity::kDebug,
+                     .name = "segment_appended",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .sequence = encoded_.next_sequence() - 1});
+  }
+  pb::Record record;
+  *record.mutable_state()->mutable_checkpoint() = encoded_;
+  *record.mutable_chunk() = std::exchange(chunk_, {});
+  chunk_start_time_.reset();
+  chunk_frame_count_ = 0;
+  writer_.append(std::move(record));
+}
+
+void Primary::send_checkpoint() {
+  const pb::LogState* state = writer_.find_committed_state();
+  if (state != nullptr) checkpoint_sender_.send_checkpoint(get_config(), state->checkpoint());
+}
+
+void Primary::pause() {
+  stop();
+  encoded_.set_paused(true);
+  append_chunk();
+}
+
+void Primary::resume() {
+  if (get_backlog() > kMaxResumeBacklog) {
+    // After a broadcast, the last record is the only boundary that will arrive.
+    skip_to_live_edge(frame_commit_index_);
+  } else {
+    backfill_start_time_ = context_.get_time();
+    read_from(log::get_resume_index(encoded_));
+  }
+}
+
+void Primary::skip_to_live_edge(LogIndex next_index) {
+  pause();
+  skipping_ = true;
+  skipped_keyframe_index_ = 0;
+  read_from(next_index);
+}
+
+void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
+  skipping_ = false;
+  pb::Checkpoint checkpoint;
+  checkpoint.set_generation(encoded_.generation() + 1);
+  checkpoint.set_input_index(input_index);
+  checkpoint.set_keyframe_index(skipped_keyframe_index_);
+  checkpoint.set_next_sequence(next_sequence);
+  checkpoint.set_fps(fps_);
+  submitted_ = encoded_ = checkpoint;
+  append_chunk();
+  context_.report({.name = "rendition_resumed",
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .sequence = checkpoint.next_sequence(),
+                   .detail = format_rendition_name(get_config().name(), checkpoint.generation())});
+}
+
+void Primary::stop_encoder() {
+  if (encoder_id_ != 0) context_.emit(StopEncoder{std::exchange(encoder_id_, 0)});
+}
+
+void Primary::stop() {
+  stop_encoder();
+  if (reader_) reader_->unsubscribe();
+  reader_.reset();
+  jobs_.clear();
+  submitted_ = encoded_;
+  skipping_ = false;
+  backfill_start_time_.reset();
+}
+
+Duration Primary::get_backlog() const {
+  const LogIndex frame_count =
+      frame_commit_index_ - std::min(frame_commit_index_, encoded_.input_index());
+  return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
+}
+
+bool Primary::is_waiting_for_encoder() const {
+  return !jobs_.empty() && !jobs_.front().replay &&
+         (jobs_.size() + reader_->get_record_count()) * Duration(1s) >= fps_ * kMinEncoderQueue;
+}
+
+std::uint64_t Primary::get_audience() const {
+  std::uint64_t audience = 0;
+  for (const auto& [replica, count] : audiences_) audience += count;
+  return audience;
+}
+
+bool Primary::is_on_air() const {
+  return context_.get_time() - frame_commit_time_ <= kOffAirTimeout;
+}
+
+double Primary::get_required_cores() const {
+  if (!has_video_ || !is_on_air()) return 0;
+  return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
+}
+
+// Test builds only: offers the version of a deposed primary to every delivery node.
+void Primary::offer_stale_segment(const pb::Chunk& chunk) {
+  test_segment_body_ += chunk.payload();
+  if (!chunk.ends_segment()) return;
+  pb::Segment segment;
+  segment.set_body(chunk.segment_prefix() + std::exchange(test_segment_body_, {}));
+  pb::SegmentInfo& info = *segment.mutable_info();
+  info.set_sequence(encoded_.next_sequence() - 1);
+  info.set_epoch(writer_.get_epoch());
+  info.set_duration_us(chunk.segment_duration_us());
+  info.set_size(segment.body().size());
+  info.set_digest(compute_digest(segment.body()));
+  context_.report({.name = "segment_encoded",
+                   .log_id = log_id_,
+                   .epoch = info.epoch(),
+                   .sequence = info.sequence(),
+                   .detail = encode_hex(info.digest())});
+  if (!writer_.has_seen_higher_epoch()) return;
+  pb::LiveEdge live_edge;
+  live_edge.set_log_index(std::numeric_limits<LogIndex>::max());
+  live_edge.set_epoch(info.epoch());
+  live_edge.set_next_sequence(encoded_.next_sequence());
+  *live_edge.add_window() = info;
+  pb::Message message = context_.create_message(log_id_);
+  *message.mutable_delivery() = delivery::create_push_message(0, live_edge);
+  *message.mutable_delivery()->mutable_push()->mutable_segment() = segment;
+  for (const auto& [node_id, node] : context_.get_directory().get_nodes()) {
+    context_.send(node_id, message, Lane::kBulk);
+  }
+}
+
+}  // namespace vmesh::transcode

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "log/frame_reader.h"
+#include "log/writer.h"
+#include "runtime/inputs.h"
+#include "transcode/checkpoint_sender.h"
+
+namespace vmesh::transcode {
+
+// The holder of one epoch of a rendition: it reads committed frames, runs the encoder, and appends
+// the output in chunks. Each chunk carries the checkpoint after it, so they commit atomically.
+class Primary {
+ public:
+  Primary(Context& context, LogId log_id, const log::Grant& grant);
+  Primary(const Primary&) = delete;
+  Primary& operator=(const Primary&) = delete;
+
+  void handle_message(const NodeId& source, pb::Message message);
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+                              const pb::Heartbeat::Lease& lease);
+  void handle_encoder_result(EncoderFinished result);
+  void handle_tick();
+
+  // Commits a pause. The primary keeps its lease, and stops encoding.
+  void pause();
+  // Backfills after a short pause. Starts a new generation after a long pause or a slow backfill.
+  void resume();
+  // Stops the encoder and the reader. Call before destruction.
+  void stop();
+  // While set, the primary starts no further segment.
+  void set_holding(bool holding);
+  // True if no segment is in progress, and all output is committed.
+  [[nodiscard]] bool is_between_segments() const;
+
+  [[nodiscard]] log::Writer& get_writer() { return writer_; }
+  [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
+  [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
+  [[nodiscard]] bool is_running() const { return reader_.has_value(); }
+  // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
+  // says nothing about the CPU.
+  [[nodiscard]] bool is_waiting_for_encoder() const;
+  // When frames last arrived after an interruption.
+  [[nodiscard]] MonotonicTime get_input_stall_time() const { return input_stall_time_; }
+  [[nodiscard]] bool has_failed() const { return failed_; }
+  // Media time of the committed frames that have not been encoded.
+  [[nodiscard]] Duration get_backlog() const;
+  // True if a frame was committed recently.
+  [[nodiscard]] bool is_on_air() const;
+  // Cores that encoding in real time takes. 0 while no frames arrive.
+  [[nodiscard]] double get_required_cores() const;
+  // Estimated viewers, as the current replicas last reported them.
+  [[nodiscard]] std::uint64_t get_audience() const;
+  // CPU time of all frames encoded so far, at the configured cost.
+  [[nodiscard]] Duration get_encoded_cost() const { return encoded_cost_; }
+
+ private:
+  // An input record that the encoder is working on.
+  struct Job {
+    pb::Checkpoint checkpoint;  // After the record, without encoder_state.
+    bool runs_encoder = false;
+    bool has_frame = false;
+    bool begins_session = false;
+    bool replay = false;  // The record precedes the checkpoint, and only restores the decoder.
+    std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
+  };
+
+  [[nodiscard]] const pb::RenditionConfig& get_config() const;
+  void read_from(LogIndex next_index);
+  void skip_to_live_edge(LogIndex next_index);
+  void submit_jobs();
+  void submit_job(pb::Record record);
+  void submit_replay(pb::Record record);
+  void skip_record(pb::Record record);
+  void begin_generation(LogIndex input_index, Sequence next_sequence);
+  void run_encoder(codec::EncoderJob job);
+  void start_encoder();
+  void stop_encoder();
+  void record_error(std::string_view event_name, const std::string& error);
+  void complete_job(codec::EncoderOutput output);
+  [[nodiscard]] bool is_chunk_complete() const;
+  void append_chunk();
+  void advance_backfill();
+  void send_checkpoint();
+  void offer_stale_segment(const pb::Chunk& chunk);
+
+  Context& context_;
+  LogId log_id_;
+  log::Writer writer_;
+  NodeId frame_source_;
+  std::optional<log::FrameReader> reader_;
+  EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
+  bool skipping_ = false;     // Discarding frames up to the next segment boundary.
+  LogIndex skipped_keyframe_index_ = 0;
+  bool has_video_ = true;
+  bool media_session_ended_ = false;
+  bool failed_ = false;
+  bool holding_ = false;
+  pb::Checkpoint submitted_;  // After the last job.
+  pb::Checkpoint encoded_;    // After the last completed job.
+  std::deque<Job> jobs_;
+  MonotonicTime progress_time_ = context_.get_time();  // When the encoder was last idle or done.
+  pb::Chunk chunk_;                                    // Output that has not been appended.
+  std::optional<MonotonicTime> chunk_start_time_;
+  std::uint32_t chunk_frame_count_ = 0;
+  CheckpointSender checkpoint_sender_{context_, log_id_};
+  std::optional<MonotonicTime> backfill_start_time_;
+  MonotonicTime input_time_ = context_.get_time();  // When records last arrived.
+  MonotonicTime input_stall_time_ = kDistantPast;
+  LogIndex frame_commit_index_ = 0;
+  MonotonicTime frame_commit_time_ = kDistantPast;
+  std::uint32_t fps_;
+  Duration encoded_cost_{};
+  std::map<NodeId, std::uint32_t> audiences_;  // By replica.
+  std::string test_segment_body_;              // Only under the zombie_primary defect.
+};
+
+}  // namespace vmesh::transcode
