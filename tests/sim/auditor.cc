@@ -71,7 +71,7 @@ void Auditor::observe_message(const NodeHost& node, const SendMessage& send) {
   if (message.has_lease_reply() &&
       message.lease_reply().result() == pb::LeaseReply::RESULT_GRANTED) {
     Epoch& granted_epoch = logs_[log_id].granted_epochs[node.get_address()];
-    granted_epoch = std::max(granted_epoch, message.lease_reply().promised_epoch());
+    granted_epoch = std::max<Epoch>(granted_epoch, message.lease_reply().promised_epoch());
   } else if (message.has_append_reply() &&
              message.append_reply().result() == pb::AppendReply::RESULT_ACCEPTED) {
     const Epoch granted_epoch = logs_[log_id].granted_epochs[node.get_address()];

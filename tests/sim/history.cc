@@ -75,7 +75,7 @@ void History::record_session_end(std::uint64_t session_id, std::uint64_t frame_c
 
 Sequence History::get_next_listed_sequence(const RenditionKey& key) const {
   const auto rendition = renditions_.find(key);
-  return rendition == renditions_.end() ? 0 : rendition->second.next_listed_sequence;
+  return rendition == renditions_.end() ? Sequence{} : rendition->second.next_listed_sequence;
 }
 
 void History::record_response(const ViewerRequest& request, MonotonicTime request_time,
@@ -115,7 +115,7 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   const MediaPlaylist playlist = parse_media_playlist(text);
   const Sequence next_sequence = playlist.first_sequence + playlist.entries.size();
   // Any client's earlier playlist could have been this viewer's.
-  const Sequence minimum = request.sequence ? *request.sequence + 1 : listed_sequence;
+  const Sequence minimum = request.sequence ? Sequence{*request.sequence + 1} : listed_sequence;
   require(next_sequence >= minimum, "P8", "playlist ends before {}",
           format_segment(key, minimum - 1));
   if (playlist.entries.empty()) return;

@@ -59,8 +59,9 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
   for (const std::string& line : split_lines(text)) {
     if (line.starts_with(kSequenceTag)) {
       const std::string_view value = std::string_view(line).substr(kSequenceTag.size());
-      const auto [end, error] =
-          std::from_chars(value.begin(), value.end(), playlist.first_sequence);
+      std::uint64_t sequence = 0;
+      const auto [end, error] = std::from_chars(value.begin(), value.end(), sequence);
+      playlist.first_sequence = sequence;
       if (error != std::errc{} || end != value.end()) {
         throw Error("bad_playlist", "cannot parse {}", line);
       }

@@ -69,7 +69,7 @@ void Model::set_channels(const Json& list) {
 void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix_time_ms) {
   for (const Json& report : body.at("primaries")) {
     Rendition* rendition = find_rendition(report);
-    const Epoch epoch = report.at("epoch");
+    const Epoch epoch = report.at("epoch").get<std::uint64_t>();
     const std::int64_t age_ms = report.at("age_ms");
     const MonotonicTime time = now - std::chrono::milliseconds(age_ms);
     if (rendition == nullptr ||
@@ -79,7 +79,7 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
     if (rendition->epoch != 0 && epoch > rendition->epoch) {
       add_failover(report, *rendition, unix_time_ms - age_ms);
     }
-    const Sequence next_sequence = report.at("next_sequence");
+    const Sequence next_sequence = report.at("next_sequence").get<std::uint64_t>();
     if (next_sequence > rendition->next_sequence || !rendition->on_air || rendition->paused) {
       rendition->progress_time = time;
     }

@@ -32,6 +32,11 @@ class Ordinal {
   constexpr Ordinal& operator--() { return *this = value_ - 1; }
   constexpr Ordinal operator++(int) { return value_++; }
 
+  template <typename Json>
+  friend void to_json(Json& json, Ordinal ordinal) {
+    json = ordinal.value_;
+  }
+
  private:
   std::uint64_t value_ = 0;
 };

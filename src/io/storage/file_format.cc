@@ -30,7 +30,7 @@ std::string encode_segment_key(const SegmentKey& key) {
   std::string bytes;
   append_little_endian(bytes, key.log_id.channel_id);
   append_little_endian(bytes, key.log_id.number);
-  append_little_endian(bytes, key.sequence);
+  append_little_endian<std::uint64_t>(bytes, key.sequence);
   return bytes;
 }
 
@@ -122,7 +122,7 @@ std::optional<SegmentKey> parse_segment_file_name(std::string_view name) {
   SegmentKey key;
   key.log_id.channel_id = consume_number<ChannelId>(remainder, 16);
   key.log_id.number = consume_number<LogNumber>(remainder, 10);
-  key.sequence = consume_number<Sequence>(remainder, 10);
+  key.sequence = consume_number<std::uint64_t>(remainder, 10);
   if (format_segment_file_name(key) != name) return std::nullopt;
   return key;
 }

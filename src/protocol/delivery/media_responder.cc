@@ -186,7 +186,8 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                               "the rendition is shed; reload the multivariant playlist");
   }
 
-  const Sequence next_sequence = std::max(live_edge->next_sequence(), get_first_sequence(config));
+  const Sequence next_sequence =
+      std::max<Sequence>(live_edge->next_sequence(), get_first_sequence(config));
   const bool is_too_far = request.sequence && *request.sequence > next_sequence + 1;
   if (is_too_far || (!request.sequence && !has_defect("stale_playlist"))) {
     if (!confirm_live_edge(held, stream)) {

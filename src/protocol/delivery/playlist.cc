@@ -36,7 +36,7 @@ std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_s
       "#EXT-X-MEDIA-SEQUENCE:{}\n"
       "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
       codec == pb::CODEC_H264 ? 6 : 3,  // EXT-X-MAP needs version 6.
-      kTargetDuration.count(), window.empty() ? next_sequence : window[0].sequence(),
+      kTargetDuration.count(), window.empty() ? next_sequence : Sequence{window[0].sequence()},
       discontinuity_sequence);
   std::string map_name;
   for (const pb::SegmentInfo& info : window) {

@@ -57,7 +57,7 @@ const Candidate::Reply* Candidate::find_reply(const NodeId& replica,
 std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Message& message) {
   const pb::LeaseReply& reply = message.log().lease_reply();
   if (reply.token() != token_ && (reply.token() != 0 || request_)) return std::nullopt;
-  highest_epoch_ = std::max(highest_epoch_, reply.promised_epoch());
+  highest_epoch_ = std::max<Epoch>(highest_epoch_, reply.promised_epoch());
   merge_incarnations(incarnations_, reply.incarnations());
   if (reply.result() == pb::LeaseReply::RESULT_SESSION_CLOSED) {
     session_end_ = reply.final_frame_index();
@@ -164,7 +164,7 @@ void Candidate::handle_tick() {
 void Candidate::send_request() {
   pb::LogMessage body;
   pb::LeaseRequest& request = *body.mutable_lease_request();
-  request.set_epoch(request_ ? request_->epoch : 0);
+  request.set_epoch(request_ ? request_->epoch : Epoch{});
   request.set_token(token_);
   if (claim_) *request.mutable_claim() = *claim_;
   send_to_replicas(context_, log_id_, body);

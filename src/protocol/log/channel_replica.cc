@@ -274,10 +274,10 @@ void ChannelReplica::trim_frames() {
         (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
          context_.get_time() - progress_[number].consume_time > max_lag);
     if (number == kSourceLog || !abandoned) {
-      trim_index = std::min(trim_index, get_resume_index(checkpoint) - 1);
+      trim_index = std::min<LogIndex>(trim_index, get_resume_index(checkpoint) - 1);
     } else if (trim_index > 0) {
       // The rendition's next generation starts from the last committed record at the earliest.
-      trim_index = std::min(trim_index, frames.get_commit_index() - 1);
+      trim_index = std::min<LogIndex>(trim_index, frames.get_commit_index() - 1);
     }
   }
   if (trim_index > frames.get_base_index()) frames.trim(trim_index, {});

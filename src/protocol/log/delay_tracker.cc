@@ -26,7 +26,7 @@ void DelayTracker::handle_tick() {
     const Sequence begin = std::exchange(next_sequences_[number], live_edge.next_sequence());
     if (begin == live_edge.next_sequence() || live_edge.paused()) continue;
     for (const InputEnd& end : input_ends_) {
-      if (end.sequence >= std::max(begin, live_edge.first_sequence()) &&
+      if (end.sequence >= std::max<Sequence>(begin, live_edge.first_sequence()) &&
           end.sequence < live_edge.next_sequence()) {
         context_.get_statistics().segment_delay.add_sample(to_seconds(now - end.time));
       }

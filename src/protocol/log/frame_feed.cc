@@ -18,8 +18,8 @@ void FrameFeed::handle_request(const NodeId& source, LogNumber reader_log,
   }
   Subscription& subscription = subscriptions_[{source, reader_log}];
   subscription.next_index = request.rewind()
-                                ? request.next_index()
-                                : std::max(subscription.next_index, request.next_index());
+                                ? LogIndex{request.next_index()}
+                                : std::max<LogIndex>(subscription.next_index, request.next_index());
   subscription.limit_index = request.limit_index();
   subscription.expiry_time = context_.get_time() + kSubscriptionLifetime;
   push_records();

@@ -62,7 +62,8 @@ void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_in
   if (replica != source_ && !is_member(config.membership(), source_)) return switch_source(replica);
   const MonotonicTime now = context_.get_time();
   const LogIndex due_index = std::min(commit_index, limit_index_);
-  if (due_index >= (commit_notices_.empty() ? next_index_ : commit_notices_.back().first + 1)) {
+  if (due_index >=
+      (commit_notices_.empty() ? next_index_ : LogIndex{commit_notices_.back().first + 1})) {
     commit_notices_.emplace_back(due_index, now);
   }
   if (replica != source_ && commit_index >= next_index_ && get_lag() >= kSlowSourceLag &&

@@ -101,8 +101,9 @@ bool RecordLog::contains(Position position) const {
 }
 
 std::optional<LogIndex> RecordLog::find_epoch_end(Epoch epoch) const {
-  const auto next = std::ranges::upper_bound(records_, epoch, {}, &pb::Record::epoch);
-  const LogIndex index = next == records_.end() ? get_tail().index : next->index() - 1;
+  const auto next =
+      std::ranges::upper_bound(records_, epoch, std::less<Epoch>{}, &pb::Record::epoch);
+  const LogIndex index = next == records_.end() ? get_tail().index : LogIndex{next->index() - 1};
   return get_epoch(index) == epoch ? std::optional(index) : std::nullopt;
 }
 
@@ -129,7 +130,7 @@ pb::CopyReply RecordLog::create_copy_reply(const pb::CopyRequest& request,
   std::optional<LogIndex> common_index;
   for (const pb::EpochEnd& end : request.epoch_ends()) {
     if (const std::optional<LogIndex> own_end = find_epoch_end(end.epoch())) {
-      common_index = std::min(*own_end, end.index());
+      common_index = std::min<LogIndex>(*own_end, end.index());
       break;
     }
   }

@@ -198,7 +198,7 @@ std::optional<SegmentKey> ReplicaService::find_stored_key(SegmentKey lower_bound
     for (LogId log_id{entry->first, kSourceLog}; RenditionStore* store = find_store(log_id);
          ++log_id.number) {
       if (log_id < lower_bound.log_id) continue;
-      const Sequence first = log_id == lower_bound.log_id ? lower_bound.sequence : 0;
+      const Sequence first = log_id == lower_bound.log_id ? lower_bound.sequence : Sequence{};
       if (const auto sequence = store->get_archive().find_first_from(first)) {
         return SegmentKey{log_id, *sequence};
       }

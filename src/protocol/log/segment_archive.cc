@@ -141,8 +141,8 @@ void SegmentArchive::fill_status(pb::LogStatus& status) const {
 std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
                                                      Sequence limit) const {
   for (const auto& range : boost::adaptors::reverse(peer.stored_segments())) {
-    const Sequence begin = std::max(range.begin(), retention_floor_);
-    Sequence end = std::min(range.end(), limit);
+    const Sequence begin = std::max<Sequence>(range.begin(), retention_floor_);
+    Sequence end = std::min<Sequence>(range.end(), limit);
     auto held = std::make_reverse_iterator(sequences_.lower_bound(end));
     for (; end > begin; --end, ++held) {
       if (held == sequences_.rend() || *held != end - 1) return end - 1;

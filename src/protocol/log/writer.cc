@@ -153,7 +153,7 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   const std::uint64_t incarnation = get_incarnation(reply.incarnations(), source);
   if (incarnation < replica.incarnation) return;
   if (std::exchange(replica.incarnation, incarnation) != incarnation) replica.synced_index = 0;
-  replica.synced_index = std::max(replica.synced_index, reply.synced_index());
+  replica.synced_index = std::max<LogIndex>(replica.synced_index, reply.synced_index());
   if (replica.synced_index >= commit_index_) catch_up_source_ = source;
   advance_commit();
 }
@@ -161,7 +161,8 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
 LogIndex Writer::get_synced_index(const NodeId& replica) const {
   // A replica that has restarted since may have lost what it acknowledged.
   const Replica& state = replicas_.at(replica);
-  return state.incarnation == get_incarnation(incarnations_, replica) ? state.synced_index : 0;
+  return state.incarnation == get_incarnation(incarnations_, replica) ? state.synced_index
+                                                                      : LogIndex{};
 }
 
 void Writer::advance_commit() {

@@ -19,6 +19,11 @@ bool Context::is_draining() const {
   return is_stopping_ || (self != nullptr && self->lifecycle() != pb::LIFECYCLE_ACTIVE);
 }
 
+LinkEstimate Context::get_link(const NodeId& peer) const {
+  if (peer != get_node_id()) return link_source_(peer);
+  return {.round_trip = {}, .round_trip_variation = {}, .last_receive_time = now_};
+}
+
 void Context::record_handshake(const NodeId& peer) {
   std::erase_if(handshake_times_,
                 [&](const auto& entry) { return now_ - entry.second >= kConnectingDuration; });

@@ -12,6 +12,7 @@
 #include "core/time.h"
 #include "runtime/directory.h"
 #include "runtime/effects.h"
+#include "runtime/link_estimate.h"
 #include "runtime/statistics.h"
 
 namespace vmesh {
@@ -49,6 +50,10 @@ class Context {
   void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
   [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
 
+  void set_link_source(LinkEstimateSource source) { link_source_ = std::move(source); }
+  // The link of a node to itself has no delay, and is never silent.
+  [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
+
   void record_handshake(const NodeId& peer);
   // True shortly after record_handshake. The peer's host is then reachable, but a reply may wait
   // for a handshake in each direction, so silence is no sign of a failure.
@@ -80,6 +85,7 @@ class Context {
   MonotonicTime tick_request_ = MonotonicTime::max();
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
   std::map<NodeId, MonotonicTime> handshake_times_;
+  LinkEstimateSource link_source_ = [](const NodeId&) { return LinkEstimate{}; };
   bool is_stopping_ = false;
   Statistics statistics_;
   std::vector<Effect> effects_;

@@ -425,7 +425,7 @@ void Primary::stop() {
 
 Duration Primary::get_backlog() const {
   const LogIndex frame_count =
-      frame_commit_index_ - std::min(frame_commit_index_, encoded_.input_index());
+      frame_commit_index_ - std::min<LogIndex>(frame_commit_index_, encoded_.input_index());
   return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
 }
 

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "core/ids.h"
+#include "core/time.h"
+
+namespace vmesh {
+
+// What the transport has measured of the path to one peer. Every network timeout derives from it.
+// The defaults stand for a peer that has not answered yet.
+struct LinkEstimate {
+  Duration round_trip = 30ms;  // Smoothed, with queueing delay.
+  Duration round_trip_variation = 10ms;
+  Duration queue_delay{};  // Of a message to the peer: in the send queue and in the network.
+  double loss_ratio = 0;   // Of recent packets to the peer. An outage is silence, not loss.
+  std::uint64_t delivery_bytes_per_second = 0;
+  MonotonicTime last_receive_time = kDistantPast;  // Of any authentic packet from the peer.
+
+  // The time within which a reply to a small message normally arrives.
+  [[nodiscard]] Duration get_reply_timeout() const { return round_trip + 4 * round_trip_variation; }
+};
+
+using LinkEstimateSource = std::function<LinkEstimate(const NodeId& peer)>;
+
+}  // namespace vmesh
