@@ -3,7 +3,8 @@ include(GNUInstallDirs)
 
 # The programs find each other in one directory, so only links go on the PATH.
 set(program_directory lib/vmesh)
-install(TARGETS vmesh vmesh-media vmesh-load vmesh-clock-offset DESTINATION ${program_directory})
+install(TARGETS vmesh vmesh-media vmesh-load vmesh-link vmesh-clock-offset
+        DESTINATION ${program_directory})
 install(PROGRAMS ${CMAKE_BINARY_DIR}/vmesh-bench DESTINATION ${program_directory})
 foreach(program vmesh vmesh-bench)
   file(CREATE_LINK ../${program_directory}/${program} ${CMAKE_CURRENT_BINARY_DIR}/${program} SYMBOLIC)

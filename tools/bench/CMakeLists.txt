@@ -10,6 +10,13 @@ target_link_libraries(vmesh_load_library PUBLIC
 add_executable(vmesh-load load/main.cc)
 target_link_libraries(vmesh-load vmesh_load_library)
 
+add_library(vmesh_link_library STATIC link/link_model.cc)
+target_include_directories(vmesh_link_library PUBLIC link)
+target_link_libraries(vmesh_link_library PUBLIC vmesh_load_library)
+
+add_executable(vmesh-link link/main.cc)
+target_link_libraries(vmesh-link vmesh_link_library)
+
 add_library(vmesh-clock-offset MODULE clock_offset.cc)
 set_target_properties(vmesh-clock-offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
@@ -24,6 +31,6 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E copy ${python_sources} ${staging_directory}/vmesh_bench
   COMMAND /usr/bin/python3 -m zipapp ${staging_directory} --main vmesh_bench.cli:main
           --python /usr/bin/python3 --output ${archive}
-  DEPENDS ${python_sources} vmesh-load vmesh-clock-offset
+  DEPENDS ${python_sources} vmesh-load vmesh-link vmesh-clock-offset
   COMMENT "Archiving vmesh-bench")
 add_custom_target(vmesh_bench ALL DEPENDS ${archive})

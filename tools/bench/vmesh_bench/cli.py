@@ -71,7 +71,7 @@ def create_run_options(arguments: argparse.Namespace, scenario: Json) -> RunOpti
     if shard.count > 1 and not arguments.start_time:
         raise BenchError(f"--shard-count={shard.count} needs --start-time")
     program_directory = Path(sys.argv[0]).resolve().parent
-    for name in ["vmesh-load", "vmesh"] if is_local else ["vmesh-load"]:
+    for name in ["vmesh-load", "vmesh-link", "vmesh"] if is_local else ["vmesh-load"]:
         if not os.access(program_directory / name, os.X_OK):
             raise BenchError(f"{program_directory / name} is missing: run ./run build")
     output = arguments.out.resolve()

@@ -134,11 +134,18 @@ def describe_steady_stages(timeline: Timeline) -> Json:
     return {stage: summarize_ms(items) for stage, items in durations_s.items()}
 
 
-def format_failovers(report: Json) -> list[str]:
-    if not (samples := report["failovers"]["worst"]):
-        return []
-    stages = ", ".join(f"{stage} {samples[0][f'{stage}_ms']:.0f}" for stage in STAGES)
-    return [
-        f"worst of {report['failover_delay']['count']} failover delays: "
-        f"{samples[0]['delay_ms']:.0f} ms ({stages})"
-    ]
+def format_stages(report: Json) -> list[str]:
+    lines = []
+    if steady := report["steady_stages"]:
+        stages = ", ".join(
+            f"{stage} {steady[stage]['p50_ms']:.0f}/{steady[stage]['p99_ms']:.0f}"
+            for stage in STEADY_STAGES
+        )
+        lines.append(f"stages of the steady delay, p50/p99 in ms: {stages}")
+    if samples := report["failovers"]["worst"]:
+        stages = ", ".join(f"{stage} {samples[0][f'{stage}_ms']:.0f}" for stage in STAGES)
+        lines.append(
+            f"worst of {report['failover_delay']['count']} failover delays: "
+            f"{samples[0]['delay_ms']:.0f} ms ({stages})"
+        )
+    return lines

@@ -10,15 +10,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .common import BenchError, Json
+from .link_emulator import LinkEmulator
 from .local_cluster import LocalCluster
 from .network import Network
 from .recorder import Recorder
 
 RESTART_TIMEOUT_S = 30
-DELAY_EMULATION = (
-    "delay and jitter: in each node's peer transport (POST /v1/faults), so they apply to traffic "
-    "between vmesh processes, and not to clients or etcd"
-)
 
 
 def flip_bits(data_directory: Path, bit_count: int, generator: random.Random) -> None:
@@ -47,7 +44,10 @@ class LocalFaults:
     def __init__(
         self, local: LocalCluster, scenario: Json, recorder: Recorder, has_fifo_uplinks: bool
     ) -> None:
-        self.network = Network(local.cluster.processes.values(), recorder, has_fifo_uplinks)
+        processes = local.cluster.processes.values()
+        program = local.program_directory / "vmesh-link"
+        self.network = Network(processes, recorder, has_fifo_uplinks)
+        self.links = LinkEmulator(program, processes, scenario, recorder)
         self._local, self._cluster = local, local.cluster
         self._scenario, self._recorder = scenario, recorder
         self._lock = threading.Lock()
@@ -66,11 +66,7 @@ class LocalFaults:
                 self._recorder.record_invalid(f"cannot cap node_cores with cgroups: {error}")
         if mbps := topology["node_uplink_mbps"]:
             self.network.impair_uplinks("uplinks", self._get_hosts(node_ids), 0, mbps)
-        if topology["loss_pct"]:
-            self.network.set_cabinet_loss(topology["loss_pct"])
-        if topology["rtt_ms"] or topology["jitter_ms"]:
-            self._recorder.record_emulation(DELAY_EMULATION)
-            self._update_emulated_faults(list(self._cluster.processes))
+        self.links.apply_settings()
 
     def inject(self, fault: Json, owner: str, targets: list[str]) -> Iterator[None]:
         """`owner` names this occurrence of `fault`."""
@@ -124,13 +120,10 @@ class LocalFaults:
     ) -> Iterator[None]:
         hosts = self._get_hosts(targets)
         self.network.impair_uplinks(owner, hosts, arguments["loss_pct"], arguments["mbps"])
-        if arguments["delay_ms"]:
-            self._recorder.record_emulation(DELAY_EMULATION)
-        with self._hold_setting(owner, targets, {"delay_ms": arguments["delay_ms"]}):
-            self._update_emulated_faults(targets)
-            yield
+        self.links.set_extra_delay(owner, hosts, arguments["delay_ms"])
+        yield
         self.network.remove(owner)
-        self._update_emulated_faults(targets)
+        self.links.set_extra_delay(owner, hosts, 0)
 
     def _inject_cpu_limit(self, arguments: Json, owner: str, targets: list[str]) -> Iterator[None]:
         with self._hold_setting(owner, targets, arguments):
@@ -164,9 +157,9 @@ class LocalFaults:
             self._recorder.record_emulation(f"disk {mode}: in the node's storage (POST /v1/faults)")
             disk = {"full": True} if mode == "full" else {"iops": amount}
             with self._hold_setting(owner, nodes, {"disk": disk}):
-                self._update_emulated_faults(nodes)
+                self._update_disk_faults(nodes)
                 yield
-            self._update_emulated_faults(nodes)
+            self._update_disk_faults(nodes)
 
     def _get_hosts(self, process_ids: list[str]) -> list[str]:
         return [self._cluster.processes[item]["host"] for item in process_ids]
@@ -178,7 +171,7 @@ class LocalFaults:
     def _restart(self, targets: list[str]) -> None:
         self._local.start_processes(targets)
         self._local.wait_for_processes(targets, "/healthz", RESTART_TIMEOUT_S)
-        self._update_emulated_faults(targets)
+        self._update_disk_faults([item for item in targets if self._list_values(item, "disk")])
 
     @contextlib.contextmanager
     def _hold_setting(self, owner: str, targets: list[str], setting: Json) -> Iterator[None]:
@@ -203,17 +196,9 @@ class LocalFaults:
             if target not in self._local.stopped_ids:
                 self._local.cpu_groups.add_process(target, self._local.get_pid(target))
 
-    def _update_emulated_faults(self, targets: list[str]) -> None:
-        topology = self._scenario["topology"]
-        for target in set(targets) - self._local.stopped_ids:
-            if self._cluster.processes[target]["role"] == "etcd":
-                continue
-            extra_ms = sum(item["delay_ms"] for item in self._list_values(target, "delay_ms"))
-            body = {
-                "delay_ms": topology["rtt_ms"] / 2 + extra_ms,
-                "jitter_ms": topology["jitter_ms"] / 2,
-                "delay_scope": "all" if extra_ms else "other_cabinets",
-            }
+    def _update_disk_faults(self, node_ids: list[str]) -> None:
+        for target in set(node_ids) - self._local.stopped_ids:
+            body: Json = {}
             for item in self._list_values(target, "disk"):
                 body["disk"] = body.get("disk", {}) | item["disk"]
             self._cluster.send_request(target, "/v1/faults", body, timeout_s=10)

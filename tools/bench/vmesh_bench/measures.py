@@ -197,4 +197,11 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "max_rss_growth_pct": measure_memory_growth(history),
     }
     by_group = {item["group"]: measure_experience(history, {item["group"]}) for item in groups}
-    return measures, {"steady_delay": steady, "failover_delay": failover, "viewer_groups": by_group}
+    return measures, {
+        "steady_delay": steady,
+        "failover_delay": failover,
+        "moves_without_fault": sum(
+            move.time_s not in timeline.disturbances for move in timeline.moves
+        ),
+        "viewer_groups": by_group,
+    }

@@ -53,18 +53,6 @@ class Network:
         self._class_numbers: dict[str, int] = {}
         self._has_htb: bool | None = None
 
-    def set_cabinet_loss(self, loss_pct: float) -> None:
-        cabinets: dict[str, list[str]] = {}
-        for process in self._processes:
-            cabinets.setdefault(process["cabinet"], []).append(process["host"])
-        cluster = format_set(process["host"] for process in self._processes)
-        drop = format_loss(loss_pct)
-        rules = [
-            f"ip saddr {hosts} ip daddr != {hosts} ip daddr {cluster} {drop}"
-            for hosts in map(format_set, cabinets.values())
-        ]
-        self._update("topology", rules, {})
-
     def partition(self, owner: str, hosts: list[str], direction: str, peers: str) -> None:
         roles = {"nodes": ["node"], "coordinator": ["controller", "etcd"]}.get(peers, [])
         others = [process["host"] for process in self._processes if process["role"] in roles]

@@ -7,7 +7,7 @@ from typing import Any
 
 from . import audit_checks, liveness_checks, safety_checks
 from .common import RETENTION_S, Json, write_json
-from .failover_stages import describe_failovers, describe_steady_stages, format_failovers
+from .failover_stages import describe_failovers, describe_steady_stages, format_stages
 from .history import History, load_history
 from .measures import (
     Measures,
@@ -24,6 +24,7 @@ from .violations import Violation
 # JSON has no infinity, and a number keeps comparisons against limits working.
 INFINITE = 1e9
 MAX_EXAMPLES_PER_PROMISE = 50
+MAX_LINK_LATENESS_MS = 5
 
 
 def find_violations(timeline: Timeline) -> list[Violation]:
@@ -40,6 +41,19 @@ def measure_lateness_ms(history: History) -> float:
         for has_viewers in (False, True)
     ]
     return max(compute_percentile(merge_histograms_ms(item), 0.99) or 0 for item in histograms)
+
+
+def summarize_links(history: History) -> Json:
+    """Return the totals of the vmesh-link processes; nothing if the run needed none."""
+    if not (records := history["link_emulator"]):
+        return {}
+    lateness = merge_histograms_ms(item["lateness_us"] for item in records)
+    counted = ("packet_count", "byte_count", "lost_count", "overflow_count")
+    return {key: sum(item[key] for item in records) for key in counted} | {
+        "max_packet_bytes": max(item["max_packet_bytes"] for item in records),
+        "lateness_p99_ms": compute_percentile(lateness, 0.99) or 0,
+        "lateness_max_ms": max(lateness, default=0),
+    }
 
 
 def list_invalid_reasons(history: History) -> list[str]:
@@ -65,6 +79,13 @@ def list_invalid_reasons(history: History) -> list[str]:
     limit_ms = history.scenario["pass"]["steady_delay_p99_ms"]
     if limit_ms is not None and (lateness_ms := measure_lateness_ms(history)) > limit_ms / 10:
         reasons.append(f"the generator ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
+    if links := summarize_links(history):
+        if (lateness_ms := links["lateness_p99_ms"]) > MAX_LINK_LATENESS_MS:
+            reasons.append(
+                f"vmesh-link ran {lateness_ms} ms late at p99, limit {MAX_LINK_LATENESS_MS} ms"
+            )
+        if links["overflow_count"]:
+            reasons.append(f"vmesh-link's queues overflowed by {links['overflow_count']} packets")
     return reasons
 
 
@@ -160,6 +181,7 @@ def create_report(timeline: Timeline) -> Json:
             "response_times": summarize_response_times(history),
             "node_costs": summarize_node_costs(history),
             "load": summarize_load(history),
+            "links": summarize_links(history),
             "emulations": list_notes(history),
             "hardware": [
                 {key: value for key, value in item.items() if key not in ("type", "time_s")}
@@ -191,7 +213,8 @@ def format_summary(report: Json) -> str:
         limit = report["limits"][key]
         text = "-" if value is None else f"{value:g}"
         lines.append(f"{key:26}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
-    lines += format_failovers(report)
+    lines.append(f"moves without a fault: {report['moves_without_fault']}")
+    lines += format_stages(report)
     for item in report["violations"][:10]:
         lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
     lines += [f"invalid: {reason}" for reason in report["invalid_reasons"]]

@@ -20,6 +20,7 @@ from .auditor import Auditor, record_log_events
 from .cluster import Cluster
 from .common import BenchError, Json, write_json
 from .fault_runner import FaultRunner
+from .link_emulator import set_loopback_mtu
 from .local_cluster import LocalCluster
 from .local_faults import LocalFaults
 from .node_costs import read_process_counters
@@ -31,13 +32,14 @@ from .targets import TargetResolver
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 GENERATOR_EXIT_TIMEOUT_S = 120
 GENERATOR_NICENESS = -18
+CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 MAX_KEPT_LOG_BYTES = 256 << 20
 
 
 @dataclass(frozen=True)
 class RunOptions:
     output_directory: Path
-    program_directory: Path  # Holds vmesh and vmesh-load.
+    program_directory: Path  # Holds vmesh, vmesh-load and vmesh-link.
     manifest_path: Path | None = None  # multi_host only, as are the next two.
     shard: Shard = Shard()
     start_unix_s: float | None = None
@@ -52,6 +54,7 @@ def describe_hardware() -> Json:
         "cores": len(os.sched_getaffinity(0)),
         "memory_gib": round(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30),
         "kernel": platform.release(),
+        "tcp_congestion_control": CONGESTION_CONTROL_PATH.read_text().strip(),
         "load_average_before": round(os.getloadavg()[0], 1),
     }
 
@@ -112,6 +115,7 @@ class Runner:
         local = LocalCluster(self._options.program_directory, directory / "cluster", self._recorder)
         self._local = local
         try:
+            set_loopback_mtu(self._scenario)
             local.start(self._scenario)
             self._local_faults = LocalFaults(
                 local, self._scenario, self._recorder, self._options.has_fifo_uplinks
@@ -120,7 +124,11 @@ class Runner:
             yield local.cluster
         finally:
             ignore_stop_signals()
-            local.stop()
+            try:
+                if self._local_faults:
+                    self._local_faults.links.stop()
+            finally:
+                local.stop()
             self._keep_logs(local)
         record_log_events(local, self._recorder)
 

@@ -62,6 +62,8 @@ TOPOLOGY = {
     "rtt_ms": allow_missing(NUMBER, 0),
     "jitter_ms": allow_missing(NUMBER, 0),
     "loss_pct": allow_missing(PERCENT, 0),
+    "loss_burst_ms": allow_missing(NUMBER, 0),
+    "mtu": allow_missing(expect_integer(576, 65_520)),
     "node_options": allow_missing(expect_list(expect_text(r"\w+=.+", "KEY=VALUE")), []),
     "load_generator_vms": allow_missing(expect_integer(), 0),
 }
