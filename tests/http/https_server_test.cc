@@ -6,6 +6,7 @@
 #include "http/viewer_server.h"
 #include "http/worker.h"
 #include "support/blocking_queue.h"
+#include "support/key_update_counter.h"
 #include "support/tcp_client.h"
 #include "support/temporary_directory.h"
 
@@ -47,7 +48,8 @@ bool is_closed_without_reply(TcpClient& client) {
 // writes.
 class TlsClient {
  public:
-  TlsClient(std::uint16_t port, const std::filesystem::path& authority_file, SSL_SESSION* session) {
+  TlsClient(std::uint16_t port, const std::filesystem::path& authority_file, SSL_SESSION* session,
+            const std::function<void(SSL*)>& configure) {
     socket_.open(boost::asio::ip::tcp::v4());
     socket_.set_option(boost::asio::socket_base::receive_buffer_size(8192));
     socket_.connect({boost::asio::ip::make_address(test::kLoopbackHost), port});
@@ -55,6 +57,7 @@ class TlsClient {
     SSL_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);
     SSL_set_fd(tls_.get(), socket_.native_handle());
     SSL_set_session(tls_.get(), session);
+    if (configure) configure(tls_.get());
     if (SSL_connect(tls_.get()) != 1)
       throw Error("handshake", "{}", security::take_openssl_error());
   }
@@ -94,7 +97,7 @@ class HttpsServerTest : public testing::Test {
     options.tls.reload_handler = [this](const std::string& error) { reload_errors_.push(error); };
     server_ = std::make_unique<ViewerServer>(options, [this](const ViewerRequest& request) {
       if (request.kind != ViewerRequest::Kind::kJoin) {
-        return server_->execute({request.request_id, 200, segment_});
+        return server_->execute({request.request_id, 200, segment_, "tag"});
       }
       if (join_observer_) join_observer_();
       server_->execute({request.request_id, 200,
@@ -106,8 +109,10 @@ class HttpsServerTest : public testing::Test {
     return test::wait_until([&] { return server_->get_statistics().connection_count == expected; });
   }
 
-  std::unique_ptr<TlsClient> connect_client(SSL_SESSION* session = nullptr) {
-    return std::make_unique<TlsClient>(server_->get_https_port(), authority_file_, session);
+  std::unique_ptr<TlsClient> connect_client(SSL_SESSION* session = nullptr,
+                                            const std::function<void(SSL*)>& configure = {}) {
+    return std::make_unique<TlsClient>(server_->get_https_port(), authority_file_, session,
+                                       configure);
   }
 
   std::string get_certificate_subject() {
@@ -196,6 +201,61 @@ TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {
   EXPECT_EQ(SSL_session_reused(second->get_tls()), 1);
   ASSERT_EQ(SSL_key_update(second->get_tls(), SSL_KEY_UPDATE_REQUESTED), 1);
   EXPECT_THAT(second->exchange_bytes(join_request_), EndsWith("secure"));
+}
+
+TEST_F(HttpsServerTest, AcceptsOnlyCheapKeyExchangeGroups) {
+  start_server();
+  const auto connect_with_group = [&](const char* name) {
+    return connect_client(nullptr, [name](SSL* tls) { SSL_set1_groups_list(tls, name); });
+  };
+  for (const char* name : {"X25519", "P-256"}) EXPECT_NO_THROW(connect_with_group(name)) << name;
+  for (const char* name : {"ffdhe2048", "ffdhe8192", "P-384", "P-521", "X448"}) {
+    EXPECT_THROW(connect_with_group(name), Error) << name;
+  }
+}
+
+TEST_F(HttpsServerTest, ServesAndResumesTls12OnlyWithAeadCiphers) {
+  start_server();
+  const auto connect_with_cipher = [&](const char* name, SSL_SESSION* session = nullptr) {
+    return connect_client(session, [name](SSL* tls) {
+      SSL_set_max_proto_version(tls, TLS1_2_VERSION);
+      SSL_set_cipher_list(tls, name);
+    });
+  };
+  const std::string request = format_request("Connection: close\r\n");
+  for (const char* name : {"ECDHE-ECDSA-AES128-GCM-SHA256", "ECDHE-ECDSA-AES256-GCM-SHA384",
+                           "ECDHE-ECDSA-CHACHA20-POLY1305"}) {
+    const auto first = connect_with_cipher(name);
+    EXPECT_TRUE(first->exchange_bytes(request).ends_with(*segment_)) << name;
+    const auto second = connect_with_cipher(name, SSL_get0_session(first->get_tls()));
+    EXPECT_EQ(SSL_session_reused(second->get_tls()), 1) << name;
+    EXPECT_TRUE(second->exchange_bytes(request).ends_with(*segment_)) << name;
+  }
+  EXPECT_THROW(connect_with_cipher("ECDHE-ECDSA-AES128-SHA256"), Error);
+}
+
+TEST_F(HttpsServerTest, UpdatesKeysWithinResponseAtUsageLimit) {
+  start_server({.tls = {.key_usage_limit = 100'000}});
+  const auto client = connect_client();
+  const test::KeyUpdateCounter counter(client->get_tls());
+  EXPECT_TRUE(client->exchange_bytes(format_request("Connection: close\r\n")).ends_with(*segment_));
+  EXPECT_THAT(counter.get_received_count(), testing::AllOf(testing::Ge(2), testing::Le(7)));
+}
+
+TEST_F(HttpsServerTest, ClosesTls12ConnectionAfterResponseAtUsageLimit) {
+  start_server({.tls = {.key_usage_limit = 100'000}});
+  const auto client =
+      connect_client(nullptr, [](SSL* tls) { SSL_set_max_proto_version(tls, TLS1_2_VERSION); });
+  const std::string responses = client->exchange_bytes(format_request("") + format_request(""));
+  EXPECT_GT(responses.find("Connection: close"), segment_->size());
+  EXPECT_TRUE(responses.ends_with("Connection: close\r\n\r\n" + *segment_));
+}
+
+TEST_F(HttpsServerTest, SendsRangeIntactWithoutBudgetForHeldBodies) {
+  start_server({.max_held_body_size = 0});
+  EXPECT_TRUE(connect_client()
+                  ->exchange_bytes(format_request("Range: bytes=7-700006\r\nConnection: close\r\n"))
+                  .ends_with("\r\n\r\n" + segment_->substr(7, 700'000)));
 }
 
 TEST_F(HttpsServerTest, RefusesTicketAfterKeyLifetimeAndKeepsCertificateWithoutFiles) {

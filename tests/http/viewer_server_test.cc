@@ -63,6 +63,33 @@ class ViewerServerTest : public testing::Test {
   std::optional<ViewerServer> server_;
 };
 
+TEST_F(ViewerServerTest, ReleasesBodyAboveBudgetAndResumesItAfterRefusal) {
+  const auto expected = create_large_body();
+  const std::uint16_t port = start_server({.max_held_body_size = expected->size()});
+  std::deque<TcpClient> clients;
+  std::vector<std::weak_ptr<const std::string>> bodies;
+  for (int index = 0; index < 3; ++index) {
+    clients.emplace_back(port).send_request("GET", fmt::format("/live/held/720p/{}.seg", index));
+    const auto body = create_body(*expected);
+    bodies.emplace_back(body);
+    answer_held_request({.status = 200, .body = body, .etag = "tag"});
+    ASSERT_EQ(clients.back().read_response_header().status, 200);
+  }
+  ASSERT_TRUE(test::wait_until([&] { return bodies[1].expired() && bodies[2].expired(); }));
+  EXPECT_TRUE(clients[0].read_bytes(expected->size()) == *expected);
+  ASSERT_TRUE(test::wait_until([&] { return bodies[0].expired(); }));
+
+  std::jthread core([&] {
+    answer_held_request({.status = 503});
+    answer_held_request({.status = 200, .body = expected, .etag = "tag"});
+    answer_held_request({.status = 410, .body = create_body("expired")});
+  });
+  EXPECT_TRUE(clients[1].read_bytes(expected->size()) == *expected);
+  const std::string truncated = clients[2].read_until_closed();
+  EXPECT_LT(truncated.size(), expected->size());
+  EXPECT_TRUE(expected->starts_with(truncated));
+}
+
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {
   auto response = TcpClient(start_server()).fetch_target(kSegment);
   EXPECT_EQ(response.status, 200);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "support/blocking_queue.h"
@@ -127,12 +128,28 @@ TEST_F(AdminServerTest, RejectsMalformedAndOversizedRequestsThenCloses) {
   }
 }
 
-TEST_F(AdminServerTest, RefusesConnectionsAboveLimit) {
+TEST_F(AdminServerTest, RefusesConnectionsAboveLimitWhileAllAwaitHandlers) {
   const std::uint16_t port = start_server({.max_connection_count = 1});
   TcpClient admitted(port);
-  EXPECT_EQ(admitted.fetch_target("/echo").status, 200);
+  admitted.send_request("GET", "/deferred");
+  const AdminResponder respond = responders_.pop();
   EXPECT_THAT(TcpClient(port).fetch_target("/echo").body, HasSubstr("overloaded"));
-  EXPECT_EQ(admitted.fetch_target("/echo").status, 200);
+  respond({});
+  EXPECT_EQ(admitted.read_response().status, 200);
+}
+
+TEST_F(AdminServerTest, ReplacesOldestIdleConnectionAtLimit) {
+  const std::uint16_t port = start_server({.max_connection_count = 8});
+  TcpClient busy(port);
+  busy.send_request("GET", "/deferred");
+  const AdminResponder respond = responders_.pop();
+  std::deque<TcpClient> idle_clients;
+  while (idle_clients.size() < 100) idle_clients.emplace_back(port);
+  EXPECT_EQ(TcpClient(port).fetch_target("/echo").status, 200);
+  EXPECT_EQ(idle_clients.front().read_until_closed(), "");
+  EXPECT_EQ(idle_clients.back().fetch_target("/echo").status, 200);
+  respond({});
+  EXPECT_EQ(busy.read_response().status, 200);
 }
 
 TEST_F(AdminServerTest, ClosesIdleConnection) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMaxStepsPerTurn = 16;
 constexpr Duration kDrainTimeout = 2s;
+constexpr Duration kRefetchInterval = 500ms;
 // Bodies up to these sizes never wait: initialization segments, and playlists and errors.
 constexpr std::size_t kMaxUnpacedSegmentSize = 2048;
 constexpr std::size_t kMaxUnpacedTextSize = 16384;
@@ -31,7 +32,7 @@ Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor d
       deadline_(context.now + context.options.idle_timeout) {
   if (!secure) return;
   tls_ = std::make_unique<TlsSession>(context.shared->tls_context->create_session(), socket_,
-                                      context.tls_buffers);
+                                      context.tls_buffers, context.options.tls.key_usage_limit);
   deadline_ = context.now + context.options.handshake_timeout;
 }
 
@@ -76,9 +77,11 @@ bool Connection::run_step() {
     case State::kReading:
       return read_request();
     case State::kResponseReady:
-      return start_response();
+      return released_body_ ? resume_response() : start_response();
     case State::kWriting:
       return write_response(unsent_header_);
+    case State::kBodyReleased:
+      return request_released_body();
     case State::kDraining:
       return socket_.read_bytes(context_.read_buffer) > 0;
     default:
@@ -138,6 +141,7 @@ bool Connection::handle_input(std::string_view& input) {
 
 void Connection::handle_request(Request request) {
   request_options_ = std::move(request.options);
+  if (tls_ && tls_->has_exhausted_keys()) request_options_.keep_alive = false;
   state_ = State::kAwaitingResponse;
   deadline_ = MonotonicTime::max();  // The coalescer enforces response_timeout.
   if (request_options_.method == Method::kOptions) return set_response(render_preflight_response());
@@ -219,7 +223,54 @@ bool Connection::write_response(std::string_view header) {
     return true;
   }
   if (size > 0) deadline_ = context_.now + context_.options.write_timeout;
+  if (size == 0 && !is_queued) hold_or_release_body();
   return size > 0;
+}
+
+void Connection::hold_or_release_body() {
+  if (body_reservation_ || !response_->segment_request || unsent_body_.empty()) return;
+  body_reservation_ = context_.shared->held_bodies.reserve_body(*response_->body);
+  if (body_reservation_) return;
+  released_body_ = std::make_unique<ReleasedBody>(
+      ReleasedBody{*response_->segment_request, response_->etag,
+                   static_cast<std::size_t>(unsent_body_.data() - response_->body->data()),
+                   unsent_body_.size()});
+  release_response();
+  state_ = State::kBodyReleased;
+}
+
+bool Connection::request_released_body() {
+  if (!socket_.is_writable() || context_.now < released_body_->retry_time) return false;
+  state_ = State::kAwaitingResponse;
+  const Resource resource = get_resource(released_body_->request);
+  if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
+    set_response(std::move(response));
+  }
+  return true;
+}
+
+bool Connection::resume_response() {
+  if (response_->status == 503) {
+    release_response();
+    released_body_->retry_time = context_.now + kRefetchInterval;
+    state_ = State::kBodyReleased;
+    return false;
+  }
+  const std::unique_ptr<ReleasedBody> released = std::move(released_body_);
+  if (response_->etag == released->etag) {
+    unsent_body_ = std::string_view(*response_->body).substr(released->offset, released->size);
+    state_ = State::kWriting;
+  } else {  // The segment has expired. Content-Length shows the client that its body is incomplete.
+    start_draining();
+  }
+  return true;
+}
+
+void Connection::release_response() {
+  body_reservation_.reset();
+  unsent_body_ = {};
+  body_file_ = {};
+  response_.reset();
 }
 
 std::string_view Connection::select_body_part() {
@@ -248,8 +299,7 @@ void Connection::finish_response() {
   if (is_paced_ && response_->accepts_ranges && remaining_urgent_count_ > 0) {
     --remaining_urgent_count_;
   }
-  response_.reset();
-  body_file_ = {};
+  release_response();
   if (request_options_.keep_alive) {
     state_ = State::kReading;
     const ViewerServerOptions& options = context_.options;
@@ -262,6 +312,7 @@ void Connection::finish_response() {
 
 void Connection::start_draining() {
   leave_scheduler();
+  release_response();
   tls_.reset();
   socket_.shut_down_output();
   state_ = State::kDraining;

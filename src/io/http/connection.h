@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "http/body_budget.h"
 #include "http/body_file_store.h"
 #include "http/client_socket.h"
 #include "http/egress_scheduler.h"
@@ -29,9 +30,11 @@ struct WorkerCounters {
 
 // What the workers of one server share. Thread-safe.
 struct SharedServerState {
-  explicit SharedServerState(std::uint64_t uplink_bps) : pacer(uplink_bps) {}
+  explicit SharedServerState(const ViewerServerOptions& options)
+      : pacer(options.uplink_bps), held_bodies(options.max_held_body_size) {}
 
   UplinkPacer pacer;
+  BodyBudget held_bodies;
   std::atomic<std::size_t> connection_count = 0;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
@@ -68,6 +71,7 @@ class Connection {
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
+  [[nodiscard]] bool needs_tick() const { return is_overdue() || released_body_; }
   // True if advance may perform a key exchange, which costs as much as 30 requests.
   [[nodiscard]] bool needs_key_exchange() const;
 
@@ -93,7 +97,17 @@ class Connection {
     kResponseReady,
     kBatched,  // The whole response is in send_batch.
     kWriting,
-    kDraining,  // Discards input, because closing with unread input would reset the connection.
+    kBodyReleased,  // Waits for the socket or for retry_time, and then requests released_body_.
+    kDraining,      // Discards input, because closing with unread input would reset the connection.
+  };
+
+  // The unsent part of a segment that did not fit the BodyBudget.
+  struct ReleasedBody {
+    ViewerRequest request;
+    std::string etag;
+    std::size_t offset = 0;
+    std::size_t size = 0;
+    MonotonicTime retry_time = kDistantPast;
   };
 
   // These return false if the connection is blocked.
@@ -104,11 +118,15 @@ class Connection {
   bool start_response();
   bool write_response(std::string_view header);
   bool start_batched_write(std::string_view response);
+  bool request_released_body();
+  bool resume_response();
 
   // Returns the part of unsent_body_ that may be sent now.
   [[nodiscard]] std::string_view select_body_part();
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
   void leave_scheduler();
+  void hold_or_release_body();
+  void release_response();
   void handle_request(Request request);
   void reject_input(int status, const Error& error);
   void finish_response();
@@ -123,6 +141,8 @@ class Connection {
   std::string input_;  // An incomplete request, or pipelined ones.
   RequestOptions request_options_;
   ResponsePointer response_;
+  BodyBudget::Reservation body_reservation_;
+  std::unique_ptr<ReleasedBody> released_body_;
   std::string unsent_header_;
   std::string_view unsent_body_;  // Points into response_.
   FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.

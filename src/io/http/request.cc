@@ -169,6 +169,11 @@ std::optional<Request> parse_request(std::string_view input) {
   return request;
 }
 
+Resource get_resource(const ViewerRequest& request) {
+  return {request.kind,  request.channel,        request.rendition, request.sequence,
+          request.query, request.fragmented_mp4, request.secure};
+}
+
 Resource parse_resource(std::string_view target) {
   const std::string_view path = take_token(target, '?');
   if (const auto resource = match_path(path, target)) return *resource;

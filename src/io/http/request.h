@@ -65,6 +65,9 @@ struct Resource {
   bool secure = false;  // Not part of the target: the connection sets it.
 };
 
+// The result refers to `request`.
+[[nodiscard]] Resource get_resource(const ViewerRequest& request);
+
 // Throws RequestError with status 404 for an unknown path, and 400 for a bad query.
 [[nodiscard]] Resource parse_resource(std::string_view target);
 

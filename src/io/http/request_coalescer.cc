@@ -5,11 +5,6 @@ namespace {
 
 using Kind = ViewerRequest::Kind;
 
-Resource get_resource(const ViewerRequest& request) {
-  return {request.kind,  request.channel,        request.rendition, request.sequence,
-          request.query, request.fragmented_mp4, request.secure};
-}
-
 // The response to a join or a steering request is a decision for one viewer.
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
 
@@ -78,9 +73,10 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   PendingRequest pending = remove_pending(response.request_id);
   const Resource resource = get_resource(pending.request);
   const ContentKind kind = get_content_kind(resource);
-  const ResponsePointer rendered = render_response(response, kind);
+  const ResponsePointer rendered = render_response(pending.request, response, kind);
   if (rendered->status == 200 && kind == ContentKind::kPlaylist) {
-    store_cached(resource, render_response(response, ContentKind::kBlockingPlaylist), now);
+    store_cached(resource,
+                 render_response(pending.request, response, ContentKind::kBlockingPlaylist), now);
   } else if (rendered->status == 200 && is_shareable(resource.kind)) {
     store_cached(resource, rendered, now);
   }

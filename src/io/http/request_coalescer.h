@@ -21,8 +21,8 @@ struct CoalescerOptions {
   Duration cache_duration = 1s;
   Duration response_timeout = 10s;
   std::size_t max_cache_count = 16384;
-  std::size_t max_cache_size = std::size_t{512} << 20;  // Bytes of bodies.
-  std::size_t max_pending_count = 65536;                // Core requests.
+  std::size_t max_cache_size = std::size_t{64} << 20;  // Bytes of bodies.
+  std::size_t max_pending_count = 65536;               // Core requests.
   std::size_t max_waiter_count = 1'000'000;
 };
 

@@ -107,7 +107,8 @@ SelectedContent select_content(const SharedResponse& response, const RequestOpti
 
 }  // namespace
 
-ResponsePointer render_response(const ViewerResponse& response, ContentKind kind) {
+ResponsePointer render_response(const ViewerRequest& request, const ViewerResponse& response,
+                                ContentKind kind) {
   if (response.status < 200 || response.status > 599 || has_control_character(response.location) ||
       has_control_character(response.etag)) {
     return render_error(500, {"internal", "response with status={} has an invalid status or header",
@@ -125,6 +126,7 @@ ResponsePointer render_response(const ViewerResponse& response, ContentKind kind
   if (!response.etag.empty()) {
     rendered->etag = '"' + response.etag + '"';
     rendered->fields += "ETag: " + rendered->etag + "\r\n";
+    if (request.kind == ViewerRequest::Kind::kSegment) rendered->segment_request = request;
   }
   return rendered;
 }

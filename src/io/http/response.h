@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <ctime>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -32,11 +33,13 @@ struct SharedResponse {
   std::string etag;                         // With quotes.
   bool accepts_ranges = false;
   Sequence next_sequence = 0;
+  std::optional<ViewerRequest> segment_request;  // Set if repeating it gives the same body.
 };
 using ResponsePointer = std::shared_ptr<const SharedResponse>;
 
 // Returns a 500 if the status is outside 200..599 or a header value has a control character.
-[[nodiscard]] ResponsePointer render_response(const ViewerResponse& response, ContentKind kind);
+[[nodiscard]] ResponsePointer render_response(const ViewerRequest& request,
+                                              const ViewerResponse& response, ContentKind kind);
 // A 503 gets Retry-After.
 [[nodiscard]] ResponsePointer render_error(int status, const Error& error);
 [[nodiscard]] ResponsePointer render_preflight_response();

@@ -16,42 +16,42 @@ using security::take_openssl_error;
 // AES-128-GCM is the cheapest with AES instructions. A client without them lists ChaCha20 first.
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384";
-constexpr const char* kTls12Ciphers = "ECDHE+AESGCM:ECDHE+CHACHA20";
+// TLS 1.2 cannot update its keys, and ChaCha20 has no limit per key that a broadcast could reach.
+constexpr const char* kIngestTls12Ciphers = "ECDHE+CHACHA20:ECDHE+AESGCM";
+constexpr const char* kViewerTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+CHACHA20:ECDHE+AESGCM";
 
-// OpenSSL draws a ticket key for each context.
-OpenSslPointer<SSL_CTX> create_viewer_context() {
-  const security::CryptoLibrary library = security::get_accelerated_library();
+OpenSslPointer<SSL_CTX> create_server_context(const security::CryptoLibrary& library,
+                                              const char* tls12_ciphers) {
   OpenSslPointer<SSL_CTX> context(
       SSL_CTX_new_ex(library.context, library.properties, TLS_server_method()));
   SSL_CTX* value = context.get();
-  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(value, kCipherSuites) != 1) {
-    throw Error("bad_certificate", "cannot configure TLS 1.3: {}", take_openssl_error());
+  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(value, tls12_ciphers) != 1 ||
+      SSL_CTX_set_ciphersuites(value, kCipherSuites) != 1 ||
+      SSL_CTX_set1_groups_list(value, security::kKeyExchangeGroups) != 1) {
+    throw Error("bad_certificate", "cannot configure TLS: {}", take_openssl_error());
   }
-  SSL_CTX_set_options(value, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
-  SSL_CTX_set_mode(value, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(value, 1);
+  SSL_CTX_set_options(
+      value, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);  // Tickets carry the whole session.
-  SSL_CTX_set_num_tickets(value, 1);
   return context;
 }
 
-// The accelerated library has no TLS 1.2 record format.
+// OpenSSL draws a ticket key for each context.
+OpenSslPointer<SSL_CTX> create_viewer_context(const security::CryptoLibrary& library) {
+  OpenSslPointer<SSL_CTX> context = create_server_context(library, kViewerTls12Ciphers);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_num_tickets(context.get(), 1);
+  return context;
+}
+
 OpenSslPointer<SSL_CTX> create_ingest_context() {
-  OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_server_method()));
-  SSL_CTX* value = context.get();
-  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_2_VERSION) != 1 ||
-      SSL_CTX_set_cipher_list(value, kTls12Ciphers) != 1 ||
-      SSL_CTX_set_ciphersuites(value, kCipherSuites) != 1 ||
-      // The default list has finite-field groups, whose handshakes would stall the core thread.
-      SSL_CTX_set1_groups_list(value, "X25519:P-256") != 1) {
-    throw Error("bad_certificate", "cannot configure TLS 1.2: {}", take_openssl_error());
-  }
-  SSL_CTX_set_options(value, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_session_cache_mode(value, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(value, 0);
+  OpenSslPointer<SSL_CTX> context = create_server_context({}, kIngestTls12Ciphers);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context.get(), 0);
   // The default callback prompts on the terminal for the passphrase of an encrypted key.
-  SSL_CTX_set_default_passwd_cb(value, [](char*, int, int, void*) { return -1; });
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
   return context;
 }
 
@@ -109,14 +109,30 @@ std::chrono::sys_seconds TlsContext::get_expiry_time() const {
 }
 
 void TlsContext::replace_contexts(SSL_CTX* source) {
-  OpenSslPointer<SSL_CTX> viewer_context = create_viewer_context();
+  const security::CryptoLibrary library = security::get_accelerated_library();
+  OpenSslPointer<SSL_CTX> viewer_context = create_viewer_context(library);
+  OpenSslPointer<SSL_CTX> tls12_context =
+      create_viewer_context({library.context, "provider=default"});
   OpenSslPointer<SSL_CTX> ingest_context = create_ingest_context();
+  SSL_CTX_set_tlsext_servername_callback(viewer_context.get(), select_viewer_context);
+  SSL_CTX_set_tlsext_servername_arg(viewer_context.get(), this);
   copy_credentials(source, viewer_context.get());
+  copy_credentials(source, tls12_context.get());
   copy_credentials(source, ingest_context.get());
   ticket_key_time_ = MonotonicClock::now();
   const std::lock_guard lock(mutex_);
   viewer_context_.swap(viewer_context);
+  tls12_context_.swap(tls12_context);
   ingest_context_.swap(ingest_context);
+}
+
+int TlsContext::select_viewer_context(SSL* session, int* /*alert*/, void* argument) {
+  if (SSL_version(session) == TLS1_3_VERSION) return SSL_TLSEXT_ERR_NOACK;
+  const auto& self = *static_cast<const TlsContext*>(argument);
+  const std::lock_guard lock(self.mutex_);
+  return SSL_set_SSL_CTX(session, self.tls12_context_.get()) != nullptr
+             ? SSL_TLSEXT_ERR_NOACK
+             : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
 void TlsContext::rotate_ticket_key() {

@@ -9,6 +9,7 @@
 
 #include "core/time.h"
 #include "security/certificates.h"
+#include "security/key_updater.h"
 #include "security/openssl.h"
 
 namespace vmesh::http {
@@ -21,11 +22,12 @@ struct TlsOptions {
   // connections use the new files, and otherwise says why they do not.
   std::function<void(const std::string& error)> reload_handler;
   Duration ticket_key_lifetime = 1h;
+  std::uint64_t key_usage_limit = security::kDefaultKeyUsageLimit;  // Of a viewer's connection.
 };
 
 enum class TlsProfile : std::uint8_t {
-  kViewer,  // TLS 1.3, with session tickets.
-  kIngest,  // Also TLS 1.2, which OBS needs. No tickets.
+  kViewer,  // With session tickets.
+  kIngest,  // Without them.
 };
 
 // The TLS configuration of a node's public ports. A thread reloads it when the content of the files
@@ -47,13 +49,17 @@ class TlsContext {
   void watch_files(const std::stop_token& stop_token);
   void reload_files();
   void rotate_ticket_key();
-  // Replaces both contexts with new ones that have the certificate and key of `source`.
+  // Replaces the contexts with new ones that have the certificate and key of `source`.
   void replace_contexts(SSL_CTX* source);
+  // OpenSSL's server name callback, which runs once the version is known, also without a name. It
+  // moves a TLS 1.2 session to tls12_context_: the accelerated cipher lacks that record format.
+  static int select_viewer_context(SSL* session, int* alert, void* argument);
 
   const TlsOptions options_;
   security::Credentials file_content_;  // At the last attempt to load.
   mutable std::mutex mutex_;            // Guards the contexts.
   security::OpenSslPointer<SSL_CTX> viewer_context_;
+  security::OpenSslPointer<SSL_CTX> tls12_context_;
   security::OpenSslPointer<SSL_CTX> ingest_context_;
   MonotonicTime ticket_key_time_;
   std::jthread thread_;

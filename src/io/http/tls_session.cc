@@ -16,8 +16,11 @@ constexpr int kMaxReadCount = 4;
 }  // namespace
 
 TlsSession::TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket,
-                       TlsBuffers& buffers)
-    : session_(std::move(session)), socket_(&socket), buffers_(buffers) {
+                       TlsBuffers& buffers, std::uint64_t key_usage_limit)
+    : session_(std::move(session)),
+      key_updater_(key_usage_limit),
+      socket_(&socket),
+      buffers_(buffers) {
   if (security::attach_stream(session_.get(), *this)) {
     SSL_set_accept_state(session_.get());
   } else {
@@ -54,7 +57,7 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   if (!header.empty()) {  // It shares a record with the start of the body.
     const std::size_t shared_size =
         std::min(body.size(), kMaxRecordSize - std::min(header.size(), kMaxRecordSize));
-    encrypt_bytes(buffers_.plaintext.assign(header).append(body.substr(0, shared_size)));
+    encrypt_bytes(buffers_.scratch.assign(header).append(body.substr(0, shared_size)));
     body.remove_prefix(shared_size);
   }
   encrypt_bytes(body);
@@ -64,7 +67,9 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
 
 std::string_view TlsSession::create_records(std::string_view plaintext) {
   encrypt_bytes(plaintext);
-  return buffers_.records.take_records();
+  buffers_.scratch.assign(buffers_.records);
+  buffers_.records.clear();
+  return buffers_.scratch;
 }
 
 void TlsSession::send_close_notify() {
@@ -77,6 +82,10 @@ bool TlsSession::awaits_hello() const {
   // Only a complete server flight, unlike a HelloRetryRequest, contains a Finished message.
   char byte = 0;
   return state_ == State::kHandshaking && SSL_get_finished(session_.get(), &byte, 1) == 0;
+}
+
+bool TlsSession::has_exhausted_keys() const {
+  return SSL_version(session_.get()) != TLS1_3_VERSION && key_updater_.is_due(session_.get());
 }
 
 std::size_t TlsSession::read_records(std::span<char> buffer) {
@@ -105,18 +114,23 @@ void TlsSession::handle_result(int result) {
 
 void TlsSession::encrypt_bytes(std::string_view plaintext) {
   if (plaintext.empty() || state_ != State::kEstablished) return;
-  if (!buffers_.records.encrypt_bytes(session_.get(), plaintext)) state_ = State::kEnded;
+  key_updater_.update_keys_if_due(session_.get());
+  std::size_t size = 0;
+  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return;
+  ERR_clear_error();
+  state_ = State::kEnded;
 }
 
 // Empties the shared buffer. Returns is_flushed().
 bool TlsSession::flush_records() {
-  const std::string_view records = buffers_.records.take_records();
+  const std::string_view records = buffers_.records;
   if (records.empty() && is_flushed()) return true;
   const std::size_t size = socket_->write_bytes(unsent_records_, records);
   const std::size_t old_size = std::min(size, unsent_records_.size());
   std::string remainder = unsent_records_.substr(old_size);
   remainder += records.substr(size - old_size);
   unsent_records_.swap(remainder);
+  buffers_.records.clear();
   return is_flushed();
 }
 

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "http/client_socket.h"
+#include "security/key_updater.h"
 #include "security/openssl.h"
-#include "security/record_batch.h"
 #include "security/record_stream.h"
 
 namespace vmesh::http {
@@ -20,8 +20,8 @@ inline constexpr std::size_t kTlsBatchSize = std::size_t{254} << 10;
 
 // Scratch space that the sessions of one thread share.
 struct TlsBuffers {
-  std::string plaintext;
-  security::RecordBatch records;
+  std::string scratch;
+  std::string records;  // Of one send. Empty between the calls of a session.
 };
 
 // The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
@@ -36,7 +36,8 @@ class TlsSession final : private security::RecordStream {
   };
 
   // `socket` and `buffers` outlive the session. A null `session` starts as kEnded.
-  TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket, TlsBuffers& buffers);
+  TlsSession(security::OpenSslPointer<SSL> session, ClientSocket& socket, TlsBuffers& buffers,
+             std::uint64_t key_usage_limit);
 
   // Call it after the socket has moved.
   void set_socket(ClientSocket& socket) { socket_ = &socket; }
@@ -60,21 +61,22 @@ class TlsSession final : private security::RecordStream {
   // True if the socket has accepted all records.
   [[nodiscard]] bool is_flushed() const { return unsent_records_.empty(); }
   [[nodiscard]] bool has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
+  // True if the session should end, because TLS 1.2 cannot replace its keys.
+  [[nodiscard]] bool has_exhausted_keys() const;
   // True once after a read or a handshake step that stopped to let other connections run.
   [[nodiscard]] bool take_yielded() { return std::exchange(yielded_, false); }
 
  private:
   [[nodiscard]] std::size_t read_records(std::span<char> buffer) override;
   // Appends to the thread's buffer, which flush_records sends.
-  void write_records(std::string_view records) override {
-    buffers_.records.append_records(records);
-  }
+  void write_records(std::string_view records) override { buffers_.records += records; }
   [[nodiscard]] bool prepare_read();
   void handle_result(int result);
   void encrypt_bytes(std::string_view plaintext);
   bool flush_records();
 
   security::OpenSslPointer<SSL> session_;
+  security::KeyUpdater key_updater_;
   ClientSocket* socket_;
   TlsBuffers& buffers_;
   std::string unsent_records_;

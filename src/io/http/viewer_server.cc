@@ -50,7 +50,7 @@ ViewerServer::ViewerServer(const ViewerServerOptions& options,
                            const RequestHandler& request_handler)
     : port_(options.port),
       https_port_(options.https_port),
-      shared_(std::make_shared<SharedServerState>(options.uplink_bps)) {
+      shared_(std::make_shared<SharedServerState>(options)) {
   if (options.thread_count == 0) throw Error("bad_config", "thread_count=0, expected at least 1");
   ViewerServerOptions worker_options = options;
   worker_options.max_connection_count =

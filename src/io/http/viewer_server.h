@@ -24,6 +24,9 @@ struct ViewerServerOptions {
   std::uint64_t uplink_bps = 0;  // Segments are paced to stay below it. 0 is unlimited.
   // Of all threads, and lowered to fit RLIMIT_NOFILE. Further connections get 503.
   std::size_t max_connection_count = 500'000;
+  // Bytes of the distinct segments that slow viewers keep in memory. Further ones release their
+  // segment while their socket is full, and request it again.
+  std::size_t max_held_body_size = std::size_t{128} << 20;
   Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
   Duration idle_timeout = 60s;       // Between requests.
   Duration request_timeout = 10s;    // From the first to the last byte of a request.

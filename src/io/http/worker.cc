@@ -188,7 +188,7 @@ void Worker::handle_tick() {
     if (listener.state == Listener::State::kFailed) listener.state = Listener::State::kReadable;
   }
   for (const auto& [key, slot] : slots_) {
-    if (slot.connection.is_overdue()) schedule_slot(key);
+    if (slot.connection.needs_tick()) schedule_slot(key);
   }
   context_.shared->heap_trimmer.trim_if_due(context_.shared->connection_count);
 }

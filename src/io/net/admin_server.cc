@@ -28,8 +28,6 @@ using boost::system::error_code;
 
 constexpr Duration kCloseTimeout = 1s;
 constexpr std::size_t kReadSize = 16384;
-// Connections above max_connection_count that receive 503. Further ones are only closed.
-constexpr std::size_t kMaxRefusedCount = 64;
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 struct Route {
@@ -93,6 +91,12 @@ class Session : public std::enable_shared_from_this<Session> {
     beast_http::async_write(stream_, response_, continue_with(&Session::handle_reply_sent));
   }
 
+  // Returns when the session began to wait for its client, or nothing while it waits for a handler.
+  [[nodiscard]] std::optional<MonotonicTime> get_wait_start_time() const {
+    return awaiting_reply_ ? std::nullopt : std::optional(wait_start_time_);
+  }
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+
   void close() {
     error_code ignored;
     socket_.close(ignored);
@@ -111,6 +115,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void set_timeout(Duration timeout) {
+    wait_start_time_ = MonotonicClock::now();
     timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](error_code error) {
       if (error || !self->socket_.is_open()) return;
@@ -267,6 +272,7 @@ class Session : public std::enable_shared_from_this<Session> {
   boost::beast::flat_buffer buffer_{options_.max_header_size + 4 * kReadSize};
   std::unique_ptr<Parser> parser_;
   beast_http::response<beast_http::string_body> response_;
+  MonotonicTime wait_start_time_;
   std::uint64_t request_number_ = 0;
   std::uint8_t first_byte_ = 0;
   bool awaiting_reply_ = false;
@@ -296,12 +302,28 @@ class AdminServer::Implementation {
   [[nodiscard]] std::uint16_t get_port() const { return listener_->get_port(); }
 
  private:
+  // Returns false if every session waits for a handler.
+  bool close_longest_waiting_session() {
+    std::shared_ptr<Session> oldest;
+    for (const auto& weak_session : sessions_) {
+      const auto session = weak_session.lock();
+      const auto time = session->get_wait_start_time();
+      if (time && (!oldest || time < oldest->get_wait_start_time())) oldest = session;
+    }
+    if (oldest) oldest->close();
+    return oldest != nullptr;
+  }
+
   void add_session(tcp::socket socket) {
-    std::erase_if(sessions_, [](const auto& session) { return session.expired(); });
-    if (sessions_.size() >= options_.max_connection_count + kMaxRefusedCount) return;
+    std::erase_if(sessions_, [](const auto& weak_session) {
+      const auto session = weak_session.lock();
+      return !session || !session->is_open();
+    });
+    const bool is_admitted =
+        sessions_.size() < options_.max_connection_count || close_longest_waiting_session();
     const auto session = std::make_shared<Session>(std::move(socket), options_, routes_);
     sessions_.push_back(session);
-    if (sessions_.size() <= options_.max_connection_count) return session->detect_protocol();
+    if (is_admitted) return session->detect_protocol();
     session->send_reply(
         create_error_reply(503, "overloaded",
                            fmt::format("admin port has reached its limit of {} connections",

@@ -44,6 +44,7 @@ using AdminHandler = std::function<void(const AdminRequest&, AdminResponder)>;
 struct AdminServerOptions {
   std::string host;        // An IP address.
   std::uint16_t port = 0;  // 0 selects a free port.
+  // At the limit, a new connection replaces the one that has waited longest for its client.
   std::size_t max_connection_count = 256;
   std::uint32_t max_header_size = 8192;
   std::size_t max_body_size = std::size_t{1} << 20;

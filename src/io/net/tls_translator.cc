@@ -9,8 +9,8 @@
 namespace vmesh::net {
 
 TlsTranslator::TlsTranslator(security::OpenSslPointer<SSL> session,
-                             std::unique_ptr<IngestTranslator> inner)
-    : session_(std::move(session)), inner_(std::move(inner)) {
+                             std::unique_ptr<IngestTranslator> inner, std::uint64_t key_usage_limit)
+    : session_(std::move(session)), inner_(std::move(inner)), key_updater_(key_usage_limit) {
   if (!session_) return;
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_accept_state(session_.get());
@@ -55,6 +55,7 @@ bool TlsTranslator::decrypt_record(std::string& output) {
 
 void TlsTranslator::flush_reply(std::string& output) {
   const std::string plaintext = std::exchange(reply_, {});
+  if (!plaintext.empty()) key_updater_.update_keys_if_due(session_.get());
   std::size_t size = 0;
   if (!plaintext.empty() &&
       SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) != 1) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/ingest_translator.h"
+#include "security/key_updater.h"
 #include "security/openssl.h"
 
 namespace vmesh::net {
@@ -10,8 +11,12 @@ namespace vmesh::net {
 // Carries the protocol of `inner` inside the server side of a TLS session.
 class TlsTranslator : public IngestTranslator {
  public:
+  // Close to the cipher's limit, because Mbed TLS closes the connection on a KeyUpdate.
+  static constexpr std::uint64_t kKeyUsageLimit = std::uint64_t{1} << 38;
+
   // With a null `session`, parse_message throws.
-  TlsTranslator(security::OpenSslPointer<SSL> session, std::unique_ptr<IngestTranslator> inner);
+  TlsTranslator(security::OpenSslPointer<SSL> session, std::unique_ptr<IngestTranslator> inner,
+                std::uint64_t key_usage_limit = kKeyUsageLimit);
 
   // Also throws Error("tls_failed").
   std::optional<FramedMessage> parse_message(std::string_view& input, std::string& output) override;
@@ -30,6 +35,7 @@ class TlsTranslator : public IngestTranslator {
 
   security::OpenSslPointer<SSL> session_;
   std::unique_ptr<IngestTranslator> inner_;
+  security::KeyUpdater key_updater_;
   std::string reply_;  // Output of inner_ that is not yet encrypted.
   std::string plaintext_;
   std::string_view unparsed_plaintext_;  // The end of plaintext_.

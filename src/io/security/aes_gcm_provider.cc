@@ -19,8 +19,6 @@ namespace {
 constexpr std::size_t kKeySize = sizeof(AesGcmEngine::Key);
 constexpr std::size_t kNonceSize = sizeof(AesGcmEngine::Nonce);
 constexpr std::size_t kTagSize = sizeof(AesGcmEngine::Tag);
-// Excludes alerts and handshake messages, which OpenSSL may buffer before it writes them.
-constexpr std::size_t kMinRedirectedSize = 8192;
 
 // The expanded key takes over 1 KiB, so it is in the thread's engine and not here.
 struct CipherState {
@@ -43,7 +41,6 @@ struct ThreadState {
   std::unique_ptr<AesGcmEngine> engine;
   AesGcmBackend backend = AesGcmBackend::kOpenSsl;  // Of `engine`.
   std::uint64_t key_id = 0;                         // Of the key in `engine`.
-  CiphertextRedirection* redirection = nullptr;
 };
 thread_local ThreadState thread_state;
 
@@ -72,16 +69,6 @@ bool start_message(CipherState& state, std::span<const std::uint8_t> associated_
 bool continue_message(CipherState& state) {
   if (state.phase != Phase::kStarted) return start_message(state, {});
   return thread_state.key_id == state.key_id;
-}
-
-// Returns where to write the ciphertext for `output`, or null after an unhandled redirection.
-std::uint8_t* redirect_ciphertext(std::uint8_t* output, std::size_t size) {
-  CiphertextRedirection* redirection = thread_state.redirection;
-  if (redirection == nullptr) return output;
-  if (!redirection->bypassed_output.empty()) return nullptr;
-  if (size < kMinRedirectedSize || size > redirection->destination.size()) return output;
-  redirection->bypassed_output = {reinterpret_cast<const char*>(output), size};
-  return reinterpret_cast<std::uint8_t*>(redirection->destination.data());
 }
 
 // The callbacks below follow provider-cipher(7): 1 is success and 0 is failure.
@@ -163,8 +150,7 @@ int update_message(CipherState* state, std::uint8_t* output, std::size_t* output
   if (input == nullptr) return 0;
   if (output == nullptr) return start_message(*state, {input, size});
   if (output_capacity < size || !continue_message(*state)) return 0;
-  if (state->is_encrypting) output = redirect_ciphertext(output, size);
-  return output != nullptr && thread_state.engine->transform_bytes({input, size}, output);
+  return thread_state.engine->transform_bytes({input, size}, output);
 }
 
 int finish_message(CipherState* state, std::uint8_t* /*output*/, std::size_t* output_size,
@@ -244,9 +230,5 @@ CryptoLibrary get_accelerated_library(AesGcmBackend backend) {
   }
   return {};
 }
-
-CiphertextRedirection::CiphertextRedirection() { thread_state.redirection = this; }
-
-CiphertextRedirection::~CiphertextRedirection() { thread_state.redirection = nullptr; }
 
 }  // namespace vmesh::security

@@ -4,8 +4,6 @@
 
 #include <openssl/types.h>
 
-#include <span>
-
 #include "security/aes_gcm_engine.h"
 
 namespace vmesh::security {
@@ -24,20 +22,5 @@ struct CryptoLibrary {
 // any unfinished message of that thread. The engine keeps the last key until it gets another.
 [[nodiscard]] CryptoLibrary get_accelerated_library(
     AesGcmBackend backend = select_aes_gcm_backend());
-
-// While it exists, the provider may write the output of a large encryption on this thread to
-// `destination`, which saves a copy. The output buffer that OpenSSL passed then keeps its
-// PLAINTEXT.
-class CiphertextRedirection {
- public:
-  CiphertextRedirection();
-  ~CiphertextRedirection();
-  CiphertextRedirection(const CiphertextRedirection&) = delete;
-  CiphertextRedirection& operator=(const CiphertextRedirection&) = delete;
-
-  // A redirection sets `bypassed_output`. Encryption fails until the owner has emptied it again.
-  std::span<char> destination;
-  std::span<const char> bypassed_output;
-};
 
 }  // namespace vmesh::security

@@ -35,8 +35,7 @@ OpenSslPointer<SSL_CTX> create_context() {
   SSL_CTX* value = context.get();
   if (!context || SSL_CTX_set_min_proto_version(value, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(value, "TLS_AES_128_GCM_SHA256") != 1 ||
-      // A host's default may start with P-384, which makes a handshake several times as expensive.
-      SSL_CTX_set1_groups_list(value, "X25519:P-256:P-384") != 1) {
+      SSL_CTX_set1_groups_list(value, kKeyExchangeGroups) != 1) {
     throw Error("bad_credentials", "cannot configure TLS 1.3: {}", take_openssl_error());
   }
   SSL_CTX_set_verify(value, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,

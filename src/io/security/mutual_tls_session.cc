@@ -6,8 +6,9 @@
 
 namespace vmesh::security {
 
-MutualTlsSession::MutualTlsSession(const MutualTlsContext& context, Side side)
-    : session_(context.create_session()) {
+MutualTlsSession::MutualTlsSession(const MutualTlsContext& context, Side side,
+                                   std::uint64_t key_usage_limit)
+    : session_(context.create_session()), key_updater_(key_usage_limit) {
   if (!attach_stream(session_.get(), *this)) throw std::bad_alloc();
   (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
 }
@@ -31,6 +32,7 @@ void MutualTlsSession::encrypt_bytes(std::string_view plaintext, std::string& re
   records += output_;
   std::string().swap(output_);
   output_.swap(records);
+  key_updater_.update_keys_if_due(session_.get());
   std::size_t size = 0;
   const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
   output_.swap(records);

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "security/key_updater.h"
 #include "security/mutual_tls_context.h"
 #include "security/record_stream.h"
 
@@ -21,7 +22,8 @@ class MutualTlsSession final : private RecordStream {
   // The most input that a session holds from earlier calls.
   static constexpr std::size_t kMaxHeldSize = kMaxHandshakeInputSize + SSL3_RT_MAX_PACKET_SIZE;
 
-  MutualTlsSession(const MutualTlsContext& context, Side side);
+  MutualTlsSession(const MutualTlsContext& context, Side side,
+                   std::uint64_t key_usage_limit = kDefaultKeyUsageLimit);
 
   // Takes at most kMaxHandshakeInputSize received bytes, and returns the bytes to send. Takes about
   // a millisecond. Input that follows the handshake is held for decrypt_bytes.
@@ -44,6 +46,7 @@ class MutualTlsSession final : private RecordStream {
   void handle_failure(int result);
 
   OpenSslPointer<SSL> session_;
+  KeyUpdater key_updater_;
   std::string_view input_;  // Valid during a call.
   std::string held_input_;
   std::string output_;

@@ -11,6 +11,10 @@
 
 namespace vmesh::security {
 
+// For SSL_CTX_set1_groups_list. A client selects the group, and the default list has groups that
+// cost from 1 ms (P-384) to 200 ms (ffdhe8192) per handshake.
+inline constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+
 struct OpenSslDeleter {
   void operator()(BIGNUM* value) const { BN_free(value); }
   void operator()(BIO* value) const { BIO_free(value); }

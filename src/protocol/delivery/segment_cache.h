@@ -9,7 +9,8 @@
 
 namespace vmesh::delivery {
 
-// Verified segments, evicted in least-recently-used order above `capacity_bytes`.
+// Verified segments, evicted in least-recently-used order above `capacity_bytes`. An evicted
+// segment is still found while a response refers to it, so slow viewers share one copy.
 class SegmentCache {
  public:
   explicit SegmentCache(std::uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -30,12 +31,14 @@ class SegmentCache {
     MonotonicTime use_time;
   };
 
+  void evict_oldest_entry();
   void remove_entry(std::list<Entry>::iterator entry);
 
   std::uint64_t capacity_bytes_;
   std::uint64_t size_bytes_ = 0;
   std::list<Entry> entries_;  // Least recently used first.
   std::map<SegmentKey, std::list<Entry>::iterator> index_;
+  std::map<SegmentKey, std::weak_ptr<const pb::Segment>> evicted_segments_;
 };
 
 }  // namespace vmesh::delivery
