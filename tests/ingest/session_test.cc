@@ -257,6 +257,17 @@ TEST_F(SessionTest, FullDisksRefuseFrames) {
   EXPECT_THAT(describe_last_reply(), HasSubstr("overloaded"));
 }
 
+TEST_F(SessionTest, FastPublisherIsPausedUntilRealTimeFollows) {
+  send_hello("d");
+  std::uint64_t index = 0;
+  for (; nodes["d"].paused_connections.empty() && index < 1000; ++index) {
+    send_ingest(ingest::kFrame, ingest::encode_frame_index(index) + "payload");
+  }
+  EXPECT_EQ(index, 10 * kFps + 1);
+  advance_time(110ms);
+  EXPECT_TRUE(nodes["d"].paused_connections.empty());
+}
+
 TEST_F(SessionTest, ChannelDeletionEndsSessionAndDeletesSegments) {
   publish_frames(25);
   ASSERT_FALSE(nodes["a"].segments.empty());

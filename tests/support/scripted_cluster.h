@@ -61,6 +61,7 @@ struct ScriptedNode {
   std::map<ConnectionId, std::vector<SendIngest>> ingest_replies;  // Without keepalives.
   std::vector<StreamKeyResponse> key_responses;
   std::set<ConnectionId> closed_connections;
+  std::set<ConnectionId> paused_connections;
   int encoded_frame_count = 0;
 };
 
@@ -100,6 +101,7 @@ class ScriptedCluster {
     node.unsynced_entries.clear();
     node.wal_file_start = node.wal_entries.size();
     node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);
+    deliver_input(node_id, ResourceSample{.unix_time_ms = 1 + (now_ - kStartTime) / 1ms});
     push_config(node_id);
   }
 
@@ -289,6 +291,10 @@ class ScriptedCluster {
                      node.ingest_replies[send.connection_id].push_back(std::move(send));
                    },
                    [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
+                   [&](PauseIngest& pause) {
+                     node.paused_connections.erase(pause.connection_id);
+                     if (pause.paused) node.paused_connections.insert(pause.connection_id);
+                   },
                    [&](StreamKeyResponse& response) { node.key_responses.push_back(response); },
                    [&](AdminResponse& response) { node.admin_response = std::move(response); },
                    [&](ViewerResponse& response) { node.viewer_response = std::move(response); },
@@ -296,7 +302,8 @@ class ScriptedCluster {
         effect);
   }
 
-  MonotonicTime now_{1h};
+  static constexpr MonotonicTime kStartTime{1h};
+  MonotonicTime now_ = kStartTime;
   std::uint64_t seed_ = 0;
   std::deque<std::pair<NodeId, Input>> queue_;
   NodeId ingest_node_;

@@ -8,12 +8,14 @@
 #include <vector>
 
 #include "core/ids.h"
+#include "core/time.h"
 #include "proto/directory.pb.h"
 
 namespace vmesh {
 
 inline constexpr std::string_view kSourceRenditionName = "source";
 inline constexpr std::string_view kNamePattern = "[a-z0-9][a-z0-9_-]{0,62}";
+inline constexpr Duration kDefaultRetention = 600s;
 
 // True if `name` matches kNamePattern.
 [[nodiscard]] bool is_valid_name(std::string_view name);
@@ -41,6 +43,12 @@ void check_name(std::string_view parameter, std::string_view name);
 [[nodiscard]] Sequence get_first_sequence(const pb::ChannelConfig& config);
 [[nodiscard]] Epoch get_initial_epoch(const pb::ChannelConfig& config);
 [[nodiscard]] std::uint64_t get_generation(Sequence sequence);
+
+// A channel from release 0.2.0 has no retention_ms until a controller has assigned one.
+[[nodiscard]] inline Duration get_retention(const pb::ChannelConfig& config) {
+  return config.retention_ms() == 0 ? kDefaultRetention
+                                    : std::chrono::milliseconds(config.retention_ms());
+}
 
 [[nodiscard]] inline LogNumber get_log_count(const pb::ChannelConfig& config) {
   return static_cast<LogNumber>(config.renditions_size()) + 1;

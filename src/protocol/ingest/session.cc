@@ -132,6 +132,7 @@ void Session::append_frame(std::string body, std::int64_t unix_time_ms) {
     }
     state = std::move(states.after);
   }
+  pacer_.value().add_frame(writer.get_state().frames(), state, body.size());
   record.mutable_frame()->set_payload(std::move(body));
   writer.append(std::move(record));
   frame_lag_ = compute_input_lag(writer);
@@ -185,7 +186,7 @@ void Session::advance_stream(log::Writer& writer) {
       get_context().get_time() - frame_time_ >= get_context().get_settings().session_timeout) {
     append_end(Phase::kTimingOut);
   }
-  if (paused_ == writer.has_capacity()) {
+  if (paused_ == (writer.has_capacity() && pacer_.value().accepts_frame())) {
     paused_ = !paused_;
     get_context().emit(PauseIngest{connection_id_, paused_});
   }
@@ -209,6 +210,7 @@ void Session::send_ready(const pb::FrameState& state) {
                         hello_.fps, state.fps()));
   }
   phase_ = Phase::kStreaming;
+  pacer_.emplace(get_context(), state, /*is_retry=*/hello_.attempt > 1);
   acknowledged_count_ = state.next_frame_index();
   frame_time_ = get_context().get_time();
   send(kReady, encode_frame_index(acknowledged_count_));

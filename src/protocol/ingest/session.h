@@ -7,6 +7,7 @@
 #include "core/ingest_protocol.h"
 #include "ingest/frame_log_owner.h"
 #include "ingest/hello.h"
+#include "ingest/pacer.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/inputs.h"
 
@@ -57,6 +58,7 @@ class Session : public FrameLogOwner {
   bool paused_ = false;
   Phase phase_ = Phase::kAwaitingHello;
   Hello hello_;
+  std::optional<Pacer> pacer_;                // Set from READY on.
   std::optional<std::uint64_t> session_end_;  // Set if the recovered log has ended this session.
   std::uint64_t acknowledged_count_ = 0;
   MonotonicTime send_time_;

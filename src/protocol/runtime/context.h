@@ -32,7 +32,7 @@ class Context {
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   void set_time(MonotonicTime now) { now_ = now; }
-  // Wall-clock time, extrapolated from the last sample, or 0 without one. Decides nothing.
+  // Wall-clock time, extrapolated from the last sample, or 0 without one. It dates and paces.
   [[nodiscard]] std::int64_t get_unix_time_ms() const;
   void set_unix_time_ms(std::int64_t unix_time_ms) { wall_clock_sample_ = {now_, unix_time_ms}; }
 

@@ -86,7 +86,7 @@ struct ResourceSample {
   std::uint64_t peer_bytes_total = 0;    // Bytes sent to peers.
   std::uint64_t viewer_connection_count = 0;
   Duration viewer_queue_delay{};  // How long the oldest response has waited for the uplink.
-  std::int64_t unix_time_ms = 0;  // Wall-clock time. Only labels epoch changes.
+  std::int64_t unix_time_ms = 0;  // Wall-clock time. See Context::get_unix_time_ms.
 };
 
 // Asks the node to hand over its work. The host exits once NodeCore::can_exit.

@@ -1,0 +1,71 @@
+#include "ingest/pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "codec/media_config.h"
+#include "core/ingest_protocol.h"
+
+namespace vmesh::ingest {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A publisher's clock may be this much faster than the node's without ever being delayed.
+constexpr double kMaxClockRate = 1.002;
+// A longer step of media time is a gap or a timestamp jump, for which no frame is delayed.
+constexpr Duration kMaxFrameDuration = std::chrono::seconds(kSegmentSeconds);
+
+Duration get_initial_lead(const pb::FrameState& state, std::int64_t unix_time_ms, bool is_retry) {
+  const bool resumes = state.next_frame_index() > 0;
+  const Duration min_lead = resumes || is_retry ? -Pacer::kMaxBacklog : Duration::zero();
+  const milliseconds lead(state.schedule_unix_time_ms() - unix_time_ms);
+  // No pacer permits such a lead, so the clocks of two nodes differ.
+  if (lead > Pacer::kMaxLead + 2 * kMaxFrameDuration) return min_lead;
+  if (resumes) return std::max<Duration>(lead, min_lead);
+  return min_lead + std::max(lead, 0ms);
+}
+
+Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState& state) {
+  if (!state.has_media()) return Duration(1s) / state.fps();
+  const pb::MediaState& media = state.media();
+  const std::int64_t start_time =
+      previous.next_frame_index() == 0 ? media.frame_time() : previous.media().end_time();
+  return from_seconds(static_cast<double>(media.end_time() - start_time) / codec::kTicksPerSecond);
+}
+
+}  // namespace
+
+Pacer::Pacer(Context& context, const pb::FrameState& state, bool is_retry)
+    : context_(context),
+      unix_time_ms_(context.get_unix_time_ms()),
+      lead_(get_initial_lead(state, unix_time_ms_, is_retry)) {}
+
+void Pacer::add_frame(const pb::FrameState& previous, pb::FrameState& state,
+                      std::size_t byte_count) {
+  apply_elapsed_time();
+  const Duration duration = get_frame_duration(previous, state);
+  lead_ = std::max(lead_ + std::min(duration, kMaxFrameDuration),
+                   std::min(lead_ + duration, Duration::zero()));
+  byte_count_ += static_cast<double>(byte_count);
+  state.set_schedule_unix_time_ms(unix_time_ms_ + lead_ / 1ms);
+}
+
+bool Pacer::accepts_frame() {
+  apply_elapsed_time();
+  const Duration delay =
+      std::max(lead_ - kMaxLead, from_seconds((byte_count_ - kBurstBytes) / kMaxBytesPerSecond));
+  if (delay <= Duration::zero()) return true;
+  context_.request_tick(context_.get_time() + delay);
+  return false;
+}
+
+// Uses the wall clock, which dates the segments, and ignores its steps backwards.
+void Pacer::apply_elapsed_time() {
+  const std::int64_t previous_time_ms = std::exchange(unix_time_ms_, context_.get_unix_time_ms());
+  const double seconds = to_seconds(std::max(milliseconds(unix_time_ms_ - previous_time_ms), 0ms));
+  lead_ = std::max(lead_ - from_seconds(seconds * kMaxClockRate), -kMaxBacklog);
+  byte_count_ = std::max(byte_count_ - seconds * kMaxBytesPerSecond, 0.0);
+}
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/log.pb.h"
+#include "runtime/context.h"
+
+namespace vmesh::ingest {
+
+// Limits one publisher to real time and to kMaxBytesPerSecond. A publisher that has fallen behind
+// is limited only in bytes until it has caught up. The frame log carries the publisher's lead, so a
+// new connection or session grants no new burst. A wrong wall clock only changes the burst.
+class Pacer {
+ public:
+  static constexpr Duration kMaxLead = 10s;     // Of media time over real time.
+  static constexpr Duration kMaxBacklog = 60s;  // The delay that a publisher can make up.
+  static constexpr double kMaxBytesPerSecond = 100e6 / 8;
+  static constexpr double kBurstBytes = 8 << 20;
+
+  // `state` is the log's at READY. `is_retry` means that earlier connections of this publisher have
+  // failed, so it may have a backlog even if its session has no frame yet.
+  Pacer(Context& context, const pb::FrameState& state, bool is_retry);
+
+  // Counts the frame of `byte_count` bytes that turns `previous` into `state`, and sets
+  // state.schedule_unix_time_ms.
+  void add_frame(const pb::FrameState& previous, pb::FrameState& state, std::size_t byte_count);
+
+  // False while the connection must not be read. Requests a tick for the end of that time.
+  [[nodiscard]] bool accepts_frame();
+
+ private:
+  void apply_elapsed_time();
+
+  Context& context_;
+  std::int64_t unix_time_ms_;  // At which the two values below hold.
+  Duration lead_;              // Negative for a backlog.
+  double byte_count_ = 0;      // Received ahead of kMaxBytesPerSecond.
+};
+
+}  // namespace vmesh::ingest
