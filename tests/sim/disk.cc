@@ -33,7 +33,8 @@ void Disk::cut_power() {
 RecoveredState Disk::recover_state() {
   has_wal_failed_ = false;
   image_.current_file_offset = image_.wal_entries.size();
-  RecoveredState state{.wal_entries = image_.wal_entries, .directory = image_.directory};
+  RecoveredState state{
+      .wal_entries = image_.wal_entries, .directory = image_.directory, .evidence = evidence_};
   for (const auto& [key, segment] : image_.segments) state.segment_keys.push_back(key);
   return state;
 }

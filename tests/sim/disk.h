@@ -50,6 +50,7 @@ class Disk {
   [[nodiscard]] RecoveredState recover_state();
 
   [[nodiscard]] DiskImage& get_image() { return image_; }
+  [[nodiscard]] DiskEvidence& get_evidence() { return evidence_; }
   [[nodiscard]] DiskFaults& get_faults() { return faults_; }
   [[nodiscard]] bool has_valid_segment(SegmentKey key) const;
 
@@ -64,6 +65,7 @@ class Disk {
   Duration latency_;
   Callbacks callbacks_;
   DiskImage image_;
+  DiskEvidence evidence_;  // In the host's memory.
   DiskFaults faults_;
   std::deque<WalOperation> wal_queue_;
   std::deque<FileOperation> file_queue_;

@@ -93,11 +93,25 @@ void FaultInjector::raise_counter(const std::string& description, int& counter, 
   add_fault(description, duration, [&counter] { --counter; });
 }
 
-void FaultInjector::cut_power(const Target& target, Duration duration) {
-  add_fault("power loss of " + target.name, duration, [target] {
+void FaultInjector::stop_processes(const std::string& description, const Target& target,
+                                   Duration duration) {
+  add_fault(description + " of " + target.name, duration, [target] {
     for (Process* process : target.processes) process->start();
   });
   for (Process* process : target.processes) process->stop();
+}
+
+void FaultInjector::cut_power(const Target& target, Duration duration) {
+  stop_processes("power loss", target, duration);
+  for (NodeHost* node : target.nodes) node->get_disk().get_evidence() = {};
+}
+
+void FaultInjector::crash(const Target& target, Duration duration) {
+  stop_processes("crash", target, duration);
+}
+
+void FaultInjector::crash_or_cut_power(const Target& target, Duration duration) {
+  environment_.get_random().draw_bool(0.5) ? crash(target, duration) : cut_power(target, duration);
 }
 
 void FaultInjector::pause(const Target& target, Duration duration) {
@@ -145,7 +159,7 @@ void FaultInjector::stop_controller(Duration duration) {
 
 void FaultInjector::inject_local_fault(const Target& target, Duration duration) {
   const std::size_t percentile = random_.draw_index(100);
-  if (percentile < 25) return cut_power(target, duration);
+  if (percentile < 25) return crash_or_cut_power(target, duration);
   if (percentile < 35) return pause(target, duration);
   if (percentile < 50) return isolate(target, duration);
   if (percentile < 70) {
@@ -226,7 +240,7 @@ void FaultInjector::shift_quorum(Duration duration) {
     const Duration downtime = random_.draw_duration(0s, 200ms);
     const std::size_t percentile = random_.draw_index(100);
     if (percentile < 60) lose_synced_data(*shared.nodes.front(), downtime);
-    if (percentile >= 80) cut_power(shared, downtime);
+    if (percentile >= 80) crash_or_cut_power(shared, downtime);
   });
 }
 
@@ -348,7 +362,7 @@ void FaultInjector::erase_disk(NodeHost& node, Duration downtime) {
 }
 
 void FaultInjector::replace_image(NodeHost& node, DiskImage image, Duration downtime) {
-  cut_power(create_node_target(node), downtime);
+  crash_or_cut_power(create_node_target(node), downtime);
   node.get_disk().get_image() = std::move(image);
   auditor_.record_data_loss(node);
   damaged_node_ = &node;

@@ -32,6 +32,9 @@ class FaultInjector {
   [[nodiscard]] const pb::ChannelConfig& draw_channel();
 
   void cut_power(const Target& target, Duration duration);
+  // Unlike a power loss, this leaves the evidence of a current disk in the hosts' memory.
+  void crash(const Target& target, Duration duration);
+  void crash_or_cut_power(const Target& target, Duration duration);
   void isolate(const Target& target, Duration duration);
   void flap_link(const Target& target, Duration duration, Duration max_outage);
   // Drops 5% to 60% of the peer packets of `target`, or limits the rate of its streams, in
@@ -54,6 +57,7 @@ class FaultInjector {
   void end_fault(std::uint64_t fault_id);
   void add_partition(const std::string& description, Partition partition, Duration duration);
   void raise_counter(const std::string& description, int& counter, Duration duration);
+  void stop_processes(const std::string& description, const Target& target, Duration duration);
   void pause(const Target& target, Duration duration);
   void inject_node_fault(NodeHost& node, Duration duration);
   void inject_network_fault(const Target& target, Duration duration);

@@ -88,7 +88,7 @@ void Maintenance::run_with_faults(FaultInjector& faults) {
     if (random_.draw_bool(0.3)) {
       for (NodeHost* node : target.nodes) node->request_stop();
       environment_.run_for(random_.draw_duration(0s, 3s));
-      faults.cut_power(target, random_.draw_duration(0s, 1s));
+      faults.crash_or_cut_power(target, random_.draw_duration(0s, 1s));
     } else {
       send_lifecycle(target.nodes, random_.draw_element({"active", "drained", "removing"}),
                      [](const AdminResponse&) {});

@@ -93,6 +93,7 @@ void NodeHost::handle_input(Input input) {
                  [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
                  [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
                  [&](TrimWal& effect) { disk_.submit_wal_operation(effect); },
+                 [&](SaveEvidence& effect) { disk_.get_evidence() = effect.evidence; },
                  [&](StoreSegment& effect) { disk_.submit_file_operation(std::move(effect)); },
                  [&](LoadSegment& effect) { disk_.submit_file_operation(effect); },
                  [&](DeleteSegment& effect) { disk_.submit_file_operation(effect); },

@@ -50,6 +50,7 @@ struct ScriptedNode {
 
   std::vector<std::string> wal_entries;  // The synced ones.
   std::vector<AppendWal> unsynced_entries;
+  DiskEvidence evidence;
   std::size_t wal_file_start = 0;  // Index in wal_entries.
   int trim_count = 0;
   std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
@@ -93,10 +94,16 @@ class ScriptedCluster {
     advance_time(300ms);
   }
 
-  // Starts or restarts a node. Unsynced entries are lost.
+  // Starts a node, or restarts it after a power loss.
   void start_node(const NodeId& node_id) {
+    nodes.at(node_id).evidence = {};
+    restart_process(node_id);
+  }
+
+  // Unsynced entries are lost.
+  void restart_process(const NodeId& node_id) {
     ScriptedNode& node = nodes.at(node_id);
-    RecoveredState recovered{.wal_entries = node.wal_entries};
+    RecoveredState recovered{.wal_entries = node.wal_entries, .evidence = node.evidence};
     for (const auto& [key, segment] : node.segments) recovered.segment_keys.push_back(key);
     node.unsynced_entries.clear();
     node.wal_file_start = node.wal_entries.size();
@@ -269,6 +276,7 @@ class ScriptedCluster {
                      node.wal_entries.erase(begin, begin + std::exchange(node.wal_file_start, 0));
                      ++node.trim_count;
                    },
+                   [&](SaveEvidence& save) { node.evidence = save.evidence; },
                    [&](StoreSegment& store) {
                      const bool fails = node.fails_segment_writes;
                      if (!fails) node.segments[store.key] = store.segment;

@@ -75,6 +75,7 @@ void apply_action(const FaultOptions& options, const std::string& action,
   if (action == "partition") cluster::partition_processes(targets);
   if (action == "pause") cluster::send_signal(targets, SIGSTOP);
   if (action == "kill" || action == "restart") cluster::stop_processes(targets, 0s);
+  if (action == "power-loss") cluster::cut_power(targets);
   if (action == "heal") cluster::heal_processes(targets);
   if ((action == "heal" || action == "restart") && !options.directory.empty()) {
     cluster::restart_processes(options.directory, targets);
@@ -90,7 +91,8 @@ void run_fault(const FaultOptions& options) {
     throw Error("bad_option", "fault {} sends signals, so it needs --dir", options.action);
   }
   if (options.duration && (options.action == "restart" || options.action == "heal")) {
-    throw Error("bad_option", "--for applies to partition, pause and kill, not {}", options.action);
+    throw Error("bad_option", "--for applies to partition, pause, kill and power-loss, not {}",
+                options.action);
   }
   const std::vector<Process> targets = select_targets(options);
   cluster::catch_interrupts();
@@ -108,8 +110,9 @@ void add_fault_command(CLI::App& app) {
   command
       .add_option("action", options->action,
                   "partition drops traffic silently, pause sends SIGSTOP, kill sends SIGKILL, "
+                  "power-loss also erases the nodes' evidence of a current disk, "
                   "restart kills and starts, heal undoes them (by default everywhere)")
-      ->check(CLI::IsMember({"partition", "pause", "kill", "restart", "heal"}))
+      ->check(CLI::IsMember({"partition", "pause", "kill", "power-loss", "restart", "heal"}))
       ->required();
   CLI::Option* node =
       command.add_option("--node", options->process_id, "Target one process, such as c1-n2");

@@ -8,6 +8,7 @@
 #include "cluster/process_control.h"
 #include "core/error.h"
 #include "net/http_client.h"
+#include "storage/evidence_file.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -51,6 +52,13 @@ void partition_processes(const std::vector<Process>& targets) {
   post_faults(targets,
               {{"isolated", {{"direction", "both"}, {"except_hosts", hosts}, {"clients", true}}}});
   send_signal(filter_by_role(targets, kEtcdRole), SIGSTOP);
+}
+
+void cut_power(const std::vector<Process>& targets) {
+  stop_processes(targets, 0s);
+  for (const Process& node : filter_by_role(targets, kNodeRole)) {
+    std::filesystem::remove(storage::get_evidence_path(node.data_directory));
+  }
 }
 
 void heal_processes(const std::vector<Process>& targets) {

@@ -18,6 +18,10 @@ namespace vmesh::cluster {
 // cannot, so a local member is paused instead, and a remote one is left running.
 void partition_processes(const std::vector<Process>& targets);
 
+// Kills `targets`, and erases what their hosts would lose with their memory. Unsynced writes
+// survive.
+void cut_power(const std::vector<Process>& targets);
+
 // Resumes paused targets, and clears the emulated faults of those that are running.
 void heal_processes(const std::vector<Process>& targets);
 

@@ -15,6 +15,7 @@
 #include "cluster/process_control.h"
 #include "cluster/readiness.h"
 #include "core/error.h"
+#include "storage/evidence_file.h"
 #include "system/system.h"
 
 namespace vmesh::cluster {
@@ -167,6 +168,7 @@ Manifest start_cluster(const fs::path& directory,
     manifest = is_new ? plan_new_cluster(fs::canonical(directory), apply_options)
                       : load_cluster(directory, apply_options);
     if (is_new) {
+      storage::remove_orphaned_evidence();  // Of clusters that were deleted.
       write_configuration(directory, manifest);
       write_manifest(directory, manifest);  // Lets `cluster down` follow a crash of this command.
     }

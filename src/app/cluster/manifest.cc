@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "core/error.h"
+#include "storage/evidence_file.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -32,6 +33,7 @@ Json encode_process(const Process& process) {
     entry["ingest_tls_port"] = process.ingest_tls_port;
     entry["rtmps_port"] = process.rtmps_port;
     entry["admin_port"] = process.admin_port;
+    entry["evidence_file"] = storage::get_evidence_path(process.data_directory).string();
   }
   return entry;
 }

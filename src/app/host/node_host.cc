@@ -36,6 +36,7 @@ NodeHost::NodeHost(const NodeConfig& config)
     : credentials_(load_credentials(config.process, security::Role::kNode)),
       process_(config.process),
       disk_(config.process.data_directory, config.storage_limit_bytes),
+      evidence_file_(config.process.data_directory),
       wal_(disk_, create_storage_handlers()),
       segment_store_(disk_, create_storage_handlers()),
       directory_store_(disk_, create_storage_handlers()),
@@ -100,7 +101,8 @@ storage::Handlers NodeHost::create_storage_handlers() {
 
 NodeCore NodeHost::create_core(const Settings& settings) {
   const RecoveredState recovered{wal_.take_recovered_entries(), segment_store_.recover_keys(),
-                                 directory_store_.load_snapshot()};
+                                 directory_store_.load_snapshot(),
+                                 evidence_file_.get_recovered_evidence()};
   process_.report_event(
       {.name = "storage_recovered",
        .detail = fmt::format("wal_entry_count={}, segment_count={}, directory_size={}",
@@ -222,6 +224,7 @@ void NodeHost::execute_effect(Effect effect) {
           [this](AppendWal& append) { wal_commands_.emplace_back(std::move(append)); },
           [this](RotateWal& rotate) { wal_commands_.emplace_back(rotate); },
           [this](TrimWal& trim) { wal_commands_.emplace_back(trim); },
+          [this](SaveEvidence& save) { evidence_file_.save_evidence(save.evidence); },
           [this](StoreSegment& store) { segment_store_.execute(std::move(store)); },
           [this](LoadSegment& load) { segment_store_.execute(load); },
           [this](DeleteSegment& deletion) { segment_store_.execute(deletion); },

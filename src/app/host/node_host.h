@@ -14,6 +14,7 @@
 #include "net/peer_transport.h"
 #include "node/node_core.h"
 #include "storage/directory_store.h"
+#include "storage/evidence_file.h"
 #include "storage/segment_store.h"
 #include "storage/write_ahead_log.h"
 
@@ -47,6 +48,7 @@ class NodeHost {
   const security::MutualTlsPointer credentials_;
   Process process_;
   storage::Disk disk_;
+  storage::EvidenceFile evidence_file_;
   storage::WriteAheadLog wal_;
   storage::SegmentStore segment_store_;
   storage::DirectoryStore directory_store_;

@@ -39,6 +39,7 @@ class File {
   File& operator=(File&&) = delete;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint64_t get_size() const;
   [[nodiscard]] bool is_deleted() const;
 

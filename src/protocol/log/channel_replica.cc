@@ -42,6 +42,11 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
   if (stored.header) {
     environment_.incarnations = stored.header->incarnations();
     intact_ = stored.header->intact();
+    if (stored.header->voting_lineage_id() == wal.get_lineage_id()) {
+      // The replica has forgotten nothing, so the restart is equivalent to a pause.
+      config_ = stored.header->config();
+      begin_activation();
+    }
   }
   handle_config(config);
 }
@@ -50,7 +55,6 @@ void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
   const bool membership_changed = config.membership().number() != config_.membership().number();
   config_ = config;
   if (!membership_changed) return;
-  write_header();
   earlier_tails_.clear();
   backfill_.clear_inventories();
   const pb::Membership& membership = config_.membership();
@@ -58,24 +62,30 @@ void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
     environment_.active = false;
     reconciler_.reset();
     activation_entry_number_.reset();
-  } else if (!is_active() || !contains_node(membership.replicas(), context_.get_node_id())) {
-    begin_reconciliation();
+  } else if (!may_vote() || !contains_node(membership.replicas(), context_.get_node_id())) {
+    return begin_reconciliation();
   }
+  write_header();
 }
 
 void ChannelReplica::begin_reconciliation() {
   environment_.active = false;
   activation_entry_number_.reset();
   reconciler_.emplace(environment_, logs_, config_, intact_);
+  write_header();
   advance_reconciliation();
+}
+
+void ChannelReplica::begin_activation() {
+  reconciler_.reset();
+  intact_ = true;
+  activation_entry_number_ = environment_.wal.get_last_entry_number() + 1;
+  write_header();
 }
 
 void ChannelReplica::advance_reconciliation() {
   if (reconciler_ && (reconciler_->advance() || has_defect("empty_disk_votes"))) {
-    reconciler_.reset();
-    intact_ = true;
-    write_header();
-    activation_entry_number_ = environment_.wal.get_last_entry_number();
+    begin_activation();
   }
   if (!activation_entry_number_ || !environment_.wal.is_synced(*activation_entry_number_)) return;
   activation_entry_number_.reset();
@@ -351,6 +361,9 @@ void ChannelReplica::write_header() {
   *entry.mutable_channel_header()->mutable_config() = config_;
   *entry.mutable_channel_header()->mutable_incarnations() = environment_.incarnations;
   entry.mutable_channel_header()->set_intact(intact_);
+  if (may_vote()) {
+    entry.mutable_channel_header()->set_voting_lineage_id(environment_.wal.get_lineage_id());
+  }
   environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
 }
 

@@ -62,7 +62,9 @@ class ChannelReplica {
   void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
   void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
   void begin_reconciliation();
+  void begin_activation();
   void advance_reconciliation();
+  [[nodiscard]] bool may_vote() const { return is_active() || activation_entry_number_; }
   void supervise_primary(LogNumber number);
   void trim_frames();
   void track_session();

@@ -17,7 +17,7 @@ constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
 
 ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered)
     : context_(context),
-      wal_(context),
+      wal_(context, recovered),
       repair_budget_(context),
       scrubber_(context, *this, [this](SegmentKey key) { return find_stored_key(key); }),
       unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_keys)),
@@ -139,7 +139,7 @@ void ReplicaService::maintain_wal() {
 
 void ReplicaService::write_snapshots() {
   for (const auto& [channel_id, replica] : replicas_) replica->write_snapshot();
-  context_.emit(TrimWal{});
+  wal_.trim();
   snapshot_time_.reset();
 }
 

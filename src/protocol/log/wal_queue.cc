@@ -17,6 +17,7 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   if (state_ == State::kFailed) return;
   entry.set_channel_id(log_id.channel_id);
   entry.set_log_number(log_id.number);
+  *entry.mutable_stamp() = lineage_.create_stamp(last_entry_number_ + 1);
   std::string bytes = entry.SerializeAsString();
   unsynced_entries_.push_back({bytes.size(), context_.get_time()});
   unsynced_byte_count_ += bytes.size();
@@ -41,7 +42,16 @@ void WalQueue::report_after_sync(Event event) {
 
 void WalQueue::rotate() {
   file_byte_count_ = 0;
+  file_entry_number_ = last_entry_number_ + 1;
   context_.emit(RotateWal{});
+}
+
+void WalQueue::trim() {
+  lineage_.set_first_required_entry(file_entry_number_);
+  // Records that the older files are not required. Its sync also proves the disk of a node without
+  // replicas healthy.
+  append({}, {});
+  context_.emit(TrimWal{});
 }
 
 void WalQueue::begin_recovery() {
@@ -49,10 +59,7 @@ void WalQueue::begin_recovery() {
   rotate();
 }
 
-void WalQueue::end_recovery() {
-  append({}, {});  // A node without replicas also needs a sync that proves the disk healthy.
-  recovery_entry_number_ = last_entry_number_;
-}
+void WalQueue::end_recovery() { recovery_entry_number_ = last_entry_number_; }
 
 void WalQueue::handle_synced(const WalSynced& synced) {
   if (state_ == State::kFailed) return;
@@ -64,6 +71,7 @@ void WalQueue::handle_synced(const WalSynced& synced) {
     state_ = State::kHealthy;
     context_.report({.name = "disk_recovered"});
   }
+  if (is_healthy()) context_.emit(SaveEvidence{lineage_.create_evidence(synced_entry_number_)});
   while (!waiting_events_.empty() && is_synced(waiting_events_.front().first)) {
     context_.report(std::move(waiting_events_.front().second));
     waiting_events_.pop_front();

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "log/disk_lineage.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
@@ -15,7 +16,8 @@ namespace vmesh::log {
 // the node thus share each sync.
 class WalQueue {
  public:
-  explicit WalQueue(Context& context) : context_(context) {}
+  explicit WalQueue(Context& context, const RecoveredState& recovered = {})
+      : context_(context), lineage_(recovered, context.get_process_token()) {}
 
   // Does nothing while the disk has failed: recovery writes the whole state again.
   void append(LogId log_id, pb::WalEntry entry);
@@ -27,6 +29,8 @@ class WalQueue {
   void report_after_sync(Event event);
 
   void rotate();
+  // Deletes the files before the last rotation. Requires that their state was appended again.
+  void trim();
 
   // After a failure, the caller appends its whole state between these two calls. The failure ends
   // when that state is durable.
@@ -37,6 +41,7 @@ class WalQueue {
   void handle_failed(const WalFailed& failed);
   void set_disk_free_bytes(std::uint64_t byte_count) { disk_free_bytes_ = byte_count; }
 
+  [[nodiscard]] std::uint64_t get_lineage_id() const { return lineage_.get_id(); }
   [[nodiscard]] std::uint64_t get_last_entry_number() const { return last_entry_number_; }
   [[nodiscard]] bool is_synced(std::uint64_t entry_number) const {
     return state_ == State::kHealthy && entry_number <= synced_entry_number_;
@@ -63,11 +68,13 @@ class WalQueue {
   };
 
   Context& context_;
+  DiskLineage lineage_;
   State state_ = State::kHealthy;
   std::string failure_reason_;
   std::uint64_t last_entry_number_ = 0;
   std::uint64_t synced_entry_number_ = 0;
   std::uint64_t recovery_entry_number_ = 0;
+  std::uint64_t file_entry_number_ = 1;         // The first one of the current file.
   std::deque<UnsyncedEntry> unsynced_entries_;  // The entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
   std::uint64_t file_byte_count_ = 0;

@@ -48,6 +48,18 @@ struct AppendWal {
 struct RotateWal {};  // Continues in a new file.
 struct TrimWal {};    // Syncs the current file, then deletes all earlier ones.
 
+// Names the last synced entry of the write-ahead log. See log::DiskLineage.
+struct DiskEvidence {
+  std::uint64_t lineage_id = 0;  // 0: there is no evidence.
+  std::uint64_t process_token = 0;
+  std::uint64_t entry_index = 0;
+};
+// Replaces RecoveredState::evidence before any later effect is executed. The host keeps it outside
+// the data directory, and may lose it, but never returns an earlier value.
+struct SaveEvidence {
+  DiskEvidence evidence;
+};
+
 // The host executes the effects on one segment in order.
 struct StoreSegment {  // Writes and syncs; answered by SegmentStored.
   SegmentKey key;
@@ -118,9 +130,9 @@ struct Event {
   std::string detail;
 };
 
-using Effect =
-    std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, StoreSegment, LoadSegment,
-                 DeleteSegment, SaveDirectory, StartEncoder, RunEncoder, StopEncoder, SendIngest,
-                 CloseIngest, PauseIngest, StreamKeyResponse, ViewerResponse, AdminResponse, Event>;
+using Effect = std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, SaveEvidence,
+                            StoreSegment, LoadSegment, DeleteSegment, SaveDirectory, StartEncoder,
+                            RunEncoder, StopEncoder, SendIngest, CloseIngest, PauseIngest,
+                            StreamKeyResponse, ViewerResponse, AdminResponse, Event>;
 
 }  // namespace vmesh

@@ -18,6 +18,7 @@ struct RecoveredState {
   std::vector<std::string> wal_entries;  // In order. Empty if the write-ahead log was corrupt.
   std::vector<SegmentKey> segment_keys;  // Not yet verified.
   std::string directory;                 // Empty if missing or corrupt.
+  DiskEvidence evidence;
 };
 
 struct Tick {};  // Due at NodeCore::get_next_tick_time.

@@ -197,7 +197,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def inject_fault(self, fault, processes):
-        """Apply partition, pause or kill to one process or one cabinet inside the block."""
+        """Apply partition, pause, kill or power-loss to a process or a cabinet in the block."""
         if fault == "partition":
             with drop_packets({process["host"] for process in processes}):
                 yield

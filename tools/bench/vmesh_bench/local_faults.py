@@ -87,6 +87,9 @@ class LocalFaults:
         self._local.send_signal(targets, signal.SIGSTOP)
         self.network.partition(owner, self._get_hosts(targets), "both", "all")
         self._kill(targets)
+        for target in targets:
+            if path := self._cluster.processes[target].get("evidence_file"):
+                Path(path).unlink(missing_ok=True)
         yield
         self.network.remove(owner)
         self._restart(targets)
