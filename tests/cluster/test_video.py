@@ -195,9 +195,10 @@ def test_rendition_returns_inside_a_gop_after_a_long_pause(cluster, create_clip)
     # 144p claims 15 cores at 30 fps, and fits into a node at 4 fps.
     channel = create_video_channel(cluster, ladder="144p:200000:500000,72p:80000:1000")
     frames = create_frames(create_clip(23))
-    # During 4 s without frames, the rendition needs no cores and starts to skip.
+    # The node reads those by 13 s. During the next 4 s without frames, the rendition needs no cores
+    # and starts to skip.
     for frame in create_frames(create_clip(6, fps="4", b_frames=0), start_s=23):
-        frames.append(frame._replace(time_s=frame.time_s + 16))
+        frames.append(frame._replace(time_s=frame.time_s + 45))
     publish_frames(cluster, channel, frames)
     wait_until(lambda: show_rendition(cluster, "144p")["name"] == "144p.2", "a new generation")
     segments = fetch_playlist(cluster.nodes[0], "final/144p.2", 14)

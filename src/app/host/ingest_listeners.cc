@@ -24,6 +24,7 @@ net::IngestServerOptions create_rtmp_options(Process& process, std::uint32_t por
   };
   return {.port = static_cast<std::uint16_t>(port),
           .hello_timeout = 10s,
+          .defers_replies = true,
           .create_translator = create_translator,
           .on_refusal = [&process](const Error& error) {
             process.report_event({.name = "rtmp_refused", .detail = error.what()});

@@ -231,6 +231,11 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (frozen_ || connection.finished) return;
     error_code error;
     if (!connection.output.empty()) {
+      if (options_.defers_replies && connection.announced && !connection.closing &&
+          connection.output.size() <= options_.max_write_queue_size &&
+          connection.socket.available(error) > 0) {
+        return;
+      }
       connection.output.erase(0,
                               connection.socket.write_some(asio::buffer(connection.output), error));
     }
