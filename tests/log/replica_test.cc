@@ -443,6 +443,19 @@ TEST_F(ReplicaTest, SegmentSurvivesFailedOpen) {
   EXPECT_TRUE(send_request("a", message).backfill_reply().has_segment());
 }
 
+TEST_F(ReplicaTest, UnreadableSegmentIsReplacedWithoutBeingDeleted) {
+  start_stream(25);
+  const SegmentPointer original = nodes["a"].segments.at(kFirstSegment);
+  pb::Message message = create_message(kSourceLog);
+  message.mutable_log()->mutable_backfill_request();
+  nodes["a"].fails_opens = true;
+  send_request("a", message);
+  EXPECT_EQ(nodes["a"].segments.at(kFirstSegment), original);
+  advance_time(1s);
+  EXPECT_NE(nodes["a"].segments.at(kFirstSegment), original);
+  EXPECT_EQ(nodes["a"].segments.at(kFirstSegment)->body(), original->body());
+}
+
 TEST_F(ReplicaTest, BackfillObeysRepairRate) {
   start_stream(105);
   nodes["a"].settings.repair_bytes_per_second = 60;  // One segment.

@@ -58,6 +58,11 @@ TEST_F(RevocationStoreTest, StartsEmptyAndWarnsWhenFileIsDamaged) {
   EXPECT_EQ(event_text, "revocations_discarded");
 }
 
+TEST_F(RevocationStoreTest, RefusesToStartWhenFileIsUnreadable) {
+  std::filesystem::create_directories(directory.get_path() / "revoked-ids" / "obstacle");
+  EXPECT_THAT(test::get_error_text([&] { restart_store(); }), HasSubstr("io_error"));
+}
+
 TEST_F(RevocationStoreTest, RefusesInvalidId) {
   EXPECT_THAT(test::get_error_text([&] { store->get_list().add_id("a\nb"); }),
               HasSubstr("bad_name"));

@@ -31,7 +31,12 @@ void Disk::cut_power() {
 }
 
 RecoveredState Disk::recover_state() {
-  has_wal_failed_ = false;
+  has_wal_failed_ = faults_.full_count > 0 || faults_.failing_sync_count > 0;
+  if (has_wal_failed_) {
+    environment_.schedule(0s, [this, count = power_cut_count_] {
+      if (count == power_cut_count_) callbacks_.complete(WalFailed{"injected failure at startup"});
+    });
+  }
   image_.current_file_offset = image_.wal_entries.size();
   RecoveredState state{
       .wal_entries = image_.wal_entries, .directory = image_.directory, .evidence = evidence_};
@@ -113,6 +118,10 @@ void Disk::complete_file_operation() {
             callbacks_.complete(SegmentStored{store.key, is_failing ? "injected failure" : ""});
           },
           [&](const LoadSegment& load) {
+            if (faults_.failing_read_count > 0) {
+              return callbacks_.complete(SegmentLoaded{load.key, nullptr, /*may_be_intact=*/true});
+            }
+            if (!has_valid_segment(load.key)) image_.segments.erase(load.key);
             callbacks_.complete(SegmentLoaded{
                 load.key, has_valid_segment(load.key) ? image_.segments.at(load.key) : nullptr});
           },

@@ -26,6 +26,7 @@ struct DiskFaults {
   int slow_count = 0;
   int full_count = 0;
   int failing_sync_count = 0;
+  int failing_read_count = 0;
   int failing_file_count = 0;  // Spares the write-ahead log.
 };
 

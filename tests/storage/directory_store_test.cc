@@ -34,6 +34,13 @@ TEST_F(DirectoryStoreTest, IgnoresCorruptFile) {
   flip_bit(root / "directory", 18);
   EXPECT_EQ(load_snapshot(), "");
   EXPECT_EQ(events.pop().name, "directory_file_corrupt");
+  EXPECT_EQ(list_directory(root / "damaged").size(), 1);
+}
+
+TEST_F(DirectoryStoreTest, RefusesUnreadableFile) {
+  std::filesystem::create_symlink(root / "directory", root / "directory");
+  EXPECT_THAT(test::get_error_text([&] { return load_snapshot(); }),
+              testing::StartsWith("io_error"));
 }
 
 TEST_F(DirectoryStoreTest, RefusesUnknownVersion) {

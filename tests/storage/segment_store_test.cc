@@ -76,12 +76,28 @@ TEST_F(SegmentStoreTest, ReportsDataLossOnlyForDamagedOrMissingFile) {
   };
   ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
   const auto path = list_directory(root / "segments").at(0);
+  disk.set_faults({.disk_fails_read = true});
+  EXPECT_TRUE(may_be_intact());
+  disk.set_faults({});
   flip_bit(path, std::filesystem::file_size(path) - 1);
   EXPECT_FALSE(may_be_intact());
   std::filesystem::remove(path);
   EXPECT_FALSE(may_be_intact());
   std::filesystem::create_symlink(path, path);  // open fails with ELOOP, also for root.
   EXPECT_TRUE(may_be_intact());
+}
+
+TEST_F(SegmentStoreTest, KeepsDamagedFilesWithinAnEighthOfTheStorageLimit) {
+  for (Sequence sequence = 0; sequence < 3; ++sequence) {
+    ASSERT_THAT(store_segment({kKey.log_id, sequence}, std::string(kLimitBytes / 20, 'x')),
+                IsEmpty());
+    flip_bit(list_directory(root / "segments").at(0), 1000);
+    ASSERT_EQ(load_body({kKey.log_id, sequence}), "null");
+  }
+  const auto paths = list_directory(root / "damaged");
+  ASSERT_EQ(paths.size(), 2);
+  EXPECT_THAT(paths[1].string(), testing::EndsWith("-2-2.seg"));
+  EXPECT_EQ(disk.get_used_bytes(), Disk(root, 0).get_used_bytes());
 }
 
 TEST_F(SegmentStoreTest, RefusesStoreAtStorageLimitUntilDeleteFreesSpace) {

@@ -84,6 +84,44 @@ TEST_F(WriteAheadLogTest, RecoversNothingAfterCorruptionAndThenKeepsNewEntries) 
   EXPECT_THAT(restart_log(), ElementsAre("c"));
 }
 
+TEST_F(WriteAheadLogTest, KeepsCorruptFilesPastTheNextTrim) {
+  sync_entry("a");
+  sync_entry("b");
+  flip_bit(list_files()[0], kWalHeaderSize + 30);
+  const std::string content = read_file(list_files()[0]);
+  restart_log();
+  log->submit_commands({AppendWal{1, "snapshot"}, TrimWal{}});
+  EXPECT_THAT(restart_log(), ElementsAre("snapshot"));
+  EXPECT_EQ(read_file(list_directory(root / "damaged").at(0) / format_wal_file_name(1)), content);
+}
+
+TEST_F(WriteAheadLogTest, RecoversEntriesAndAsksForRewriteIfSyncFailsAtStartup) {
+  sync_entry("a");
+  disk.set_faults({.disk_fails_sync = true});
+  EXPECT_THAT(restart_log(), ElementsAre("a"));
+  EXPECT_THAT(pop_input<WalFailed>().reason, HasSubstr("io_error"));
+  disk.set_faults({});
+  log->submit_commands({TrimWal{}});
+  EXPECT_THAT(restart_log(), ElementsAre("a"));
+}
+
+TEST_F(WriteAheadLogTest, RefusesToStartWhileReadsFailAndKeepsTheEntries) {
+  sync_entry("a");
+  disk.set_faults({.disk_fails_read = true});
+  EXPECT_THAT(test::get_error_text([&] { return restart_log(); }), testing::StartsWith("io_error"));
+  disk.set_faults({});
+  EXPECT_THAT(restart_log(), ElementsAre("a"));
+}
+
+TEST(RetryFileOperationTest, ReturnsResultAfterTransientErrors) {
+  int attempt_count = 0;
+  const int result = retry_file_operation([&] {
+    if (++attempt_count < 3) throw_file_error("read", "path", EIO);
+    return attempt_count;
+  });
+  EXPECT_EQ(result, 3);
+}
+
 TEST_F(WriteAheadLogTest, TreatsDamagedEndOfEarlierFileAsCorruption) {
   sync_entry("a");
   sync_entry("b");

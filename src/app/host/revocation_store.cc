@@ -38,13 +38,12 @@ RevocationStore::RevocationStore(boost::asio::io_context& io_context,
       report_event_(std::move(report_event)),
       list_(std::bind_front(&RevocationStore::handle_added_id, this)),
       retry_timer_(io_context) {
-  if (std::filesystem::exists(path_)) load_list();
+  if (const auto bytes = storage::read_optional_file(path_)) load_list(*bytes);
   is_loaded_ = true;
 }
 
-void RevocationStore::load_list() {
+void RevocationStore::load_list(const std::string& bytes) {
   try {
-    const std::string bytes = storage::read_file(path_);
     std::istringstream lines(std::string(storage::decode_file_header(kMagic, bytes).payload));
     for (std::string id; std::getline(lines, id);) list_.add_id(id);
   } catch (const Error& error) {

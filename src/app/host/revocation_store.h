@@ -29,7 +29,7 @@ class RevocationStore {
   void save_list(SaveHandler on_saved);
 
  private:
-  void load_list();
+  void load_list(const std::string& bytes);
   void handle_added_id(const std::string& id);
   void start_write();
   void finish_write(const std::string& error);

@@ -22,15 +22,16 @@ DirectoryStore::~DirectoryStore() {
 }
 
 std::string DirectoryStore::load_snapshot() const {
+  const std::optional<std::string> file = read_optional_file(path_);
+  if (!file) return {};
   try {
-    return std::string(decode_file_header(kDirectoryMagic, disk_.read_file(path_)).payload);
+    return std::string(decode_file_header(kDirectoryMagic, *file).payload);
   } catch (const Error& error) {
     const std::string cause = fmt::format("{}: {}", path_.string(), error.get_message());
-    if (error.get_code() == "unsupported_format") throw Error(error.get_code(), "{}", cause);
-    if (error.get_code() != "file_not_found") {
-      handlers_.on_event(
-          {.severity = Severity::kWarning, .name = "directory_file_corrupt", .detail = cause});
-    }
+    if (error.get_code() != "corrupt_file") throw Error(error.get_code(), "{}", cause);
+    handlers_.on_event(
+        {.severity = Severity::kWarning, .name = "directory_file_corrupt", .detail = cause});
+    disk_.quarantine_path(path_);
     return {};
   }
 }

@@ -20,7 +20,8 @@ class DirectoryStore {
   DirectoryStore(const DirectoryStore&) = delete;
   DirectoryStore& operator=(const DirectoryStore&) = delete;
 
-  // Returns an empty string if the file is missing or corrupt. Throws Error("unsupported_format").
+  // Returns an empty string if the file is missing, or corrupt and now quarantined. Throws Error if
+  // it has an unsupported version or cannot be read.
   [[nodiscard]] std::string load_snapshot() const;
 
   // Does not wait for the disk.

@@ -5,10 +5,11 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdio>
 #include <thread>
+#include <vector>
 
 #include "core/error.h"
+#include "system/system.h"
 
 namespace vmesh::storage {
 namespace {
@@ -19,15 +20,25 @@ std::uint64_t get_file_size(const std::filesystem::path& path) {
   return error ? 0 : size;
 }
 
+// Counts an unreadable part as empty.
+std::uint64_t get_tree_size(const std::filesystem::path& path) {
+  std::uint64_t size = get_file_size(path);
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator
+           entry(path, std::filesystem::directory_options::skip_permission_denied, error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    size += get_file_size(entry->path());
+  }
+  return size;
+}
+
 }  // namespace
 
 Disk::Disk(std::filesystem::path root, std::uint64_t limit_bytes)
     : root_(std::move(root)), limit_bytes_(limit_bytes) {
-  ensure_directory(root_);
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(
-           root_, std::filesystem::directory_options::skip_permission_denied)) {
-    used_bytes_ += get_file_size(entry.path());
-  }
+  retry_file_operation([this] { ensure_directory(root_); });
+  used_bytes_ = get_tree_size(root_);
 }
 
 std::uint64_t Disk::get_free_bytes() const {
@@ -52,6 +63,10 @@ void Disk::set_faults(const net::EmulatedFaults& faults) {
 
 std::string Disk::read_file(const std::filesystem::path& path) {
   wait_for_operation_slot();
+  {
+    const std::lock_guard lock(mutex_);
+    if (faults_.disk_fails_read) throw_file_error("read (emulated fault)", path, EIO);
+  }
   return storage::read_file(path);
 }
 
@@ -116,15 +131,40 @@ void Disk::replace_file(const std::filesystem::path& path,
     append_bytes(file, parts);
     sync_file(file);
     const std::uint64_t previous_size = get_file_size(path);
-    if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-      throw_file_error("rename", temporary_path, errno);
-    }
+    rename_file(temporary_path, path);
     release_bytes(previous_size);
   } catch (const Error&) {
     remove_file(temporary_path);
     throw;
   }
   sync_directory(path.parent_path());
+}
+
+void Disk::quarantine_path(const std::filesystem::path& path) {
+  const std::lock_guard lock(quarantine_mutex_);
+  const std::filesystem::path directory = root_ / "damaged";
+  ensure_directory(directory);
+  rename_file(path,
+              directory / fmt::format("{}-{}", read_unix_time_ms(), path.filename().string()));
+  sync_directory(path.parent_path());
+
+  const std::uint64_t max_size =
+      limit_bytes_ == 0 ? kMaxDamagedBytes : std::min(kMaxDamagedBytes, limit_bytes_ / 8);
+  std::error_code error;
+  std::vector<std::filesystem::path> entries = list_directory(directory);
+  const auto first_directory = std::stable_partition(
+      entries.begin(), entries.end(),
+      [&](const auto& entry) { return !std::filesystem::is_directory(entry, error); });
+  if (first_directory != entries.end()) entries.pop_back();
+  std::uint64_t total_size = get_tree_size(directory);
+  for (const std::filesystem::path& entry : entries) {
+    if (total_size <= max_size) break;
+    const std::uint64_t size = get_tree_size(entry);
+    std::filesystem::remove_all(entry, error);
+    if (error) continue;
+    release_bytes(size);
+    total_size -= std::min(size, total_size);
+  }
 }
 
 void Disk::release_bytes(std::uint64_t size) {

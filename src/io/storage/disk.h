@@ -36,7 +36,12 @@ class Disk {
   // Replaces `path` atomically and durably, through `path` + kTemporarySuffix.
   void replace_file(const std::filesystem::path& path,
                     std::initializer_list<std::string_view> parts);
+  // Moves the damaged file or directory `path` into `damaged/`, atomically. Then deletes earlier
+  // entries there, files before directories and oldest first, while they exceed kMaxDamagedBytes or
+  // an eighth of the storage limit. The newest directory always stays.
+  void quarantine_path(const std::filesystem::path& path);
 
+  static constexpr std::uint64_t kMaxDamagedBytes = 256 << 20;
   static constexpr std::string_view kTemporarySuffix = ".tmp";
 
  private:
@@ -46,6 +51,7 @@ class Disk {
   const std::filesystem::path root_;
   const std::uint64_t limit_bytes_;
   mutable std::mutex mutex_;  // Never held during I/O.
+  std::mutex quarantine_mutex_;
   std::uint64_t used_bytes_ = 0;
   net::EmulatedFaults faults_;
   MonotonicTime next_operation_time_ = kDistantPast;

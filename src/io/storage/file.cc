@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <system_error>
 #include <vector>
 
@@ -28,8 +29,7 @@ void throw_file_error(std::string_view operation, const std::filesystem::path& p
   if (error_number == ENOSPC || error_number == EDQUOT) code = "disk_full";
   if (error_number == ENOENT) code = "file_not_found";
   throw FileError(Error(code, "cannot {} {}: {}", operation, path.string(),
-                        std::generic_category().message(error_number)),
-                  error_number);
+                        std::generic_category().message(error_number)));
 }
 
 File::File(std::filesystem::path path, int flags)
@@ -99,6 +99,21 @@ bool File::try_lock() const {
 std::string read_file(const std::filesystem::path& path) {
   const File file(path, O_RDONLY);
   return file.read_bytes(file.get_size());
+}
+
+std::optional<std::string> read_optional_file(const std::filesystem::path& path) {
+  return retry_file_operation([&]() -> std::optional<std::string> {
+    try {
+      return read_file(path);
+    } catch (const FileError& error) {
+      if (error.get_code() != "file_not_found") throw;
+      return std::nullopt;
+    }
+  });
+}
+
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (std::rename(source.c_str(), target.c_str()) != 0) throw_file_error("rename", source, errno);
 }
 
 std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path) {

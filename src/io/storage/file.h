@@ -3,25 +3,37 @@
 #include <cstdint>
 #include <filesystem>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <utility>
 #include <vector>
 
 #include "core/error.h"
+#include "core/time.h"
 
 namespace vmesh::storage {
 
-// The failure of a system call on a file.
+// The failure of a system call on a file. It says nothing about the file's content.
 class FileError : public Error {
  public:
-  FileError(const Error& error, int error_number) : Error(error), error_number_(error_number) {}
-
-  [[nodiscard]] int get_error_number() const { return error_number_; }
-
- private:
-  int error_number_;
+  explicit FileError(const Error& error) : Error(error) {}
 };
+
+// For startup: returns the result of `operation`, which is repeated for about a second while it
+// throws FileError. Then the error propagates, and the process must exit with its files unchanged.
+template <typename Operation>
+auto retry_file_operation(const Operation& operation) {
+  for (Duration delay = 10ms; delay < 1s; delay *= 2) {
+    try {
+      return operation();
+    } catch (const FileError&) {
+      std::this_thread::sleep_for(delay);
+    }
+  }
+  return operation();
+}
 
 // Throws FileError with `error_number`'s text. The code is disk_full for ENOSPC and EDQUOT,
 // file_not_found for ENOENT, and io_error otherwise.
@@ -59,6 +71,10 @@ class File {
 };
 
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
+// For startup, with retry_file_operation. Returns nothing if `path` does not exist.
+[[nodiscard]] std::optional<std::string> read_optional_file(const std::filesystem::path& path);
+// Replaces `target` atomically. Syncs nothing.
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 
 // Returns the sorted entries of `path`, or none if it does not exist.
 [[nodiscard]] std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path);

@@ -2,21 +2,11 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
-#include <cerrno>
 
 #include "core/error.h"
 #include "storage/file_format.h"
 
 namespace vmesh::storage {
-namespace {
-
-bool proves_data_loss(const Error& error) {
-  const auto* file_error = dynamic_cast<const FileError*>(&error);
-  if (file_error == nullptr) return error.get_code() == "corrupt_file";
-  return file_error->get_error_number() == ENOENT || file_error->get_error_number() == EIO;
-}
-
-}  // namespace
 
 SegmentStore::SegmentStore(Disk& disk, Handlers handlers)
     : disk_(disk), handlers_(std::move(handlers)), directory_(disk.get_root() / "segments") {}
@@ -27,18 +17,20 @@ SegmentStore::~SegmentStore() {
 }
 
 std::vector<SegmentKey> SegmentStore::recover_keys() {
-  std::vector<SegmentKey> keys;
-  for (const std::filesystem::path& path : list_directory(directory_)) {
-    if (const auto key = parse_segment_file_name(path.filename().string())) {
-      keys.push_back(*key);
-    } else if (path.extension() == Disk::kTemporarySuffix) {
-      disk_.remove_file(path);
+  return retry_file_operation([this] {
+    std::vector<SegmentKey> keys;
+    for (const std::filesystem::path& path : list_directory(directory_)) {
+      if (const auto key = parse_segment_file_name(path.filename().string())) {
+        keys.push_back(*key);
+      } else if (path.extension() == Disk::kTemporarySuffix) {
+        disk_.remove_file(path);
+      }
     }
-  }
-  // After a process crash, a rename may be only in the page cache.
-  if (!keys.empty()) disk_.sync_directory(directory_);
-  std::sort(keys.begin(), keys.end());
-  return keys;
+    // After a process crash, a rename may be only in the page cache.
+    if (!keys.empty()) disk_.sync_directory(directory_);
+    std::sort(keys.begin(), keys.end());
+    return keys;
+  });
 }
 
 void SegmentStore::execute(StoreSegment effect) {
@@ -69,8 +61,10 @@ void SegmentStore::execute(const LoadSegment& effect) {
       result.segment =
           std::make_shared<pb::Segment>(decode_segment_file(key, disk_.read_file(get_path(key))));
     } catch (const Error& error) {
-      result.may_be_intact = !proves_data_loss(error);
       report_failure("segment_file_unreadable", key, error.what());
+      const bool is_corrupt = error.get_code() == "corrupt_file";
+      result.may_be_intact = !is_corrupt && error.get_code() != "file_not_found";
+      if (is_corrupt) quarantine_file(key);
     }
     handlers_.on_input(std::move(result));
   });
@@ -84,6 +78,14 @@ void SegmentStore::execute(const DeleteSegment& effect) {
       report_failure("segment_delete_failed", key, error.what());
     }
   });
+}
+
+void SegmentStore::quarantine_file(const SegmentKey& key) {
+  try {
+    disk_.quarantine_path(get_path(key));
+  } catch (const Error& error) {
+    report_failure("segment_delete_failed", key, error.what());
+  }
 }
 
 void SegmentStore::post_task(const SegmentKey& key, Worker& preferred_worker,

@@ -16,8 +16,8 @@ namespace vmesh::storage {
 
 // Executes the segment effects on its own threads, one file per segment. Effects on one segment run
 // in order, and a load waits for no write of another segment. Reports SegmentStored and
-// SegmentLoaded. No method waits for the disk, except recover_keys and the destructor, which
-// completes the queued effects.
+// SegmentLoaded. A load quarantines a corrupt file. No method waits for the disk, except
+// recover_keys and the destructor, which completes the queued effects.
 class SegmentStore {
  public:
   // A store fails at once while this many bytes wait for the disk.
@@ -44,6 +44,7 @@ class SegmentStore {
 
   // Runs `task` on `preferred_worker`, unless another worker has unfinished tasks of `key`.
   void post_task(const SegmentKey& key, Worker& preferred_worker, std::function<void()> task);
+  void quarantine_file(const SegmentKey& key);
   [[nodiscard]] Worker& select_writer();
   [[nodiscard]] std::filesystem::path get_path(const SegmentKey& key) const;
   void report_failure(std::string_view name, const SegmentKey& key, std::string_view cause) const;

@@ -13,6 +13,7 @@
 namespace vmesh::storage {
 
 std::vector<std::string> WalFiles::recover_entries(const std::function<void(Event)>& on_event) {
+  end_ = {};
   const std::vector<std::uint64_t> file_numbers = list_file_numbers();
   if (file_numbers.empty()) return {};
   last_file_number_ = file_numbers.back();
@@ -21,9 +22,15 @@ std::vector<std::string> WalFiles::recover_entries(const std::function<void(Even
   } catch (const Error& error) {
     if (error.get_code() != "corrupt_file") throw;
     on_event({.severity = Severity::kWarning, .name = "wal_corrupt", .detail = error.what()});
-    end_ = {};  // The next file has no predecessor, so no later recovery reads these files.
+    end_ = {};
+    disk_.quarantine_path(directory_);  // As a whole: a part of the chain could pass for a log.
     return {};
   }
+}
+
+void WalFiles::sync_recovered_entries() {
+  // Each earlier file was synced before its successor was created.
+  if (end_.file_number != 0) disk_.sync_file(File(get_path(end_.file_number), O_RDONLY));
 }
 
 std::vector<std::string> WalFiles::read_chain(const std::vector<std::uint64_t>& file_numbers,
@@ -58,14 +65,11 @@ std::vector<std::string> WalFiles::read_chain(const std::vector<std::uint64_t>& 
 }
 
 std::optional<WalContent> WalFiles::read_content(std::uint64_t file_number, std::size_t max_size) {
-  const File file(get_path(file_number), O_RDONLY);
+  const std::string bytes = disk_.read_file(get_path(file_number));
   try {
-    // After a process crash, the last batch may be only in the page cache.
-    disk_.sync_file(file);
-    return decode_wal_file(file.read_bytes(std::min<std::uint64_t>(file.get_size(), max_size)));
+    return decode_wal_file(std::string_view(bytes).substr(0, max_size));
   } catch (const Error& error) {
-    throw Error(error.get_code() == "unsupported_format" ? error.get_code() : "corrupt_file",
-                "{}: {}", file.get_path().string(), error.get_message());
+    throw Error(error.get_code(), "{}: {}", get_path(file_number).string(), error.get_message());
   }
 }
 

@@ -18,10 +18,13 @@ class WalFiles {
  public:
   explicit WalFiles(Disk& disk) : disk_(disk), directory_(disk.get_root() / "wal") {}
 
-  // Call once, first. Returns the entries in order and makes them durable, or returns none if the
-  // log is corrupt. Throws Error if a file has an unsupported version or cannot be opened.
+  // Call first. Returns the entries in order, or none if the log is corrupt, and then quarantines
+  // its files. Throws Error("unsupported_format"), or FileError, after which it may be repeated.
   [[nodiscard]] std::vector<std::string> recover_entries(
       const std::function<void(Event)>& on_event);
+  // After a process crash, the last batch may be only in the page cache. Throws FileError, after
+  // which only writing the entries again makes them durable.
+  void sync_recovered_entries();
 
   // Writes and syncs one batch. If it throws Error, the next batch starts a new file.
   void append_batch(std::string_view batch_body);

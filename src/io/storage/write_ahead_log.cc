@@ -10,8 +10,15 @@ WriteAheadLog::WriteAheadLog(Disk& disk, Handlers handlers, std::size_t max_queu
     : handlers_(std::move(handlers)),
       max_queued_bytes_(max_queued_bytes),
       files_(disk),
-      recovered_entries_(files_.recover_entries(handlers_.on_event)),
-      thread_([this] { run_writer(); }) {}
+      recovered_entries_(
+          retry_file_operation([this] { return files_.recover_entries(handlers_.on_event); })) {
+  try {
+    files_.sync_recovered_entries();
+  } catch (const FileError& error) {
+    fail_log(error.what());
+  }
+  thread_ = std::thread([this] { run_writer(); });
+}
 
 WriteAheadLog::~WriteAheadLog() {
   {

@@ -22,8 +22,8 @@ class WriteAheadLog {
  public:
   static constexpr std::size_t kDefaultMaxQueuedBytes = std::size_t{256} << 20;
 
-  // Recovers the log, and throws as WalFiles::recover_entries does. The log fails when the disk is
-  // more than `max_queued_bytes` behind.
+  // Recovers the log, and throws as WalFiles::recover_entries does. The log fails if the recovered
+  // entries cannot be synced, and when the disk is more than `max_queued_bytes` behind.
   WriteAheadLog(Disk& disk, Handlers handlers,
                 std::size_t max_queued_bytes = kDefaultMaxQueuedBytes);
   ~WriteAheadLog();

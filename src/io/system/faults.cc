@@ -92,9 +92,10 @@ EmulatedFaults parse_faults(std::string_view json) {
   faults.delays_own_cabinet = get_choice(root, "delay_scope", {"other_cabinets", "all"}) == "all";
   if (root.contains("disk")) {
     const Json& disk = root["disk"];
-    check_fields(disk, "disk", {"full", "iops", "fail_sync"});
+    check_fields(disk, "disk", {"full", "iops", "fail_sync", "fail_read"});
     faults.disk_full = get_flag(disk, "full");
     faults.disk_fails_sync = get_flag(disk, "fail_sync");
+    faults.disk_fails_read = get_flag(disk, "fail_read");
     faults.disk_iops = static_cast<std::uint32_t>(get_number(disk, "iops", 1e6));
   }
   faults.hangs_encoders = get_flag(root, "hang_encoders");

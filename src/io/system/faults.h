@@ -24,6 +24,7 @@ struct EmulatedFaults {
 
   bool disk_full = false;
   bool disk_fails_sync = false;
+  bool disk_fails_read = false;
   std::uint32_t disk_iops = 0;  // 0 is unlimited.
   bool hangs_encoders = false;
 };

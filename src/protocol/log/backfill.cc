@@ -62,7 +62,7 @@ void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
   needs_scan_ = true;
   budget_.charge(segment.body().size());
   SegmentArchive& archive = logs_[number]->get_store().get_archive();
-  if (valid && !archive.contains(reply.sequence())) {
+  if (valid && !archive.is_readable(reply.sequence())) {
     archive.add(std::make_shared<pb::Segment>(std::move(*reply.mutable_segment())));
   }
 }

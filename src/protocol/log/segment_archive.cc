@@ -28,6 +28,7 @@ void SegmentArchive::add(const SegmentPointer& segment) {
   const Sequence sequence = segment->info().sequence();
   if (sequence < retention_floor_ || unsynced_.contains(sequence)) return;
   sequences_.insert(sequence);
+  unreadable_.erase(sequence);
   unsynced_[sequence] = {segment};
   context_.emit(StoreSegment{{log_id_, sequence}, segment});
 }
@@ -61,10 +62,15 @@ void SegmentArchive::handle_stored(const SegmentStored& stored) {
 
 void SegmentArchive::handle_loaded(const SegmentLoaded& loaded) {
   const Sequence sequence = loaded.key.sequence;
-  if (loaded.segment)
+  unreadable_.erase(sequence);
+  if (loaded.segment) {
     return complete_reads(sequence, {SegmentRead::Status::kFound, loaded.segment});
-  if (!loaded.may_be_intact && !unsynced_.contains(sequence) && sequences_.erase(sequence) != 0) {
-    context_.emit(DeleteSegment{loaded.key});
+  }
+  if (!contains(sequence) || unsynced_.contains(sequence)) return complete_reads(sequence, {});
+  if (loaded.may_be_intact) {
+    unreadable_.insert(sequence);
+  } else {
+    sequences_.erase(sequence);
     context_.report({.severity = Severity::kWarning,
                      .name = "segment_corrupt",
                      .log_id = log_id_,
@@ -104,6 +110,7 @@ void SegmentArchive::expire_below(Sequence floor) {
   while (!sequences_.empty() && *sequences_.begin() < retention_floor_) {
     context_.emit(DeleteSegment{{log_id_, *sequences_.begin()}});
     unsynced_.erase(*sequences_.begin());
+    unreadable_.erase(*sequences_.begin());
     sequences_.erase(sequences_.begin());
   }
 }
@@ -145,7 +152,9 @@ std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
     Sequence end = std::min<Sequence>(range.end(), limit);
     auto held = std::make_reverse_iterator(sequences_.lower_bound(end));
     for (; end > begin; --end, ++held) {
-      if (held == sequences_.rend() || *held != end - 1) return end - 1;
+      if (held == sequences_.rend() || *held != end - 1 || unreadable_.contains(end - 1)) {
+        return end - 1;
+      }
     }
   }
   return std::nullopt;

@@ -26,7 +26,8 @@ class SegmentArchive {
   void add(const SegmentPointer& segment);
   void read(Sequence sequence, ReadCallback callback);
   void handle_stored(const SegmentStored& stored);
-  // A segment whose file is damaged or missing is forgotten, so that backfill replaces it.
+  // Deletes nothing. A segment whose file is damaged or missing is forgotten. An unreadable one
+  // stays. Backfill replaces both.
   void handle_loaded(const SegmentLoaded& loaded);
   // Retries failed writes and expires segments.
   void handle_tick();
@@ -40,6 +41,9 @@ class SegmentArchive {
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] bool contains(Sequence sequence) const { return sequences_.contains(sequence); }
+  [[nodiscard]] bool is_readable(Sequence sequence) const {
+    return contains(sequence) && !unreadable_.contains(sequence);
+  }
   // Returns the lowest segment that is not below `sequence`.
   [[nodiscard]] std::optional<Sequence> find_first_from(Sequence sequence) const;
   // True if every added segment below `sequence` is durable.
@@ -50,7 +54,8 @@ class SegmentArchive {
 
   // Sets retention_floor and stored_segments.
   void fill_status(pb::LogStatus& status) const;
-  // Returns the newest retained segment below `limit` that `peer` holds and this archive lacks.
+  // Returns the newest retained segment below `limit` that `peer` holds and this archive cannot
+  // read.
   [[nodiscard]] std::optional<Sequence> find_missing(const pb::LogStatus& peer,
                                                      Sequence limit) const;
 
@@ -69,7 +74,8 @@ class SegmentArchive {
   Context& context_;
   LogId log_id_;
   Sequence retention_floor_ = 0;
-  std::set<Sequence> sequences_;  // Includes the keys of unsynced_.
+  std::set<Sequence> sequences_;   // Includes the keys of unsynced_.
+  std::set<Sequence> unreadable_;  // Those of sequences_ whose last load had an I/O error.
   std::map<Sequence, UnsyncedSegment> unsynced_;
   std::map<Sequence, std::vector<ReadCallback>> pending_reads_;
   std::deque<Expiry> expiries_;

@@ -47,7 +47,8 @@ struct SegmentStored {
 struct SegmentLoaded {
   SegmentKey key;
   SegmentPointer segment;  // Null if the file is missing, unreadable or fails its checksums.
-  // The failure says nothing about the file's content, as after EMFILE or EACCES.
+  // The failure says nothing about the file's content, as after EMFILE or EIO. Otherwise the
+  // file is gone: the host has moved a corrupt one aside.
   bool may_be_intact = false;
 };
 
