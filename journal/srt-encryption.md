@@ -46,3 +46,22 @@ key or with "a lookup has begun". The gateway waits up to 1 s for that first ans
 `channel create` no longer prints them. `require_encrypted_ingest` refuses them, and closes the two unencrypted TCP ports, where it does protect the
 key. The old advice, a firewall rule, cannot separate the two kinds of SRT. The switch is off by default because RTMPS needs a certificate from a
 public authority, which a new cluster does not have.
+
+## 0.3.0: the mask is replaced
+
+The mask failed on its own terms: every node stores the hash, so one stolen disk and one recorded stream id gave the key itself, which
+also works for RTMPS. It was also a construction that nobody had reviewed.
+
+| Option | Disk alone | Recording alone | Both |
+| --- | --- | --- | --- |
+| The mask | Nothing | Replay over SRT | The stream key |
+| A stored passphrase, and no secret in the stream id | Publishes to every channel | Replay over SRT | Publishes to every channel |
+| **A stored passphrase, and a token in the stream id whose hash is stored** | Nothing | Replay over SRT | Publishes to that channel, with no key |
+
+libsrt needs the passphrase in the clear, so the last row is the best available. Both values come from the key by HKDF instead of from
+the random generator: the response to a creation stays a function of the key, so a retried request returns the same URL.
+
+The gateway no longer has a key for its `HELLO`, and sends both values instead. They are thus valid on the native port too. A ticket per
+gateway process would prevent that, and was not built: whoever has both values can publish over SRT anyway.
+
+Channels of 0.2.0 have no passphrase, and none can be derived from a hash, so encrypted SRT needs one `rotate-key`.

@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("support")
 
 from support.browser import start_browser  # noqa: E402
 from support.cluster import Cluster, Vmesh  # noqa: E402
+from support.encoders import clip_path, run_ffmpeg, start_ffmpeg  # noqa: E402, F401
 from support.stream import Stream  # noqa: E402
 from support.video import create_video_channel  # noqa: E402
 

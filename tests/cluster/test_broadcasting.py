@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import os
+import re
 import shutil
 import signal
 import socket
-import subprocess
+import time
 from pathlib import Path
 from urllib.parse import quote
 
@@ -18,43 +20,13 @@ from support.video import (
     fetch_playlist,
     generate_clip,
     join_segments,
+    parse_credentials,
     probe_media,
     run_program,
 )
 from support.waiting import wait_until
 
 PROTOCOLS = ("rtmp", "srt")
-
-
-@pytest.fixture
-def clip_path(tmp_path):
-    return tmp_path / "clip.mp4"
-
-
-@pytest.fixture
-def start_ffmpeg(vmesh, clip_path):
-    """A function that sends the clip in real time. The vmesh fixture stops the process.
-
-    SRT uses the key as its passphrase, unless the channel has no srt_stream_id.
-    """
-
-    def start(protocol, node, channel, *options, input_options=(), query=""):
-        url = f"{protocol}://{node['host']}:{node[protocol + '_port']}"
-        if protocol != "srt":
-            url += f"/live/{channel.name}?key={channel.stream_key}"
-        elif channel.srt_stream_id:
-            url += f"?{query}linger=2&passphrase={channel.stream_key}"
-            url += f"&streamid={channel.srt_stream_id}"
-        else:
-            url += f"?{query}linger=2&"
-            url += f"streamid=#!::r={channel.name},m=publish,s={channel.stream_key}"
-        command = ["ffmpeg", "-nostdin", "-v", "error", "-re", *input_options, "-i", clip_path]
-        command += ["-c", "copy", *options, "-f", "mpegts" if protocol == "srt" else "flv", url]
-        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
-        vmesh.children.append(subprocess.Popen(command, **pipes))
-        return vmesh.children[-1]
-
-    return start
 
 
 def fetch_media(cluster, rendition, last_sequence):
@@ -77,6 +49,17 @@ def check_saved_clip(cluster, clip, last_sequence, frame_count):
     offset_s = audio[0]["time"] - streams["video"]["packets"][0]["time"]
     assert float(offset_s) == pytest.approx(float(expected[start]["time"]), abs=0.002)
     assert audio[-1]["time"] > streams["video"]["packets"][-1]["time"] - 0.6
+
+
+def get_refusal(cluster):
+    lines = cluster.run_command("channel", "show", "final").lower().splitlines()
+    return "".join(line for line in lines if line.startswith("last refusal"))
+
+
+def read_arguments(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/cmdline").read_text()
+    return ""
 
 
 def read_logs(cluster):
@@ -127,7 +110,7 @@ def test_session_ends_promptly_when_the_publisher_is_killed(
     wait_until(
         lambda: cluster.show_channel("final")["ingest"] is None,
         "the end of the session",
-        timeout_s=8,  # Below the session timeout.
+        timeout_s=9,  # Below the session timeout.
     )
 
 
@@ -144,12 +127,15 @@ def test_refusals_name_the_cause_and_never_a_key(
         (channel._replace(name=channel.stream_key), [], "resembles a stream key"),
         (channel._replace(name="Final"), [], "bad_url"),
         (channel, ["-c:a", "mp3", "-ar", "44100"], "audio codec is mp3"),
+        (channel, ["-c:a", "aac", "-af", "aformat=channel_layouts=5.1(side)"], "config element"),
     ]:
         child = start_ffmpeg(protocol, cluster.nodes[1], target, *options)
         stderr = cluster.vmesh.wait_for_command(child, expected_status=1)
         if protocol == "rtmp":
             assert cause in stderr.lower()
         wait_until(lambda: cause in read_logs(cluster).lower(), f"{cause} in a log")
+        if target.name == "final":
+            wait_until(lambda: cause in get_refusal(cluster), f"{cause} in channel show")
     cluster.check_keys_are_secret(channel.stream_key, wrong_key)
 
 
@@ -162,21 +148,24 @@ def test_srt_caller_without_the_passphrase_cannot_replace_the_publisher(
     publisher = start_ffmpeg("srt", node, channel, input_options=["-stream_loop", "-1"])
     fetch_playlist(cluster.nodes[0], "final/source", 0)
     for target in [
-        channel._replace(stream_key="0" * 32),
-        channel._replace(stream_key=""),
+        channel._replace(srt_passphrase=channel.stream_key),
+        channel._replace(srt_passphrase=""),
         channel._replace(stream_key=stream_id[-32:], srt_stream_id=""),
         channel._replace(srt_stream_id=stream_id[:-32] + "0" * 32),
     ]:
         cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, target), expected_status=1)
     wait_until(lambda: "passphrase is missing" in read_logs(cluster), "the refusal in a log")
+    for stolen_key in (channel.srt_passphrase, stream_id[-32:]):
+        child = start_ffmpeg("rtmp", node, channel._replace(stream_key=stolen_key))
+        assert "unauthorized" in cluster.vmesh.wait_for_command(child, expected_status=1)
     assert publisher.poll() is None
 
     result = cluster.run_json_command("channel", "rotate-key", "final")
     cluster.vmesh.wait_for_command(publisher, expected_status=1)
     cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, channel), expected_status=1)
-    rotated = Channel("final", result["stream_key"], result["srt_stream_id"])
+    rotated = parse_credentials(result)
     cluster.vmesh.wait_for_command(start_ffmpeg("srt", node, rotated))
-    cluster.check_keys_are_secret(channel.stream_key, rotated.stream_key)
+    cluster.check_keys_are_secret(channel.stream_key, rotated.stream_key, stream_id[-32:])
 
 
 def test_required_encryption_leaves_only_the_encrypted_inputs(unstarted_cluster, clip_path,
@@ -202,6 +191,40 @@ def test_srt_accepts_a_percent_encoded_stream_id(cluster, channel, clip_path):
     url = f"srt://{node['host']}:{node['srt_port']}?streamid={stream_id}"
     run_program("ffmpeg", "-v", "error", "-re", "-i", clip_path, *"-c copy -f mpegts".split(), url)
     assert decode_indexes(fetch_media(cluster, "source", 0)) == list(range(60))
+
+
+def test_printed_srt_url_works_and_the_gateway_then_idles(cluster, channel, clip_path, run_ffmpeg):
+    generate_clip(clip_path, 3)
+    url = re.search(r"srt://\S+", cluster.run_command("channel", "rotate-key", "final"))[0]
+    assert not set(url) & set("#!")  # GStreamer would end the query, and a shell expand it.
+    cluster.vmesh.wait_for_command(run_ffmpeg("-f", "mpegts", url))
+    assert decode_indexes(fetch_media(cluster, "source", 1))[:60] == list(range(60))
+    [node] = [node for node in cluster.nodes if f"//{node['host']}:" in url]
+    [gateway] = [Path(f"/proc/{pid}") for pid in list_descendants(node["pid"])
+                 if "srt-gateway" in read_arguments(pid)]
+
+    def get_cpu_time_s():
+        fields = (gateway / "stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    start_s = get_cpu_time_s()
+    time.sleep(2)
+    assert get_cpu_time_s() - start_s < 0.2
+
+
+def test_srt_answers_from_each_address_of_a_wildcard_host(unstarted_cluster, clip_path,
+                                                          start_ffmpeg):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+    node = cluster.nodes[0]
+    cluster.stop()
+    generate_clip(clip_path, 1)
+    cluster.vmesh.start_command(*node["argv"][1:], "--set", "host=0.0.0.0",
+                                "--set", f"advertise_host={node['host']}")
+    for index, host in enumerate(["127.0.0.2", "127.0.0.3"]):
+        start_ffmpeg("srt", {**node, "host": host}, Channel(f"channel{index}", "key"),
+                     query="connect_timeout=30000&")
+        # The caller sends its stream id only after an answer from the address that it called.
+        wait_until(lambda: f"channel{index}" in read_logs(cluster), f"a handshake at {host}")
 
 
 def test_srt_gateway_accepts_a_session_after_its_program_is_replaced(

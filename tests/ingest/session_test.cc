@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/digest.h"
+#include "core/stream_key.h"
 #include "support/scripted_cluster.h"
 
 namespace vmesh::test {
@@ -9,7 +11,6 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr const char* kStreamKey = "00112233445566778899aabbccddeeff";
-constexpr const char* kMaskedKey = "3bbaefc47ddd7e08974026f960dae530";
 
 class SessionTest : public testing::Test, public ScriptedCluster {
  protected:
@@ -90,35 +91,82 @@ TEST_F(SessionTest, KeyRotationRefusesThePublisherAndKeepsItsFrames) {
   EXPECT_EQ(describe_last_reply(), "READY 3");
 }
 
-TEST(KeyMaskTest, MatchesTheDocumentedFormula) {
-  EXPECT_EQ(format_srt_stream_id("live", kStreamKey),
-            "#!::r=live,m=publish,u=" + std::string(kMaskedKey));
+TEST(SrtCredentialsTest, DerivationMatchesTestCase3OfRfc5869) {
+  EXPECT_EQ(encode_hex(derive_key(std::string(22, '\x0b'), "", 16)),
+            "8da4e775a563c18f715f802a063c5a31");
 }
 
-TEST(KeyMaskTest, ReturnsNothingForOtherTextThanDigits) {
-  EXPECT_EQ(apply_key_mask("0G", "hash"), "");
-  EXPECT_EQ(apply_key_mask(std::string(65, '0'), "hash"), "");
+class SrtSessionTest : public SessionTest {
+ protected:
+  void SetUp() override {
+    config.set_codec(pb::CODEC_H264);
+    set_stream_key(config, kStreamKey);
+    SessionTest::SetUp();
+  }
+
+  bool is_accepted(const std::string& fields) {
+    send_hello("d", R"({"version":1,"channel":"live","codec":"h264","session_id":1,"attempt":1,)" +
+                        fields + "}");
+    return describe_last_reply() == "READY 0";
+  }
+
+  std::string show_channel() {
+    advance_time(1s);
+    deliver_input("y", ChannelStatusRequest{1, "live"});
+    return nodes["y"].admin_response.json;
+  }
+
+  SrtCredentials credentials = derive_srt_credentials(kStreamKey);
+};
+
+TEST_F(SrtSessionTest, TokenSelectsThePassphraseWithoutAController) {
+  deliver_input("d", PassphraseRequest{1, "live", credentials.token});
+  ASSERT_EQ(nodes["d"].passphrase_responses.size(), 1);
+  EXPECT_EQ(nodes["d"].passphrase_responses[0].passphrase, credentials.passphrase);
 }
 
-TEST_F(SessionTest, MaskedKeyIsUnmaskedWithoutAController) {
-  config.set_codec(pb::CODEC_H264);
-  config.set_stream_key_hash(hash_stream_key(kStreamKey));
-  publish_config();
-  deliver_input("d", StreamKeyRequest{1, "live", kMaskedKey});
-  ASSERT_EQ(nodes["d"].key_responses.size(), 1);
-  EXPECT_EQ(nodes["d"].key_responses[0].stream_key, kStreamKey);
-}
-
-TEST_F(SessionTest, WrongMaskedKeyRevealsNothing) {
-  config.set_codec(pb::CODEC_H264);
-  publish_config();
-  deliver_input("d", StreamKeyRequest{1, "live", kMaskedKey});
+TEST_F(SrtSessionTest, WrongTokenRevealsNothing) {
+  deliver_input("d", PassphraseRequest{1, "live", credentials.passphrase});
   advance_time(1100ms);
-  const std::vector<StreamKeyResponse>& responses = nodes["d"].key_responses;
+  const std::vector<PassphraseResponse>& responses = nodes["d"].passphrase_responses;
   ASSERT_EQ(responses.size(), 2);
   EXPECT_FALSE(responses[0].refusal);
   EXPECT_EQ(responses[1].refusal.value().get_code(), "unavailable");
-  EXPECT_EQ(responses[0].stream_key + responses[1].stream_key, "");
+  EXPECT_EQ(responses[0].passphrase + responses[1].passphrase, "");
+}
+
+TEST_F(SrtSessionTest, NeitherCredentialIsAStreamKeyOrSufficesAlone) {
+  const auto format_fields = [](const std::string& token, const std::string& passphrase) {
+    return fmt::format(R"("stream_key":"","srt_token":"{}","srt_passphrase":"{}")", token,
+                       passphrase);
+  };
+  for (const std::string& value : {credentials.token, credentials.passphrase}) {
+    EXPECT_FALSE(is_accepted(fmt::format(R"("stream_key":"{}")", value)));
+    EXPECT_FALSE(is_accepted(format_fields(value, value)));
+  }
+  EXPECT_TRUE(is_accepted(format_fields(credentials.token, credentials.passphrase)));
+}
+
+TEST_F(SrtSessionTest, ChannelStatusKeepsTheLastRefusal) {
+  EXPECT_THAT(show_channel(), HasSubstr(R"("last_refusal":null)"));
+  ASSERT_TRUE(is_accepted(fmt::format(R"("stream_key":"{}")", kStreamKey)));
+  send_ingest(ingest::kError, R"({"code":"unsupported_codec","message":"a\u001bb"})");
+  EXPECT_THAT(show_channel(), HasSubstr(R"("unsupported_codec","message":"a?b","node":"d")"));
+  send_ingest(ingest::kFrame, ingest::encode_frame_index(0) + "\xff");
+  EXPECT_THAT(show_channel(), HasSubstr("the payload is not a MediaFrame"));
+}
+
+TEST_F(SrtSessionTest, BurstOfRefusalsSendsOnlyTheFirstAndTheLast) {
+  int report_count = 0;
+  drop_filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+    report_count += send.destination == "a" && send.message.log().has_ingest_refusal() ? 1 : 0;
+    return false;
+  };
+  for (int index = 0; index < 100; ++index) {
+    deliver_input("d", CallerRefused{"live", Error("unauthorized", "caller {}", index)});
+  }
+  EXPECT_THAT(show_channel(), HasSubstr("caller 99"));
+  EXPECT_EQ(report_count, 2);
 }
 
 TEST_F(SessionTest, FrameIndexGapIsRefused) {

@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <random>
 
+#include "core/big_endian.h"
 #include "support/media_samples.h"
 
 namespace vmesh::rtmp {
@@ -48,6 +50,112 @@ TEST(RtmpTranslatorTest, ConvertsASessionAcrossExtendedAndWrappedTimestamps) {
       EXPECT_EQ(connection.translator.finish_input().at(0).type, ingest::kEnd);
     }
   }
+}
+
+using namespace std::string_literals;
+
+// Returns the bodies of the FRAME messages.
+std::vector<std::string> convert_media(const std::string& media, std::size_t read_size = 1000) {
+  Connection connection;
+  connection.receive_bytes(test::create_rtmp_opening() + media, read_size);
+  std::vector<std::string> frames;
+  for (const net::FramedMessage& message : connection.messages) {
+    if (message.type == ingest::kFrame) frames.push_back(message.body);
+  }
+  return frames;
+}
+
+// Returns the messages of create_rtmp_media, each as `encode` returns it.
+std::string rewrite_media(std::uint32_t start_ms,
+                          const std::function<std::string(Message)>& encode) {
+  const std::string bytes =
+      '\3' + std::string(2 * kHandshakeSize, 'x') + test::create_rtmp_media(10, start_ms);
+  std::string_view input = bytes;
+  ChunkReader reader;
+  std::string output;
+  std::string result;
+  while (auto message = reader.read_message(input, output)) result += encode(std::move(*message));
+  return result;
+}
+
+TEST(RtmpTranslatorTest, AcceptsType3ChunksWithoutTheExtendedTimestamp) {
+  const std::string media = rewrite_media(0x1000000, [](const Message& message) {
+    std::string bytes = encode_chunks(message);
+    for (std::size_t offset = 16 + 128 + 1; offset < bytes.size(); offset += 128 + 1)
+      bytes.erase(offset, 4);
+    return bytes;
+  });
+  for (const std::size_t read_size : {1, 1000}) {
+    EXPECT_EQ(convert_media(media, read_size), convert_media(test::create_rtmp_media(10)));
+  }
+}
+
+TEST(RtmpTranslatorTest, SplitsAggregateMessages) {
+  const std::string tags = rewrite_media(0, [](const Message& message) {
+    std::string tag(1, static_cast<char>(message.type));
+    append_big_endian(tag, message.body.size(), 3);
+    append_big_endian(tag, std::rotl(message.timestamp + 0xffffa0, 8), 4);
+    tag += std::string(3, '\0') + message.body;
+    append_big_endian(tag, tag.size(), 4);
+    return tag;
+  });
+  EXPECT_EQ(convert_media(encode_chunks({kAggregate, 1, 500, tags})),
+            convert_media(test::create_rtmp_media(10)));
+}
+
+TEST(RtmpTranslatorTest, AcceptsEachEnhancedFormOfAvcAndAac) {
+  // Each form has the code, the packet type, the multitrack type and the body.
+  using Form = std::function<std::string(const std::string&, char, char, const std::string&)>;
+  const Form plain = [](const auto& code, char type, char, const auto& body) {
+    return type + code + body;
+  };
+  const Form modified = [](const auto& code, char type, char, const auto& body) {
+    return "\7\2abc"s + type + code + body;
+  };
+  const Form one_track = [](const auto& code, char type, char multitrack, const auto& body) {
+    return std::string{multitrack, type} + code + '\1' + body;
+  };
+  const Form many_codecs = [](const auto& code, char type, char multitrack, const auto& body) {
+    std::string bytes = std::string{multitrack, static_cast<char>(0x20 + type)} + code + '\0';
+    append_big_endian(bytes, body.size(), 3);
+    return bytes + body + "Opus\1\0\0\1x"s + code + "\2\0\0\1x"s;
+  };
+  for (const Form& form : {plain, modified, one_track, many_codecs}) {
+    const std::string media = rewrite_media(0, [&](Message message) {
+      const bool is_video = message.type == kVideo;
+      message.body = form(is_video ? "avc1" : "mp4a", message.body[1], is_video ? 6 : 5,
+                          message.body.substr(2));
+      message.body[0] = static_cast<char>(message.body[0] + 0x90);
+      return encode_chunks(message);
+    });
+    EXPECT_EQ(convert_media(media), convert_media(test::create_rtmp_media(10)));
+  }
+}
+
+TEST(RtmpTranslatorTest, ReadsAmf3Values) {
+  // The object has a sealed integer and array, and a dynamic member that refers to a string.
+  const std::string object = "\x11\x0a\x2b\x09live\3a\3b\4\x81\0\x09\3\1\3\7app\6\0\1"s;
+  using nlohmann::json;
+  Connection connection;
+  connection.receive_bytes(
+      '\3' + std::string(2 * kHandshakeSize, 'x') +
+      encode_chunks(
+          {.type = kAmf3Command, .body = '\0' + encode_amf(json::array({"connect", 1})) + object}) +
+      encode_chunks(
+          {.type = kAmf3Command,
+           .body = encode_amf(json::array({"publish", 2})) + "\x11\1\x11\6\x17" + "final?key=k"}));
+  EXPECT_THAT(connection.messages.at(0).body, HasSubstr(R"("channel":"final")"));
+}
+
+TEST(RtmpTranslatorTest, ReportsARefusalOfTheMediaBeforeEnd) {
+  Connection connection;
+  EXPECT_THROW(connection.receive_bytes(test::create_rtmp_opening() +
+                                        encode_chunks({kAudio, 1, 0, "\x2fxx"})),
+               Error);
+  const std::vector<net::FramedMessage> messages = connection.translator.finish_input();
+  ASSERT_EQ(messages.size(), 2);
+  EXPECT_THAT(messages[0].body, HasSubstr("MP3"));
+  EXPECT_EQ(messages[1].type, ingest::kEnd);
 }
 
 TEST(RtmpTranslatorTest, AppliesChunkSizeAndCompressedHeaders) {

@@ -89,7 +89,7 @@ void NodeHost::handle_input(Input input) {
   const auto execute_effect =
       Overloaded{[](UpdatePeer&) {},
                  [](AdminResponse&) {},
-                 [](StreamKeyResponse&) {},
+                 [](PassphraseResponse&) {},
                  [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
                  [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
                  [&](TrimWal& effect) { disk_.submit_wal_operation(effect); },

@@ -60,7 +60,7 @@ struct ScriptedNode {
   AdminResponse admin_response;                                    // The last one.
   ViewerResponse viewer_response;                                  // The last one.
   std::map<ConnectionId, std::vector<SendIngest>> ingest_replies;  // Without keepalives.
-  std::vector<StreamKeyResponse> key_responses;
+  std::vector<PassphraseResponse> passphrase_responses;
   std::set<ConnectionId> closed_connections;
   std::set<ConnectionId> paused_connections;
   int encoded_frame_count = 0;
@@ -264,49 +264,49 @@ class ScriptedCluster {
   void execute_effect(ScriptedNode& node, Effect& effect) {
     const NodeId& node_id = node.settings.self.id();
     std::visit(
-        Overloaded{[&](SendMessage& send) { route_message(node_id, send); },
-                   [&](AppendWal& append) { node.unsynced_entries.push_back(std::move(append)); },
-                   [&](RotateWal&) {
-                     node.wal_file_start = node.wal_entries.size() + node.unsynced_entries.size();
-                   },
-                   [&](TrimWal&) {
-                     queue_.emplace_back(node_id, sync_entries(node));
-                     if (node.fails_syncs) return;
-                     const auto begin = node.wal_entries.begin();
-                     node.wal_entries.erase(begin, begin + std::exchange(node.wal_file_start, 0));
-                     ++node.trim_count;
-                   },
-                   [&](SaveEvidence& save) { node.evidence = save.evidence; },
-                   [&](StoreSegment& store) {
-                     const bool fails = node.fails_segment_writes;
-                     if (!fails) node.segments[store.key] = store.segment;
-                     queue_.emplace_back(node_id,
-                                         SegmentStored{store.key, fails ? "injected failure" : ""});
-                   },
-                   [&](LoadSegment& load) {
-                     queue_.emplace_back(node_id,
-                                         node.fails_opens
-                                             ? SegmentLoaded{load.key, nullptr, true}
-                                             : SegmentLoaded{load.key, node.segments[load.key]});
-                   },
-                   [&](DeleteSegment& deletion) { node.segments.erase(deletion.key); },
-                   [&](StartEncoder& start) {
-                     node.encoder_states[start.encoder_id] = start.parameters.state;
-                   },
-                   [&](RunEncoder& run) { start_job(node, run); },
-                   [&](SendIngest& send) {
-                     if (send.type == ingest::kKeepalive) return;
-                     node.ingest_replies[send.connection_id].push_back(std::move(send));
-                   },
-                   [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
-                   [&](PauseIngest& pause) {
-                     node.paused_connections.erase(pause.connection_id);
-                     if (pause.paused) node.paused_connections.insert(pause.connection_id);
-                   },
-                   [&](StreamKeyResponse& response) { node.key_responses.push_back(response); },
-                   [&](AdminResponse& response) { node.admin_response = std::move(response); },
-                   [&](ViewerResponse& response) { node.viewer_response = std::move(response); },
-                   [&](Event& event) { node.events.push_back(std::move(event)); }, [](auto&) {}},
+        Overloaded{
+            [&](SendMessage& send) { route_message(node_id, send); },
+            [&](AppendWal& append) { node.unsynced_entries.push_back(std::move(append)); },
+            [&](RotateWal&) {
+              node.wal_file_start = node.wal_entries.size() + node.unsynced_entries.size();
+            },
+            [&](TrimWal&) {
+              queue_.emplace_back(node_id, sync_entries(node));
+              if (node.fails_syncs) return;
+              const auto begin = node.wal_entries.begin();
+              node.wal_entries.erase(begin, begin + std::exchange(node.wal_file_start, 0));
+              ++node.trim_count;
+            },
+            [&](SaveEvidence& save) { node.evidence = save.evidence; },
+            [&](StoreSegment& store) {
+              const bool fails = node.fails_segment_writes;
+              if (!fails) node.segments[store.key] = store.segment;
+              queue_.emplace_back(node_id,
+                                  SegmentStored{store.key, fails ? "injected failure" : ""});
+            },
+            [&](LoadSegment& load) {
+              queue_.emplace_back(node_id, node.fails_opens
+                                               ? SegmentLoaded{load.key, nullptr, true}
+                                               : SegmentLoaded{load.key, node.segments[load.key]});
+            },
+            [&](DeleteSegment& deletion) { node.segments.erase(deletion.key); },
+            [&](StartEncoder& start) {
+              node.encoder_states[start.encoder_id] = start.parameters.state;
+            },
+            [&](RunEncoder& run) { start_job(node, run); },
+            [&](SendIngest& send) {
+              if (send.type == ingest::kKeepalive) return;
+              node.ingest_replies[send.connection_id].push_back(std::move(send));
+            },
+            [&](CloseIngest& close) { node.closed_connections.insert(close.connection_id); },
+            [&](PauseIngest& pause) {
+              node.paused_connections.erase(pause.connection_id);
+              if (pause.paused) node.paused_connections.insert(pause.connection_id);
+            },
+            [&](PassphraseResponse& response) { node.passphrase_responses.push_back(response); },
+            [&](AdminResponse& response) { node.admin_response = std::move(response); },
+            [&](ViewerResponse& response) { node.viewer_response = std::move(response); },
+            [&](Event& event) { node.events.push_back(std::move(event)); }, [](auto&) {}},
         effect);
   }
 

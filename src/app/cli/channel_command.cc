@@ -8,7 +8,6 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/ladder.h"
-#include "core/channel.h"
 #include "core/host.h"
 
 namespace vmesh::cli {
@@ -23,7 +22,8 @@ struct ChannelOptions : ClusterOptions {
   bool divergent = false;
 };
 
-void print_urls(const ChannelOptions& options, const std::string& key) {
+void print_urls(const ChannelOptions& options, const Json& credentials) {
+  const std::string key = credentials.at("stream_key");
   const std::vector<cluster::Process> nodes = options.create_client().list_shuffled_nodes();
   if (nodes.empty()) return;
   const cluster::Process& node = nodes.front();
@@ -34,9 +34,12 @@ void print_urls(const ChannelOptions& options, const std::string& key) {
         "  OBS   server {1}://{2}:{3}/live, stream key {4}?key={5}\n",
         label, scheme, host, port, options.name, key);
   };
+  // A URL parser would end the query at the "#", and a shell would expand the "!".
+  const std::string stream_id =
+      format_value(credentials.at("srt_stream_id")).replace(0, 2, "%23%21");
   fmt::print(
       "Any node accepts these URLs. Encrypted:\n  SRT   srt://{}:{}?passphrase={}&streamid={}\n",
-      host, node.srt_port, key, format_srt_stream_id(options.name, key));
+      host, node.srt_port, format_value(credentials.at("srt_passphrase")), stream_id);
   if (node.rtmps_port != 0) print_rtmp_urls("RTMPS", "rtmps", node.rtmps_port);
   if (node.rtmp_port != 0) {
     fmt::print("With the key unencrypted, for a trusted network:\n");
@@ -55,7 +58,7 @@ void run_create(const ChannelOptions& options) {
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
-  if (options.codec == "h264") print_urls(options, result.at("stream_key"));
+  if (options.codec == "h264") print_urls(options, result);
 }
 
 void print_owners(const Json& channel) {
@@ -82,13 +85,24 @@ void print_owners(const Json& channel) {
   }
 }
 
+std::string format_time(const Json& unix_time_ms) {
+  return fmt::format("{:%F %T}", fmt::gmtime(unix_time_ms.get<std::time_t>() / 1000));
+}
+
+void print_publishers(const Json& channel) {
+  if (const Json refusal = channel.value("last_refusal", Json()); !refusal.is_null()) {
+    fmt::print("last refusal, at {} UTC by {}: {}: {}\n", format_time(refusal.at("unix_time_ms")),
+               format_value(refusal.at("node")), format_value(refusal.at("code")),
+               format_value(refusal.at("message")));
+  }
+}
+
 void print_epoch_changes(const Json& changes) {
   std::vector<std::vector<std::string>> rows = {
       {"TIME (UTC)", "LOG", "EPOCH", "FROM", "TO", "SEQUENCE", "CAUSE"}};
   for (const Json& change : changes) {
-    const std::time_t time = change.at("unix_time_ms").get<std::int64_t>() / 1000;
     const Json& rendition = change.at("rendition");
-    rows.push_back({fmt::format("{:%F %T}", fmt::gmtime(time)),
+    rows.push_back({format_time(change.at("unix_time_ms")),
                     rendition.is_null() ? "(frames)" : format_value(rendition)});
     for (const char* key : {"epoch", "previous_holder", "holder", "sequence", "cause"}) {
       rows.back().push_back(format_value(change.at(key)));
@@ -102,6 +116,7 @@ void run_show(const ChannelOptions& options) {
   const Json channel = options.create_client().get_channel(options.name);
   if (options.prints_json) return print_json(channel);
   print_owners(channel);
+  print_publishers(channel);
   for (const Json& problem : channel.at("problems")) {
     fmt::print("{} ({}): {}\n", format_value(problem.at("impact")),
                format_value(problem.at("code")), format_value(problem.at("message")));
@@ -131,7 +146,7 @@ void run_rotate_key(const ChannelOptions& options) {
   if (options.prints_json) return print_json(result);
   fmt::print("The new stream key of channel {} is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
-  if (result.contains("srt_stream_id")) print_urls(options, result.at("stream_key"));
+  if (result.contains("srt_stream_id")) print_urls(options, result);
 }
 
 void run_recover(const ChannelOptions& options) {

@@ -82,7 +82,7 @@ std::string read_stream_key(const std::string& path) {
 // An unusable input must not displace the channel's current session.
 void wait_for_first_frame(client::MediaInput& input) {
   for (input.read_frames(); input.get_frame_count() == 0; input.read_frames()) {
-    input.throw_if_failed();
+    if (const std::optional<Error>& error = input.get_error()) throw Error(*error);
     cluster::throw_if_interrupted();
     cluster::sleep_unless_interrupted(5ms);
   }

@@ -10,6 +10,7 @@
 #include "client/media_input.h"
 #include "codec/synthetic_segment.h"
 #include "core/error.h"
+#include "core/error_json.h"
 #include "core/ingest_protocol.h"
 #include "ingest/hello.h"
 #include "system/system.h"
@@ -33,7 +34,7 @@ class Broadcaster {
       try {
         run_attempt();
         report_event("ended", fmt::format("{} frames are committed", result_.acknowledged_count));
-        if (config_.input != nullptr) config_.input->throw_if_failed();
+        if (const std::optional<Error> error = get_input_error()) throw Error(*error);
         return result_;
       } catch (const Error& error) {
         if (!is_resumable(error)) throw;
@@ -50,6 +51,10 @@ class Broadcaster {
 
   void report_event(const std::string& event, const std::string& detail) const {
     if (config_.on_event) config_.on_event(event, detail);
+  }
+
+  [[nodiscard]] std::optional<Error> get_input_error() const {
+    return config_.input != nullptr ? config_.input->get_error() : std::nullopt;
   }
 
   bool is_resumable(const Error& error) {
@@ -71,7 +76,7 @@ class Broadcaster {
   void run_attempt() {
     ++result_.attempt_count;
     next_index_.reset();
-    is_hello_sent_ = is_end_sent_ = false;
+    is_hello_sent_ = is_error_sent_ = is_end_sent_ = false;
     const cluster::Process& node = get_node();
     IngestConnection connection(node.get_public_host(),
                                 config_.tls_context ? node.ingest_tls_port : node.ingest_port,
@@ -121,6 +126,10 @@ class Broadcaster {
         {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
+    if (const auto& credentials = config_.srt_credentials) {
+      hello.update(
+          {{"srt_token", credentials->token}, {"srt_passphrase", credentials->passphrase}});
+    }
     if (config_.input != nullptr) {
       hello["codec"] = "h264";
     } else {
@@ -145,6 +154,10 @@ class Broadcaster {
       is_hello_sent_ = true;
     } else if (!next_index_ || is_end_sent_) {
       return;
+    } else if (const auto error = get_input_error();
+               error && !std::exchange(is_error_sent_, true)) {
+      connection.send_message(ingest::kError,
+                              format_error_json(error->get_code(), error->get_message()));
     } else if (*next_index_ == frame_count_) {
       connection.send_message(ingest::kEnd, "");
       is_end_sent_ = true;
@@ -220,6 +233,7 @@ class Broadcaster {
   // State of the current attempt.
   std::optional<std::uint64_t> next_index_;  // Empty before READY.
   bool is_hello_sent_ = false;
+  bool is_error_sent_ = false;
   bool is_end_sent_ = false;
 };
 

@@ -4,10 +4,12 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/manifest.h"
+#include "core/stream_key.h"
 #include "core/time.h"
 
 namespace boost::asio::ssl {
@@ -21,7 +23,8 @@ class MediaInput;
 struct BroadcastConfig {
   std::string channel;
   std::string stream_key;
-  std::vector<cluster::Process> nodes;  // Tried in order. Not empty.
+  std::optional<SrtCredentials> srt_credentials;  // Replaces stream_key.
+  std::vector<cluster::Process> nodes;            // Tried in order. Not empty.
   // If set, connections use TLS and ingest_tls_port.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   // If set, the session carries its H.264 frames as they arrive, and not synthetic ones.

@@ -54,8 +54,4 @@ void MediaInput::release_frames(std::uint64_t end_index) {
   }
 }
 
-void MediaInput::throw_if_failed() const {
-  if (error_) throw Error(*error_);
-}
-
 }  // namespace vmesh::client

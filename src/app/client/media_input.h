@@ -32,8 +32,8 @@ class MediaInput {
   void release_frames(std::uint64_t end_index);
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
-  // Throws the error that ended the input, if there was one.
-  void throw_if_failed() const;
+  // The error that ended the input.
+  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  private:
   void handle_message(net::FramedMessage message);

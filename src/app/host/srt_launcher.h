@@ -3,52 +3,63 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
-#include <optional>
+#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "encoding/media_process.h"
 #include "host/node_config.h"
 #include "host/process.h"
 #include "runtime/inputs.h"
+#include "system/file_descriptor.h"
 
 namespace vmesh::node {
 
 // Holds the SRT port, and starts `vmesh-media srt-gateway` on it when a datagram arrives. An idle
-// node thus has none of libsrt's threads. Not thread-safe.
+// node thus has none of libsrt's threads. libsrt cannot select the source address of its replies,
+// so on a wildcard address each local address that is called gets its own socket and gateway. Not
+// thread-safe.
 //
-// The gateway's standard output is a private socket that carries lines. The gateway sends either
-// a StreamKeyRequest as a JSON object, or a failure to log. It receives "request_id" with
-// "stream_key", with "code" and "message", or alone.
+// A gateway's standard output is a private socket that carries a JSON object per line. The gateway
+// sends a PassphraseRequest, or a failure with "channel", "code" and "message". It receives
+// "request_id" with "passphrase", with "code" and "message", or alone.
 class SrtLauncher {
  public:
-  using RequestHandler = std::function<void(StreamKeyRequest)>;
+  using InputHandler = std::function<void(Input)>;
 
-  // The gateway publishes at `ingest_endpoint`. Throws Error("listen_failed").
+  // Gateways publish at `ingest_endpoint`. Throws Error("listen_failed").
   SrtLauncher(Process& process, const NodeConfig& config,
-              const boost::asio::ip::tcp::endpoint& ingest_endpoint,
-              RequestHandler request_handler);
+              const boost::asio::ip::tcp::endpoint& ingest_endpoint, InputHandler input_handler);
+  ~SrtLauncher();
 
-  void execute(const StreamKeyResponse& response);
+  void execute(const PassphraseResponse& response);
 
  private:
+  using Address = boost::asio::ip::address;
+  struct Gateway;
+
   void wait_for_datagram();
-  void start_gateway();
-  void read_line();
-  void handle_line(const std::string& line);
-  void stop_gateway();
+  void handle_datagram();
+  void start_gateway(const Address& address, int socket);
+  void read_line(Gateway& gateway);
+  void handle_line(const Gateway& gateway, const std::string& line);
+  void stop_gateway(Gateway& gateway);
   void report_failure(std::string detail);
 
   Process& process_;
   std::vector<std::string> arguments_;
-  RequestHandler request_handler_;
-  boost::asio::ip::udp::socket socket_;
-  boost::asio::steady_timer restart_timer_;
-  std::optional<codec::MediaProcess> gateway_;
-  std::optional<boost::asio::posix::stream_descriptor> connection_;
-  std::string input_;
+  InputHandler input_handler_;
+  boost::asio::ip::udp::endpoint endpoint_;
+  http::FileDescriptor socket_;
+  // Open only during a wait, so that a gateway's datagrams do not wake this thread.
+  boost::asio::posix::stream_descriptor watched_socket_;
+  std::map<Address, std::unique_ptr<Gateway>> gateways_;
+  // The gateway's address and request id of each unanswered PassphraseRequest.
+  std::map<RequestId, std::pair<Address, std::uint64_t>> requests_;
+  RequestId last_request_id_ = 0;
+  std::string last_failure_;
+  Throttle failure_throttle_;
 };
 
 }  // namespace vmesh::node

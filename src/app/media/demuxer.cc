@@ -15,7 +15,10 @@ extern "C" {
 #include "core/error_json.h"
 #include "core/time.h"
 #include "encoding/confinement.h"
+#include "media/edit_filter.h"
 #include "media/libav.h"
+#include "media/lossy_input.h"
+#include "media/stream_selection.h"
 #include "net/ingest_framing.h"
 #include "source/normalizer.h"
 
@@ -23,6 +26,9 @@ namespace vmesh::media {
 namespace {
 
 using source::Ticks;
+
+// Packets to skip while a program of the association table has no map table.
+constexpr std::uint64_t kMaxTableWaitCount = 200;
 
 struct InputDeleter {
   void operator()(AVFormatContext* context) const { avformat_close_input(&context); }
@@ -59,24 +65,29 @@ class Demuxer {
                   options_.path);
     }
     do {
-      read_input();
+      options_.is_srt ? read_srt_input() : read_input(nullptr);
       normalizer_.finish();
       write_frames();
       if (!start_time_) {
-        throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio");
+        throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio{}",
+                    options_.is_srt ? " in MPEG-TS" : "");
       }
       loop_offset_ += end_time_ - first_time_;
     } while (options_.loops);
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<AVFormatContext, InputDeleter> open_input() const {
+  // With `srt_input`, reads that instead of the path.
+  [[nodiscard]] std::unique_ptr<AVFormatContext, InputDeleter> open_input(
+      const LossyInput* srt_input) const {
     const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
     AVDictionary* settings = nullptr;
     av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
-    AVFormatContext* opened = nullptr;
+    AVFormatContext* opened = avformat_alloc_context();
+    if (srt_input != nullptr) opened->pb = srt_input->get_context();
     const int status = avformat_open_input(
-        &opened, url.c_str(), av_find_input_format(options_.format.c_str()), &settings);
+        &opened, url.c_str(), srt_input != nullptr ? av_find_input_format("mpegts") : nullptr,
+        &settings);
     av_dict_free(&settings);
     check_status(status, "open", options_.path);
     std::unique_ptr<AVFormatContext, InputDeleter> context(opened);
@@ -85,38 +96,60 @@ class Demuxer {
     return context;
   }
 
-  void read_input() {
-    const auto context = open_input();
-    const Packet packet = take_ownership(av_packet_alloc());
+  // A new demultiplexer after each loss joins no packet across it.
+  void read_srt_input() {
+    while (true) {
+      const LossyInput input;
+      read_input(&input);
+      if (!input.has_reached_loss()) return;
+      awaits_keyframe_ = true;
+    }
+  }
+
+  void read_input(const LossyInput* srt_input) {
+    const auto context = open_input(srt_input);
+    EditFilter edit_filter;
     stream_indexes_ = {-1, -1};
-    for (int status = 0; (status = av_read_frame(context.get(), packet.get())) != AVERROR_EOF;) {
+    for (std::uint64_t packet_count = 0;; ++packet_count) {
+      Packet packet = take_ownership(av_packet_alloc());
+      const int status = av_read_frame(context.get(), packet.get());
+      if (status == AVERROR_EOF || (srt_input != nullptr && srt_input->has_reached_loss())) return;
       if (status == AVERROR(EAGAIN)) continue;
       check_status(status, "read", options_.path);
-      add_packet(*context->streams[packet->stream_index], *packet);
-      av_packet_unref(packet.get());
+      const AVStream& stream = *context->streams[packet->stream_index];
+      if ((packet_count < kMaxTableWaitCount && awaits_program_table(*context)) ||
+          !is_selected(*context, stream)) {
+        continue;
+      }
+      const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+      update_configuration(stream, *packet, is_video);
+      for (const Packet& visible : edit_filter.filter_packet(std::move(packet), is_video)) {
+        add_packet(stream, *visible, is_video);
+      }
       write_frames();
     }
   }
 
-  // Uses the first video stream and the first audio stream that have a packet.
-  void add_packet(const AVStream& stream, const AVPacket& packet) {
+  void update_configuration(const AVStream& stream, const AVPacket& packet, bool is_video) {
     const AVCodecParameters& codec = *stream.codecpar;
-    const bool is_video = codec.codec_type == AVMEDIA_TYPE_VIDEO;
-    if (!is_video && codec.codec_type != AVMEDIA_TYPE_AUDIO) return;
-    if ((stream.disposition & AV_DISPOSITION_ATTACHED_PIC) != 0) return;
-    int& selected_index = stream_indexes_.at(is_video ? 0 : 1);
-    if (selected_index < 0) {
-      selected_index = stream.index;
-      if (codec.codec_id != (is_video ? AV_CODEC_ID_H264 : AV_CODEC_ID_AAC)) {
-        throw source::create_codec_error(is_video ? "video" : "audio",
-                                         avcodec_get_name(codec.codec_id));
-      }
+    const int previous_index = std::exchange(stream_indexes_.at(is_video ? 0 : 1), stream.index);
+    if (previous_index != stream.index && codec.codec_id != AV_CODEC_ID_AAC_LATM) {
       set_configuration(is_video, to_view(codec.extradata, codec.extradata_size));
+      awaits_keyframe_ |= is_video && previous_index >= 0;
     }
-    if (selected_index != stream.index) return;
     std::size_t size = 0;
     if (const auto* data = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size)) {
       set_configuration(is_video, to_view(data, size));
+    }
+    if (av_packet_get_side_data(&packet, AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
+      throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
+    }
+  }
+
+  void add_packet(const AVStream& stream, const AVPacket& packet, bool is_video) {
+    if (is_video && awaits_keyframe_) {
+      if ((packet.flags & AV_PKT_FLAG_KEY) == 0) return;
+      awaits_keyframe_ = false;
     }
     const std::optional<Ticks> pts = convert_time(stream, packet.pts);
     std::optional<Ticks> dts = convert_time(stream, packet.dts);
@@ -181,6 +214,7 @@ class Demuxer {
   source::Normalizer normalizer_{source::kMpegTsWrapPeriod};
   std::array<int, 2> stream_indexes_{};      // Of video and audio, or -1.
   std::optional<MonotonicTime> start_time_;  // Of the first frame.
+  bool awaits_keyframe_ = false;             // Pictures before it would refer to missing ones.
   Ticks estimated_dts_ = 0;
   int range_stream_index_ = -1;
   Ticks first_time_ = 0;

@@ -5,9 +5,9 @@
 namespace vmesh::media {
 
 struct DemuxOptions {
-  std::string path;    // "-" is standard input.
-  std::string format;  // A libavformat demuxer. Empty to detect it.
-  bool loops = false;  // Needs a regular file.
+  std::string path;     // "-" is standard input.
+  bool is_srt = false;  // Standard input is MPEG-TS in the framing of LossyInput.
+  bool loops = false;   // Needs a regular file.
 };
 
 // Writes native ingest messages to standard output: a FRAME, without an index, for each MediaFrame,

@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
   vmesh::media::DemuxOptions demux_options;
   CLI::App& demux = *app.add_subcommand("demux", "Convert a file or pipe to ingest frames");
   demux.add_option("path", demux_options.path)->required();
-  demux.add_option("--format", demux_options.format);
+  demux.add_flag("--srt", demux_options.is_srt);
   demux.add_flag("--loop", demux_options.loops);
   demux.callback([&] { vmesh::media::run_demuxer(demux_options); });
 

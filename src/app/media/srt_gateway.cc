@@ -8,6 +8,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <condition_variable>
 #include <csignal>
 #include <memory>
@@ -18,14 +19,16 @@
 #include "client/media_input.h"
 #include "core/channel.h"
 #include "encoding/confinement.h"
-#include "media/key_client.h"
+#include "media/lossy_input.h"
+#include "media/node_link.h"
 #include "source/publish_address.h"
 #include "system/file_descriptor.h"
 
 namespace vmesh::media {
 namespace {
 
-constexpr int kPeerIdleTimeoutMs = 2000;
+// Outlasts a 4 s outage. libsrt raises any value to 16 of its 300 ms expiry intervals.
+constexpr int kPeerIdleTimeoutMs = 6000;
 constexpr int kPollTimeoutMs = 100;
 constexpr int kMaxPublisherCount = 64;
 constexpr Duration kIdleTimeout = 30s;
@@ -37,9 +40,11 @@ constexpr Duration kLongAdmissionTimeout = 100ms;
 constexpr Duration kLongWaitInterval = 1s;
 constexpr Duration kIdleLookupTimeout = 1500ms;  // With no publisher to delay.
 
-void report_failure(std::string_view text) {
-  const std::string line = fmt::format("{:.1000}\n", text);
-  std::ignore = ::write(STDOUT_FILENO, line.data(), line.size());
+// libsrt's receiving thread runs its timers between blocking reads, and spins on a non-blocking
+// socket. Without a publisher it has no timer to run.
+void set_receive_timeout(bool has_publisher) {
+  const timeval timeout = has_publisher ? timeval{.tv_usec = 10'000} : timeval{.tv_sec = 5};
+  ::setsockopt(STDIN_FILENO, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
 }
 
 int get_reject_reason(std::string_view code) {
@@ -58,11 +63,19 @@ void set_passphrase(SRTSOCKET socket, const std::string& passphrase) {
   }
 }
 
+// Writes in the framing of LossyInput. Returns false if the demultiplexer has exited.
+bool write_payload(int output, std::string_view payload) {
+  const auto size = std::bit_cast<std::array<char, sizeof(PayloadSize)>>(
+      static_cast<PayloadSize>(payload.size()));
+  const std::string bytes = std::string(size.begin(), size.end()).append(payload);
+  return ::write(output, bytes.data(), bytes.size()) == std::ssize(bytes);
+}
+
 // One publisher, from its handshake to the end of its session.
 class Publisher {
  public:
-  Publisher(SRTSOCKET socket, client::BroadcastConfig config)
-      : socket_(socket), config_(std::move(config)) {}
+  Publisher(const NodeLink& node, SRTSOCKET socket, client::BroadcastConfig config)
+      : node_(node), socket_(socket), config_(std::move(config)) {}
 
   // Returns the reject reason, or 0 if the node accepted the session or has not answered.
   int wait_for_admission(Duration timeout) {
@@ -75,9 +88,10 @@ class Publisher {
   // unauthenticated, and must not replace the channel's session.
   void run_after_handshake() {
     if (wait_for_handshake()) return run();
-    report_failure(fmt::format(
-        "unauthorized: the SRT passphrase is missing, or is not the stream key of channel {}",
-        config_.channel));
+    node_.report_failure(
+        Error("unauthorized", "the SRT passphrase is missing, or is not that of channel {}",
+              config_.channel),
+        config_.channel);
   }
 
   void run() {
@@ -88,7 +102,7 @@ class Publisher {
     });
     const http::FileDescriptor read_end(ends[0]);
     try {
-      client::MediaInput input({"--format=mpegts", "-"}, read_end.get_value());
+      client::MediaInput input({"--srt", "-"}, read_end.get_value());
       config_.input = &input;
       config_.on_event = [this](const std::string& event, const std::string&) {
         if (event == "ready") finish_admission(0);
@@ -96,8 +110,9 @@ class Publisher {
       client::publish_session(config_);
     } catch (const Error& error) {
       finish_admission(get_reject_reason(error.get_code()));
-      report_failure(
-          fmt::format("{} (channel {})", error.what(), describe_client_name(config_.channel)));
+      // The node has recorded the refusal of a session itself.
+      node_.report_failure(Error(error.get_code(), "{} (channel {})", error.get_message(),
+                                 describe_client_name(config_.channel)));
     }
     is_finished_ = true;
   }
@@ -128,15 +143,21 @@ class Publisher {
     const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
     srt_epoll_add_usock(poll_id, socket_, &events);
     std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
+    std::optional<std::int32_t> next_sequence;
     while (!is_finished_) {
-      const int size = srt_recv(socket_, packet.data(), packet.size());
+      SRT_MSGCTRL control = srt_msgctrl_default;
+      const int size = srt_recvmsg2(socket_, packet.data(), packet.size(), &control);
       if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
         SRT_EPOLL_EVENT event;
         srt_epoll_uwait(poll_id, &event, 1, kPollTimeoutMs);
         continue;
       }
       if (size <= 0 && wait_for_buffered_packet()) continue;
-      if (size <= 0 || ::write(output, packet.data(), size) != size) break;
+      if (size <= 0) break;
+      const bool follows_loss = next_sequence && control.pktseq != *next_sequence;
+      next_sequence = control.pktseq == INT32_MAX ? 0 : control.pktseq + 1;
+      if (follows_loss && !write_payload(output, {})) break;
+      if (!write_payload(output, {packet.data(), static_cast<std::size_t>(size)})) break;
     }
     srt_epoll_release(poll_id);
     srt_close(socket_);
@@ -154,6 +175,7 @@ class Publisher {
     return true;
   }
 
+  const NodeLink& node_;
   SRTSOCKET socket_;
   client::BroadcastConfig config_;
   std::mutex mutex_;
@@ -181,6 +203,7 @@ class Gateway {
 
  private:
   SRTSOCKET open_listener() {
+    ::fcntl(STDIN_FILENO, F_SETFL, 0);  // See set_receive_timeout.
     srt_startup();
     srt_setloglevel(LOG_CRIT);  // Lower levels can quote a stream id.
     const SRTSOCKET listener = srt_create_socket();
@@ -193,16 +216,18 @@ class Gateway {
     if (srt_listen_callback(listener, callback, this) != 0 ||
         srt_bind_acquire(listener, STDIN_FILENO) != 0 ||
         srt_listen(listener, kMaxPublisherCount) != 0) {
-      report_failure(fmt::format("listen_failed: {}", srt_getlasterror_str()));
+      node_.report_failure(Error("listen_failed", "{}", srt_getlasterror_str()));
       std::_Exit(1);
     }
+    add_publisher_count(0);
     return listener;
   }
 
   // Returns a reject reason, or 0.
   int admit_publisher(SRTSOCKET socket, const char* stream_id) {
+    source::PublishAddress address;
     try {
-      source::PublishAddress address = source::parse_srt_stream_id(stream_id);
+      address = source::parse_srt_stream_id(stream_id);
       if (publisher_count_ >= kMaxPublisherCount) {
         throw Error("overloaded", "the node has its limit of {} SRT publishers",
                     kMaxPublisherCount);
@@ -211,10 +236,10 @@ class Gateway {
           long_wait_throttle_.try_acquire(MonotonicClock::now(), kLongWaitInterval);
       const Duration timeout = may_wait ? kLongAdmissionTimeout : kShortAdmissionTimeout;
       if (address.stream_key.empty()) {
-        address.stream_key = key_client_.fetch_stream_key(
+        const std::string passphrase = node_.fetch_passphrase(
             address, publisher_count_ == 0 && may_wait ? kIdleLookupTimeout : timeout);
-        set_passphrase(socket, address.stream_key);
-        start_publisher(socket, address, &Publisher::run_after_handshake);
+        set_passphrase(socket, passphrase);
+        start_publisher(socket, address, {{address.srt_token, passphrase}});
         return 0;
       }
       if (options_.requires_passphrase) {
@@ -223,33 +248,41 @@ class Gateway {
                     "channel {}",
                     describe_client_name(address.channel));
       }
-      return start_publisher(socket, address, &Publisher::run)->wait_for_admission(timeout);
+      return start_publisher(socket, address, std::nullopt)->wait_for_admission(timeout);
     } catch (const Error& error) {
-      report_failure(error.what());
+      node_.report_failure(error, address.channel);
       return get_reject_reason(error.get_code());
     }
   }
 
   std::shared_ptr<Publisher> start_publisher(SRTSOCKET socket,
                                              const source::PublishAddress& address,
-                                             void (Publisher::*run_publisher)()) {
+                                             const std::optional<SrtCredentials>& credentials) {
     const cluster::Process node{
         .id = options_.host, .host = options_.host, .ingest_port = options_.ingest_port};
-    auto publisher = std::make_shared<Publisher>(
-        socket, client::BroadcastConfig{.channel = address.channel,
-                                        .stream_key = address.stream_key,
-                                        .nodes = {node},
-                                        .progress_timeout = 10s});
-    ++publisher_count_;
-    std::thread([this, publisher, run_publisher] {
-      std::invoke(run_publisher, publisher);
-      --publisher_count_;
+    auto publisher =
+        std::make_shared<Publisher>(node_, socket,
+                                    client::BroadcastConfig{.channel = address.channel,
+                                                            .stream_key = address.stream_key,
+                                                            .srt_credentials = credentials,
+                                                            .nodes = {node},
+                                                            .progress_timeout = 10s});
+    add_publisher_count(1);
+    std::thread([this, publisher, is_encrypted = credentials.has_value()] {
+      is_encrypted ? publisher->run_after_handshake() : publisher->run();
+      add_publisher_count(-1);
     }).detach();
     return publisher;
   }
 
+  void add_publisher_count(int change) {
+    const std::lock_guard lock(count_mutex_);
+    set_receive_timeout((publisher_count_ += change) > 0);
+  }
+
   GatewayOptions options_;
-  KeyClient key_client_{STDOUT_FILENO};
+  NodeLink node_{STDOUT_FILENO};
+  std::mutex count_mutex_;
   std::atomic<int> publisher_count_ = 0;
   Throttle long_wait_throttle_;
 };

@@ -54,6 +54,10 @@ class BitReader {
   }
   bool read_flag() { return read_bits(1) != 0; }
 
+  [[nodiscard]] std::size_t get_remaining_bit_count() const {
+    return 8 * bytes_.get_rest().size() + buffered_count_;
+  }
+
  private:
   ByteReader bytes_;
   std::uint64_t buffer_ = 0;

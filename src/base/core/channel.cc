@@ -41,25 +41,6 @@ std::optional<pb::Codec> parse_codec_name(std::string_view name) {
 
 std::string hash_stream_key(std::string_view stream_key) { return compute_sha256(stream_key); }
 
-std::string apply_key_mask(std::string_view text, std::string_view stream_key_hash) {
-  constexpr std::string_view kDigits = "0123456789abcdef";
-  std::string result =
-      encode_hex(compute_sha256("vmesh key mask 1" + std::string(stream_key_hash)));
-  if (text.size() > result.size() || text.find_first_not_of(kDigits) != std::string_view::npos) {
-    return {};
-  }
-  result.resize(text.size());
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    result[index] = kDigits[kDigits.find(text[index]) ^ kDigits.find(result[index])];
-  }
-  return result;
-}
-
-std::string format_srt_stream_id(std::string_view channel, std::string_view stream_key) {
-  return fmt::format("#!::r={},m=publish,u={}", channel,
-                     apply_key_mask(stream_key, hash_stream_key(stream_key)));
-}
-
 std::string describe_client_name(const std::string& name) {
   constexpr std::ptrdiff_t kKeyDigitCount = 32;
   const auto is_digit = [](unsigned char character) { return std::isxdigit(character) != 0; };

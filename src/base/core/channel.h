@@ -28,13 +28,6 @@ void check_name(std::string_view parameter, std::string_view name);
 
 // Returns the value of ChannelConfig.stream_key_hash for `stream_key`.
 [[nodiscard]] std::string hash_stream_key(std::string_view stream_key);
-// Returns `text` XOR a pad that is derived from `stream_key_hash`, in hexadecimal digits. This
-// masks a stream key, and unmasks the result. Only a holder of the hash can unmask it, and the hash
-// alone gives neither value. Returns an empty string unless `text` is at most 64 lowercase digits.
-[[nodiscard]] std::string apply_key_mask(std::string_view text, std::string_view stream_key_hash);
-// Returns the SRT stream id of a publisher whose passphrase is `stream_key`. It is not secret.
-[[nodiscard]] std::string format_srt_stream_id(std::string_view channel,
-                                               std::string_view stream_key);
 // Returns a channel name from a broadcaster for a log, unless it could be a misplaced stream key.
 [[nodiscard]] std::string describe_client_name(const std::string& name);
 

@@ -1,11 +1,13 @@
 #include "core/digest.h"
 
 #include <openssl/evp.h>
+#include <openssl/kdf.h>
 #include <openssl/sha.h>
 #include <xxhash.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <iterator>
+#include <memory>
 
 #include "core/error.h"
 
@@ -30,6 +32,23 @@ std::string compute_sha256(std::string_view data) {
     throw Error("internal", "SHA-256 of {} bytes failed", data.size());
   }
   return digest;
+}
+
+std::string derive_key(std::string_view secret, std::string_view info, std::size_t size) {
+  const auto to_bytes = [](std::string_view text) {
+    return reinterpret_cast<const unsigned char*>(text.data());
+  };
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> owner(
+      EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free);
+  EVP_PKEY_CTX* context = owner.get();
+  std::string key(size, '\0');
+  if (EVP_PKEY_derive_init(context) != 1 || EVP_PKEY_CTX_set_hkdf_md(context, EVP_sha256()) != 1 ||
+      EVP_PKEY_CTX_set1_hkdf_key(context, to_bytes(secret), static_cast<int>(secret.size())) != 1 ||
+      EVP_PKEY_CTX_add1_hkdf_info(context, to_bytes(info), static_cast<int>(info.size())) != 1 ||
+      EVP_PKEY_derive(context, reinterpret_cast<unsigned char*>(key.data()), &size) != 1) {
+    throw Error("internal", "HKDF of a secret of {} bytes failed", secret.size());
+  }
+  return key;
 }
 
 std::string encode_hex(std::string_view data) {

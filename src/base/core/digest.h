@@ -15,6 +15,10 @@ namespace vmesh {
 // Returns the 32-byte SHA-256 of `data`.
 [[nodiscard]] std::string compute_sha256(std::string_view data);
 
+// Returns `size` bytes of HKDF-SHA-256 (RFC 5869) without a salt. Requires a non-empty `secret`.
+[[nodiscard]] std::string derive_key(std::string_view secret, std::string_view info,
+                                     std::size_t size);
+
 [[nodiscard]] std::string encode_hex(std::string_view data);
 
 }  // namespace vmesh

@@ -20,8 +20,8 @@ class Normalizer {
   void set_video_configuration(std::string_view bytes) { h264_.set_configuration(bytes); }
   void add_video(std::string_view bytes, std::optional<Ticks> dts, Ticks composition_offset);
 
-  void set_audio_configuration(std::string_view audio_specific_config);
-  // `bytes` is one raw AAC frame, or any number of ADTS frames.
+  // See AacReader for the accepted forms.
+  void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
   void add_audio(std::string_view bytes, std::optional<Ticks> pts);
 
   // Call at the end of the input. Audio after the last picture is dropped.
@@ -30,10 +30,8 @@ class Normalizer {
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
 
  private:
-  void add_aac_frame(const AacFormat& format, std::string_view data, std::optional<Ticks> pts);
-
   H264Reader h264_;
-  std::optional<AacFormat> raw_audio_format_;
+  AacReader aac_;
   Timeline timeline_;
   FrameBuilder builder_;
 };

@@ -35,7 +35,7 @@ std::string find_field(std::string_view fields, char separator, std::string_view
 }
 
 bool is_valid(const PublishAddress& address) {
-  const std::string& key = address.stream_key.empty() ? address.masked_key : address.stream_key;
+  const std::string& key = address.stream_key.empty() ? address.srt_token : address.stream_key;
   return is_valid_name(address.channel) && !key.empty() && key.size() <= kMaxKeySize &&
          std::ranges::all_of(key, [](char c) { return c > ' ' && c <= '~'; });
 }
@@ -54,16 +54,22 @@ PublishAddress parse_rtmp_path(std::string_view path) {
 }
 
 PublishAddress parse_srt_stream_id(std::string_view stream_id) {
+  if (stream_id.empty()) {
+    throw Error("bad_url", "the stream id is empty; if the URL has one, write its # as %23");
+  }
   constexpr std::string_view kPrefix = "#!::";
   if (const std::string text = decode_percent(stream_id); text.starts_with(kPrefix)) {
     const std::string fields = text.substr(kPrefix.size());
     PublishAddress address{find_field(fields, ',', "r="), find_field(fields, ',', "s=")};
-    if (address.stream_key.empty()) address.masked_key = find_field(fields, ',', "u=");
+    if (address.stream_key.empty()) address.srt_token = find_field(fields, ',', "u=");
     if (is_valid(address) && find_field(fields, ',', "m=") == "publish") return address;
   }
-  throw Error(
-      "bad_url",
-      "the stream id does not match #!::r=CHANNEL,m=publish, followed by u=MASKED_KEY or s=KEY");
+  throw Error("bad_url",
+              "the stream id does not match #!::r=CHANNEL,m=publish, followed by u=TOKEN or s=KEY");
+}
+
+std::string format_srt_stream_id(std::string_view channel, std::string_view token) {
+  return fmt::format("#!::r={},m=publish,u={}", channel, token);
 }
 
 }  // namespace vmesh::source

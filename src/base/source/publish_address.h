@@ -11,15 +11,17 @@ namespace vmesh::source {
 struct PublishAddress {
   std::string channel;
   std::string stream_key;
-  std::string masked_key;  // Replaces stream_key if that is the SRT passphrase.
+  std::string srt_token;  // Replaces stream_key on an encrypted SRT connection.
   bool operator==(const PublishAddress&) const = default;
 };
 
 // `path` is "live/CHANNEL?key=KEY".
 [[nodiscard]] PublishAddress parse_rtmp_path(std::string_view path);
 
-// `stream_id` is "#!::r=CHANNEL,m=publish," and "u=MASKED_KEY" or "s=KEY", in any order, and may
+// `stream_id` is "#!::r=CHANNEL,m=publish," and "u=TOKEN" or "s=KEY", in any order, and may
 // be percent-encoded. With both, `u` is ignored.
 [[nodiscard]] PublishAddress parse_srt_stream_id(std::string_view stream_id);
+
+[[nodiscard]] std::string format_srt_stream_id(std::string_view channel, std::string_view token);
 
 }  // namespace vmesh::source

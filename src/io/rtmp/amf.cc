@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "core/big_endian.h"
+#include "rtmp/amf3.h"
 
 namespace vmesh::rtmp {
 namespace {
@@ -16,52 +16,63 @@ enum Marker : std::uint8_t {
   kObject = 3,
   kNull = 5,
   kUndefined = 6,
+  kReference = 7,
   kEcmaArray = 8,
   kObjectEnd = 9,
   kStrictArray = 10,
   kDate = 11,
   kLongString = 12,
+  kUnsupported = 13,
+  kXmlDocument = 15,
+  kTypedObject = 16,
+  kAmf3Value = 17,
 };
 
-constexpr int kMaxDepth = 16;
-
-json read_value(ByteReader& reader, int depth);
+json read_value(ByteReader& reader, Amf3Reader& amf3, int depth);
 
 std::string read_string(ByteReader& reader, std::size_t length_size) {
   return std::string(reader.read_bytes(reader.read_integer(length_size)));
 }
 
-json read_properties(ByteReader& reader, int depth) {
+json read_properties(ByteReader& reader, Amf3Reader& amf3, int depth) {
   json object = json::object();
   for (std::string key; !(key = read_string(reader, 2)).empty();) {
-    object[key] = read_value(reader, depth + 1);
+    object[key] = read_value(reader, amf3, depth + 1);
   }
   reader.read_bytes(1);  // kObjectEnd
   return object;
 }
 
-json read_value(ByteReader& reader, int depth) {
-  if (depth > kMaxDepth) throw Error("bad_message", "AMF0 nesting exceeds {} levels", kMaxDepth);
+json read_value(ByteReader& reader, Amf3Reader& amf3, int depth) {
+  if (depth > kMaxAmfDepth)
+    throw Error("bad_message", "AMF0 nesting exceeds {} levels", kMaxAmfDepth);
   switch (const std::uint32_t marker = reader.read_integer(1)) {
-    case kNumber: {
-      const std::uint64_t high = reader.read_integer(4);
-      return std::bit_cast<double>(high << 32U | reader.read_integer(4));
-    }
+    case kNumber:
+      return read_amf_number(reader);
     case kBoolean:
       return reader.read_integer(1) != 0;
     case kString:
       return read_string(reader, 2);
     case kLongString:
+    case kXmlDocument:
       return read_string(reader, 4);
+    case kAmf3Value:
+      return amf3.read_value(depth);
+    case kReference:
+      reader.read_bytes(2);
+      return nullptr;
+    case kTypedObject:
+      read_string(reader, 2);  // The class name.
+      return read_properties(reader, amf3, depth);
     case kEcmaArray:
       reader.read_bytes(4);  // A count that is only a hint.
       [[fallthrough]];
     case kObject:
-      return read_properties(reader, depth);
+      return read_properties(reader, amf3, depth);
     case kStrictArray: {
       json array = json::array();
       for (std::uint32_t count = reader.read_integer(4); count > 0; --count) {
-        array.push_back(read_value(reader, depth + 1));
+        array.push_back(read_value(reader, amf3, depth + 1));
       }
       return array;
     }
@@ -70,6 +81,7 @@ json read_value(ByteReader& reader, int depth) {
       [[fallthrough]];
     case kNull:
     case kUndefined:
+    case kUnsupported:
       return nullptr;
     default:
       throw Error("bad_message", "AMF0 type marker={} is not supported", marker);
@@ -104,8 +116,9 @@ void write_value(std::string& output, const json& value) {
 
 json decode_amf(std::string_view bytes) {
   ByteReader reader(bytes, "an AMF0 value");
+  Amf3Reader amf3(reader);
   json values = json::array();
-  while (!reader.get_rest().empty()) values.push_back(read_value(reader, 1));
+  while (!reader.get_rest().empty()) values.push_back(read_value(reader, amf3, 1));
   return values;
 }
 

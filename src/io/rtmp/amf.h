@@ -1,6 +1,6 @@
 #pragma once
 
-// AMF0, the encoding of RTMP commands, as JSON values.
+// AMF0, the encoding of RTMP commands, as JSON values. A value in the input may switch to AMF3.
 
 #include <nlohmann/json.hpp>
 #include <string>

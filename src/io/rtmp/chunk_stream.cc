@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <utility>
 
@@ -37,16 +38,33 @@ std::string encode_chunks(const Message& message) {
   }
 }
 
+// The body is FLV tags, whose first timestamp stands for that of the aggregate.
+std::vector<Message> split_aggregate(const Message& aggregate) {
+  std::vector<Message> messages;
+  std::uint32_t offset = 0;
+  for (ByteReader reader(aggregate.body, "an RTMP aggregate message");
+       !reader.get_rest().empty();) {
+    const auto type = static_cast<std::uint8_t>(reader.read_integer(1));
+    const std::uint32_t size = reader.read_integer(3);
+    const std::uint32_t timestamp = std::rotr(reader.read_integer(4), 8);
+    reader.read_bytes(3);  // The stream id.
+    if (messages.empty()) offset = aggregate.timestamp - timestamp;
+    messages.push_back(
+        {type, aggregate.stream_id, timestamp + offset, std::string(reader.read_bytes(size))});
+    if (!reader.get_rest().empty()) reader.read_bytes(4);  // The tag's size.
+  }
+  return messages;
+}
+
 void ChunkReader::accept_media() { max_message_size_ = ingest::kMaxFramePayloadSize; }
 
 std::optional<Message> ChunkReader::read_message(std::string_view& input, std::string& output) {
   if (!read_handshake(input, output)) return std::nullopt;
   while (current_stream_ != nullptr || read_header(input)) {
     Stream& stream = *current_stream_;
-    const std::string_view bytes = take_bytes(input, chunk_remainder_);
-    stream.message.body += bytes;
-    buffered_size_ += bytes.size();
-    chunk_remainder_ -= bytes.size();
+    const std::size_t size = take_bytes(input, chunk_remainder_, stream.message.body);
+    buffered_size_ += size;
+    chunk_remainder_ -= size;
     if (buffered_size_ > 2 * max_message_size_) {
       throw Error("bad_message", "incomplete RTMP messages exceed {} bytes", 2 * max_message_size_);
     }
@@ -63,15 +81,19 @@ std::optional<Message> ChunkReader::read_message(std::string_view& input, std::s
   return std::nullopt;
 }
 
-std::string_view ChunkReader::take_bytes(std::string_view& input, std::size_t max_size) {
-  const std::string_view bytes = input.substr(0, max_size);
+std::size_t ChunkReader::take_bytes(std::string_view& input, std::size_t max_size,
+                                    std::string& output) {
+  const std::size_t unread_size = std::min(max_size, unread_input_.size());
+  const std::string_view bytes = input.substr(0, max_size - unread_size);
+  output.append(unread_input_, 0, unread_size).append(bytes);
+  unread_input_.erase(0, unread_size);
   input.remove_prefix(bytes.size());
-  byte_count_ += bytes.size();
-  return bytes;
+  byte_count_ += unread_size + bytes.size();
+  return unread_size + bytes.size();
 }
 
 bool ChunkReader::fill_header(std::string_view& input, std::size_t size) {
-  if (header_.size() < size) header_ += take_bytes(input, size - header_.size());
+  if (header_.size() < size) take_bytes(input, size - header_.size(), header_);
   return header_.size() >= size;
 }
 
@@ -110,10 +132,33 @@ bool ChunkReader::read_header(std::string_view& input) {
   if (streams_.size() > kMaxStreamCount) {
     throw Error("bad_message", "the client uses more than {} RTMP chunk streams", kMaxStreamCount);
   }
-  if (format < 3) stream.has_extended_timestamp = header_.compare(id_size, 3, "\xff\xff\xff") == 0;
-  if (stream.has_extended_timestamp && !fill_header(input, size + 4)) return false;
+  if (format == 3) {
+    if (!read_repeated_timestamp(input, stream, size)) return false;
+  } else {
+    if (header_.compare(id_size, 3, "\xff\xff\xff") == 0 && !fill_header(input, size + 4))
+      return false;
+    stream.extended_timestamp = header_.substr(size);
+  }
   begin_chunk(stream, format, std::string_view(header_).substr(id_size));
   header_.clear();
+  return true;
+}
+
+bool ChunkReader::read_repeated_timestamp(std::string_view& input, const Stream& stream,
+                                          std::size_t size) {
+  if (stream.extended_timestamp.empty() || repeats_timestamps_ == false) return true;
+  if (!fill_header(input, size + 4)) return false;
+  if (repeats_timestamps_) return true;
+  // Clients repeat the field, or send the message's time.
+  const std::string field = header_.substr(size);
+  const std::uint32_t time =
+      stream.message.timestamp + (stream.message.body.empty() ? stream.delta : 0);
+  repeats_timestamps_ = field == stream.extended_timestamp ||
+                        ByteReader(field, "an extended timestamp").read_integer(4) == time;
+  if (*repeats_timestamps_) return true;
+  header_.resize(size);
+  unread_input_ = field;
+  byte_count_ -= field.size();
   return true;
 }
 
@@ -131,7 +176,7 @@ void ChunkReader::begin_chunk(Stream& stream, unsigned format, std::string_view 
   }
   if (format == 0) message.stream_id = boost::endian::endian_reverse(reader.read_integer(4));
   if (message.body.empty()) {
-    if (stream.has_extended_timestamp) stream.delta = reader.read_integer(4);
+    if (!reader.get_rest().empty()) stream.delta = reader.read_integer(4);
     message.timestamp = (format == 0 ? 0 : message.timestamp) + stream.delta;
   }
   if (stream.length > max_message_size_) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace vmesh::rtmp {
 
@@ -22,6 +23,7 @@ enum MessageType : std::uint8_t {
   kVideo = 9,
   kAmf3Command = 17,
   kCommand = 20,
+  kAggregate = 22,
 };
 
 inline constexpr std::size_t kHandshakeSize = 1536;
@@ -35,6 +37,9 @@ struct Message {
 
 // Returns `message` in chunks of the default size.
 [[nodiscard]] std::string encode_chunks(const Message& message);
+
+// Returns the messages in an aggregate message. Throws Error("bad_message").
+[[nodiscard]] std::vector<Message> split_aggregate(const Message& aggregate);
 
 // The server's side of a connection. Memory grows with the bytes received, not with an announced
 // length.
@@ -55,19 +60,26 @@ class ChunkReader {
     Message message;
     std::uint32_t length = 0;
     std::uint32_t delta = 0;
-    bool has_extended_timestamp = false;
+    std::string extended_timestamp;  // The field of the last header that had fields, or empty.
   };
 
   // Moves input to header_, and returns true once that has `size` bytes.
   bool fill_header(std::string_view& input, std::size_t size);
-  std::string_view take_bytes(std::string_view& input, std::size_t max_size);
+  // Moves at most `max_size` bytes to `output`, and returns their number.
+  std::size_t take_bytes(std::string_view& input, std::size_t max_size, std::string& output);
   bool read_handshake(std::string_view& input, std::string& output);
   bool read_header(std::string_view& input);
+  // Reads the extended timestamp of a type 3 header of `size` bytes, if the client sends one.
+  // Returns false if that needs more input.
+  bool read_repeated_timestamp(std::string_view& input, const Stream& stream, std::size_t size);
   void begin_chunk(Stream& stream, unsigned format, std::string_view fields);
   void apply_control_message(const Message& message);
 
   int handshake_step_ = 0;  // The number of received parts, of C1 and C2.
   std::string header_;
+  std::string unread_input_;  // Precedes the input.
+  // The specification has type 3 chunks repeat an extended timestamp, but some clients omit it.
+  std::optional<bool> repeats_timestamps_;
   std::map<std::uint32_t, Stream> streams_;
   Stream* current_stream_ = nullptr;  // Null between chunks.
   std::size_t chunk_remainder_ = 0;

@@ -1,8 +1,8 @@
 #include "rtmp/translator.h"
 
 #include "core/big_endian.h"
+#include "core/error_json.h"
 #include "rtmp/amf.h"
-#include "rtmp/flv_tags.h"
 #include "source/publish_address.h"
 
 namespace vmesh::rtmp {
@@ -28,10 +28,23 @@ void send_command(const json& values, std::uint32_t stream_id, std::string& outp
 std::optional<net::FramedMessage> Translator::parse_message(std::string_view& input,
                                                             std::string& output) {
   if (phase_ == Phase::kEnded) input = {};
-  while (messages_.empty()) {
-    const std::optional<Message> message = reader_.read_message(input, output);
-    if (!message) return std::nullopt;
-    handle_message(*message, output);
+  try {
+    while (messages_.empty()) {
+      const std::optional<Message> message = reader_.read_message(input, output);
+      if (!message) return std::nullopt;
+      if (message->type != kAggregate) {
+        handle_message(*message, output);
+      } else {
+        for (const Message& part : split_aggregate(*message)) handle_message(part, output);
+      }
+      queue_frames();
+    }
+  } catch (const Error& error) {
+    if (phase_ == Phase::kStreaming) {
+      messages_.push_back(
+          {ingest::kError, format_error_json(error.get_code(), error.get_message())});
+    }
+    throw;
   }
   net::FramedMessage message = std::move(messages_.front());
   messages_.pop_front();
@@ -45,15 +58,14 @@ void Translator::handle_message(const Message& message, std::string& output) {
     if (phase_ != Phase::kStreaming) {
       throw Error("bad_message", "RTMP media arrived before NetStream.Publish.Start");
     }
-    add_flv_tag(message, normalizer_);
-    queue_frames();
+    flv_reader_.read_tag(message, normalizer_);
   } else if (message.type == kCommand || message.type == kAmf3Command) {
     if (message.body.empty() || message.body.size() > kMaxCommandSize) {
       throw Error("bad_message", "an RTMP command has {} bytes, expected 1 to {}",
                   message.body.size(), kMaxCommandSize);
     }
-    // An AMF3 command is a format byte and AMF0 values.
-    const std::size_t offset = message.type == kAmf3Command ? 1 : 0;
+    // An AMF3 command is a format byte, which some clients omit, and AMF0 values.
+    const std::size_t offset = message.type == kAmf3Command && message.body[0] == 0 ? 1 : 0;
     handle_command(decode_amf(message.body.substr(offset)), message.stream_id, output);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "net/ingest_translator.h"
 #include "rtmp/chunk_stream.h"
+#include "rtmp/flv_tags.h"
 #include "source/normalizer.h"
 
 namespace vmesh::rtmp {
@@ -38,6 +39,7 @@ class Translator : public net::IngestTranslator {
   std::uint64_t session_id_;
   Phase phase_ = Phase::kConnecting;
   ChunkReader reader_;
+  FlvReader flv_reader_;
   source::Normalizer normalizer_{source::kRtmpWrapPeriod};
   std::string application_;
   std::uint32_t stream_id_ = 0;

@@ -11,6 +11,8 @@
 #include "control/placement.h"
 #include "control/slot_balance.h"
 #include "core/channel.h"
+#include "core/stream_key.h"
+#include "source/publish_address.h"
 
 namespace vmesh::control {
 namespace {
@@ -88,8 +90,11 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
 
 std::string format_stream_key(const pb::ChannelConfig& config, const std::string& stream_key) {
   nlohmann::json body = {{"channel", config.name()}, {"stream_key", stream_key}};
-  if (config.codec() == pb::CODEC_H264)
-    body["srt_stream_id"] = format_srt_stream_id(config.name(), stream_key);
+  if (config.codec() == pb::CODEC_H264) {
+    const SrtCredentials credentials = derive_srt_credentials(stream_key);
+    body["srt_stream_id"] = source::format_srt_stream_id(config.name(), credentials.token);
+    body["srt_passphrase"] = credentials.passphrase;
+  }
   return body.dump();
 }
 
@@ -109,7 +114,7 @@ void AdminService::handle_request(ControlRequest request) {
     if (kind == Kind::kCreateChannel) {
       pb::ChannelConfig& config = *operation.target.emplace().mutable_config();
       config = parse_channel_request(operation.request.body);
-      config.set_stream_key_hash(hash_stream_key(operation.request.stream_key));
+      set_stream_key(config, operation.request.stream_key);
       operation.request.channel = config.name();
     } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
                kind == Kind::kRotateKey) {
@@ -228,7 +233,7 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
   if (generation < operation.target->config().generation()) {
     // A concurrent request may have rotated the key.
     operation.target->set_first_stream_key_hash(stored->first_stream_key_hash());
-    operation.target->mutable_config()->set_stream_key_hash(stored->config().stream_key_hash());
+    copy_stream_key(stored->config(), *operation.target->mutable_config());
     return write_placement(operation, *operation.target);
   }
   if (!stored->config().initialized()) return await_replicas(operation, *stored);
@@ -324,7 +329,7 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
   }
   pb::ChannelRecord record = *stored;
   record.set_first_stream_key_hash(get_first_key_hash(*stored));
-  record.mutable_config()->set_stream_key_hash(hash);
+  set_stream_key(*record.mutable_config(), request.stream_key);
   state_.write_channel(record, {"stream_key_rotated"});
   return std::nullopt;
 }

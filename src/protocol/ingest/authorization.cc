@@ -4,8 +4,12 @@
 
 namespace vmesh::ingest {
 
-bool has_stream_key(const Hello& hello, const pb::ChannelConfig& config) {
-  return hash_stream_key(hello.stream_key) == config.stream_key_hash();
+bool has_credentials(const Hello& hello, const pb::ChannelConfig& config) {
+  if (!hello.srt_credentials) return hash_stream_key(hello.stream_key) == config.stream_key_hash();
+  // Hashes are compared, so that the time of a comparison reveals nothing about the passphrase.
+  return hash_stream_key(hello.srt_credentials->token) == config.srt_token_hash() &&
+         hash_stream_key(hello.srt_credentials->passphrase) ==
+             hash_stream_key(config.srt_passphrase());
 }
 
 std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
@@ -19,13 +23,19 @@ std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
                  "no controller confirmed the existence and stream key of channel {}",
                  describe_client_name(hello.channel));
   }
-  if (!has_stream_key(hello, *config)) {
+  if (!hello.srt_credentials && !has_credentials(hello, *config)) {
     return Error("unauthorized", "stream_key is not the current key of channel {}", hello.channel);
   }
   if (hello.codec != config->codec()) {
     return Error("codec_mismatch",
                  "the stream has codec={}, but channel {} was created with --codec {}",
                  get_codec_name(hello.codec), hello.channel, get_codec_name(config->codec()));
+  }
+  if (hello.srt_credentials && !has_credentials(hello, *config)) {
+    return Error("unauthorized",
+                 "the SRT token is not that of the current key of channel {}; `vmesh channel "
+                 "rotate-key` prints a new URL",
+                 hello.channel);
   }
   return std::nullopt;
 }

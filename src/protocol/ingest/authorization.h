@@ -8,7 +8,7 @@
 
 namespace vmesh::ingest {
 
-[[nodiscard]] bool has_stream_key(const Hello& hello, const pb::ChannelConfig& config);
+[[nodiscard]] bool has_credentials(const Hello& hello, const pb::ChannelConfig& config);
 
 // Returns why `hello` may not publish, or nothing. `config` is the directory's entry of
 // hello.channel after `resolution`, or null.

@@ -75,11 +75,26 @@ Hello parse_hello(std::string_view body) {
               .attempt = get_integer(json, "attempt", 0, kMaxJsonInteger),
               .codec = get_codec(json),
               .resumable = get_resumable(json)};
+  if (json.contains("srt_token")) {
+    hello.srt_credentials = {get_string(json, "srt_token"), get_string(json, "srt_passphrase")};
+  }
   if (hello.codec == pb::CODEC_SYNTHETIC) hello.fps = get_fps(json);
   if (!is_valid_name(hello.channel)) {
     throw Error("unknown_channel", "HELLO field channel does not match {}", kNamePattern);
   }
   return hello;
+}
+
+Error parse_input_error(std::string_view body) {
+  if (body.size() <= kMaxHelloSize) {
+    nlohmann::json json = nlohmann::json::parse(body, nullptr, false);
+    if (json.is_object() && json["code"].is_string() && json["message"].is_string()) {
+      return {json["code"], "{}", json["message"].get<std::string>()};
+    }
+  }
+  throw Error("bad_message",
+              "ERROR has {} bytes, expected JSON of at most {} with code and message", body.size(),
+              kMaxHelloSize);
 }
 
 }  // namespace vmesh::ingest

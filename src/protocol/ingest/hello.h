@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "core/error.h"
+#include "core/stream_key.h"
 #include "proto/directory.pb.h"
 
 namespace vmesh::ingest {
@@ -11,6 +14,7 @@ namespace vmesh::ingest {
 struct Hello {
   std::string channel;
   std::string stream_key;
+  std::optional<SrtCredentials> srt_credentials;  // Replaces stream_key.
   std::uint64_t session_id = 0;
   std::uint64_t attempt = 0;
   pb::Codec codec = pb::CODEC_SYNTHETIC;
@@ -23,5 +27,8 @@ struct Hello {
 
 // Parses the body of a HELLO message. Throws Error with code bad_message or unknown_channel.
 [[nodiscard]] Hello parse_hello(std::string_view body);
+
+// Parses the body of a client's ERROR message. Throws Error("bad_message").
+[[nodiscard]] Error parse_input_error(std::string_view body);
 
 }  // namespace vmesh::ingest

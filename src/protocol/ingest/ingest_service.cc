@@ -9,18 +9,18 @@ namespace vmesh::ingest {
 namespace {
 
 // Returns the HELLO that the SRT gateway would send. `config` may be null.
-Hello unmask_hello(const StreamKeyRequest& request, const pb::ChannelConfig* config) {
-  Hello hello{.channel = request.channel, .codec = pb::CODEC_H264};
-  if (config != nullptr)
-    hello.stream_key = apply_key_mask(request.masked_key, config->stream_key_hash());
-  return hello;
+Hello create_srt_hello(const PassphraseRequest& request, const pb::ChannelConfig* config) {
+  return {.channel = request.channel,
+          .srt_credentials = {{request.token, config != nullptr ? config->srt_passphrase() : ""}},
+          .codec = pb::CODEC_H264};
 }
 
 }  // namespace
 
 void IngestService::handle_client_message(IngestMessage message) {
   const ConnectionId connection_id = message.connection_id;
-  Session& session = sessions_.try_emplace(connection_id, context_, connection_id).first->second;
+  Session& session =
+      sessions_.try_emplace(connection_id, context_, refusals_, connection_id).first->second;
   if (!session.handle_client_message(std::move(message))) return;
   resolve_channel(session.get_hello(), [this, connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
@@ -28,26 +28,26 @@ void IngestService::handle_client_message(IngestMessage message) {
   });
 }
 
-void IngestService::handle_key_request(const StreamKeyRequest& request) {
+void IngestService::handle_passphrase_request(const PassphraseRequest& request) {
   const auto find_channel = [this, name = request.channel] {
     return context_.get_directory().find_channel(name);
   };
   const auto is_answered = std::make_shared<bool>(false);
-  resolve_channel(unmask_hello(request, find_channel()), [=, this](Resolution resolution) {
-    const Hello hello = unmask_hello(request, find_channel());
-    StreamKeyResponse response{.request_id = request.request_id,
-                               .refusal = find_refusal(hello, resolution, find_channel())};
-    if (!response.refusal) response.stream_key = hello.stream_key;
+  resolve_channel(create_srt_hello(request, find_channel()), [=, this](Resolution resolution) {
+    const Hello hello = create_srt_hello(request, find_channel());
+    PassphraseResponse response{.request_id = request.request_id,
+                                .refusal = find_refusal(hello, resolution, find_channel())};
+    if (!response.refusal) response.passphrase = find_channel()->srt_passphrase();
     context_.emit(std::move(response));
     *is_answered = true;
   });
-  if (!*is_answered) context_.emit(StreamKeyResponse{.request_id = request.request_id});
+  if (!*is_answered) context_.emit(PassphraseResponse{.request_id = request.request_id});
 }
 
 void IngestService::resolve_channel(const Hello& hello, std::function<void(Resolution)> callback) {
   // A key that the directory's entry rejects may be newer than that entry.
   const pb::ChannelConfig* config = context_.get_directory().find_channel(hello.channel);
-  if (config != nullptr && !has_stream_key(hello, *config)) {
+  if (config != nullptr && !has_credentials(hello, *config)) {
     resolver_.confirm_channel(hello.channel, std::move(callback));
   } else {
     resolver_.resolve_channel(hello.channel, std::move(callback));
@@ -97,6 +97,7 @@ void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphan
     finalizers_.try_emplace(orphan.channel_id, context_, orphan);
   }
   visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
+  refusals_.handle_tick();
   const auto is_finished = [](const auto& entry) { return entry.second.is_finished(); };
   std::erase_if(sessions_, is_finished);
   std::erase_if(finalizers_, is_finished);

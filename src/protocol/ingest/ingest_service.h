@@ -15,7 +15,10 @@ class IngestService {
       : context_(context), resolver_(resolver) {}
 
   void handle_client_message(IngestMessage message);
-  void handle_key_request(const StreamKeyRequest& request);
+  void handle_passphrase_request(const PassphraseRequest& request);
+  void report_refusal(const std::string& channel, const Error& error) {
+    refusals_.report_refusal(channel, error);
+  }
   void handle_disconnect(ConnectionId connection_id);
   void handle_channel_change(ChannelId channel_id);
   void handle_message(const NodeId& source, const pb::Message& message);
@@ -38,6 +41,7 @@ class IngestService {
 
   Context& context_;
   ChannelResolver& resolver_;
+  RefusalReporter refusals_{context_};
   std::map<ConnectionId, Session> sessions_;
   std::map<ChannelId, OrphanFinalizer> finalizers_;
 };

@@ -47,8 +47,11 @@ void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
 
 }  // namespace
 
-Session::Session(Context& context, ConnectionId connection_id)
-    : FrameLogOwner(context), connection_id_(connection_id), send_time_(context.get_time()) {}
+Session::Session(Context& context, RefusalReporter& refusals, ConnectionId connection_id)
+    : FrameLogOwner(context),
+      refusals_(refusals),
+      connection_id_(connection_id),
+      send_time_(context.get_time()) {}
 
 bool Session::handle_client_message(IngestMessage message) {
   if (!connected_) return false;
@@ -59,7 +62,9 @@ bool Session::handle_client_message(IngestMessage message) {
       phase_ = Phase::kStarting;
       return true;
     }
-    if (phase_ == Phase::kStreaming && message.type == kFrame) {
+    if (phase_ == Phase::kStreaming && message.type == kError) {
+      refusals_.report_refusal(hello_.channel, parse_input_error(message.body));
+    } else if (phase_ == Phase::kStreaming && message.type == kFrame) {
       append_frame(std::move(message.body), message.unix_time_ms);
     } else if (phase_ == Phase::kStreaming && message.type == kEnd && message.body.empty()) {
       append_end(Phase::kEnding);
@@ -259,6 +264,9 @@ void Session::refuse(const Error& error, std::optional<std::uint64_t> next_frame
   if (next_frame_index) body["next_frame_index"] = *next_frame_index;
   send(kError, body.dump());
   close();
+  if (!hello_.resumable || !is_retryable(error.get_code())) {
+    refusals_.report_refusal(hello_.channel, error);
+  }
   get_context().report(
       {.name = "ingest_refused", .log_id = {get_channel_id(), kFrameLog}, .detail = error.what()});
 }

@@ -8,6 +8,7 @@
 #include "ingest/frame_log_owner.h"
 #include "ingest/hello.h"
 #include "ingest/pacer.h"
+#include "ingest/refusal_reporter.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/inputs.h"
 
@@ -20,7 +21,7 @@ inline constexpr std::string_view kPublishCause = "publish";
 // is committed. The object outlives its connection until the received frames are committed.
 class Session : public FrameLogOwner {
  public:
-  Session(Context& context, ConnectionId connection_id);
+  Session(Context& context, RefusalReporter& refusals, ConnectionId connection_id);
 
   // Returns true if `message` is a valid HELLO. The caller then resolves its channel.
   [[nodiscard]] bool handle_client_message(IngestMessage message);
@@ -53,6 +54,7 @@ class Session : public FrameLogOwner {
   void send(MessageType type, std::string body = {});
   void close();
 
+  RefusalReporter& refusals_;
   ConnectionId connection_id_;
   bool connected_ = true;
   bool paused_ = false;

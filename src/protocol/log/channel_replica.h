@@ -92,6 +92,7 @@ class ChannelReplica {
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
   Throttle status_throttle_;
+  std::optional<pb::IngestRefusal> last_refusal_;
 };
 
 }  // namespace vmesh::log

@@ -58,6 +58,21 @@ Json describe_replica(const pb::ReplicaStatus& status) {
   return replica;
 }
 
+Json describe_last_refusal(const Replies& replies) {
+  Json last;
+  for (const auto& [node_id, status] : replies) {
+    const pb::IngestRefusal& refusal = status.last_refusal();
+    if (status.has_last_refusal() &&
+        (last.is_null() || last["unix_time_ms"] < refusal.unix_time_ms())) {
+      last = {{"code", refusal.code()},
+              {"message", refusal.message()},
+              {"node", refusal.node()},
+              {"unix_time_ms", refusal.unix_time_ms()}};
+    }
+  }
+  return last;
+}
+
 // Newest first.
 Json describe_epoch_changes(const pb::ChannelConfig& config, const Replies& replies) {
   std::vector<Json> changes;
@@ -105,6 +120,7 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
                                              : Json{{"state", "unreachable"}};
   }
   channel.update(diagnose_channel(config, replies));
+  channel["last_refusal"] = describe_last_refusal(replies);
   channel["epoch_changes"] = describe_epoch_changes(config, replies);
   return channel.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -136,7 +136,8 @@ class NodeCore::Services {
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
-            [&](StreamKeyRequest& request) { ingest_.handle_key_request(request); },
+            [&](PassphraseRequest& request) { ingest_.handle_passphrase_request(request); },
+            [&](CallerRefused& refusal) { ingest_.report_refusal(refusal.channel, refusal.error); },
             [&](ViewerRequest& request) {
               drain_.record_client_activity();
               delivery_.handle_request(request);

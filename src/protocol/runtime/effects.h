@@ -103,8 +103,8 @@ struct PauseIngest {  // Stops or resumes reading from the connection.
   bool paused = false;
 };
 
-// Answers a StreamKeyRequest at once. With neither field, a lookup has begun, and another follows.
-struct StreamKeyResponse {
+// Answers a PassphraseRequest at once. With neither field, a lookup has begun, and another follows.
+struct PassphraseResponse {
   RequestId request_id = 0;
   std::string stream_key;
   std::optional<Error> refusal;
@@ -133,6 +133,6 @@ struct Event {
 using Effect = std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, SaveEvidence,
                             StoreSegment, LoadSegment, DeleteSegment, SaveDirectory, StartEncoder,
                             RunEncoder, StopEncoder, SendIngest, CloseIngest, PauseIngest,
-                            StreamKeyResponse, ViewerResponse, AdminResponse, Event>;
+                            PassphraseResponse, ViewerResponse, AdminResponse, Event>;
 
 }  // namespace vmesh

@@ -65,11 +65,16 @@ struct IngestMessage {
   std::string body;
   std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. Only labels segments.
 };
-// Asks for the stream key of an SRT publisher, which is its passphrase. See apply_key_mask.
-struct StreamKeyRequest {
+// Asks for the passphrase of an SRT publisher. See SrtCredentials.
+struct PassphraseRequest {
   RequestId request_id = 0;
   std::string channel;
-  std::string masked_key;
+  std::string token;
+};
+// The SRT gateway has refused a caller that had no session.
+struct CallerRefused {
+  std::string channel;
+  Error error;
 };
 struct IngestClosed {
   ConnectionId connection_id = 0;
@@ -96,7 +101,7 @@ struct StopRequest {};
 
 using Input =
     std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
-                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, StreamKeyRequest,
-                 ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
+                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, PassphraseRequest,
+                 CallerRefused, ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
 
 }  // namespace vmesh

@@ -22,6 +22,7 @@ class Channel(NamedTuple):
     name: str
     stream_key: str
     srt_stream_id: str = ""
+    srt_passphrase: str = ""
 
 
 def create_tls_context(authority_file, identity_file=None):

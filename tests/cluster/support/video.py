@@ -120,7 +120,11 @@ def create_video_channel(cluster, name="final", ladder=LADDER):
     result = cluster.run_json_command(
         "channel", "create", name, "--codec", "h264", "--ladder", ladder
     )
-    return Channel(result["channel"], result["stream_key"], result["srt_stream_id"])
+    return parse_credentials(result)
+
+
+def parse_credentials(result):
+    return Channel(result["channel"], *(result[field] for field in Channel._fields[1:]))
 
 
 class Publisher(BackgroundTask):
@@ -189,6 +193,12 @@ def join_segments(segments):
 def decode_pictures(data, video_filter):
     return run_program(*"ffmpeg -v error -i - -an -fps_mode passthrough -vf".split(), video_filter,
                        *"-pix_fmt gray -f rawvideo -".split(), data=data)
+
+
+def decode_sound(data, track=0):
+    """Return the 16-bit samples of an audio track's first channel."""
+    command = f"ffmpeg -v error -i - -map a:{track} -af pan=mono|c0=c0 -f s16le -"
+    return run_program(*command.split(), data=data)
 
 
 def decode_indexes(data, crop="iw"):

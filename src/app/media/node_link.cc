@@ -1,4 +1,4 @@
-#include "media/key_client.h"
+#include "media/node_link.h"
 
 #include <poll.h>
 #include <unistd.h>
@@ -6,34 +6,42 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "core/error.h"
-
 namespace vmesh::media {
 namespace {
 
 // The first reply needs no peer. A node that takes this long stalls its publishers anyway.
 constexpr Duration kFirstReplyTimeout = 1s;
+constexpr std::size_t kMaxMessageSize = 512;
 
 }  // namespace
 
-std::string KeyClient::fetch_stream_key(const source::PublishAddress& address,
-                                        Duration lookup_timeout) {
-  const nlohmann::json request = {{"request_id", ++request_id_},
-                                  {"channel", address.channel},
-                                  {"masked_key", address.masked_key}};
-  const std::string line = request.dump() + "\n";
-  std::ignore = ::write(socket_, line.data(), line.size());
+std::string NodeLink::fetch_passphrase(const source::PublishAddress& address,
+                                       Duration lookup_timeout) {
+  send_line(
+      {{"request_id", ++request_id_}, {"channel", address.channel}, {"token", address.srt_token}});
   MonotonicTime deadline = MonotonicClock::now() + kFirstReplyTimeout;
   while (true) {
     const auto reply = nlohmann::json::parse(receive_line(deadline));
     if (reply.at("request_id") != request_id_) continue;
-    if (reply.contains("stream_key")) return reply.at("stream_key");
+    if (reply.contains("passphrase")) return reply.at("passphrase");
     if (reply.contains("code")) throw Error(reply.at("code"), "{}", reply.value("message", ""));
     deadline = MonotonicClock::now() + lookup_timeout;
   }
 }
 
-std::string KeyClient::receive_line(MonotonicTime deadline) {
+void NodeLink::report_failure(const Error& error, const std::string& channel) const {
+  send_line({{"channel", channel},
+             {"code", error.get_code()},
+             {"message", error.get_message().substr(0, kMaxMessageSize)}});
+}
+
+void NodeLink::send_line(const nlohmann::json& message) const {
+  const std::string line =
+      message.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  std::ignore = ::write(socket_, line.data(), line.size());
+}
+
+std::string NodeLink::receive_line(MonotonicTime deadline) {
   while (input_.find('\n') == std::string::npos) {
     const auto timeout = std::max<Duration>(deadline - MonotonicClock::now(), 0s);
     pollfd event{.fd = socket_, .events = POLLIN};

@@ -1,0 +1,34 @@
+# Containers, audio and the SRT socket
+
+## Carry, convert or refuse
+
+RTMP is parsed in the node, which does not link the FFmpeg libraries. Converting audio would therefore work for SRT and files only, or
+need a process per RTMP publisher, and would make one clip sound different by protocol. So everything that can be repacked without
+decoding is carried (ADTS, LATM), and the rest is refused by one parser for all inputs.
+
+The first plan for a program config element was to move it from the first ADTS frame into the AudioSpecificConfig, after which ffmpeg
+decodes the output. Chromium's MP4 parser rejects `channel_configuration` 0, however, so the output would have passed an ffmpeg-based test and
+played nowhere. Mapping it to a standard layout does not work either: ffmpeg's `5.1(side)` has other elements than layout 6.
+
+An edit list that starts between keyframes has three treatments without an encoder: show the hidden pictures (0.2.0), drop visible ones up
+to the next keyframe, or refuse. The first two are wrong pictures, and the first publishes what someone cut out on purpose.
+
+## Loss in SRT
+
+libavformat flags a packet when the MPEG-TS continuity counter skips. That was the first idea, and has three faults: the counter has 4
+bits, so one long loss in 16 is missed; a lost whole PES packet with a length is not flagged; and concatenated files, which are intact,
+are. The gateway knows every loss exactly from SRT's sequence numbers. It marks the position in the pipe, and the demultiplexer opens a
+new libavformat context there, which also discards the half packets in its parsers. Video then waits for a keyframe.
+
+## The spinning gateway
+
+libsrt 1.5.1 on Linux reads with `SO_RCVTIMEO` and a blocking socket. The node had waited on the same open file with Asio, which sets
+`O_NONBLOCK`, so each read returned at once. The gateway now clears the flag, and raises the timeout from 100 us to 10 ms, or to 5 s
+without a publisher. Reading this also showed that the socket stayed in the node's epoll set, so that every media datagram woke the
+protocol thread. The node now watches a duplicate, and closes it while a gateway runs.
+
+The documented 2 s of silence was never in effect: `checkExpTimer` also needs 16 expiries, 300 ms apart.
+
+That version has no `IP_PKTINFO`, so a wildcard socket answers from the route's address, which a caller ignores. Binding each address of
+`getifaddrs` misses addresses that are added later or belong to a local prefix. The node instead reads the first datagram's destination,
+and binds that address beside the wildcard. It costs the caller one handshake retry, 250 ms.
