@@ -106,7 +106,7 @@ struct PauseIngest {  // Stops or resumes reading from the connection.
 // Answers a PassphraseRequest at once. With neither field, a lookup has begun, and another follows.
 struct PassphraseResponse {
   RequestId request_id = 0;
-  std::string stream_key;
+  std::string passphrase;
   std::optional<Error> refusal;
 };
 
