@@ -89,21 +89,13 @@ TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
-TEST_F(ReplicaTest, LearnsReleaseFromAnotherReplicaButNotFromOtherNode) {
+TEST_F(ReplicaTest, IgnoresReleaseFromOtherNodeThanHolder) {
   ASSERT_TRUE(is_granted(1, 11));
   pb::Message message = create_message();
-  message.mutable_log()->mutable_lease_request()->set_epoch(1);
-  message.mutable_log()->mutable_lease_request()->set_token(11);
-  send_request("b", message);
-  pb::LeaseRelease& release = *message.mutable_log()->mutable_lease_release();
-  release.set_epoch(1);
-  release.set_token(11);
-  release.set_holder("script");
-  deliver_input("a", PeerMessage{"x", message});
+  message.mutable_log()->mutable_lease_release()->set_epoch(1);
+  message.mutable_log()->mutable_lease_release()->set_token(11);
+  deliver_input("a", PeerMessage{"b", message});
   EXPECT_FALSE(is_granted(2, 13));
-  release.clear_holder();
-  send_request("b", message);
-  EXPECT_TRUE(is_granted(2, 13));
 }
 
 TEST_F(ReplicaTest, AcceptsReleaseFromBeforeMembershipChange) {
@@ -186,7 +178,7 @@ TEST_F(ReplicaTest, TwoEmptyDisksStall) {
 TEST_F(ReplicaTest, OlderTailIsCommittedOnlyWithEpochStartRecord) {
   send_hello("y");
   drop_filter = [](const NodeId&, const SendMessage& send) {
-    return send.message.log().has_append_reply();
+    return send.message.log().has_append_reply() || send.message.log().has_sync_notice();
   };
   send_frames(1);
   nodes["y"].core.reset();

@@ -64,6 +64,7 @@ struct ScriptedNode {
   std::set<ConnectionId> closed_connections;
   std::set<ConnectionId> paused_connections;
   int encoded_frame_count = 0;
+  std::map<NodeId, MonotonicTime> receive_times;  // By peer.
 };
 
 // Replicas a, b and c, and further nodes d, x, y and z. Messages arrive in order and without delay.
@@ -75,6 +76,9 @@ class ScriptedCluster {
   std::set<NodeId> isolated_nodes;
   // Sees every message. Returning true drops it.
   std::function<bool(const NodeId& source, const SendMessage&)> drop_filter;
+  // What the transport estimates of every link of these nodes. Other links have no loss or delay.
+  std::map<NodeId, double> loss_ratios;
+  std::map<NodeId, Duration> queue_delays;
   std::vector<pb::Message> script_inbox;  // Messages to senders that are not in `nodes`.
 
   ScriptedCluster() {
@@ -108,6 +112,13 @@ class ScriptedCluster {
     node.unsynced_entries.clear();
     node.wal_file_start = node.wal_entries.size();
     node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);
+    node.core->set_link_source([this, node_id](const NodeId& peer) {
+      return LinkEstimate{.round_trip = {},
+                          .round_trip_variation = {},
+                          .queue_delay = std::max(queue_delays[node_id], queue_delays[peer]),
+                          .loss_ratio = std::max(loss_ratios[node_id], loss_ratios[peer]),
+                          .last_receive_time = nodes.at(node_id).receive_times[peer]};
+    });
     deliver_input(node_id, ResourceSample{.unix_time_ms = 1 + (now_ - kStartTime) / 1ms});
     push_config(node_id);
   }
@@ -125,6 +136,8 @@ class ScriptedCluster {
       queue_.pop_front();
       ScriptedNode& node = nodes.at(destination);
       if (!node.core) continue;
+      if (const auto* peer = std::get_if<PeerMessage>(&next))
+        node.receive_times[peer->source] = now_;
       for (Effect& effect : node.core->handle(std::move(next), now_)) execute_effect(node, effect);
       if (node.syncs_automatically && !node.unsynced_entries.empty()) {
         queue_.emplace_back(destination, sync_entries(node));

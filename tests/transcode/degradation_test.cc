@@ -24,12 +24,23 @@ class DegradationTest : public testing::Test, public ScriptedCluster {
   }
 
   // Drops `percentage` of the datagrams that `node_ids` send. Their streams stall or are
-  // unaffected.
+  // unaffected. The link estimates show both.
   void drop_packets(const std::set<NodeId>& node_ids, unsigned percentage, bool stalls_streams) {
+    heal_links();
+    for (const NodeId& node_id : node_ids) {
+      loss_ratios[node_id] = percentage / 100.0;
+      if (stalls_streams && percentage == 0) queue_delays[node_id] = 500ms;
+    }
     drop_filter = [=, this](const NodeId& source, const SendMessage& send) {
       return node_ids.contains(source) &&
              (send.lane == Lane::kDatagram ? generator_() % 100 < percentage : stalls_streams);
     };
+  }
+
+  void heal_links() {
+    drop_filter = nullptr;
+    loss_ratios.clear();
+    queue_delays.clear();
   }
 
   void inject_outage(const NodeId& node_id) {
@@ -79,7 +90,7 @@ TEST_F(DegradationTest, WritersMoveIfOnlySingleHeartbeatsAreAnswered) {
   };
   send_frames(9);
   EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
-  EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
+  EXPECT_EQ(get_epoch_start().holder(), "y");
 }
 
 TEST_F(DegradationTest, IngestNodeRefusesIfLossDelaysItsInput) {
@@ -129,12 +140,12 @@ TEST_F(DegradationTest, IngestNodeKeepsClientThatCannotResume) {
   EXPECT_EQ(describe_last_reply(), "READY 30");
 }
 
-TEST_F(DegradationTest, LossAtSuccessorDoesNotMoveLeaseAgain) {
-  drop_packets({"x"}, 30, true);
-  send_frames(10);
-  drop_packets({"y"}, 30, true);
-  send_frames(10);
-  EXPECT_EQ(get_epoch_start().holder(), "y");
+TEST_F(DegradationTest, LossThatFollowsLeaseStopsMovingIt) {
+  for (int index = 0; index < 3; ++index) {
+    drop_packets({get_epoch_start().holder()}, 30, true);
+    send_frames(10);
+  }
+  EXPECT_EQ(get_epoch(), 3);
 }
 
 TEST_F(DegradationTest, LossAfterSuccessorWasHealthyMovesLeaseAgain) {
@@ -146,15 +157,43 @@ TEST_F(DegradationTest, LossAfterSuccessorWasHealthyMovesLeaseAgain) {
   EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
 }
 
-TEST_F(DegradationTest, PrimaryThatLeftDegradedLinkIsCandidateOnlyAfter1Second) {
-  isolated_nodes = {"y", "z"};
-  drop_packets({"x"}, 30, true);
-  while (get_log_status("b", kSourceLog).lease_live()) send_frames(1);
-  drop_filter = nullptr;
-  send_frames(8);
+TEST_F(DegradationTest, LossOnAllLinksMovesNoWriter) {
+  drop_packets({"d", "x"}, 30, true);
+  for (const auto& [node_id, node] : nodes) loss_ratios[node_id] = 0.3;
+  send_frames(14);
+  heal_links();
+  send_frames(20);
   EXPECT_EQ(get_epoch(), 1);
-  send_frames(4);
-  EXPECT_EQ(get_epoch(), 2);
+  EXPECT_EQ(describe_last_reply(), "ACK 64");
+}
+
+TEST_F(DegradationTest, PrimarySkipsStandbyWithEquallyBadLink) {
+  loss_ratios["y"] = 0.3;
+  send_frames(20);
+  drop_packets({"x"}, 30, true);
+  send_frames(10);
+  EXPECT_EQ(get_epoch_start().holder(), "z");
+}
+
+TEST_F(DegradationTest, ReleaseIsRepeatedUntilEachReplicaConfirmsIt) {
+  std::map<NodeId, int> release_counts;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    const auto& leases = send.message.log().heartbeat().leases();
+    return !leases.empty() && leases[0].has_release() && ++release_counts[send.destination] <= 5;
+  };
+  deliver_input("x", StopRequest{});
+  send_frames(12);
+  EXPECT_EQ(get_epoch_start().cause(), "drain");
+  EXPECT_EQ(release_counts, (std::map<NodeId, int>{{"a", 6}, {"b", 6}, {"c", 6}}));
+}
+
+TEST_F(DegradationTest, HeartbeatsOfHolderThatHearsNoReplyDoNotExtendLease) {
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    const auto& leases = send.message.log().heartbeat().leases();
+    return send.destination == "x" || (!leases.empty() && leases[0].has_release());
+  };
+  send_frames(9);
+  EXPECT_EQ(get_epoch_start().holder(), "y");
 }
 
 TEST_F(DegradationTest, PrimaryLeavesLossyFrameSourceAndKeepsLease) {
@@ -197,9 +236,9 @@ TEST_F(DegradationTest, OutagesFollowedByStalledStreamsMoveNoWriter) {
   for (const char* node_id : {"x", "x", "d", "d"}) {
     inject_outage(node_id);
     drop_packets({node_id}, 0, true);
-    send_frames(4);
-    drop_filter = nullptr;
-    send_frames(1);
+    send_frames(2);
+    heal_links();
+    send_frames(3);
   }
   send_frames(10);
   EXPECT_EQ(get_epoch(), 1);

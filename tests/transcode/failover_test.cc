@@ -111,6 +111,79 @@ TEST_F(TranscodeTest, TakeoverWithinSegmentContinuesFromLastChunk) {
   EXPECT_EQ(nodes["y"].encoded_frame_count, 3 * 10);
 }
 
+TEST_F(TranscodeTest, FirstStandbyFetchesFramesBeforeLeaseExpiresAndDoesNotEncode) {
+  start_stream();
+  nodes["x"].core.reset();
+  std::map<NodeId, int> record_counts;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.message.log_number() != kHighLog) return false;
+    record_counts[send.destination] += send.message.log().read_reply().records_size();
+    return false;
+  };
+  send_frames(5);
+  EXPECT_EQ(record_counts["y"], 5);
+  EXPECT_EQ(nodes["y"].encoded_frame_count, 0);
+  send_frames(5);
+  expect_complete_first_segment();
+  EXPECT_EQ(record_counts["y"], 10);
+  EXPECT_EQ(record_counts["z"], 0);
+}
+
+TEST_F(TranscodeTest, StandbyStopsFetchingAfterOutage) {
+  start_stream();
+  isolated_nodes = {"x"};
+  send_frames(5);
+  isolated_nodes.clear();
+  send_frames(5);
+  int reply_count = 0;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.destination == "y" && send.message.log().has_read_reply()) ++reply_count;
+    return false;
+  };
+  send_frames(5);
+  EXPECT_EQ(reply_count, 0);
+}
+
+TEST_F(TranscodeTest, SegmentIsSavedIfWritersGetNoAcknowledgement) {
+  start_stream();
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_append_reply();
+  };
+  send_frames(10);
+  expect_complete_first_segment();
+}
+
+TEST_F(TranscodeTest, PrimaryEncodesNoFrameThatNextEpochReplaces) {
+  start_stream();
+  // Only the primaries' source receives these frames, and it takes no part in the next grant.
+  drop_filter = [](const NodeId& source, const SendMessage& send) {
+    const pb::LogMessage& body = send.message.log();
+    return body.has_copy_reply() || (source == "a" && body.has_lease_reply()) ||
+           (source == "d" && send.message.log_number() == kFrameLog && send.destination != "a" &&
+            body.has_append_request());
+  };
+  send_frames(3);
+  EXPECT_EQ(nodes["x"].encoded_frame_count, 3 * 10);
+  send_hello("z", create_hello(1, 2));
+  ASSERT_EQ(describe_last_reply(), "READY 10");
+  drop_filter = nullptr;
+  send_frames(10);
+  expect_complete_first_segment();
+  EXPECT_EQ(nodes["x"].encoded_frame_count, 3 * 20);
+}
+
+TEST_F(TranscodeTest, ResumedSessionOfSilentIngestNodeNeedsNoProbe) {
+  start_stream();
+  nodes["d"].core.reset();
+  advance_time(600ms);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log_number() == kFrameLog &&
+           send.message.log().lease_request().epoch() != 0;
+  };
+  send_hello("z", create_hello(1, 2));
+  EXPECT_EQ(describe_last_reply(), "READY 10");
+}
+
 TEST_F(TranscodeTest, OutageOf590MillisecondsKeepsEpochAtEveryHeartbeatPhase) {
   start_stream();
   for (int index = 0; index < 10; ++index) {
@@ -308,6 +381,24 @@ TEST_F(TranscodeTest, HandoversDoNotShareOneOfferOfStandby) {
   EXPECT_EQ(get_holder(kLowLog), "x");
   for (const LogNumber number : {kHighLog, kMiddleLog})
     EXPECT_FALSE(get_live_edge(number).paused());
+}
+
+TEST_F(TranscodeTest, TwoPrimariesDoNotShareOneOfferOfStandby) {
+  nodes["x"].settings.self.set_cores(0.9);
+  nodes["z"].settings.self.set_cores(0.9);
+  nodes["y"].settings.self.set_cores(1.5);
+  config.mutable_renditions(0)->add_candidates("d");
+  for (const char* primary : {"x", "z", "d"}) {
+    pb::RenditionConfig& rendition = *config.add_renditions();
+    rendition.set_name(primary);
+    rendition.set_cpu_us_per_frame(1'000'000 / kFps);
+    for (const char* node_id : {primary, "y"}) rendition.add_candidates(node_id);
+  }
+  start_cluster();
+  send_hello("d");
+  send_frames(60);
+  EXPECT_EQ(nodes["y"].core->create_report().primaries_size(), 1);
+  EXPECT_FALSE(nodes["y"].core->create_report().cpu_overloaded());
 }
 
 TEST_F(TranscodeTest, ShortPauseIsBackfilled) {

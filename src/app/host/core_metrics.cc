@@ -4,6 +4,8 @@
 #include <functional>
 #include <string>
 
+#include "core/cause.h"
+
 namespace vmesh::node {
 
 void add_core_metrics(Metrics& metrics, const NodeCore& core) {
@@ -35,13 +37,14 @@ void add_core_metrics(Metrics& metrics, const NodeCore& core) {
                     "Top renditions of each channel that the node withholds for lack of uplink.",
                     [&core] { return core.get_withdrawn_count(); });
   metrics.add_histogram("vmesh_segment_delay_seconds",
-                        "From the commit of a segment's last frame to that of the segment.",
+                        "From the arrival of a segment's last frame to the segment's commit.",
                         statistics.segment_delay);
   std::size_t index = 0;
-  for (const std::string_view cause : kTakeoverCauses) {
+  for (const pb::Cause cause : kTakeoverCauses) {
     metrics.add_labeled_counter(
         "vmesh_takeovers_total", "Rendition leases that the node acquired.", "cause",
-        std::string(cause), [&count = statistics.takeover_counts.at(index++)] { return count; });
+        cause == kTakeoverCauses.back() ? "other" : get_cause_name(cause),
+        [&count = statistics.takeover_counts.at(index++)] { return count; });
   }
   for (const char* name : {"invariant_violated", "segment_corrupt", "wal_corrupt"}) {
     metrics.declare_event(name);

@@ -1,5 +1,9 @@
 #include "ingest/frame_log_owner.h"
 
+#include <algorithm>
+
+#include "core/cause.h"
+
 namespace vmesh::ingest {
 namespace {
 
@@ -19,6 +23,7 @@ void FrameLogOwner::handle_message(const NodeId& source, const pb::Message& mess
     if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
       candidate_.reset();
       writer_.emplace(context_, LogId{channel_id_, kFrameLog}, *grant, create_first_record(*grant));
+      move_policy_.emplace(context_, channel_id_, grant->move_penalty);
     }
   } else if (writer_ && message.log().has_append_reply()) {
     writer_->handle_append_reply(source, message);
@@ -28,7 +33,9 @@ void FrameLogOwner::handle_message(const NodeId& source, const pb::Message& mess
 
 void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                                            const pb::Heartbeat::Lease& lease) {
-  if (!finished_ && writer_) writer_->handle_heartbeat_reply(source, send_time, lease);
+  if (finished_ || !writer_) return;
+  writer_->handle_heartbeat_reply(source, send_time, lease);
+  move_policy_->handle_heartbeat_reply(source, lease);
 }
 
 void FrameLogOwner::handle_tick() {
@@ -38,13 +45,21 @@ void FrameLogOwner::handle_tick() {
   advance();
 }
 
-void FrameLogOwner::add_heartbeats(log::HeartbeatBatch& batch) {
-  if (writer_) writer_->add_heartbeats(batch);
+bool FrameLogOwner::try_leave_link(Duration input_lag) {
+  move_policy_->record_lag(std::max(input_lag, writer_->get_commit_lag()));
+  if (writer_->has_ended() || !move_policy_->should_leave_link()) return false;
+  move_policy_->raise_penalty();
+  context_.report({.name = "lease_lost",
+                   .log_id = {channel_id_, kFrameLog},
+                   .epoch = writer_->get_epoch(),
+                   .detail = get_cause_name(pb::CAUSE_DEGRADED_LINK)});
+  writer_->release(pb::CAUSE_DEGRADED_LINK, {}, move_policy_->get_penalty());
+  return true;
 }
 
 void FrameLogOwner::finish() {
   if (candidate_) candidate_->withdraw();
-  if (writer_) writer_->release("released");
+  if (writer_) writer_->release(pb::CAUSE_RELEASED);
   finished_ = true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "log/move_policy.h"
 #include "log/writer.h"
 
 namespace vmesh::ingest {
@@ -15,7 +16,6 @@ class FrameLogOwner {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
-  void add_heartbeats(log::HeartbeatBatch& batch);
 
   // Releases the lease. The owner may then be destroyed.
   void finish();
@@ -32,6 +32,9 @@ class FrameLogOwner {
   [[nodiscard]] const log::Candidate* find_candidate() const;
   // Null until the lease is granted.
   [[nodiscard]] log::Writer* find_writer();
+  // Releases the lease, and returns true, if another node would commit frames measurably sooner.
+  // `input_lag` is the time by which the next frame is overdue. Requires a writer.
+  bool try_leave_link(Duration input_lag);
 
  private:
   // Returns the epoch-start record, whose state may differ from that of grant.tail.
@@ -43,6 +46,7 @@ class FrameLogOwner {
   ChannelId channel_id_ = 0;
   std::optional<log::Candidate> candidate_;
   std::optional<log::Writer> writer_;
+  std::optional<log::MovePolicy> move_policy_;  // Set with writer_.
   bool finished_ = false;
 };
 

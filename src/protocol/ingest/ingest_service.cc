@@ -103,8 +103,4 @@ void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphan
   std::erase_if(finalizers_, is_finished);
 }
 
-void IngestService::add_heartbeats(log::HeartbeatBatch& batch) {
-  visit_owners([&](FrameLogOwner& owner) { owner.add_heartbeats(batch); });
-}
-
 }  // namespace vmesh::ingest

@@ -26,7 +26,6 @@ class IngestService {
                               const pb::Heartbeat::Lease& lease);
   // `orphans` are the frame logs for which this node's replicas request finalization.
   void handle_tick(const std::vector<log::OrphanedFrameLog>& orphans);
-  void add_heartbeats(log::HeartbeatBatch& batch);
 
   [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
 

@@ -1,5 +1,6 @@
 #include "ingest/orphan_finalizer.h"
 
+#include "core/cause.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
@@ -20,7 +21,8 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   const bool ends_session =
       orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail;
   if (ends_session) log::end_session(*record.mutable_state()->mutable_frames());
-  record.mutable_epoch_start()->set_cause(ends_session ? "session_timeout" : "tail_recovery");
+  record.mutable_epoch_start()->set_cause(
+      get_cause_name(ends_session ? pb::CAUSE_SESSION_TIMEOUT : pb::CAUSE_TAIL_RECOVERY));
   return record;
 }
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/cause.h"
 #include "core/channel.h"
 #include "core/defects.h"
 #include "ingest/authorization.h"
@@ -104,7 +105,7 @@ void Session::check_stream_key(const pb::ChannelConfig& config) {
 
 pb::Record Session::create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
-  record.mutable_epoch_start()->set_cause(std::string(kPublishCause));
+  record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_PUBLISH));
   const pb::FrameState& state = grant.tail.state().frames();
   session_end_ = log::find_session_end(grant.tail, hello_.session_id);
   if (!session_end_ && !(state.open() && state.session_id() == hello_.session_id)) {
@@ -229,7 +230,7 @@ Duration Session::compute_input_lag(const log::Writer& writer) const {
 
 void Session::check_writer(log::Writer& writer) {
   const log::Writer::Status status = writer.get_status();
-  if (hello_.resumable && writer.release_on_degraded_link({compute_input_lag(writer)})) {
+  if (hello_.resumable && try_leave_link(compute_input_lag(writer))) {
     refuse(Error("unavailable", "a degraded link of this node delays the frames of channel {}",
                  hello_.channel));
   } else if (status == log::Writer::Status::kSuperseded) {

@@ -14,9 +14,6 @@
 
 namespace vmesh::ingest {
 
-// The cause in the epoch-start record of an ingest node.
-inline constexpr std::string_view kPublishCause = "publish";
-
 // One broadcaster connection of the native ingest protocol. A frame is acknowledged when its record
 // is committed. The object outlives its connection until the received frames are committed.
 class Session : public FrameLogOwner {

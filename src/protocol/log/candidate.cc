@@ -6,28 +6,17 @@
 
 #include "core/channel.h"
 #include "log/incarnations.h"
+#include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
 namespace vmesh::log {
-namespace {
-
-constexpr Duration kResendInterval = 50ms;
-constexpr Duration kNoticeLifetime = 250ms;
-// After a refusal, the other replicas get this long to complete a quorum. Each attempt adds a
-// random part of it again, so that two candidates do not retry together.
-constexpr Duration kRefusalTimeout = 120ms;
-// The reply to the first resend ends the wait, which is before kRefusalTimeout.
-constexpr Duration kPreferredQuorumTimeout = kResendInterval;
-
-}  // namespace
-
-void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body, Lane lane) {
+void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body) {
   const pb::ChannelConfig* config = context.get_directory().find_channel(log_id.channel_id);
   if (config == nullptr) return;
   pb::Message message = context.create_message(log_id);
   *message.mutable_log() = body;
   for (const NodeId& replica : get_members(config->membership())) {
-    context.send(replica, message, lane);
+    context.send(replica, message);
   }
 }
 
@@ -42,6 +31,7 @@ const pb::Membership& Candidate::get_membership() const {
 }
 
 void Candidate::probe_until(MonotonicTime deadline) {
+  probe_start_time_ = context_.get_time();
   probe_deadline_ = deadline;
   handle_tick();
 }
@@ -63,6 +53,10 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
     session_end_ = reply.final_frame_index();
   }
   const bool granted = reply.result() == pb::LeaseReply::RESULT_GRANTED;
+  if (granted && claim_ && !request_ && reply.promised_epoch() > withdrawn_epoch_ &&
+      reply.promised_epoch() == highest_epoch_) {
+    begin_request(highest_epoch_, reply, probe_start_time_);
+  }
   if (request_ && !granted) {
     // An answer to an earlier probe is no refusal.
     request_->refused |= reply.result() != pb::LeaseReply::RESULT_AVAILABLE ||
@@ -75,21 +69,31 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
 
   if (has_quorum(get_membership(), [&](const NodeId& replica) {
         const Reply* notice = find_reply(replica, pb::LeaseReply::RESULT_AVAILABLE);
-        return notice != nullptr && context_.get_time() - notice->time < kNoticeLifetime;
+        return notice != nullptr &&
+               context_.get_time() - notice->time < context_.get_settings().lease_duration / 2;
       })) {
-    const Duration jitter(context_.generate_token() % kRefusalTimeout.count());
-    request_ = Request{highest_epoch_ + 1, context_.get_time(), kRefusalTimeout + jitter,
-                       reply.vacancy_cause()};
-    highest_epoch_ = request_->epoch;
-    context_.report({.severity = Severity::kDebug,
-                     .name = "lease_requested",
-                     .log_id = log_id_,
-                     .epoch = request_->epoch});
-    replies_.clear();
-    send_throttle_.reset();
-    handle_tick();
+    begin_request(highest_epoch_ + 1, reply, context_.get_time());
   }
   return std::nullopt;
+}
+
+void Candidate::begin_request(Epoch epoch, const pb::LeaseReply& notice, MonotonicTime start_time) {
+  // After a refusal, the other replicas get this long to complete a quorum. Each attempt adds a
+  // random part of it again, so that two candidates do not retry together.
+  const Duration refusal_timeout = 2 * get_resend_interval();
+  const Duration jitter(context_.generate_token() % refusal_timeout.count());
+  request_ = Request{epoch, start_time, refusal_timeout + jitter, notice.vacancy_cause(),
+                     std::chrono::milliseconds(notice.move_penalty_ms())};
+  highest_epoch_ = epoch;
+  context_.report(
+      {.severity = Severity::kDebug, .name = "lease_requested", .log_id = log_id_, .epoch = epoch});
+  replies_.clear();
+  send_throttle_.reset();
+  handle_tick();
+}
+
+Duration Candidate::get_resend_interval() const {
+  return get_quorum_delay(context_, get_membership(), get_retry_interval);
 }
 
 const pb::LeaseReply* Candidate::find_grant(const NodeId& replica) const {
@@ -135,7 +139,8 @@ std::optional<Grant> Candidate::collect_grant() const {
     const NodeId newest = select_tail_source(true);
     if (source.empty() ||
         get_position(find_grant(newest)->tail()) > get_position(find_grant(source)->tail())) {
-      if (context_.get_time() - request_->start_time < kPreferredQuorumTimeout) return std::nullopt;
+      // The reply to the first resend ends the wait.
+      if (context_.get_time() - request_->start_time < get_resend_interval()) return std::nullopt;
       source = newest;
     }
   }
@@ -144,6 +149,7 @@ std::optional<Grant> Candidate::collect_grant() const {
                .tail = find_grant(source)->tail(),
                .tail_source = source,
                .cause = request_->cause,
+               .move_penalty = request_->move_penalty,
                .request_time = request_->start_time,
                .incarnations = incarnations_};
 }
@@ -158,7 +164,7 @@ void Candidate::handle_tick() {
   }
   if (!request_ && !is_probing()) return;
   request_busy_tick(context_);
-  if (send_throttle_.try_acquire(context_.get_time(), kResendInterval)) send_request();
+  if (send_throttle_.try_acquire(context_.get_time(), get_resend_interval())) send_request();
 }
 
 void Candidate::send_request() {
@@ -176,7 +182,9 @@ void Candidate::withdraw() {
   body.mutable_lease_release()->set_epoch(request_->epoch);
   body.mutable_lease_release()->set_token(token_);
   body.mutable_lease_release()->set_cause(request_->cause);
+  body.mutable_lease_release()->set_move_penalty_ms(request_->move_penalty / 1ms);
   send_to_replicas(context_, log_id_, body);
+  withdrawn_epoch_ = request_->epoch;
   request_.reset();
   replies_.clear();
 }

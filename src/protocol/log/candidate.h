@@ -15,14 +15,16 @@ struct Grant {
   std::uint64_t token = 0;
   pb::LogSummary tail;  // The most recent one in a quorum.
   NodeId tail_source;
-  std::string cause;           // Why the lease was available.
+  pb::Cause cause = pb::CAUSE_RELEASED;  // Why the lease was available.
+  Duration move_penalty{};
   MonotonicTime request_time;  // The lease counts from here.
   pb::Incarnations incarnations;
 };
 
 // Acquires the lease of one log. It raises the epoch only after a quorum has said that the lease is
-// available, so a candidate that is cut off cannot depose a healthy holder. The directory must list
-// the channel whenever a method other than withdraw is called.
+// available, so a candidate that is cut off cannot depose a healthy holder. Only the resumption of
+// a silent ingest node's session saves that round trip: replicas grant its probe. The directory
+// must list the channel whenever a method other than withdraw is called.
 class Candidate {
  public:
   // The candidate is passive: it waits for the replicas' vacancy notices.
@@ -54,7 +56,8 @@ class Candidate {
     Epoch epoch = 0;
     MonotonicTime start_time;
     Duration refusal_timeout;
-    std::string cause;
+    pb::Cause cause = pb::CAUSE_RELEASED;
+    Duration move_penalty{};
     bool refused = false;
   };
 
@@ -65,15 +68,20 @@ class Candidate {
   // Returns the granting replica with the most recent tail, or an empty id if none has granted.
   [[nodiscard]] NodeId select_tail_source(bool includes_previous_cabinet) const;
   [[nodiscard]] std::optional<Grant> collect_grant() const;
+  // `notice` is the reply that makes the candidate ask for `epoch`.
+  void begin_request(Epoch epoch, const pb::LeaseReply& notice, MonotonicTime start_time);
+  [[nodiscard]] Duration get_resend_interval() const;
   void send_request();
 
   Context& context_;
   LogId log_id_;
   std::optional<pb::SessionClaim> claim_;
   std::uint64_t token_;
+  MonotonicTime probe_start_time_ = kDistantPast;
   MonotonicTime probe_deadline_ = kDistantPast;
   std::optional<Request> request_;
   Epoch highest_epoch_ = 0;
+  Epoch withdrawn_epoch_ = 0;
   std::map<NodeId, Reply> replies_;
   pb::Incarnations incarnations_;
   std::optional<std::uint64_t> session_end_;
@@ -81,7 +89,6 @@ class Candidate {
 };
 
 // Sends `body` to every replica of `log_id`. Does nothing if the channel has been deleted.
-void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body,
-                      Lane lane = Lane::kStream);
+void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body);
 
 }  // namespace vmesh::log

@@ -4,8 +4,8 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
-#include "log/candidate.h"
 #include "log/incarnations.h"
+#include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
 namespace vmesh::log {
@@ -37,8 +37,8 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
       environment_{context, wal, listener},
       logs_(create_logs(environment_, config, stored)),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
-      backfill_(environment_, logs_, budget),
-      progress_(logs_.size()) {
+      backfill_(environment_, logs_, budget) {
+  environment_.get_learners = std::bind_front(&ChannelReplica::get_learners, this);
   if (stored.header) {
     environment_.incarnations = stored.header->incarnations();
     intact_ = stored.header->intact();
@@ -93,10 +93,13 @@ void ChannelReplica::advance_reconciliation() {
   reconciled_membership_number_ = config_.membership().number();
   last_frame_time_ = context_.get_time();
   context_.report({.name = "replica_active", .log_id = {config_.id(), kFrameLog}});
+  supervisors_.clear();
   for (const auto& log : logs_) {
     log->get_lease().assume_renewed();
-    progress_[log->get_id().number] = {0, context_.get_time(), context_.get_time()};
-    if (log->get_id().number != kFrameLog && environment_.listener.on_live_edge) {
+    if (log->get_id().number == kFrameLog) continue;
+    supervisors_.try_emplace(log->get_id().number, environment_, *log,
+                             logs_[kFrameLog]->get_records());
+    if (environment_.listener.on_live_edge) {
       environment_.listener.on_live_edge(log->get_id(), log->get_store().get_live_edge(), nullptr);
     }
   }
@@ -128,20 +131,10 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   }
 }
 
-// A release holds under any membership, and after a reconciliation. It is forwarded, because the
-// holder's link may lose every copy to one replica, which would then refuse the successor.
+// A release holds under any membership, and after a reconciliation.
 void ChannelReplica::handle_release(const NodeId& source, LogNumber number,
                                     const pb::LeaseRelease& release) {
-  const bool is_forwarded = !release.holder().empty();
-  if (is_forwarded && !is_member(config_.membership(), source)) return;
-  ReplicaLog& log = *logs_[number];
-  if (log.get_lease().handle_release(is_forwarded ? release.holder() : source, release) &&
-      !is_forwarded) {
-    pb::LogMessage body;
-    *body.mutable_lease_release() = release;
-    body.mutable_lease_release()->set_holder(source);
-    send_to_replicas(context_, log.get_id(), body, Lane::kDatagram);
-  }
+  logs_[number]->get_lease().handle_release(source, release);
   if (is_active() && number != kFrameLog) supervise_primary(number);
 }
 
@@ -162,6 +155,9 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   } else if (body.has_reconcile_reply() && reconciler_ && is_valid(body.reconcile_reply())) {
     reconciler_->handle_reply(source, body.reconcile_reply());
     advance_reconciliation();
+  } else if (body.has_sync_notice()) {
+    logs_[message.log_number()]->handle_sync_notice(source, body.sync_notice(),
+                                                    config_.membership());
   } else if (body.has_copy_request()) {
     logs_[message.log_number()]->handle_copy_request(source, body.copy_request());
   } else if (body.has_copy_reply()) {
@@ -217,12 +213,22 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
   }
 }
 
-void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime send_time,
+void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                                       pb::Heartbeat::Lease& lease) {
-  if (!is_active() || lease.log_number() >= logs_.size()) return;
-  logs_[lease.log_number()]->handle_heartbeat(source, send_time, lease);
-  if (lease.log_number() == kFrameLog) frame_feed_.push_records();
-  lease.set_frame_commit_index(logs_[kFrameLog]->get_records().get_commit_index());
+  if (lease.log_number() >= logs_.size()) return;
+  if (is_active()) logs_[lease.log_number()]->handle_heartbeat(source, renewal_time, lease);
+  if (lease.has_release()) return handle_release(source, lease.log_number(), lease.release());
+  if (!is_active()) return;
+  const Position frame_commit = logs_[kFrameLog]->get_records().get_commit();
+  lease.set_frame_commit_epoch(frame_commit.epoch);
+  lease.set_frame_commit_index(frame_commit.index);
+  for (const NodeId& peer : config_.membership().replicas()) {
+    if (peer == source || peer == context_.get_node_id()) continue;
+    const auto delay_ms = static_cast<std::uint32_t>(get_link_delay(context_, peer) / 1ms);
+    if (!lease.has_best_link_delay_ms() || delay_ms < lease.best_link_delay_ms()) {
+      lease.set_best_link_delay_ms(delay_ms);
+    }
+  }
 }
 
 void ChannelReplica::handle_tick() {
@@ -238,36 +244,25 @@ void ChannelReplica::handle_tick() {
 }
 
 void ChannelReplica::supervise_primary(LogNumber number) {
-  const MonotonicTime now = context_.get_time();
-  ReplicaLog& log = *logs_[number];
-  LeaseGrantor& lease = log.get_lease();
-  if (!config_.initialized()) return lease.assume_renewed();
+  if (!config_.initialized()) return logs_[number]->get_lease().assume_renewed();
+  supervisors_.at(number).handle_tick(get_rendition(config_, number));
+}
 
-  const pb::Checkpoint& checkpoint =
-      log.get_records().get_state(log.get_records().get_tail().index).checkpoint();
-  Progress& progress = progress_[number];
-  if (std::exchange(progress.input_index, checkpoint.input_index()) != checkpoint.input_index()) {
-    progress.consume_time = now;
+// Only primaries wait for the commit of a frame. Replicas learn it from the next append.
+std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
+  const RecordLog& records = logs_[number]->get_records();
+  const bool is_frame = !records.get_records().empty() && records.get_records().back().has_frame();
+  std::vector<NodeId> learners;
+  if (!is_frame) learners = get_members(config_.membership());
+  if (number != kFrameLog) return learners;
+  for (LogNumber reader_log = kSourceLog; reader_log < logs_.size(); ++reader_log) {
+    const LeaseGrantor& lease = logs_[reader_log]->get_lease();
+    const NodeId& holder = lease.get_fence().holder();
+    if (lease.is_live() && !holder.empty() && !contains_node(learners, holder)) {
+      learners.push_back(holder);
+    }
   }
-  // A replica that cannot store the primary's output cannot judge its progress.
-  if (checkpoint.paused() || !environment_.wal.accepts_records() ||
-      checkpoint.input_index() >= logs_[kFrameLog]->get_records().get_commit_index()) {
-    progress.idle_time = now;
-  }
-  const MonotonicTime progress_time =
-      std::max({progress.idle_time, log.get_append_time(), lease.get_grant_time()});
-  lease.set_stalled(now - progress_time > context_.get_settings().progress_timeout);
-  if (lease.is_live()) {
-    context_.request_tick(lease.get_vacancy_time());
-  } else {
-    request_busy_tick(context_);
-  }
-
-  for (const NodeId& standby : lease.take_due_standbys(get_rendition(config_, number))) {
-    pb::Message message = context_.create_message(log.get_id());
-    *message.mutable_log()->mutable_lease_reply() = lease.create_vacancy_notice();
-    context_.send(standby, std::move(message), Lane::kDatagram);
-  }
+  return learners;
 }
 
 void ChannelReplica::trim_frames() {
@@ -284,7 +279,7 @@ void ChannelReplica::trim_frames() {
     const bool abandoned =
         frames.get_byte_count() > kMaxBackfillFrameBytes ||
         (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
-         context_.get_time() - progress_[number].consume_time > max_lag);
+         context_.get_time() - supervisors_.at(number).get_consume_time() > max_lag);
     if (number == kSourceLog || !abandoned) {
       trim_index = std::min<LogIndex>(trim_index, get_resume_index(checkpoint) - 1);
     } else if (trim_index > 0) {

@@ -7,6 +7,7 @@
 #include "log/backfill.h"
 #include "log/delay_tracker.h"
 #include "log/frame_feed.h"
+#include "log/primary_supervisor.h"
 #include "log/reconciler.h"
 
 namespace vmesh::log {
@@ -30,7 +31,8 @@ class ChannelReplica {
   // Requires a config that lists this node as a member or as a retiring replica.
   void handle_config(const pb::ChannelConfig& config);
   void handle_message(const NodeId& source, pb::Message message);
-  void handle_heartbeat(const NodeId& source, MonotonicTime send_time, pb::Heartbeat::Lease& lease);
+  void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
+                        pb::Heartbeat::Lease& lease);
   void handle_tick();
 
   void handle_wal_rotation();
@@ -49,13 +51,6 @@ class ChannelReplica {
   }
 
  private:
-  // When a rendition's primary last had nothing to do, and when it last consumed a frame.
-  struct Progress {
-    LogIndex input_index = 0;
-    MonotonicTime consume_time;
-    MonotonicTime idle_time;
-  };
-
   void handle_release(const NodeId& source, LogNumber number, const pb::LeaseRelease& release);
   void handle_member_message(const NodeId& source, const pb::Message& message);
   void handle_writer_message(const NodeId& source, const pb::Message& message);
@@ -66,6 +61,8 @@ class ChannelReplica {
   void advance_reconciliation();
   [[nodiscard]] bool may_vote() const { return is_active() || activation_entry_number_; }
   void supervise_primary(LogNumber number);
+  // Returns the nodes other than the writer that apply the commit rule to log `number`.
+  [[nodiscard]] std::vector<NodeId> get_learners(LogNumber number) const;
   void trim_frames();
   void track_session();
   void send_peer_status();
@@ -84,7 +81,7 @@ class ChannelReplica {
   // Set between the end of reconciliation and the sync of its result.
   std::optional<std::uint64_t> activation_entry_number_;
   std::uint64_t reconciled_membership_number_ = 0;
-  std::vector<Progress> progress_;                         // By log number.
+  std::map<LogNumber, PrimarySupervisor> supervisors_;     // Since the last activation.
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
   std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.
   MonotonicTime last_frame_time_;

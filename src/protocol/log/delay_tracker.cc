@@ -15,7 +15,7 @@ void DelayTracker::handle_tick() {
   const MonotonicTime now = context_.get_time();
   const RecordLog& frames = logs_[kFrameLog]->get_records();
   const Sequence input_sequence =
-      frames.get_state(frames.get_commit_index()).frames().next_sequence();
+      frames.get_state(frames.get_tail().index).frames().next_sequence();
   // A larger step is a catch-up of this replica, which says nothing about the transcoders.
   if (std::exchange(next_sequences_[kFrameLog], input_sequence) + 1 == input_sequence) {
     input_ends_.push_back({input_sequence - 1, now});

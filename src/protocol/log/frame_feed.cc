@@ -20,6 +20,7 @@ void FrameFeed::handle_request(const NodeId& source, LogNumber reader_log,
   subscription.next_index = request.rewind()
                                 ? LogIndex{request.next_index()}
                                 : std::max<LogIndex>(subscription.next_index, request.next_index());
+  if (request.rewind()) subscription.last_pushed = {};
   subscription.limit_index = request.limit_index();
   subscription.expiry_time = context_.get_time() + kSubscriptionLifetime;
   push_records();
@@ -35,11 +36,18 @@ void FrameFeed::push_records() {
 
 bool FrameFeed::push_to(const NodeId& reader, LogNumber reader_log, Subscription& subscription) {
   if (context_.get_time() >= subscription.expiry_time) return false;
+  if (subscription.last_pushed.index >
+          std::max(subscription.commit_index, frames_.get_base_index()) &&
+      !frames_.contains(subscription.last_pushed)) {
+    // A new epoch has replaced records that the reader holds.
+    subscription.next_index = std::max(subscription.commit_index, frames_.get_base_index()) + 1;
+  }
   const bool trimmed = subscription.next_index <= frames_.get_base_index();
-  const LogIndex last_index = std::min(subscription.limit_index, frames_.get_commit_index());
+  const LogIndex last_index = std::min(subscription.limit_index, frames_.get_tail().index);
   while (trimmed || subscription.next_index <= last_index) {
     pb::Message message = context_.create_message({channel_id_, reader_log});
     pb::ReadReply& reply = *message.mutable_log()->mutable_read_reply();
+    reply.set_commit_epoch(frames_.get_commit().epoch);
     reply.set_commit_index(frames_.get_commit_index());
     if (trimmed) {
       reply.set_trimmed_index(subscription.next_index);
@@ -50,6 +58,8 @@ bool FrameFeed::push_to(const NodeId& reader, LogNumber reader_log, Subscription
       const pb::Record& record = frames_.get_record(subscription.next_index++);
       *reply.add_records() = record;
       size += get_record_size(record);
+      subscription.last_pushed = get_position(record);
+      subscription.commit_index = frames_.get_commit_index();
     }
     context_.send(reader, std::move(message));
   }

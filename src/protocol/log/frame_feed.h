@@ -8,7 +8,8 @@
 
 namespace vmesh::log {
 
-// Pushes the committed records of a replica's frame log to the primaries that subscribe to it.
+// Pushes the records of a replica's frame log to its subscribers as they arrive, so that they
+// travel while they commit.
 class FrameFeed {
  public:
   FrameFeed(Context& context, ChannelId channel_id, const RecordLog& frames)
@@ -16,7 +17,7 @@ class FrameFeed {
 
   // `reader_log` is the rendition log that `source` writes.
   void handle_request(const NodeId& source, LogNumber reader_log, const pb::ReadRequest& request);
-  // Call after the commit index may have advanced.
+  // Call after the log may have changed.
   void push_records();
 
  private:
@@ -24,6 +25,8 @@ class FrameFeed {
     LogIndex next_index = 0;
     LogIndex limit_index = 0;
     MonotonicTime expiry_time;
+    Position last_pushed;
+    LogIndex commit_index = 0;  // When last_pushed was sent.
   };
 
   // Returns false if the subscription has ended.

@@ -4,7 +4,8 @@
 #include <utility>
 
 #include "core/channel.h"
-#include "log/record_log.h"
+#include "log/link_delay.h"
+#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
@@ -12,102 +13,172 @@ namespace {
 constexpr std::size_t kWindowRecordCount = 64;
 constexpr std::size_t kMaxBufferedBytes = 8 << 20;
 constexpr Duration kRenewalInterval = 1s;
-constexpr Duration kRewindInterval = 50ms;
-// Doubles while no record arrives, so that a congested link does not get every record twice.
-constexpr Duration kMinSwitchTimeout = 80ms;
-constexpr Duration kMaxSwitchTimeout = 320ms;
-// Replaces a source that failed together with the ingest node before frames arrive again.
-constexpr Duration kSilenceTimeout = 200ms;
-// Replaces a source whose records arrive, but late. The reader's own link may be the cause.
-constexpr Duration kSlowSourceLag = 250ms;
-constexpr Duration kSlowSourceInterval = 2s;
+constexpr int kMaxBackoffFactor = 8;
 
 }  // namespace
 
-FrameReader::FrameReader(Context& context, LogId reader_log, LogIndex next_index, NodeId source)
+FrameReader::FrameReader(Context& context, LogId reader_log, LogIndex next_index,
+                         const NodeId& source)
     : context_(context),
       reader_log_(reader_log),
-      source_(std::move(source)),
-      next_index_(next_index),
-      switch_timeout_(kMinSwitchTimeout) {
+      source_(contains_node(get_membership().replicas(), context.get_node_id())
+                  ? context.get_node_id()
+                  : source),
+      first_index_(next_index) {
   send_request(true);
 }
 
+const pb::Membership& FrameReader::get_membership() const {
+  return context_.get_directory().find_channel(reader_log_.channel_id)->membership();
+}
+
 void FrameReader::handle_reply(pb::ReadReply reply) {
-  if (reply.trimmed_index() == next_index_) {
-    restart_index_ = std::max(reply.commit_index(), next_index_ + 1);
+  if (reply.trimmed_index() == get_next_uncommitted_index()) {
+    restart_index_ = std::max(reply.commit_index(), reply.trimmed_index() + 1);
   }
   for (pb::Record& record : *reply.mutable_records()) {
-    if (record.index() < next_index_) continue;
-    if (record.index() > next_index_) {
-      if (rewind_throttle_.try_acquire(context_.get_time(), kRewindInterval)) send_request(true);
-      return;
+    const LogIndex index = record.index();
+    if (index < get_next_uncommitted_index()) continue;
+    if (record.has_frame() && record.state().frames().fps() == 0) break;  // Malformed.
+    if (!store_record(std::move(record))) {
+      if (context_.get_time() - rewind_time_ >= get_retry_interval(context_, source_)) {
+        send_request(true);
+      }
+      break;
     }
-    if (record.has_frame() && record.state().frames().fps() == 0) return;  // Malformed.
-    if (!commit_notices_.empty() && commit_notices_.front().first == next_index_) {
-      commit_notices_.pop_front();
+    if (index <= reply.commit_index()) commit_through(index);
+  }
+  observe_commit({reply.commit_epoch(), reply.commit_index()});
+}
+
+bool FrameReader::store_record(pb::Record record) {
+  const std::size_t offset = record.index() - first_index_;
+  if (offset > records_.size() ||
+      (offset > committed_count_ && records_[offset - 1].epoch() != record.previous_epoch())) {
+    return false;
+  }
+  if (offset < records_.size() && records_[offset].epoch() == record.epoch()) return true;
+  for (; records_.size() > offset; records_.pop_back()) {
+    byte_count_ -= get_record_size(records_.back());
+  }
+  byte_count_ += get_record_size(record);
+  records_.push_back(std::move(record));
+  return true;
+}
+
+void FrameReader::commit_through(LogIndex index) {
+  committed_count_ = index + 1 - first_index_;
+  while (!due_times_.empty() && due_times_.front().first <= index) due_times_.pop_front();
+  if (due_times_.empty()) backoff_factor_ = 1;
+  progress_time_ = context_.get_time();
+  restart_index_.reset();
+}
+
+// An epoch has one record per index, so a record of the commit's epoch is the committed one. So
+// are the records that it continues. An index alone would not do: the next epoch may reuse it.
+void FrameReader::observe_commit(Position commit) {
+  commit_ = std::max(commit_, commit);
+  for (std::size_t count = records_.size(); count > committed_count_; --count) {
+    const Position position = get_position(records_[count - 1]);
+    if (position.epoch == commit_.epoch && position.index <= commit_.index) {
+      commit_through(position.index);
     }
-    ++next_index_;
-    byte_count_ += get_record_size(record);
-    records_.push_back(std::move(record));
-    restart_index_.reset();
-    behind_since_.reset();
-    switch_timeout_ = kMinSwitchTimeout;
+  }
+  const LogIndex due_index = std::min(commit_.index, limit_index_);
+  if (due_index >= get_next_uncommitted_index() &&
+      (due_times_.empty() || due_index > due_times_.back().first)) {
+    due_times_.emplace_back(due_index, context_.get_time());
   }
 }
 
-void FrameReader::handle_commit_notice(const NodeId& replica, LogIndex commit_index) {
-  if (commit_index == 0) return;  // The replica is not active.
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(reader_log_.channel_id);
-  if (replica != source_ && !is_member(config.membership(), source_)) return switch_source(replica);
+void FrameReader::handle_sync_notice(const NodeId& replica, const pb::Message& message) {
+  if (message.membership_number() != get_membership().number()) return;
+  const pb::AppendReply& notice = message.log().sync_notice();
+  replicas_[replica].index = notice.synced_index();
+  commit_tracker_.add_acknowledgement(replica, notice, get_membership());
+  observe_commit(commit_tracker_.get_commit());
+}
+
+void FrameReader::handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease) {
+  if (lease.frame_commit_index() == 0) {  // The replica is not active.
+    replicas_.erase(replica);
+    return;
+  }
+  ReplicaState& state = replicas_[replica];
+  state = {std::max<LogIndex>(state.index, lease.frame_commit_index()), lease.stopping()};
+  observe_commit({lease.frame_commit_epoch(), lease.frame_commit_index()});
+  review_source();
+}
+
+void FrameReader::handle_tick() {
+  review_source();
+  if (!due_times_.empty()) request_busy_tick(context_);
+  if (context_.get_time() - request_time_ >= kRenewalInterval) send_request(false);
+}
+
+const NodeId* FrameReader::find_alternative(LogIndex index) const {
+  const NodeId* best = nullptr;
+  for (const auto& [replica, state] : replicas_) {
+    if (replica == source_ || state.is_stopping || state.index < index ||
+        !is_member(get_membership(), replica)) {
+      continue;
+    }
+    if (best == nullptr ||
+        get_session_delay(context_, replica) < get_session_delay(context_, *best)) {
+      best = &replica;
+    }
+  }
+  return best;
+}
+
+void FrameReader::review_source() {
   const MonotonicTime now = context_.get_time();
-  const LogIndex due_index = std::min(commit_index, limit_index_);
-  if (due_index >=
-      (commit_notices_.empty() ? next_index_ : LogIndex{commit_notices_.back().first + 1})) {
-    commit_notices_.emplace_back(due_index, now);
+  const bool is_behind = !due_times_.empty();
+  const NodeId* alternative = find_alternative(get_next_uncommitted_index() - (is_behind ? 0 : 1));
+  // The backoff keeps a congested link of this node from carrying every record several times.
+  const Duration timeout =
+      backoff_factor_ *
+      get_retry_interval(context_, alternative == nullptr ? source_ : *alternative);
+  const bool has_stalled = std::min(get_lag(), now - progress_time_) >= timeout;
+  const bool is_slow = std::min(get_lag(), now - rewind_time_) >= 4 * timeout;
+  if (has_stalled || is_slow) {
+    backoff_factor_ = std::min(2 * backoff_factor_, kMaxBackoffFactor);
+    // The source itself may only have lost the subscription.
+    return switch_source(alternative == nullptr ? source_ : *alternative);
   }
-  if (replica != source_ && commit_index >= next_index_ && get_lag() >= kSlowSourceLag &&
-      slow_source_throttle_.try_acquire(now, kSlowSourceInterval)) {
-    return switch_source(replica);
+  if (alternative == nullptr) return;
+  const auto state = replicas_.find(source_);
+  if (!is_member(get_membership(), source_) ||
+      (state != replicas_.end() && state->second.is_stopping) ||
+      (now - rewind_time_ >= 4 * timeout &&
+       is_measurably_lower(context_, get_session_delay(context_, *alternative),
+                           get_session_delay(context_, source_)))) {
+    switch_source(*alternative);
   }
-  if (replica == source_) {
-    silent_since_.reset();
-  } else if (!silent_since_) {
-    silent_since_ = now;
-  } else if (now - *silent_since_ >= kSilenceTimeout) {
-    return switch_source(replica);
-  }
-  if (commit_index < next_index_ || limit_index_ < next_index_) return;
-  if (!behind_since_) behind_since_ = now;
-  // Another replica is tried first. The source itself may only have lost the subscription.
-  if (now - *behind_since_ < (replica == source_ ? 2 : 1) * switch_timeout_) return;
-  switch_source(replica);
-  behind_since_ = now;
-  switch_timeout_ = std::min(2 * switch_timeout_, kMaxSwitchTimeout);
 }
 
 void FrameReader::switch_source(const NodeId& replica) {
   if (replica != source_) unsubscribe();
   source_ = replica;
-  silent_since_.reset();
-  behind_since_.reset();
   send_request(true);
 }
 
-void FrameReader::handle_replica_state(const NodeId& replica, bool is_impaired) {
-  if (replica == source_) impaired_source_ = is_impaired ? replica : NodeId();
-  if (!is_impaired && impaired_source_ == source_) switch_source(replica);
+Duration FrameReader::get_lag() const {
+  return due_times_.empty() ? Duration::zero() : context_.get_time() - due_times_.front().second;
 }
 
-Duration FrameReader::get_lag() const {
-  return commit_notices_.empty() ? Duration::zero()
-                                 : context_.get_time() - commit_notices_.front().second;
+bool FrameReader::try_skip_to(LogIndex index) {
+  if (index < first_index_ || index > get_next_uncommitted_index()) return false;
+  while (first_index_ < index) (void)pop_record();
+  return true;
 }
 
 std::optional<pb::Record> FrameReader::pop_record() {
-  if (records_.empty()) return std::nullopt;
+  if (committed_count_ == 0) return std::nullopt;
   pb::Record record = std::move(records_.front());
   records_.pop_front();
+  ++first_index_;
+  --committed_count_;
   byte_count_ -= get_record_size(record);
   if (limit_index_ < record.index() + kWindowRecordCount / 2 && byte_count_ < kMaxBufferedBytes) {
     send_request(false);
@@ -115,18 +186,13 @@ std::optional<pb::Record> FrameReader::pop_record() {
   return record;
 }
 
-void FrameReader::handle_tick() {
-  if (context_.get_time() - request_time_ >= kRenewalInterval) send_request(false);
-}
-
 void FrameReader::send_request(bool rewind) {
-  if (byte_count_ < kMaxBufferedBytes) {
-    limit_index_ = next_index_ - records_.size() + kWindowRecordCount - 1;
-  }
+  if (byte_count_ < kMaxBufferedBytes) limit_index_ = first_index_ + kWindowRecordCount - 1;
   request_time_ = context_.get_time();
+  if (rewind) progress_time_ = rewind_time_ = request_time_;
   pb::Message message = context_.create_message(reader_log_);
   pb::ReadRequest& request = *message.mutable_log()->mutable_read_request();
-  request.set_next_index(next_index_);
+  request.set_next_index(get_next_uncommitted_index());
   request.set_limit_index(limit_index_);
   request.set_rewind(rewind);
   context_.send(source_, std::move(message));

@@ -1,56 +1,85 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <utility>
 
+#include "log/commit_tracker.h"
 #include "runtime/context.h"
 
 namespace vmesh::log {
 
-// Reads the committed records of a channel's frame log in order. One replica pushes them. All
-// replicas report their commit index in heartbeat replies, and the reader moves to another one when
-// its source falls behind those reports, or alone stops reporting.
+// Reads the committed records of a channel's frame log in order. One replica, the source, pushes
+// records before they commit, and the reader holds them until it learns of their commit. It changes
+// the source if committed records are late, or another replica's link is measurably better.
 class FrameReader {
  public:
-  // `reader_log` is the rendition log that this node writes.
-  FrameReader(Context& context, LogId reader_log, LogIndex next_index, NodeId source);
+  // `reader_log` is the rendition log that this node writes, or is about to. A node that is a
+  // replica starts with itself instead of `source`.
+  FrameReader(Context& context, LogId reader_log, LogIndex next_index, const NodeId& source);
+  ~FrameReader() { unsubscribe(); }
+  FrameReader(const FrameReader&) = delete;
+  FrameReader& operator=(const FrameReader&) = delete;
 
   void handle_reply(pb::ReadReply reply);
-  void handle_commit_notice(const NodeId& replica, LogIndex commit_index);
-  // Leaves a source that is impaired for the next active replica that is not.
-  void handle_replica_state(const NodeId& replica, bool is_impaired);
+  void handle_sync_notice(const NodeId& replica, const pb::Message& message);
+  void handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease);
   void handle_tick();
-  void unsubscribe();
 
+  // Discards the records before `index`. Returns false, and changes nothing, if `index` has been
+  // popped or lies beyond the next record to commit.
+  [[nodiscard]] bool try_skip_to(LogIndex index);
   [[nodiscard]] std::optional<pb::Record> pop_record();
-  [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
-  // Time since the next record to receive was both requested and reported as committed.
+  // Of the committed records that have not been popped.
+  [[nodiscard]] std::size_t get_record_count() const { return committed_count_; }
+  // The highest index that is known to be committed.
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_.index; }
+  // Time since the next record to receive was both requested and known to be committed.
   [[nodiscard]] Duration get_lag() const;
   // If the replicas no longer hold the next record, returns the index of their live edge.
   [[nodiscard]] std::optional<LogIndex> get_restart_index() const { return restart_index_; }
 
  private:
+  struct ReplicaState {
+    LogIndex index = 0;  // The highest one that the replica has reported.
+    bool is_stopping = false;
+  };
+
+  [[nodiscard]] const pb::Membership& get_membership() const;
+  [[nodiscard]] LogIndex get_next_uncommitted_index() const {
+    return first_index_ + committed_count_;
+  }
+  // Returns false if `record` does not continue the records held.
+  [[nodiscard]] bool store_record(pb::Record record);
+  void commit_through(LogIndex index);
+  void observe_commit(Position commit);
+  // Returns the replica with the best link that is not the source and holds `index`, or null.
+  [[nodiscard]] const NodeId* find_alternative(LogIndex index) const;
+  void review_source();
   void switch_source(const NodeId& replica);
   void send_request(bool rewind);
+  void unsubscribe();
 
   Context& context_;
   LogId reader_log_;
   NodeId source_;
-  NodeId impaired_source_;
-  LogIndex next_index_;  // The next record to receive.
-  LogIndex limit_index_ = 0;
+  std::map<NodeId, ReplicaState> replicas_;  // The active ones.
+  LogIndex first_index_;                     // Of records_.
+  // Invariant: consecutive, and each uncommitted record continues the uncommitted one before it.
   std::deque<pb::Record> records_;
+  std::size_t committed_count_ = 0;
   std::size_t byte_count_ = 0;
+  LogIndex limit_index_ = 0;
   std::optional<LogIndex> restart_index_;
-  // The first report of each commit index from next_index_ to limit_index_, oldest first.
-  std::deque<std::pair<LogIndex, MonotonicTime>> commit_notices_;
-  std::optional<MonotonicTime> behind_since_;
-  std::optional<MonotonicTime> silent_since_;  // The first report since the source's last one.
-  Duration switch_timeout_;
+  CommitTracker commit_tracker_;
+  Position commit_;
+  // When each requested index that has not been received became known as committed, oldest first.
+  std::deque<std::pair<LogIndex, MonotonicTime>> due_times_;
+  MonotonicTime progress_time_;  // Of the last committed record or rewind.
+  MonotonicTime rewind_time_;
   MonotonicTime request_time_;
-  Throttle rewind_throttle_;
-  Throttle slow_source_throttle_;
+  int backoff_factor_ = 1;  // Doubles with each rewind until the reader has caught up.
 };
 
 }  // namespace vmesh::log

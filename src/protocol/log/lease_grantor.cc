@@ -5,20 +5,6 @@
 #include "log/sessions.h"
 
 namespace vmesh::log {
-namespace {
-
-// Exceeds a notice plus a request at a 100 ms round trip, so that standbys rarely compete.
-constexpr Duration kRankDelay = 150ms;
-// Nothing waits for a log's first lease, so its placed primary has longer to learn the channel.
-constexpr Duration kInitialRankDelay = 1s;
-constexpr Duration kNoticeInterval = 20ms;
-// A lease that is vacant for this long has no reachable standby or no quorum.
-constexpr Duration kLongVacancy = 3s;
-constexpr Duration kLongVacancyNoticeInterval = 100ms;
-// A heartbeat delay that grows by less than the inverse of this counts as clock drift.
-constexpr int kDriftDivisor = 10;
-
-}  // namespace
 
 pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
                                                        const pb::LeaseRequest& request,
@@ -40,12 +26,28 @@ pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
     // A primary replaces its own lease when a failed candidate has fenced one of its replicas.
     preempts = source == fence_.holder() && records.get_base().summary().state().has_checkpoint();
   }
-  return preempts || !is_live() ? pb::LeaseReply::RESULT_AVAILABLE : pb::LeaseReply::RESULT_HELD;
+  return preempts || context_.get_time() >= get_offer_time(source)
+             ? pb::LeaseReply::RESULT_AVAILABLE
+             : pb::LeaseReply::RESULT_HELD;
+}
+
+// A probe that resumes the session of a silent holder asks for the epoch after the tail's. Every
+// successor has at least that epoch, so a grant at one cut-off replica deposes none of them.
+Epoch LeaseGrantor::get_requested_epoch(const pb::LeaseRequest& request,
+                                        const RecordLog& records) const {
+  if (request.epoch() != 0 || !request.has_claim()) return request.epoch();
+  const Position tail = records.get_tail();
+  const pb::FrameState& state = records.get_state(tail.index).frames();
+  const bool resumes = state.open() && state.session_id() == request.claim().session_id();
+  const bool is_granted_at_once = request.token() == fence_.holder_token()
+                                      ? get_promised_epoch() == tail.epoch + 1
+                                      : get_promised_epoch() == tail.epoch && is_overdue();
+  return resumes && is_granted_at_once ? tail.epoch + 1 : 0;
 }
 
 pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::LeaseRequest& request,
                                             const RecordLog& records) {
-  pb::LeaseReply reply = create_vacancy_notice();
+  pb::LeaseReply reply = create_vacancy_notice(source);
   reply.set_token(request.token());
   if (request.has_claim()) {
     if (const auto end = find_session_end(records.summarize(records.get_commit_index()),
@@ -58,24 +60,23 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
   reply.set_result(check_eligibility(source, request, records));
   if (reply.result() != pb::LeaseReply::RESULT_AVAILABLE) return reply;
 
-  if (request.epoch() > get_promised_epoch()) {
-    begin_epoch(request.epoch(), source, request.token());
+  const Epoch epoch = get_requested_epoch(request, records);
+  if (epoch > get_promised_epoch()) {
+    begin_epoch(epoch, source, request.token());
     if (request.has_claim()) record_claim(request.claim());
   }
-  if (request.epoch() != 0 && request.token() == fence_.holder_token() && renew(request.epoch())) {
+  if (epoch != 0 && request.token() == fence_.holder_token() && renew(epoch, context_.get_time())) {
     reply.set_result(pb::LeaseReply::RESULT_GRANTED);
-    reply.set_promised_epoch(request.epoch());
+    reply.set_promised_epoch(epoch);
   }
   return reply;
 }
 
-bool LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release) {
-  if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_)
-    return false;
-  if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return false;
+void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release) {
+  if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_) return;
+  if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return;
   release_ = release;
   expiry_time_ = std::min(expiry_time_, context_.get_time());
-  return true;
 }
 
 void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t token) {
@@ -85,7 +86,6 @@ void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t 
   fence_changed_ = true;
   release_.reset();
   stall_time_.reset();
-  clock_offset_.reset();
   grant_time_ = context_.get_time();
   assume_renewed();
 }
@@ -118,21 +118,9 @@ void LeaseGrantor::record_claim(const pb::SessionClaim& claim) {
   fence_changed_ = true;
 }
 
-bool LeaseGrantor::renew(Epoch epoch) {
+bool LeaseGrantor::renew(Epoch epoch, MonotonicTime renewal_time) {
   if (epoch != get_promised_epoch() || release_ || stall_time_) return false;
-  assume_renewed();
-  return true;
-}
-
-bool LeaseGrantor::renew(Epoch epoch, MonotonicTime send_time) {
-  const MonotonicTime previous_expiry_time = expiry_time_;
-  if (!renew(epoch)) return false;
-  const MonotonicTime now = context_.get_time();
-  const Duration offset = now - send_time;
-  const Duration max_drift = (now - std::exchange(heartbeat_time_, now)) / kDriftDivisor;
-  clock_offset_ = clock_offset_ ? std::min(offset, *clock_offset_ + max_drift) : offset;
-  // The holder counts from send_time, so its lease still ends first.
-  expiry_time_ = std::max(previous_expiry_time, expiry_time_ - (offset - *clock_offset_));
+  expiry_time_ = std::max(expiry_time_, renewal_time + context_.get_settings().lease_duration);
   return true;
 }
 
@@ -156,33 +144,39 @@ MonotonicTime LeaseGrantor::get_vacancy_time() const {
   return std::min(expiry_time_, stall_time_.value_or(expiry_time_));
 }
 
-std::vector<NodeId> LeaseGrantor::take_due_standbys(const pb::RenditionConfig& rendition) {
-  const Duration vacancy = context_.get_time() - get_vacancy_time();
-  const Duration interval = vacancy < kLongVacancy ? kNoticeInterval : kLongVacancyNoticeInterval;
-  if (is_live() || !notice_throttle_.try_acquire(context_.get_time(), interval)) return {};
+bool LeaseGrantor::is_overdue() const {
+  return context_.get_time() >= get_vacancy_time() - context_.get_settings().lease_duration / 2;
+}
 
-  std::vector<NodeId> standbys(rendition.candidates().begin(), rendition.candidates().end());
-  std::ranges::stable_sort(standbys, {}, [&](const NodeId& node_id) {
+MonotonicTime LeaseGrantor::get_offer_time(const NodeId& candidate) const {
+  // The bound keeps an outdated estimate from shortening the lease by much.
+  return get_vacancy_time() - std::min(context_.get_link(candidate).round_trip,
+                                       context_.get_settings().heartbeat_interval);
+}
+
+std::vector<NodeId> LeaseGrantor::rank_candidates(const pb::RenditionConfig& rendition) const {
+  std::vector<NodeId> candidates(rendition.candidates().begin(), rendition.candidates().end());
+  std::ranges::stable_sort(candidates, {}, [&](const NodeId& node_id) {
     if (release_ && node_id == release_->successor()) return 0;
     return node_id == fence_.holder() ? 2 : 1;
   });
-  const Duration rank_delay = fence_.holder().empty() ? kInitialRankDelay : kRankDelay;
-  standbys.resize(std::min<std::size_t>(standbys.size(), 1 + vacancy / rank_delay));
-  return standbys;
+  return candidates;
 }
 
-pb::LeaseReply LeaseGrantor::create_vacancy_notice() const {
+pb::LeaseReply LeaseGrantor::create_vacancy_notice(const NodeId& candidate) const {
   pb::LeaseReply notice;
   notice.set_result(pb::LeaseReply::RESULT_AVAILABLE);
   notice.set_promised_epoch(get_promised_epoch());
-  if (is_live()) {
-    notice.set_vacancy_cause("preempted");
+  if (context_.get_time() < get_offer_time(candidate)) {
+    notice.set_vacancy_cause(pb::CAUSE_PREEMPTED);
   } else if (stall_time_ && *stall_time_ <= expiry_time_) {
-    notice.set_vacancy_cause("no_progress");
+    notice.set_vacancy_cause(pb::CAUSE_NO_PROGRESS);
   } else if (release_) {
     notice.set_vacancy_cause(release_->cause());
+    notice.set_move_penalty_ms(release_->move_penalty_ms());
   } else {
-    notice.set_vacancy_cause(fence_.holder().empty() ? "first_lease" : "lease_expired");
+    notice.set_vacancy_cause(fence_.holder().empty() ? pb::CAUSE_FIRST_LEASE
+                                                     : pb::CAUSE_LEASE_EXPIRED);
   }
   return notice;
 }

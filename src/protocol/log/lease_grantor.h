@@ -23,19 +23,16 @@ class LeaseGrantor {
   // Answers a probe or a request. The caller adds the tail and the incarnations to a grant.
   [[nodiscard]] pb::LeaseReply handle_request(const NodeId& source, const pb::LeaseRequest& request,
                                               const RecordLog& records);
-  // Returns true if this ends the lease.
-  bool handle_release(const NodeId& source, const pb::LeaseRelease& release);
+  void handle_release(const NodeId& source, const pb::LeaseRelease& release);
 
   // Raises the fence to `epoch`, which others granted. `holder` is empty if it is not known.
   void observe_epoch(Epoch epoch, const NodeId& holder);
   // Raises the fence and the session claims to those of a peer.
   void merge_fence(const pb::Fence& fence);
 
-  // Extends the lease of `epoch`. Returns false if that lease is over.
-  bool renew(Epoch epoch);
-  // The same for a heartbeat, whose time in a queue does not extend the lease. `send_time` is on
-  // the holder's clock.
-  bool renew(Epoch epoch, MonotonicTime send_time);
+  // Extends the lease of `epoch` to one lease duration after `renewal_time`. Returns false if that
+  // lease is over.
+  bool renew(Epoch epoch, MonotonicTime renewal_time);
   // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
   // A holder that makes no progress has no live lease, whether or not it renews.
@@ -45,14 +42,22 @@ class LeaseGrantor {
   [[nodiscard]] MonotonicTime get_vacancy_time() const;
   [[nodiscard]] MonotonicTime get_grant_time() const { return grant_time_; }
 
-  // While the lease is vacant, returns the `candidates` that are due a notice, in rank order.
-  [[nodiscard]] std::vector<NodeId> take_due_standbys(const pb::RenditionConfig& rendition);
-  [[nodiscard]] pb::LeaseReply create_vacancy_notice() const;
+  // True once the holder has missed the renewals of half a lease.
+  [[nodiscard]] bool is_overdue() const;
+  // Returns the time from which `candidate` may have the lease. It precedes the vacancy by a round
+  // trip, which the candidate needs between learning of it and its request's arrival.
+  [[nodiscard]] MonotonicTime get_offer_time(const NodeId& candidate) const;
+  // Returns the candidates of `rendition` in takeover order.
+  [[nodiscard]] std::vector<NodeId> rank_candidates(const pb::RenditionConfig& rendition) const;
+  [[nodiscard]] pb::LeaseReply create_vacancy_notice(const NodeId& candidate) const;
 
  private:
   [[nodiscard]] pb::LeaseReply::Result check_eligibility(const NodeId& source,
                                                          const pb::LeaseRequest& request,
                                                          const RecordLog& records) const;
+  // Returns the epoch that `request` asks for, or 0.
+  [[nodiscard]] Epoch get_requested_epoch(const pb::LeaseRequest& request,
+                                          const RecordLog& records) const;
   void begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t token);
   void record_claim(const pb::SessionClaim& claim);
 
@@ -61,12 +66,8 @@ class LeaseGrantor {
   bool fence_changed_ = false;
   MonotonicTime grant_time_ = kDistantPast;
   MonotonicTime expiry_time_ = kDistantPast;
-  // The smallest recent difference of arrival and send time in this epoch, as of heartbeat_time_.
-  std::optional<Duration> clock_offset_;
-  MonotonicTime heartbeat_time_;
   std::optional<MonotonicTime> stall_time_;
   std::optional<pb::LeaseRelease> release_;
-  Throttle notice_throttle_;
 };
 
 }  // namespace vmesh::log

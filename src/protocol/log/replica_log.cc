@@ -91,7 +91,9 @@ void ReplicaLog::handle_append(const NodeId& source, const pb::AppendRequest& re
     }
     send_append_reply(source, request.epoch(), result, request.round());
   }
-  advance_commit({request.epoch(), request.commit_index()});
+  // The peers' notices may have preceded the records.
+  advance_commit(
+      std::max(Position{request.epoch(), request.commit_index()}, commit_tracker_.get_commit()));
 }
 
 pb::AppendReply::Result ReplicaLog::accept_records(const pb::AppendRequest& request) {
@@ -159,17 +161,28 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   if (result != pb::AppendReply::RESULT_ACCEPTED) return context_.send(writer, std::move(message));
   reply.set_synced_index(records_.get_tail().index);
   *reply.mutable_incarnations() = environment_.incarnations;
+  pb::Message notice = context_.create_message(log_id_);
+  *notice.mutable_log()->mutable_sync_notice() = reply;
   environment_.wal.send_after_sync(writer, std::move(message));
+  for (const NodeId& learner : environment_.get_learners(log_id_.number)) {
+    environment_.wal.send_after_sync(learner, notice);
+  }
 }
 
-void ReplicaLog::handle_heartbeat(const NodeId& source, MonotonicTime send_time,
+void ReplicaLog::handle_sync_notice(const NodeId& source, const pb::AppendReply& notice,
+                                    const pb::Membership& membership) {
+  commit_tracker_.add_acknowledgement(source, notice, membership);
+  advance_commit(commit_tracker_.get_commit());
+}
+
+void ReplicaLog::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                                   pb::Heartbeat::Lease& lease) {
   lease_.observe_epoch(lease.epoch(), source);
   persist_fence_change();
-  lease.set_renewed(lease_.renew(lease.epoch(), send_time));
-  lease.set_promised_epoch(lease_.get_promised_epoch());
-  lease.set_disk_slow(environment_.wal.is_slow());
   advance_commit({lease.epoch(), lease.commit_index()});
+  if (lease.has_release()) return;
+  lease.set_renewed(lease_.renew(lease.epoch(), renewal_time));
+  lease.set_promised_epoch(lease_.get_promised_epoch());
 }
 
 void ReplicaLog::advance_commit(Position committed) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
+#include "log/commit_tracker.h"
 #include "log/lease_grantor.h"
 #include "log/record_log.h"
 #include "log/rendition_store.h"
@@ -18,6 +20,8 @@ struct ReplicaEnvironment {
   const SavedSegments::Listener& listener;
   pb::Incarnations incarnations;
   bool active = false;  // Reconciled: the logs vote, acknowledge and serve.
+  // Returns the nodes that get a copy of each acknowledgement of a log.
+  std::function<std::vector<NodeId>(LogNumber)> get_learners;
 };
 
 // One replica of one fenced log. The frame log and the rendition logs differ only in what consumes
@@ -33,7 +37,12 @@ class ReplicaLog {
   void handle_lease_request(const NodeId& source, const pb::LeaseRequest& request);
   void handle_append(const NodeId& source, const pb::AppendRequest& request);
   // Renews `lease`, and fills in its reply fields.
-  void handle_heartbeat(const NodeId& source, MonotonicTime send_time, pb::Heartbeat::Lease& lease);
+  void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
+                        pb::Heartbeat::Lease& lease);
+
+  // `source` sent `notice` under `membership`.
+  void handle_sync_notice(const NodeId& source, const pb::AppendReply& notice,
+                          const pb::Membership& membership);
 
   // Copying from a peer replica whose tail is more recent. Also runs while reconciling.
   void request_copy(const NodeId& peer);
@@ -81,6 +90,7 @@ class ReplicaLog {
   LogId log_id_;
   RecordLog records_;
   LeaseGrantor lease_;
+  CommitTracker commit_tracker_;
   std::optional<RenditionStore> store_;
   // Records of the promised epoch that arrived before their predecessor.
   std::map<LogIndex, pb::Record> early_records_;

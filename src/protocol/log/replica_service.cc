@@ -76,12 +76,10 @@ void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
 }
 
 void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
-  // Clamped, so that no difference of two times overflows.
-  const MonotonicTime send_time{
-      std::clamp(Duration(heartbeat.send_time_ns()), Duration::min() / 4, Duration::max() / 4)};
+  const MonotonicTime renewal_time = answer_heartbeat(context_, heartbeat);
   for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
     if (ChannelReplica* replica = find_replica(lease.channel_id())) {
-      replica->handle_heartbeat(source, send_time, lease);
+      replica->handle_heartbeat(source, renewal_time, lease);
     }
   }
   pb::Message reply;

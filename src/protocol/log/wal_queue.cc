@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
 constexpr std::size_t kMaxWaitingMessages = 16384;
-constexpr Duration kSlowSyncDuration = 200ms;
 
 }  // namespace
 
@@ -19,7 +18,7 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   entry.set_log_number(log_id.number);
   *entry.mutable_stamp() = lineage_.create_stamp(last_entry_number_ + 1);
   std::string bytes = entry.SerializeAsString();
-  unsynced_entries_.push_back({bytes.size(), context_.get_time()});
+  unsynced_sizes_.push_back(bytes.size());
   unsynced_byte_count_ += bytes.size();
   file_byte_count_ += bytes.size();
   context_.emit(AppendWal{++last_entry_number_, std::move(bytes)});
@@ -64,8 +63,8 @@ void WalQueue::end_recovery() { recovery_entry_number_ = last_entry_number_; }
 void WalQueue::handle_synced(const WalSynced& synced) {
   if (state_ == State::kFailed) return;
   for (; synced_entry_number_ < synced.entry_number; ++synced_entry_number_) {
-    unsynced_byte_count_ -= unsynced_entries_.front().size;
-    unsynced_entries_.pop_front();
+    unsynced_byte_count_ -= unsynced_sizes_.front();
+    unsynced_sizes_.pop_front();
   }
   if (state_ == State::kRecovering && synced_entry_number_ >= recovery_entry_number_) {
     state_ = State::kHealthy;
@@ -90,7 +89,7 @@ void WalQueue::handle_failed(const WalFailed& failed) {
   state_ = State::kFailed;
   failure_reason_ = failed.reason;
   synced_entry_number_ = last_entry_number_;
-  unsynced_entries_.clear();
+  unsynced_sizes_.clear();
   unsynced_byte_count_ = 0;
   waiting_messages_.clear();
   waiting_events_.clear();
@@ -98,12 +97,6 @@ void WalQueue::handle_failed(const WalFailed& failed) {
 
 bool WalQueue::accepts_records() const {
   return is_healthy() && unsynced_byte_count_ < kMaxUnsyncedBytes;
-}
-
-bool WalQueue::is_slow() const {
-  return !is_healthy() ||
-         (!unsynced_entries_.empty() &&
-          context_.get_time() - unsynced_entries_.front().append_time >= kSlowSyncDuration);
 }
 
 bool WalQueue::has_spare_space() const {

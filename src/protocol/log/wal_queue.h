@@ -50,8 +50,6 @@ class WalQueue {
   [[nodiscard]] bool needs_recovery() const { return state_ == State::kFailed; }
   // False while the disk has failed, or lags so far that more records would exhaust memory.
   [[nodiscard]] bool accepts_records() const;
-  // True while the disk has failed, or a sync is overdue.
-  [[nodiscard]] bool is_slow() const;
   // False while less than Settings::disk_reserve_bytes is free.
   [[nodiscard]] bool has_spare_space() const;
   [[nodiscard]] std::uint64_t get_disk_free_bytes() const { return disk_free_bytes_; }
@@ -62,11 +60,6 @@ class WalQueue {
  private:
   enum class State : std::uint8_t { kHealthy, kFailed, kRecovering };
 
-  struct UnsyncedEntry {
-    std::size_t size = 0;
-    MonotonicTime append_time;
-  };
-
   Context& context_;
   DiskLineage lineage_;
   State state_ = State::kHealthy;
@@ -74,8 +67,8 @@ class WalQueue {
   std::uint64_t last_entry_number_ = 0;
   std::uint64_t synced_entry_number_ = 0;
   std::uint64_t recovery_entry_number_ = 0;
-  std::uint64_t file_entry_number_ = 1;         // The first one of the current file.
-  std::deque<UnsyncedEntry> unsynced_entries_;  // The entries after synced_entry_number_.
+  std::uint64_t file_entry_number_ = 1;     // The first one of the current file.
+  std::deque<std::size_t> unsynced_sizes_;  // Of the entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
   std::uint64_t file_byte_count_ = 0;
   std::uint64_t disk_free_bytes_ = ResourceSample{}.disk_free_bytes;

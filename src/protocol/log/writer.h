@@ -2,22 +2,12 @@
 
 #include <deque>
 #include <map>
-#include <string>
-#include <string_view>
+#include <optional>
 
 #include "log/candidate.h"
-#include "log/heartbeat_batch.h"
-#include "log/link_monitor.h"
+#include "log/commit_tracker.h"
 
 namespace vmesh::log {
-
-inline constexpr std::string_view kDegradedLinkCause = "degraded_link";
-
-// The time by which the input of a writer's owner is overdue.
-struct InputLag {
-  Duration duration{};
-  bool is_in_transit = false;  // Otherwise its sender may be the cause.
-};
 
 // Returns the epoch-start record that continues grant.tail unchanged.
 [[nodiscard]] pb::Record create_first_record(const Grant& grant);
@@ -44,19 +34,9 @@ class Writer {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
-  void add_heartbeats(HeartbeatBatch& batch);
-
-  // Releases the lease with kDegradedLinkCause, and returns true, if packet loss or congestion
-  // delays the records or the owner's input. Call at each tick, if another node can continue the
-  // log.
-  bool release_on_degraded_link(InputLag input_lag);
-  [[nodiscard]] bool has_left_degraded_link() const { return has_left_degraded_link_; }
-  [[nodiscard]] bool is_lossy(const NodeId& replica) const {
-    return link_monitor_.is_lossy(replica);
-  }
 
   // Lets another candidate, `successor` first, acquire the lease at once.
-  void release(std::string_view cause, const NodeId& successor = {});
+  void release(pb::Cause cause, const NodeId& successor = {}, Duration move_penalty = {});
 
   [[nodiscard]] Status get_status() const;
   [[nodiscard]] bool has_ended() const { return final_status_.has_value(); }
@@ -71,14 +51,14 @@ class Writer {
   [[nodiscard]] bool has_capacity() const;
   // How long the oldest uncommitted record has waited since the last commit.
   [[nodiscard]] Duration get_stall_duration() const;
+  // How long ago the oldest uncommitted record was appended.
+  [[nodiscard]] Duration get_commit_lag() const;
   // True if a replica's last answer was that it has no memory or disk space.
   [[nodiscard]] bool is_replica_full() const;
 
  private:
   struct Replica {
-    LogIndex synced_index = 0;
-    std::uint64_t incarnation = 0;  // Of the replica when it acknowledged synced_index.
-    MonotonicTime renewal_time;     // Send time of the last heartbeat that it honoured.
+    MonotonicTime renewal_time;  // Send time of the last heartbeat that it honoured.
     std::uint64_t round = 1;
     bool needs_retransmission = false;
     bool full = false;
@@ -91,11 +71,7 @@ class Writer {
   void advance_commit();
   // Returns the latest time at which a quorum of `membership` has renewed.
   [[nodiscard]] MonotonicTime get_renewal_time(const pb::Membership& membership) const;
-  [[nodiscard]] Duration get_commit_lag() const;
-  void update_earliest_release_time(InputLag input_lag);
-  [[nodiscard]] bool has_lossy_quorum() const;
-  [[nodiscard]] bool has_unstable_quorum(Duration min_duration) const;
-  [[nodiscard]] bool is_congested(InputLag input_lag) const;
+  [[nodiscard]] pb::Heartbeat::Lease create_lease() const;
   void observe_promise(Epoch promised_epoch);
   [[nodiscard]] pb::Message create_append(const Replica& replica) const;
   void retransmit(const NodeId& node_id, Replica& replica);
@@ -116,15 +92,9 @@ class Writer {
   NodeId catch_up_source_;
   std::uint64_t membership_number_ = 0;
   std::map<NodeId, Replica> replicas_;
-  pb::Incarnations incarnations_;
+  CommitTracker commit_tracker_;
   MonotonicTime renewal_time_;  // The latest time at which a quorum is known to have renewed.
   std::optional<Status> final_status_;
-  LinkMonitor link_monitor_;
-  MonotonicTime slow_disk_time_ = kDistantPast;  // When a replica last reported a slow disk.
-  bool is_measuring_loss_ = false;               // A heartbeat is sent at every tick.
-  MonotonicTime earliest_release_time_;
-  MonotonicTime impairment_time_ = context_.get_time();  // Tracked until earliest_release_time_.
-  bool has_left_degraded_link_ = false;
 };
 
 }  // namespace vmesh::log

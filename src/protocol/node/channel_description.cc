@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "core/cause.h"
 #include "core/channel.h"
 #include "delivery/variants.h"
-#include "ingest/session.h"
 #include "node/channel_diagnosis.h"
 
 namespace vmesh::node {
@@ -104,7 +104,7 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
   const LogView frames = merge_statuses(config, replies, kFrameLog);
   const pb::LogSummary& tail = frames.latest->tail();
   const bool on_air = frames.lease_live && tail.state().frames().open() &&
-                      tail.epoch_start().cause() == ingest::kPublishCause;
+                      tail.epoch_start().cause() == get_cause_name(pb::CAUSE_PUBLISH);
   Json channel = {{"channel", config.name()},
                   {"codec", get_codec_name(config.codec())},
                   {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},

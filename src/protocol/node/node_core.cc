@@ -89,6 +89,8 @@ class NodeCore::Services {
     return std::max({time, tick_time_ + kMinTickInterval, context_.get_time()});
   }
 
+  void set_link_source(LinkEstimateSource source) { context_.set_link_source(std::move(source)); }
+
   [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
   [[nodiscard]] bool can_exit() const { return drain_.can_exit(); }
   [[nodiscard]] const Statistics& get_statistics() const { return context_.get_statistics(); }
@@ -195,6 +197,10 @@ class NodeCore::Services {
     switch (message.log().body_case()) {
       case pb::LogMessage::kStatusReply:
         return channel_status_.handle_reply(source, message.log().status_reply());
+      case pb::LogMessage::kSyncNotice:
+        if (message.log_number() == kFrameLog) transcoders_.handle_sync_notice(source, message);
+        return replicas_.handle_message(source, std::move(message));
+      case pb::LogMessage::kCoreRequest:
       case pb::LogMessage::kLeaseReply:
       case pb::LogMessage::kAppendReply:
       case pb::LogMessage::kReadReply:
@@ -217,7 +223,9 @@ class NodeCore::Services {
 
   void handle_heartbeat_reply(const NodeId& source, const pb::Heartbeat& reply) {
     const MonotonicTime send_time{Duration(reply.send_time_ns())};
+    context_.get_liveness_sessions().handle_reply(source, reply);
     for (const pb::Heartbeat::Lease& lease : reply.leases()) {
+      if (lease.has_release()) continue;
       if (lease.log_number() == kFrameLog) {
         ingest_.handle_heartbeat_reply(source, send_time, lease);
       } else {
@@ -245,10 +253,7 @@ class NodeCore::Services {
     // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
     const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
     if (is_periodic) next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
-    log::HeartbeatBatch batch(context_, is_periodic);
-    transcoders_.add_heartbeats(batch);
-    ingest_.add_heartbeats(batch);
-    batch.send_all();
+    context_.get_liveness_sessions().send_heartbeats(is_periodic);
   }
 
   Context context_;
@@ -272,6 +277,10 @@ NodeCore::NodeCore(Settings settings, const RecoveredState& recovered, std::uint
     : services_(std::make_unique<Services>(std::move(settings), recovered, seed, now)) {}
 
 NodeCore::~NodeCore() = default;
+
+void NodeCore::set_link_source(LinkEstimateSource source) {
+  services_->set_link_source(std::move(source));
+}
 
 std::vector<Effect> NodeCore::handle(Input input, MonotonicTime now) {
   return services_->handle(std::move(input), now);

@@ -9,6 +9,7 @@
 #include "core/settings.h"
 #include "core/time.h"
 #include "runtime/inputs.h"
+#include "runtime/link_estimate.h"
 #include "runtime/statistics.h"
 
 namespace vmesh::node {
@@ -24,6 +25,9 @@ class NodeCore {
   ~NodeCore();
   NodeCore(const NodeCore&) = delete;
   NodeCore& operator=(const NodeCore&) = delete;
+
+  // Call before the first input.
+  void set_link_source(LinkEstimateSource source);
 
   // `now` never decreases. The host executes the effects in order.
   [[nodiscard]] std::vector<Effect> handle(Input input, MonotonicTime now);

@@ -13,6 +13,7 @@
 #include "runtime/directory.h"
 #include "runtime/effects.h"
 #include "runtime/link_estimate.h"
+#include "runtime/liveness_sessions.h"
 #include "runtime/statistics.h"
 
 namespace vmesh {
@@ -23,6 +24,8 @@ class Context {
  public:
   Context(Settings settings, std::uint64_t seed, MonotonicTime now)
       : settings_(std::move(settings)), random_(seed), now_(now) {}
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
 
   [[nodiscard]] const Settings& get_settings() const { return settings_; }
   [[nodiscard]] const NodeId& get_node_id() const { return settings_.self.id(); }
@@ -42,6 +45,7 @@ class Context {
   // True if the node is stopping, or an operator has drained or removed it.
   [[nodiscard]] bool is_draining() const;
 
+  [[nodiscard]] LivenessSessions& get_liveness_sessions() { return liveness_sessions_; }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
 
@@ -85,8 +89,11 @@ class Context {
   MonotonicTime tick_request_ = MonotonicTime::max();
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
   std::map<NodeId, MonotonicTime> handshake_times_;
-  LinkEstimateSource link_source_ = [](const NodeId&) { return LinkEstimate{}; };
+  LinkEstimateSource link_source_ = [this](const NodeId&) {
+    return LinkEstimate{.last_receive_time = now_};
+  };
   bool is_stopping_ = false;
+  LivenessSessions liveness_sessions_{*this};
   Statistics statistics_;
   std::vector<Effect> effects_;
 };

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <string_view>
+
+#include "proto/log.pb.h"
 
 namespace vmesh {
 
@@ -23,16 +24,17 @@ struct DelayHistogram {
 };
 
 // The last value stands for every cause that is not listed.
-inline constexpr std::array<std::string_view, 9> kTakeoverCauses = {
-    "first_lease", "lease_expired", "no_progress",   "cpu_overload", "drain",
-    "rebalance",   "preempted",     "degraded_link", "other"};
+inline constexpr std::array kTakeoverCauses = {
+    pb::CAUSE_FIRST_LEASE,  pb::CAUSE_LEASE_EXPIRED, pb::CAUSE_NO_PROGRESS,
+    pb::CAUSE_CPU_OVERLOAD, pb::CAUSE_DRAIN,         pb::CAUSE_REBALANCE,
+    pb::CAUSE_PREEMPTED,    pb::CAUSE_DEGRADED_LINK, pb::CAUSE_RELEASED};
 
 struct Statistics {
-  // From the commit of a segment's last frame to that of the segment, at a replica.
+  // From the arrival of a segment's last frame to the commit of the segment, at a replica.
   DelayHistogram segment_delay;
   std::array<std::uint64_t, kTakeoverCauses.size()> takeover_counts{};  // Of renditions.
 
-  void count_takeover(std::string_view cause) {
+  void count_takeover(pb::Cause cause) {
     ++takeover_counts[std::find(kTakeoverCauses.begin(), kTakeoverCauses.end() - 1, cause) -
                       kTakeoverCauses.begin()];
   }

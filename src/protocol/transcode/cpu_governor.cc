@@ -12,13 +12,8 @@ namespace vmesh::transcode {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
-// An encoder is starved if it has had this backlog for kStarvationTime, without reducing it.
-constexpr Duration kStarvedBacklog = 300ms;
+// An encoder is starved if it has been lagging for this long, which also measures the capacity.
 constexpr Duration kStarvationTime = 750ms;
-// The frames of an outage arrive in a burst, while the node also reconnects and serves waiting
-// viewers. For this long after it, only a backlog that no 500 ms outage explains is starvation.
-constexpr Duration kOutageRecoveryTime = 3s;
-constexpr Duration kOutageBacklog = 1200ms;
 // A pause withdraws a rendition for many seconds, so a brief starvation does not cause one.
 constexpr Duration kPauseBacklog = 1500ms;
 // After this long, the configured capacity is tried again.
@@ -26,9 +21,6 @@ constexpr Duration kMeasurementLifetime = 6s;
 // Leaves time to work off a backlog.
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
-// Standbys may offer cores that they do not have, so a rendition that was handed over stays.
-constexpr Duration kMinOwnershipDuration = 30s;
-constexpr std::string_view kHandoverCause = "cpu_overload";
 
 }  // namespace
 
@@ -43,10 +35,7 @@ double CpuGovernor::get_capacity() const {
 
 double CpuGovernor::get_load() const {
   double cores = 0;
-  for (const auto& [log_id, transcoder] : transcoders_) {
-    const Primary* primary = transcoder.find_primary();
-    if (primary != nullptr && primary->is_running()) cores += primary->get_required_cores();
-  }
+  for (const auto& [log_id, transcoder] : transcoders_) cores += transcoder.get_load();
   return cores;
 }
 
@@ -84,22 +73,18 @@ void CpuGovernor::measure_capacity() {
   for (const auto& [log_id, transcoder] : transcoders_) {
     const Primary* primary = transcoder.find_primary();
     if (primary == nullptr) continue;
-    Sample& sample =
+    const Sample& sample =
         samples[log_id] = {primary->get_writer().get_epoch(), primary->get_encoded_cost()};
     const auto previous = samples_.find(log_id);
     if (previous == samples_.end() || previous->second.epoch != sample.epoch) continue;
     encoded_cost_ += sample.encoded_cost - previous->second.encoded_cost;
-    const Duration backlog = primary->get_backlog();
-    if (!primary->is_waiting_for_encoder() || backlog < kStarvedBacklog) continue;
-    sample.lag = previous->second.lag;
-    if (!sample.lag || backlog < sample.lag->backlog) sample.lag = Lag{now, backlog};
-    if (now - sample.lag->start_time < kStarvationTime) continue;
-    if (now - primary->get_input_stall_time() < kOutageRecoveryTime && backlog < kOutageBacklog) {
+    if (!primary->is_waiting_for_encoder() ||
+        !primary->get_move_policy().is_lagging(kStarvationTime)) {
       continue;
     }
     // A hung encoder says nothing about the CPU. Pausing it would exempt it from progress_timeout.
     if (sample.encoded_cost == previous->second.encoded_cost) continue;
-    max_backlog_ = std::max(max_backlog_, backlog);
+    max_backlog_ = std::max(max_backlog_, primary->get_backlog());
     starved = true;
   }
   samples_ = std::move(samples);
@@ -118,31 +103,28 @@ void CpuGovernor::measure_capacity() {
   }
 }
 
-bool CpuGovernor::hand_over(Transcoder& transcoder) {
+bool CpuGovernor::request_handover(Transcoder& transcoder) {
   const Primary& primary = *transcoder.find_primary();
-  if (transcoder.get_acquisition_cause() == kHandoverCause &&
-      context_.get_time() - transcoder.get_acquisition_time() < kMinOwnershipDuration) {
-    return false;
-  }
-  const std::optional<NodeId> successor =
-      transcoder.find_standby_with_capacity(primary.get_required_cores() / kMeasuredUtilization);
-  if (!successor) return false;
-  const double cores = primary.get_required_cores();
-  for (auto& [log_id, other] : transcoders_) other.reduce_offer(*successor, cores);
-  transcoder.release(kHandoverCause, *successor);
-  return true;
+  // A move spares the rendition a pause.
+  return primary.get_move_policy().is_worth_moving(kPauseBacklog) &&
+         transcoder.request_handover(primary.get_required_cores() / kMeasuredUtilization);
 }
 
 void CpuGovernor::shed_load() {
   if (get_spare_cores() >= 0) return;
+  double leaving_cores = 0;
   for (const LogId log_id : rank_primaries()) {
-    const double spare_cores = get_spare_cores();
-    if (spare_cores >= 0) return;
+    if (get_spare_cores() + leaving_cores >= 0) return;
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     if (!primary.is_running() || primary.get_required_cores() == 0) continue;
-    if (hand_over(transcoder) || !is_pausable(log_id)) continue;
-    if (get_load() <= context_.get_settings().self.cores() && max_backlog_ < kPauseBacklog)
+    if (request_handover(transcoder)) {
+      leaving_cores += primary.get_required_cores();
+      continue;
+    }
+    if (!is_pausable(log_id)) continue;
+    if (get_load() - leaving_cores <= context_.get_settings().self.cores() &&
+        max_backlog_ < kPauseBacklog)
       continue;
     context_.report({.severity = Severity::kWarning,
                      .name = "rendition_paused",
@@ -167,7 +149,7 @@ void CpuGovernor::restore_load() {
         get_load() + primary.get_required_cores() <= kResumeUtilization * get_capacity()) {
       primary.resume();
     } else {
-      hand_over(transcoder);
+      request_handover(transcoder);
     }
   }
 }

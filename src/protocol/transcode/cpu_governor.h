@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -13,9 +12,9 @@ namespace vmesh::transcode {
 using Transcoders = std::map<LogId, Transcoder>;
 
 // Keeps a node's primaries within its CPU. The capacity is the configured core count, or what the
-// encoders were seen to achieve while their backlog grew. Under overload a rendition moves to a
-// standby that has spare cores, or else pauses, from the top of the ladder. The source and the
-// lowest rendition never pause.
+// encoders were seen to achieve while MovePolicy found them lagging. Under overload a rendition
+// moves to a standby that has spare cores, or else pauses, from the top of the ladder. The source
+// and the lowest rendition never pause.
 class CpuGovernor {
  public:
   CpuGovernor(Context& context, Transcoders& transcoders)
@@ -27,15 +26,9 @@ class CpuGovernor {
   [[nodiscard]] bool is_starved() const;
 
  private:
-  // The lowest backlog of an encoder that has been behind without a break, and when it had it.
-  struct Lag {
-    MonotonicTime start_time;
-    Duration backlog{};
-  };
   struct Sample {
     Epoch epoch = 0;
     Duration encoded_cost{};
-    std::optional<Lag> lag;
   };
 
   [[nodiscard]] double get_capacity() const;
@@ -45,7 +38,8 @@ class CpuGovernor {
   void measure_capacity();
   void shed_load();
   void restore_load();
-  bool hand_over(Transcoder& transcoder);
+  // Returns true if a standby has been asked to take over.
+  bool request_handover(Transcoder& transcoder);
 
   Context& context_;
   Transcoders& transcoders_;

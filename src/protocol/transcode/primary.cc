@@ -23,10 +23,9 @@ constexpr Duration kMaxResumeBacklog = 8s;
 // Bounds the return of a rendition on a node that has little spare CPU for its backlog.
 constexpr Duration kBackfillTimeout = 6s;
 constexpr Duration kCaughtUpBacklog = 300ms;
-constexpr Duration kAccelerationBacklog = 250ms;  // Below the backlog that CpuGovernor acts on.
+constexpr Duration kAccelerationBacklog = 250ms;  // Below the lag budget of MovePolicy.
 constexpr Duration kOffAirTimeout = 2s;
 constexpr Duration kMinEncoderQueue = 150ms;
-constexpr Duration kInputStallDuration = 250ms;  // In addition to the frame interval.
 
 pb::Record create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
@@ -65,19 +64,26 @@ codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
 
 }  // namespace
 
-Primary::Primary(Context& context, LogId log_id, const log::Grant& grant)
+Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
+                 std::unique_ptr<log::FrameReader> reader)
     : context_(context),
       log_id_(log_id),
       writer_(context, log_id, grant, transcode::create_first_record(grant)),
+      move_policy_(context, log_id.channel_id, grant.move_penalty),
       frame_source_(grant.tail_source),
       submitted_(writer_.get_state().checkpoint()),
       encoded_(submitted_),
       fps_(encoded_.fps() != 0 ? encoded_.fps() : kAssumedFps) {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  if (contains_node(config.membership().replicas(), context_.get_node_id())) {
-    frame_source_ = context_.get_node_id();
+  if (encoded_.paused()) return;
+  const LogIndex resume_index = log::get_resume_index(encoded_);
+  if (reader && reader->try_skip_to(resume_index)) {
+    reader_ = std::move(reader);
+    observe_frame_commit(reader_->get_commit_index());
+    submit_jobs();
+  } else {
+    reader.reset();
+    read_from(resume_index);
   }
-  if (!encoded_.paused()) read_from(log::get_resume_index(encoded_));
 }
 
 const pb::RenditionConfig& Primary::get_config() const {
@@ -85,7 +91,13 @@ const pb::RenditionConfig& Primary::get_config() const {
 }
 
 void Primary::read_from(LogIndex next_index) {
-  reader_.emplace(context_, log_id_, next_index, frame_source_);
+  reader_ = std::make_unique<log::FrameReader>(context_, log_id_, next_index, frame_source_);
+}
+
+void Primary::observe_frame_commit(LogIndex commit_index) {
+  if (commit_index <= frame_commit_index_) return;
+  frame_commit_index_ = commit_index;
+  frame_commit_time_ = context_.get_time();
 }
 
 void Primary::handle_message(const NodeId& source, pb::Message message) {
@@ -96,13 +108,15 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
     checkpoint_sender_.handle_reply(source);
   } else if (message.log().has_read_reply() && reader_) {
     frame_source_ = source;
-    const MonotonicTime now = context_.get_time();
-    const Duration interval = now - std::exchange(input_time_, now);
-    if (!is_waiting_for_encoder() && interval >= Duration(1s) / fps_ + kInputStallDuration) {
-      input_stall_time_ = now;
-    }
     reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
   }
+  submit_jobs();
+}
+
+void Primary::handle_sync_notice(const NodeId& source, const pb::Message& message) {
+  if (!reader_) return;
+  reader_->handle_sync_notice(source, message);
+  observe_frame_commit(reader_->get_commit_index());
   submit_jobs();
 }
 
@@ -113,23 +127,20 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   audiences_[source] = lease.audience();
   std::erase_if(audiences_,
                 [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
-  if (lease.frame_commit_index() > frame_commit_index_) {
-    frame_commit_index_ = lease.frame_commit_index();
-    frame_commit_time_ = context_.get_time();
-    if (!reader_) frame_source_ = source;
-  }
+  move_policy_.handle_heartbeat_reply(source, lease);
+  if (!reader_ && lease.frame_commit_index() > frame_commit_index_) frame_source_ = source;
+  observe_frame_commit(lease.frame_commit_index());
   if (!reader_) return;
-  if (lease.renewed()) {
-    reader_->handle_replica_state(source, lease.stopping() || writer_.is_lossy(source));
-  }
-  reader_->handle_commit_notice(source, lease.frame_commit_index());
+  reader_->handle_heartbeat_reply(source, lease);
+  submit_jobs();
 }
 
 void Primary::handle_tick() {
   writer_.handle_tick();
-  const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
-  if (writer_.release_on_degraded_link({input_lag, /*is_in_transit=*/true})) return;
   if (reader_) reader_->handle_tick();
+  // One frame in the encoder is no lag.
+  const Duration encoder_lag = reader_ ? get_backlog() - Duration(1s) / fps_ : Duration::zero();
+  move_policy_.record_lag(std::max({encoder_lag, get_input_delay(), writer_.get_commit_lag()}));
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
   if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
   if (encoded_.paused() &&
@@ -138,7 +149,7 @@ void Primary::handle_tick() {
                      .log_id = log_id_,
                      .epoch = writer_.get_epoch(),
                      .detail = "no_progress"});
-    return writer_.release("no_progress");
+    return writer_.release(pb::CAUSE_NO_PROGRESS);
   }
   if (chunk_start_time_ &&
       context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
@@ -164,8 +175,8 @@ void Primary::advance_backfill() {
   }
 }
 
-void Primary::set_holding(bool holding) {
-  if (std::exchange(holding_, holding) && !holding) submit_jobs();
+void Primary::set_stops_at_keyframe(bool stops_at_keyframe) {
+  if (std::exchange(stops_at_keyframe_, stops_at_keyframe) && !stops_at_keyframe) submit_jobs();
 }
 
 bool Primary::is_between_segments() const {
@@ -176,7 +187,7 @@ bool Primary::is_between_segments() const {
 void Primary::submit_jobs() {
   while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
          writer_.get_status() == log::Writer::Status::kLeading) {
-    if (holding_ && submitted_.segment_frame_count() == 0) return;
+    if (stops_at_keyframe_ && submitted_.segment_frame_count() == 0) return;
     std::optional<pb::Record> record = reader_->pop_record();
     if (!record) {
       // Replicas trim the source rendition's frames only after a successor has consumed them.
@@ -415,7 +426,6 @@ void Primary::stop_encoder() {
 
 void Primary::stop() {
   stop_encoder();
-  if (reader_) reader_->unsubscribe();
   reader_.reset();
   jobs_.clear();
   submitted_ = encoded_;

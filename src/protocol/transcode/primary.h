@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "log/frame_reader.h"
+#include "log/move_policy.h"
 #include "log/writer.h"
 #include "runtime/inputs.h"
 #include "transcode/checkpoint_sender.h"
@@ -15,13 +17,16 @@ namespace vmesh::transcode {
 // the output in chunks. Each chunk carries the checkpoint after it, so they commit atomically.
 class Primary {
  public:
-  Primary(Context& context, LogId log_id, const log::Grant& grant);
+  // `reader` holds the frames that this node fetched as a standby, and may be null.
+  Primary(Context& context, LogId log_id, const log::Grant& grant,
+          std::unique_ptr<log::FrameReader> reader);
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
 
   void handle_message(const NodeId& source, pb::Message message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
+  void handle_sync_notice(const NodeId& source, const pb::Message& message);
   void handle_encoder_result(EncoderFinished result);
   void handle_tick();
 
@@ -32,19 +37,23 @@ class Primary {
   // Stops the encoder and the reader. Call before destruction.
   void stop();
   // While set, the primary starts no further segment.
-  void set_holding(bool holding);
+  void set_stops_at_keyframe(bool stops_at_keyframe);
   // True if no segment is in progress, and all output is committed.
   [[nodiscard]] bool is_between_segments() const;
 
   [[nodiscard]] log::Writer& get_writer() { return writer_; }
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
+  [[nodiscard]] log::MovePolicy& get_move_policy() { return move_policy_; }
+  [[nodiscard]] const log::MovePolicy& get_move_policy() const { return move_policy_; }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
-  [[nodiscard]] bool is_running() const { return reader_.has_value(); }
+  [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
   // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
   // says nothing about the CPU.
   [[nodiscard]] bool is_waiting_for_encoder() const;
-  // When frames last arrived after an interruption.
-  [[nodiscard]] MonotonicTime get_input_stall_time() const { return input_stall_time_; }
+  // How long the next committed frame has been in transit.
+  [[nodiscard]] Duration get_input_delay() const {
+    return reader_ ? reader_->get_lag() : Duration::zero();
+  }
   [[nodiscard]] bool has_failed() const { return failed_; }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;
@@ -70,6 +79,7 @@ class Primary {
 
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
   void read_from(LogIndex next_index);
+  void observe_frame_commit(LogIndex commit_index);
   void skip_to_live_edge(LogIndex next_index);
   void submit_jobs();
   void submit_job(pb::Record record);
@@ -90,15 +100,16 @@ class Primary {
   Context& context_;
   LogId log_id_;
   log::Writer writer_;
+  log::MovePolicy move_policy_;
   NodeId frame_source_;
-  std::optional<log::FrameReader> reader_;
+  std::unique_ptr<log::FrameReader> reader_;
   EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
   bool skipping_ = false;     // Discarding frames up to the next segment boundary.
   LogIndex skipped_keyframe_index_ = 0;
   bool has_video_ = true;
   bool media_session_ended_ = false;
   bool failed_ = false;
-  bool holding_ = false;
+  bool stops_at_keyframe_ = false;
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;
@@ -108,8 +119,6 @@ class Primary {
   std::uint32_t chunk_frame_count_ = 0;
   CheckpointSender checkpoint_sender_{context_, log_id_};
   std::optional<MonotonicTime> backfill_start_time_;
-  MonotonicTime input_time_ = context_.get_time();  // When records last arrived.
-  MonotonicTime input_stall_time_ = kDistantPast;
   LogIndex frame_commit_index_ = 0;
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;

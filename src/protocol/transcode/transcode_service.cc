@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/cause.h"
 #include "core/channel.h"
 
 namespace vmesh::transcode {
@@ -11,7 +12,7 @@ void TranscodeService::handle_channel_change(ChannelId channel_id) {
   auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
   while (entry != transcoders_.end() && entry->first.channel_id == channel_id) {
     if (config == nullptr) {
-      entry->second.release("channel_deleted");
+      entry->second.release(pb::CAUSE_CHANNEL_DELETED);
       unlisted_log_ids_.erase(entry->first);
       entry = transcoders_.erase(entry);
     } else {
@@ -39,8 +40,18 @@ void TranscodeService::handle_message(const NodeId& source, pb::Message message)
   const auto transcoder = transcoders_.find(get_log_id(message));
   if (transcoder == transcoders_.end()) return;
   const double spare_cores =
-      message.log().has_standby_checkpoint() ? governor_.get_spare_cores() : 0;
+      message.log().has_standby_checkpoint() || message.log().has_core_request()
+          ? governor_.get_spare_cores()
+          : 0;
   transcoder->second.handle_message(source, std::move(message), spare_cores);
+}
+
+void TranscodeService::handle_sync_notice(const NodeId& source, const pb::Message& message) {
+  for (auto entry = transcoders_.lower_bound({message.channel_id(), kSourceLog});
+       entry != transcoders_.end() && entry->first.channel_id == message.channel_id(); ++entry) {
+    if (Primary* primary = entry->second.find_primary())
+      primary->handle_sync_notice(source, message);
+  }
 }
 
 void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
@@ -67,12 +78,6 @@ void TranscodeService::handle_tick() {
   governor_.handle_tick();
 }
 
-void TranscodeService::add_heartbeats(log::HeartbeatBatch& batch) const {
-  for (const auto& [log_id, transcoder] : transcoders_) {
-    if (Primary* primary = transcoder.find_primary()) primary->get_writer().add_heartbeats(batch);
-  }
-}
-
 bool TranscodeService::is_busy() const {
   return std::ranges::any_of(transcoders_,
                              [](const auto& entry) { return entry.second.is_busy(); });
@@ -90,7 +95,7 @@ void TranscodeService::fill_report(pb::NodeReport& report) const {
       entry.set_next_sequence(state->checkpoint().next_sequence());
     }
     entry.set_on_air(primary->is_on_air());
-    entry.set_cause(transcoder.get_acquisition_cause());
+    entry.set_cause(get_cause_name(transcoder.get_acquisition_cause()));
     entry.set_paused(!primary->is_running());
     entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
   }

@@ -14,11 +14,12 @@ class TranscodeService {
 
   void handle_channel_change(ChannelId channel_id);
   void handle_message(const NodeId& source, pb::Message message);
+  // `message` is a replica's notice about a frame log.
+  void handle_sync_notice(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_encoder_result(EncoderFinished result);
   void handle_tick();
-  void add_heartbeats(log::HeartbeatBatch& batch) const;
 
   [[nodiscard]] bool is_busy() const;
   // Sets primaries and cpu_overloaded.

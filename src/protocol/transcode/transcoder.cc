@@ -1,9 +1,13 @@
 #include "transcode/transcoder.h"
 
 #include <limits>
+#include <tuple>
 #include <utility>
 
+#include "core/cause.h"
 #include "core/channel.h"
+#include "core/defects.h"
+#include "log/link_delay.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -15,10 +19,8 @@ constexpr Duration kReacquireTimeout = 200ms;
 constexpr Duration kKeyframeTimeout = 2500ms;
 // Exceeds the time in which the replicas wake every other candidate.
 constexpr Duration kLastResortDelay = 400ms;
-// The standbys have just failed to take the lease, so it does not return to them at once.
-constexpr Duration kLastResortOwnershipDuration = 10s;
-// Exceeds the lease at a replica that missed the release, and a standby's request after it.
-constexpr Duration kDegradedLinkDelay = 1s;
+// What a move gains that no lag demands. It waits for one half-life of a single move's penalty.
+constexpr Duration kPlannedMoveGain = 250ms;
 
 }  // namespace
 
@@ -26,29 +28,60 @@ Transcoder::Transcoder(Context& context, LogId log_id) : context_(context), log_
   candidate_.emplace(context_, log_id_);
 }
 
+const pb::ChannelConfig& Transcoder::get_config() const {
+  return *context_.get_directory().find_channel(log_id_.channel_id);
+}
+
 void Transcoder::handle_message(const NodeId& source, pb::Message message, double spare_cores) {
   const pb::LogMessage& body = message.log();
-  if (body.has_standby_status()) {
-    offers_[source] = {body.standby_status().spare_cores(), body.standby_status().draining(),
-                       context_.get_time()};
-  }
+  if (primary_ && body.has_standby_status()) handle_standby_status(source, body.standby_status());
   if (primary_) {
     primary_->handle_message(source, std::move(message));
     if (move_start_time_) advance_move();
   } else if (body.has_standby_checkpoint()) {
-    handle_checkpoint(source, body.standby_checkpoint(), spare_cores);
-  } else if (body.has_lease_reply() && !declines_vacancy()) {
-    if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
-      candidate_.reset();
-      // At a handover, the grant can overtake the previous primary's last checkpoint.
-      store_checkpoint(grant->tail.state().checkpoint(), "lease_grant");
-      primary_ = std::make_unique<Primary>(context_, log_id_, *grant);
-      acquisition_time_ = context_.get_time();
-      acquisition_cause_ = grant->cause;
-      is_last_resort_ = context_.is_draining();
-      context_.get_statistics().count_takeover(grant->cause);
-    }
+    store_checkpoint(body.standby_checkpoint(), {});
+    send_status(source, spare_cores, false);
+  } else if (body.has_core_request()) {
+    const double cores = body.core_request().cores();
+    const bool accepts = !context_.is_draining() && cores <= spare_cores + get_load();
+    if (accepts)
+      std::tie(reserved_cores_, reservation_time_) = std::pair(cores, context_.get_time());
+    send_status(source, spare_cores, accepts);
+  } else if (body.has_read_reply() && prefetch_reader_) {
+    prefetch_reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
+  } else if (body.has_lease_reply()) {
+    handle_lease_reply(source, message);
   }
+}
+
+void Transcoder::handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status) {
+  offers_[standby] = {status, context_.get_time()};
+  if (status.accepts_handover() && standby == requested_standby_) {
+    move_lease(pb::CAUSE_CPU_OVERLOAD, standby);
+  }
+}
+
+void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& message) {
+  const pb::LeaseReply& reply = message.log().lease_reply();
+  if (reply.result() == pb::LeaseReply::RESULT_EXPIRING) {
+    expiry_notice_time_ = context_.get_time();
+    if (prefetch_reader_ || context_.is_draining()) return;
+    prefetch_reader_ =
+        std::make_unique<log::FrameReader>(context_, log_id_, reply.resume_index(), replica);
+    return;
+  }
+  if (declines_vacancy()) return;
+  const std::optional<log::Grant> grant = candidate_->handle_reply(replica, message);
+  if (!grant) return;
+  candidate_.reset();
+  // At a handover, the grant can overtake the previous primary's last checkpoint.
+  store_checkpoint(grant->tail.state().checkpoint(), "lease_grant");
+  primary_ = std::make_unique<Primary>(context_, log_id_, *grant, std::move(prefetch_reader_));
+  acquisition_time_ = context_.get_time();
+  acquisition_cause_ = grant->cause;
+  // The standbys have just failed to take the lease, so it does not return to them at once.
+  if (context_.is_draining()) primary_->get_move_policy().raise_penalty();
+  context_.get_statistics().count_takeover(grant->cause);
 }
 
 void Transcoder::store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail) {
@@ -61,18 +94,23 @@ void Transcoder::store_checkpoint(const pb::Checkpoint& checkpoint, std::string 
                    .detail = std::move(detail)});
 }
 
-void Transcoder::handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
-                                   double spare_cores) {
-  store_checkpoint(checkpoint, {});
+void Transcoder::send_status(const NodeId& primary, double spare_cores, bool accepts_handover) {
   pb::Message reply = context_.create_message(log_id_);
-  reply.mutable_log()->mutable_standby_status()->set_spare_cores(spare_cores);
-  reply.mutable_log()->mutable_standby_status()->set_draining(context_.is_draining());
+  pb::StandbyStatus& status = *reply.mutable_log()->mutable_standby_status();
+  status.set_spare_cores(spare_cores);
+  status.set_link_delay_ms(static_cast<std::uint32_t>(
+      log::get_quorum_delay(context_, get_config().membership(), log::get_link_delay) / 1ms));
+  status.set_accepts_handover(accepts_handover);
+  status.set_draining(context_.is_draining());
   context_.send(primary, std::move(reply));
 }
 
 void Transcoder::handle_tick() {
   if (!primary_) {
     candidate_->handle_tick();
+    if (context_.get_time() - expiry_notice_time_ >= context_.get_settings().lease_duration / 2) {
+      prefetch_reader_.reset();
+    }
     if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
       // Keeps the connections open that a takeover needs, and the configuration current.
       pb::LogMessage body;
@@ -84,19 +122,19 @@ void Transcoder::handle_tick() {
   primary_->handle_tick();
   const log::Writer::Status status = primary_->get_writer().get_status();
   if (status == log::Writer::Status::kExpired) {
-    if (primary_->get_writer().has_left_degraded_link()) degraded_link_time_ = context_.get_time();
     become_standby();
   } else if (status == log::Writer::Status::kSuperseded) {
     // If the higher epoch belongs to a failed candidate, this node still has a quorum's lease.
     become_standby();
     candidate_->probe_until(context_.get_time() + kReacquireTimeout);
+  } else if (const std::optional<NodeId> standby = find_standby_with_better_link()) {
+    move_lease(pb::CAUSE_DEGRADED_LINK, *standby);
   } else {
     advance_move();
   }
 }
 
 bool Transcoder::declines_vacancy() {
-  if (context_.get_time() - degraded_link_time_ < kDegradedLinkDelay) return true;
   if (!context_.is_draining() || candidate_->is_requesting()) return false;
   const MonotonicTime now = context_.get_time();
   if (now - std::exchange(vacancy_notice_time_, now) > kLastResortDelay) vacancy_start_time_ = now;
@@ -104,28 +142,27 @@ bool Transcoder::declines_vacancy() {
 }
 
 std::optional<Transcoder::PlannedMove> Transcoder::plan_move() const {
+  if (!context_.is_stopping() && !primary_->get_move_policy().is_worth_moving(kPlannedMoveGain)) {
+    return std::nullopt;
+  }
   const double cores = primary_->get_required_cores();
   if (context_.is_draining()) {
     std::optional<NodeId> successor = find_standby_with_capacity(cores);
     if (!successor) successor = find_standby_with_capacity(std::numeric_limits<double>::lowest());
-    const bool must_stay =
-        !successor ||
-        (is_last_resort_ && context_.get_time() - acquisition_time_ < kLastResortOwnershipDuration);
-    if (must_stay && !context_.is_stopping()) return std::nullopt;
-    return PlannedMove{"drain", successor.value_or(NodeId())};
+    if (!successor && !context_.is_stopping()) return std::nullopt;
+    return PlannedMove{pb::CAUSE_DRAIN, successor.value_or(NodeId())};
   }
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  const pb::Handover& handover = get_rendition(config, log_id_.number).handover();
+  const pb::Handover& handover = get_rendition(get_config(), log_id_.number).handover();
   if (handover.epoch() != primary_->get_writer().get_epoch() ||
       !has_offered(handover.successor(), cores)) {
     return std::nullopt;
   }
-  return PlannedMove{"rebalance", handover.successor()};
+  return PlannedMove{pb::CAUSE_REBALANCE, handover.successor()};
 }
 
 void Transcoder::advance_move() {
   const std::optional<PlannedMove> move = plan_move();
-  primary_->set_holding(move.has_value());
+  primary_->set_stops_at_keyframe(move.has_value());
   if (!move) return move_start_time_.reset();
   if (!move_start_time_) move_start_time_ = context_.get_time();
   if (primary_->is_between_segments() ||
@@ -134,15 +171,20 @@ void Transcoder::advance_move() {
   }
 }
 
-void Transcoder::release(std::string_view cause, const NodeId& successor) {
+void Transcoder::move_lease(pb::Cause cause, const NodeId& successor) {
+  primary_->get_move_policy().raise_penalty();
+  release(cause, successor);
+}
+
+void Transcoder::release(pb::Cause cause, const NodeId& successor) {
   if (!primary_) return candidate_->withdraw();
   if (const log::Writer& writer = primary_->get_writer(); !writer.has_ended()) {
     context_.report({.name = "lease_lost",
                      .log_id = log_id_,
                      .epoch = writer.get_epoch(),
-                     .detail = std::string(cause)});
+                     .detail = get_cause_name(cause)});
   }
-  primary_->get_writer().release(cause, successor);
+  primary_->get_writer().release(cause, successor, primary_->get_move_policy().get_penalty());
   become_standby();
 }
 
@@ -150,26 +192,59 @@ void Transcoder::become_standby() {
   primary_->stop();
   primary_.reset();
   offers_.clear();
+  requested_standby_.clear();
   move_start_time_.reset();
   candidate_.emplace(context_, log_id_);
 }
 
-bool Transcoder::has_offered(const NodeId& standby, double cores) const {
-  const auto offer = offers_.find(standby);
-  return offer != offers_.end() && !offer->second.draining && offer->second.spare_cores >= cores &&
-         context_.get_time() - offer->second.time < kOfferLifetime;
+double Transcoder::get_load() const {
+  // The reservation outlasts the time in which a new primary learns that its channel is on air.
+  const bool is_reserved =
+      context_.get_time() - reservation_time_ < context_.get_settings().lease_duration;
+  if (primary_ && primary_->is_on_air()) {
+    return primary_->is_running() ? primary_->get_required_cores() : 0;
+  }
+  return is_reserved ? reserved_cores_ : 0;
 }
 
-void Transcoder::reduce_offer(const NodeId& standby, double cores) {
-  if (const auto offer = offers_.find(standby); offer != offers_.end()) {
-    offer->second.spare_cores -= cores;
-  }
+bool Transcoder::request_handover(double cores) {
+  const std::optional<NodeId> standby = find_standby_with_capacity(cores);
+  if (!standby) return false;
+  offers_.erase(*standby);  // Its answer renews the offer.
+  requested_standby_ = *standby;
+  pb::Message message = context_.create_message(log_id_);
+  message.mutable_log()->mutable_core_request()->set_cores(cores);
+  context_.send(*standby, std::move(message));
+  return true;
+}
+
+bool Transcoder::has_offered(const NodeId& standby, double cores) const {
+  const auto entry = offers_.find(standby);
+  if (entry == offers_.end()) return false;
+  const auto& [status, time] = entry->second;
+  return !status.draining() && status.spare_cores() >= cores &&
+         context_.get_time() - time < kOfferLifetime;
 }
 
 std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores) const {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  for (const NodeId& standby : get_rendition(config, log_id_.number).candidates()) {
+  for (const NodeId& standby : get_rendition(get_config(), log_id_.number).candidates()) {
     if (has_offered(standby, cores)) return standby;
+  }
+  return std::nullopt;
+}
+
+// The degraded link may have kept recent offers from arriving, so an old or missing one counts too.
+std::optional<NodeId> Transcoder::find_standby_with_better_link() const {
+  if (has_defect("zombie_primary")) return std::nullopt;
+  for (const NodeId& standby : get_rendition(get_config(), log_id_.number).candidates()) {
+    const auto offer = offers_.find(standby);
+    const pb::StandbyStatus& status =
+        offer == offers_.end() ? pb::StandbyStatus::default_instance() : offer->second.status;
+    if (standby != context_.get_node_id() && !status.draining() &&
+        primary_->get_move_policy().should_leave_link(
+            std::chrono::milliseconds(status.link_delay_ms()), primary_->get_input_delay())) {
+      return standby;
+    }
   }
   return std::nullopt;
 }

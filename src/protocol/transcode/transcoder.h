@@ -19,40 +19,47 @@ class Transcoder {
   void handle_tick();
 
   // Stops being the primary, if it is. `successor` is woken first.
-  void release(std::string_view cause, const NodeId& successor = {});
+  void release(pb::Cause cause, const NodeId& successor = {});
 
   // Returns null on a standby.
   [[nodiscard]] Primary* find_primary() const { return primary_.get(); }
   [[nodiscard]] bool is_busy() const { return primary_ || candidate_->is_requesting(); }
-  // Returns the first standby that recently offered at least `cores`.
-  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
-  // Subtracts `cores` from the current offer of `standby`, which another rendition has just taken.
-  void reduce_offer(const NodeId& standby, double cores);
+  // Cores that the encoder needs, or that the node has reserved for a handover.
+  [[nodiscard]] double get_load() const;
+  // Asks a standby that has offered `cores` to reserve them, and releases the lease to it once it
+  // has. Returns false if no standby has offered them.
+  bool request_handover(double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
-  [[nodiscard]] const std::string& get_acquisition_cause() const { return acquisition_cause_; }
+  [[nodiscard]] pb::Cause get_acquisition_cause() const { return acquisition_cause_; }
 
  private:
   struct StandbyOffer {
-    double spare_cores = 0;
-    bool draining = false;
+    pb::StandbyStatus status;
     MonotonicTime time;
   };
 
   struct PlannedMove {
-    std::string_view cause;
+    pb::Cause cause;
     NodeId successor;  // Empty: the standbys in rank order.
   };
 
+  [[nodiscard]] const pb::ChannelConfig& get_config() const;
+  void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
+  void handle_lease_reply(const NodeId& replica, const pb::Message& message);
+  // Returns the first standby that recently offered at least `cores`.
+  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
+  // Returns the first standby whose links justify a move.
+  [[nodiscard]] std::optional<NodeId> find_standby_with_better_link() const;
+  // Releases the lease for a cause that raises the move penalty.
+  void move_lease(pb::Cause cause, const NodeId& successor);
   [[nodiscard]] bool has_offered(const NodeId& standby, double cores) const;
   [[nodiscard]] std::optional<PlannedMove> plan_move() const;
   // Releases the lease at the next keyframe, if a move is planned.
   void advance_move();
-  // A draining node takes a lease only if no other candidate does. One that has just left a
-  // degraded link takes none.
+  // A draining node takes a lease only if no other candidate does.
   [[nodiscard]] bool declines_vacancy();
   void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
-  void handle_checkpoint(const NodeId& primary, const pb::Checkpoint& checkpoint,
-                         double spare_cores);
+  void send_status(const NodeId& primary, double spare_cores, bool accepts_handover);
   void become_standby();
 
   Context& context_;
@@ -60,15 +67,19 @@ class Transcoder {
   std::optional<log::Candidate> candidate_;  // Invariant: set exactly while primary_ is null.
   std::unique_ptr<Primary> primary_;
   MonotonicTime acquisition_time_ = kDistantPast;
-  std::string acquisition_cause_;
+  pb::Cause acquisition_cause_ = pb::CAUSE_RELEASED;
+  // A standby's reader, while the primary's lease is running out.
+  std::unique_ptr<log::FrameReader> prefetch_reader_;
+  MonotonicTime expiry_notice_time_ = kDistantPast;
+  double reserved_cores_ = 0;
+  MonotonicTime reservation_time_ = kDistantPast;
+  NodeId requested_standby_;   // Of the last request_handover.
   pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
   std::map<NodeId, StandbyOffer> offers_;
   Throttle connection_throttle_;
   std::optional<MonotonicTime> move_start_time_;
   MonotonicTime vacancy_start_time_ = kDistantPast;
   MonotonicTime vacancy_notice_time_ = kDistantPast;
-  MonotonicTime degraded_link_time_ = kDistantPast;  // When a degraded link last ended the lease.
-  bool is_last_resort_ = false;                      // The lease was acquired while draining.
 };
 
 }  // namespace vmesh::transcode

@@ -1,0 +1,48 @@
+#include "log/commit_tracker.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "core/defects.h"
+#include "log/incarnations.h"
+
+namespace vmesh::log {
+
+void CommitTracker::add_acknowledgement(const NodeId& replica, const pb::AppendReply& reply,
+                                        const pb::Membership& membership) {
+  if (reply.epoch() < epoch_ || !is_member(membership, replica)) return;
+  if (reply.epoch() > epoch_ || membership.number() != membership_number_) {
+    epoch_ = reply.epoch();
+    membership_number_ = membership.number();
+    acknowledgements_.clear();
+  }
+  merge_incarnations(incarnations_, reply.incarnations());
+  const std::uint64_t incarnation = get_incarnation(reply.incarnations(), replica);
+  Acknowledgement& known = acknowledgements_[replica];
+  if (incarnation < known.incarnation) return;
+  if (incarnation > known.incarnation) known = {.incarnation = incarnation};
+  known.synced_index = std::max<LogIndex>(known.synced_index, reply.synced_index());
+
+  for (const auto& [node_id, acknowledgement] : acknowledgements_) {
+    const Position position{epoch_, get_synced_index(node_id, membership)};
+    const auto has_synced = [&](const NodeId& member) {
+      return get_synced_index(member, membership) >= position.index;
+    };
+    if (position.index != 0 && position > commit_ &&
+        (has_quorum(membership, has_synced) || has_defect("single_copy_commit"))) {
+      commit_ = position;
+    }
+  }
+}
+
+LogIndex CommitTracker::get_synced_index(const NodeId& replica,
+                                         const pb::Membership& membership) const {
+  const auto entry = acknowledgements_.find(replica);
+  // A replica that has restarted since may have lost what it acknowledged.
+  const bool counts = entry != acknowledgements_.end() &&
+                      membership.number() == membership_number_ &&
+                      entry->second.incarnation == get_incarnation(incarnations_, replica);
+  return counts ? entry->second.synced_index : LogIndex{};
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,53 @@
+#include "log/link_delay.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/channel.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr double kLatePacketRatio = 0.01;
+
+}  // namespace
+
+Duration get_link_delay(const Context& context, const NodeId& peer) {
+  const LinkEstimate link = context.get_link(peer);
+  const double loss_ratio = std::clamp(link.loss_ratio, kLatePacketRatio, 1 - kLatePacketRatio);
+  const double retransmission_count = std::log(kLatePacketRatio) / std::log(loss_ratio) - 1;
+  return link.round_trip + link.queue_delay +
+         from_seconds(retransmission_count * to_seconds(get_retry_interval(context, peer)));
+}
+
+Duration get_session_delay(const Context& context, const NodeId& replica) {
+  const Duration silence = context.get_time() - context.get_link(replica).last_receive_time;
+  return std::max(get_link_delay(context, replica),
+                  silence - context.get_settings().heartbeat_interval);
+}
+
+Duration get_quorum_delay(const Context& context, const pb::Membership& membership,
+                          Duration (&get_delay)(const Context&, const NodeId&)) {
+  Duration quorum_delay = Duration::max();
+  for (const NodeId& replica : get_members(membership)) {
+    const Duration delay = get_delay(context, replica);
+    if (delay < quorum_delay && has_quorum(membership, [&](const NodeId& member) {
+          return get_delay(context, member) <= delay;
+        })) {
+      quorum_delay = delay;
+    }
+  }
+  return quorum_delay;
+}
+
+bool is_measurably_lower(const Context& context, Duration alternative, Duration delay) {
+  return delay > 2 * alternative + context.get_settings().heartbeat_interval;
+}
+
+Duration get_retry_interval(const Context& context, const NodeId& peer) {
+  const Settings& settings = context.get_settings();
+  return std::max(settings.heartbeat_interval, std::min(context.get_link(peer).get_reply_timeout(),
+                                                        settings.lease_duration / 2));
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,71 @@
+#include "log/move_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/channel.h"
+#include "log/link_delay.h"
+#include "runtime/busy_tick.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kMinPenalty = 500ms;
+constexpr Duration kMaxPenalty = 1min;
+constexpr Duration kPenaltyHalfLife = 10s;
+constexpr std::size_t kMaxSampleCount = 256;
+
+}  // namespace
+
+void MovePolicy::record_lag(Duration lag) {
+  if (lag <= context_.get_settings().lease_duration) return lags_.clear();
+  // Thins the samples of a node that ticks often.
+  if (lags_.size() >= 2 &&
+      context_.get_time() - lags_[lags_.size() - 2].first < kBusyTickInterval) {
+    lags_.pop_back();
+  }
+  if (lags_.size() == kMaxSampleCount) lags_.pop_front();
+  lags_.emplace_back(context_.get_time(), lag);
+}
+
+void MovePolicy::handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease) {
+  if (!lease.has_best_link_delay_ms()) return;
+  best_link_delays_[replica] = std::chrono::milliseconds(lease.best_link_delay_ms());
+}
+
+bool MovePolicy::is_lagging(Duration period) const {
+  if (lags_.empty() || lags_.back().first - lags_.front().first < period) return false;
+  return std::ranges::none_of(lags_, [&](const auto& sample) {
+    const Duration age = lags_.back().first - sample.first;
+    return age >= period && age <= 2 * period && sample.second > lags_.back().second;
+  });
+}
+
+bool MovePolicy::should_leave_link(Duration alternative_delay, Duration input_delay) const {
+  // Two heartbeats' replies show whether the lag shrinks.
+  if (!is_lagging(2 * context_.get_settings().heartbeat_interval) ||
+      !is_worth_moving(lags_.back().second)) {
+    return false;
+  }
+  // A new member that does not vote yet would delay every other node too.
+  pb::Membership membership = context_.get_directory().find_channel(channel_id_)->membership();
+  membership.clear_next_replicas();
+  const Duration delay =
+      std::max(input_delay, get_quorum_delay(context_, membership, get_session_delay));
+  return std::ranges::any_of(best_link_delays_, [&](const auto& entry) {
+    return is_member(membership, entry.first) &&
+           is_measurably_lower(context_, std::max(alternative_delay, entry.second), delay);
+  });
+}
+
+Duration MovePolicy::get_penalty() const {
+  const double age = to_seconds(context_.get_time() - penalty_time_) / to_seconds(kPenaltyHalfLife);
+  return from_seconds(to_seconds(penalty_) * std::exp2(-age));
+}
+
+void MovePolicy::raise_penalty() {
+  penalty_ = std::min(2 * get_penalty() + kMinPenalty, kMaxPenalty);
+  penalty_time_ = context_.get_time();
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "log/replica_log.h"
+
+namespace vmesh::log {
+
+// One replica's supervision of one rendition. It ends the lease of a primary that makes no
+// progress, tells the first standby to fetch frames while the lease runs out, and then wakes the
+// standbys in rank order.
+class PrimarySupervisor {
+ public:
+  PrimarySupervisor(ReplicaEnvironment& environment, ReplicaLog& log, const RecordLog& frames)
+      : environment_(environment), context_(environment.context), log_(log), frames_(frames) {}
+
+  // Requires an active replica.
+  void handle_tick(const pb::RenditionConfig& rendition);
+  // When the rendition's log last consumed a frame.
+  [[nodiscard]] MonotonicTime get_consume_time() const { return consume_time_; }
+
+ private:
+  void check_progress();
+  void announce_expiry(const NodeId& standby);
+  void wake_standbys(const std::vector<NodeId>& standbys);
+  void send_notice(const NodeId& standby, pb::LeaseReply notice);
+
+  ReplicaEnvironment& environment_;
+  Context& context_;
+  ReplicaLog& log_;
+  const RecordLog& frames_;
+  LogIndex input_index_ = 0;
+  MonotonicTime consume_time_ = context_.get_time();
+  MonotonicTime idle_time_ = context_.get_time();  // When the primary last had nothing to do.
+  Throttle expiry_throttle_;
+  Throttle vacancy_throttle_;
+};
+
+}  // namespace vmesh::log

@@ -1,0 +1,50 @@
+#include "log/move_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace vmesh::log {
+namespace {
+
+class MovePolicyTest : public testing::Test {
+ protected:
+  // Records a lag that starts at `lag`, and changes by `slope` seconds per second.
+  void record_lags(Duration duration, Duration lag, double slope) {
+    for (Duration elapsed{}; elapsed <= duration; elapsed += 10ms) {
+      context.set_time(context.get_time() + 10ms);
+      policy.record_lag(lag + from_seconds(slope * to_seconds(elapsed)));
+    }
+  }
+
+  Context context{{}, 1, MonotonicTime(1h)};
+  MovePolicy policy{context, 1, {}};
+};
+
+TEST_F(MovePolicyTest, LagWithinLeaseDurationIsNotLagging) {
+  record_lags(2s, 650ms, 0);
+  EXPECT_FALSE(policy.is_lagging(200ms));
+}
+
+TEST_F(MovePolicyTest, ConstantLagAboveBudgetIsLaggingAfterOnePeriod) {
+  record_lags(150ms, 700ms, 0);
+  EXPECT_FALSE(policy.is_lagging(200ms));
+  record_lags(50ms, 700ms, 0);
+  EXPECT_TRUE(policy.is_lagging(200ms));
+}
+
+TEST_F(MovePolicyTest, ShrinkingBacklogOfBurstIsNotLagging) {
+  record_lags(50ms, 700ms, 60);
+  record_lags(300ms, 3700ms, -0.2);
+  EXPECT_FALSE(policy.is_lagging(200ms));
+}
+
+TEST_F(MovePolicyTest, PenaltyGrowsWithEachMoveAndHalvesIn10Seconds) {
+  policy.raise_penalty();
+  policy.raise_penalty();
+  EXPECT_FALSE(policy.is_worth_moving(1400ms));
+  context.set_time(context.get_time() + 10s);
+  EXPECT_FALSE(policy.is_worth_moving(700ms));
+  EXPECT_TRUE(policy.is_worth_moving(800ms));
+}
+
+}  // namespace
+}  // namespace vmesh::log
