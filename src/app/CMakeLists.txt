@@ -7,5 +7,5 @@ target_link_libraries(vmesh PRIVATE vmesh_app)
 # Only vmesh-media links the FFmpeg libraries, whose loading costs every process time and memory.
 file(GLOB media_sources CONFIGURE_DEPENDS media/*.cc)
 add_executable(vmesh-media ${media_sources})
-target_link_libraries(vmesh-media PRIVATE vmesh_app PkgConfig::MEDIA_PACKAGES)
+target_link_libraries(vmesh-media PRIVATE vmesh_app PkgConfig::MEDIA_PACKAGES yuv)
 add_dependencies(vmesh vmesh-media)

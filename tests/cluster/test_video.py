@@ -1,6 +1,7 @@
 """H.264 channels: segment boundaries, playlists, failover and failing decoders."""
 
 import os
+import re
 import shutil
 import signal
 from datetime import datetime, timezone
@@ -162,22 +163,21 @@ def test_resolution_change_gives_the_source_a_new_map_and_pads_the_others(
 
 
 @pytest.mark.parametrize(
-    "options, kind, codecs",
-    [(dict(size=None), "audio", "mp4a.40.2"), (dict(sample_rate=None), "video", "avc1.640014")],
+    "options, kind, variant_count",
+    [(dict(size=None), "audio", 1), (dict(sample_rate=None), "video", 3)],
 )
-def test_session_with_one_track_advertises_only_that_track(
-    cluster, channel, create_clip, options, kind, codecs
+def test_session_with_one_track_gets_a_placeholder_for_the_other(
+    cluster, channel, create_clip, options, kind, variant_count
 ):
     clip = create_clip(5, **options)
     publish_frames(cluster, channel, create_frames(clip))
     for segments in fetch_renditions(cluster, 2).values():
         streams = probe_media(join_segments(segments))
-        assert list(streams) == [kind]
+        assert list(streams) == ["video", "audio"]
         assert len(streams[kind]["packets"]) == len(clip[kind]["packets"])
         assert segments[1].duration_s == pytest.approx(2, abs=0.02)
     index = fetch_index(cluster)
-    assert f'CODECS="{codecs}"' in index
-    assert ("RESOLUTION" in index) == (kind == "video")
+    assert len(re.findall(r'CODECS="avc1.\w+,mp4a.40.2"', index)) == 2 * variant_count
 
 
 def test_ffmpeg_plays_the_join_url(cluster, channel, create_clip):

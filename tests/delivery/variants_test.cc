@@ -1,9 +1,10 @@
 #include "delivery/variants.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "codec/media_config.h"
 #include "support/media_frames.h"
+#include "support/media_samples.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -73,6 +74,35 @@ TEST(VideoPlaylistTest, SourceIsListedOnlyOnceItsKeyframesAreKnownToAlign) {
   EXPECT_TRUE(create_variant(create_config(), kSourceLog, live_edge).has_value());
   live_edge.mutable_window(1)->mutable_media()->set_independent(false);
   EXPECT_FALSE(create_variant(create_config(), kSourceLog, live_edge).has_value());
+}
+
+TEST(VideoPlaylistTest, OnlyTheLowestRenditionIsListedAlthoughItIsLargerThanTheInput) {
+  pb::ChannelConfig config = create_config();
+  config.add_renditions()->set_name("360p");
+  pb::LiveEdge live_edge = create_live_edge({1280, 1280});
+  EXPECT_TRUE(create_variant(config, 2, live_edge).has_value());
+  live_edge.mutable_window(1)->mutable_media()->set_upscaled(true);
+  EXPECT_EQ(find_unlisted_reason(config, 2, live_edge), "the rendition is larger than the input");
+  EXPECT_TRUE(create_variant(config, 3, live_edge).has_value());
+}
+
+TEST(VideoPlaylistTest, SourceHasItsShownSizeAndIsUnlistedIfBrowsersWouldShowItWrongly) {
+  pb::LiveEdge live_edge = create_live_edge({960, 960});
+  pb::VideoConfig& video =
+      *live_edge.mutable_window(1)->mutable_media()->mutable_config()->mutable_video();
+  video.mutable_display()->set_sample_aspect_width(4);
+  video.mutable_display()->set_sample_aspect_height(3);
+  EXPECT_THAT(create_variant(create_config(), kSourceLog, live_edge).value_or(Variant()).attributes,
+              ::testing::HasSubstr("RESOLUTION=1280x720"));
+  const auto get_reason = [&] {
+    return find_unlisted_reason(create_config(), kSourceLog, live_edge).value_or("");
+  };
+  video.mutable_display()->set_quarter_turn_count(1);
+  EXPECT_THAT(get_reason(), ::testing::HasSubstr("rotated"));
+  video.clear_display();
+  video.set_avc_decoder_configuration(std::string("\1\x4d\0\x1e\xff\xe1\0\x08", 8) +
+                                      vmesh::test::kInterlacedSps);
+  EXPECT_THAT(get_reason(), ::testing::HasSubstr("interlaced"));
 }
 
 }  // namespace

@@ -75,9 +75,11 @@ std::string describe_tracks(const Frames& frames) {
   std::string previous_tracks;
   Ticks previous_time = -1;
   for (const pb::MediaFrame& frame : frames) {
-    const Ticks time = frame.has_video() ? frame.video().dts() : get_time(frame.audio(0));
+    const Ticks time = frame.has_video()       ? frame.video().dts()
+                       : frame.has_hold_time() ? frame.hold_time()
+                                               : get_time(frame.audio(0));
     EXPECT_THAT(time - std::exchange(previous_time, time),
-                testing::AllOf(testing::Gt(0), testing::Le(kMaxGap)));
+                testing::AllOf(testing::Gt(0), testing::Le(kMaxSkew)));
     const std::string tracks = std::string(frame.config().has_video() ? "v" : "") +
                                (frame.config().has_audio() ? "a" : "");
     if (frame.has_config() && tracks != std::exchange(previous_tracks, tracks))
@@ -98,7 +100,7 @@ TEST(NormalizerTest, ContinuesAcrossTimestampWrap) {
 }
 
 TEST(NormalizerTest, RebasesJumpsOfOneOrBothTracks) {
-  for (const Ticks jump : {-kSecond / 2, -3600 * kSecond, 3 * kSecond, 3600 * kSecond}) {
+  for (const Ticks jump : {-kSecond / 2, -3600 * kSecond, 11 * kSecond, 3600 * kSecond}) {
     const auto shift = [=](Ticks time) {
       return 7200 * kSecond + time + (time > 5 * kSecond ? jump : 0);
     };
@@ -136,21 +138,26 @@ TEST(NormalizerTest, StartsAtTheFirstKeyframeWhenJoiningMidGop) {
   EXPECT_EQ(describe_tracks(frames), "va ");
 }
 
-TEST(NormalizerTest, AdvertisesOnlyTracksThatHavePackets) {
+TEST(NormalizerTest, TrackExistsFromItsFirstPacketAndSurvivesAPause) {
   const TimeFunction late = omit_range(0, 3 * kSecond);
   const TimeFunction paused = omit_range(3 * kSecond, 7 * kSecond);
   EXPECT_EQ(describe_tracks(normalize_stream(keep_time, omit_packet)), "v ");
   EXPECT_EQ(describe_tracks(normalize_stream(omit_packet, keep_time)), "a ");
   EXPECT_EQ(describe_tracks(normalize_stream(keep_time, late)), "v va ");
   EXPECT_EQ(describe_tracks(normalize_stream(late, keep_time)), "a va ");
-  EXPECT_EQ(describe_tracks(normalize_stream(keep_time, paused)), "va v va ");
-  EXPECT_EQ(describe_tracks(normalize_stream(paused, keep_time)), "va a va ");
+  EXPECT_EQ(describe_tracks(normalize_stream(keep_time, paused)), "va ");
+  EXPECT_EQ(describe_tracks(normalize_stream(paused, keep_time)), "va ");
+  const TimeFunction stopped = omit_range(3 * kSecond, 70 * kSecond);
+  EXPECT_EQ(describe_tracks(normalize_stream(stopped, keep_time, 75 * kSecond)), "va a va ");
 }
 
 TEST(NormalizerTest, KeepsTheIntervalsOfAVariableFrameRate) {
   const Frames frames = normalize_stream(omit_range(3003 * 10, 3003 * 50), keep_time);
-  EXPECT_NEAR(frames.at(10).video().dts(), 3003 * 50, 90);
-  EXPECT_NEAR(frames.at(10).duration(), 3003, 90);
+  for (int index = 10; index < 50; ++index) {
+    EXPECT_NEAR(frames.at(index).hold_time(), 3003 * index, 300);
+  }
+  EXPECT_NEAR(frames.at(50).video().dts(), 3003 * 50, 90);
+  EXPECT_NEAR(frames.at(50).duration(), 3003, 90);
 }
 
 TEST(NormalizerTest, TimeRisesForRandomTimestamps) {
@@ -176,7 +183,7 @@ TEST(NormalizerTest, MovesChangedParameterSetsToTheConfiguration) {
     const pb::MediaFrame frame = normalizer.pop_frame().value_or(pb::MediaFrame());
     EXPECT_EQ(frame.config().video().width(), width);
     EXPECT_EQ(frame.config().video().height(), height);
-    EXPECT_EQ(frame.video().data(), std::string("\0\0\0\2\x65\x88", 6));
+    EXPECT_EQ(frame.video().data(), std::string("\0\0\0\3\x65\x88\x84", 7));
   }
 }
 

@@ -12,6 +12,7 @@ namespace vmesh::test {
 // Baseline profile. The second has 68 rows of macroblocks, cropped to 1080 pixels.
 inline const std::string kSps320x240("\x67\x42\x00\x1e\xda\x05\x07\xe4", 8);
 inline const std::string kSps1920x1080("\x67\x42\x00\x28\xda\x01\xe0\x08\x9f\x95", 10);
+inline const std::string kInterlacedSps("\x67\x4d\x00\x1e\xda\x05\x04\x12", 8);  // 320x256.
 inline const std::string kPps = "\x68\xce\x38\x80";
 inline const std::string kStartCode("\0\0\0\1", 4);
 inline const std::string kAac44100 = "\x12\x10";
@@ -19,7 +20,7 @@ inline const std::string kAac44100 = "\x12\x10";
 // Returns an Annex B access unit.
 inline std::string create_picture(bool is_idr, const std::string& sps = kSps320x240) {
   const std::string prefix = kStartCode + "\x09\xf0" + kStartCode;
-  return prefix + (is_idr ? sps + kStartCode + kPps + kStartCode + "\x65\x88" : "\x41\x9a");
+  return prefix + (is_idr ? sps + kStartCode + kPps + kStartCode + "\x65\x88\x84" : "\x41\x9a");
 }
 
 inline std::string create_rtmp_command(const nlohmann::json& values) {

@@ -8,10 +8,12 @@ extern "C" {
 #include <array>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <memory>
 #include <thread>
 
+#include "codec/display.h"
 #include "core/error_json.h"
 #include "core/time.h"
 #include "encoding/confinement.h"
@@ -51,6 +53,24 @@ std::string_view to_view(const std::uint8_t* data, std::size_t size) {
   return {reinterpret_cast<const char*>(data), size};
 }
 
+pb::Display read_display(const AVStream& stream) {
+  pb::Display display;
+  std::size_t size = 0;
+  const std::uint8_t* data = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &size);
+  if (codec::DisplayMatrix matrix{}; data != nullptr && size == sizeof(matrix)) {
+    std::memcpy(matrix.data(), data, size);
+    display = codec::parse_display_matrix(matrix);
+  }
+  // Only a value that overrides the bitstream's.
+  const AVRational ratio = stream.sample_aspect_ratio;
+  if (ratio.num > 0 && ratio.den > 0 &&
+      av_cmp_q(ratio, stream.codecpar->sample_aspect_ratio) != 0) {
+    display.set_sample_aspect_width(ratio.num);
+    display.set_sample_aspect_height(ratio.den);
+  }
+  return display;
+}
+
 class Demuxer {
  public:
   explicit Demuxer(const DemuxOptions& options) : options_(options) {
@@ -66,7 +86,7 @@ class Demuxer {
     }
     do {
       options_.is_srt ? read_srt_input() : read_input(nullptr);
-      normalizer_.finish();
+      if (!options_.loops || !start_time_) normalizer_.finish();
       write_frames();
       if (!start_time_) {
         throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio{}",
@@ -136,6 +156,7 @@ class Demuxer {
     if (previous_index != stream.index && codec.codec_id != AV_CODEC_ID_AAC_LATM) {
       set_configuration(is_video, to_view(codec.extradata, codec.extradata_size));
       awaits_keyframe_ |= is_video && previous_index >= 0;
+      if (is_video) normalizer_.set_display(read_display(stream));
     }
     std::size_t size = 0;
     if (const auto* data = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size)) {
@@ -178,7 +199,7 @@ class Demuxer {
 
   // Matroska stores no DTS, and libavformat derives none for the first reordered pictures.
   Ticks estimate_initial_dts(const AVStream& stream, const AVPacket& packet, Ticks pts) {
-    const Ticks duration = std::min(to_ticks(stream, packet.duration), source::kMaxGap);
+    const Ticks duration = std::min(to_ticks(stream, packet.duration), source::kMaxSkew);
     estimated_dts_ = (packet.flags & AV_PKT_FLAG_KEY) != 0
                          ? pts - stream.codecpar->video_delay * duration
                          : estimated_dts_ + duration;
@@ -195,8 +216,10 @@ class Demuxer {
   void write_frames() {
     while (const std::optional<pb::MediaFrame> frame = normalizer_.pop_frame()) {
       const double seconds =
-          frame->has_video()
-              ? static_cast<double>(frame->video().dts()) / source::kTicksPerSecond
+          frame->has_video() || frame->has_hold_time()
+              ? static_cast<double>(frame->has_video() ? frame->video().dts()
+                                                       : frame->hold_time()) /
+                    source::kTicksPerSecond
               : static_cast<double>(frame->audio(0).pts()) / frame->config().audio().sample_rate();
       if (!start_time_) start_time_ = MonotonicClock::now();
       if (is_paced_) std::this_thread::sleep_until(*start_time_ + from_seconds(seconds));

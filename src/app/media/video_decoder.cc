@@ -20,7 +20,7 @@ void set_cpu_time_limit(time_t seconds) {
 
 }  // namespace
 
-VideoDecoder::VideoDecoder(std::string configuration, int thread_count)
+VideoDecoder::VideoDecoder(std::string configuration, int thread_count, bool is_replay)
     : configuration_(std::move(configuration)),
       thread_count_(thread_count),
       context_(take_ownership(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
@@ -30,13 +30,14 @@ VideoDecoder::VideoDecoder(std::string configuration, int thread_count)
   std::memcpy(context_->extradata, configuration_.data(), configuration_.size());
   context_->extradata_size = static_cast<int>(configuration_.size());
   context_->max_pixels = 2 * codec::kMaxPixelCount;  // libavcodec counts row padding too.
+  context_->flags |= AV_CODEC_FLAG_UNALIGNED;        // Otherwise it crops less on the left.
+  if (is_replay) context_->flags |= AV_CODEC_FLAG_OUTPUT_CORRUPT;
   context_->thread_count = thread_count;
   context_->thread_type = FF_THREAD_FRAME;
   record_error("open the decoder", avcodec_open2(context_.get(), nullptr, nullptr));
 }
 
-void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only,
-                          std::deque<Picture>& pictures) {
+void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only, Pictures& pictures) {
   // After advance_output, libavcodec would drop an IDR picture as being out of order.
   if (packet.keyframe() && avcodec_is_open(context_.get()) != 0)
     avcodec_flush_buffers(context_.get());
@@ -44,12 +45,11 @@ void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only,
   send_packet(packet.data(), packet.dts() + packet.composition_offset(), pictures);
 }
 
-void VideoDecoder::advance_output(std::deque<Picture>& pictures) {
+void VideoDecoder::advance_output(Pictures& pictures) {
   send_packet(kEndOfSequence, AV_NOPTS_VALUE, pictures);
 }
 
-void VideoDecoder::send_packet(std::string_view data, std::int64_t time,
-                               std::deque<Picture>& pictures) {
+void VideoDecoder::send_packet(std::string_view data, std::int64_t time, Pictures& pictures) {
   if (avcodec_is_open(context_.get()) == 0) return;
   const Packet packet = take_ownership(av_packet_alloc());
   if (av_new_packet(packet.get(), static_cast<int>(data.size())) < 0) throw std::bad_alloc();
@@ -60,7 +60,7 @@ void VideoDecoder::send_packet(std::string_view data, std::int64_t time,
   for (int status = 0; status == 0;) {
     Picture picture = take_ownership(av_frame_alloc());
     status = avcodec_receive_frame(context_.get(), picture.get());
-    if (status == 0) pictures.push_back(std::move(picture));
+    if (const std::int64_t pts = picture->pts; status == 0) pictures[pts] = std::move(picture);
     if (status != AVERROR(EAGAIN)) record_error("decode a packet", status);
   }
   set_cpu_time_limit(0);

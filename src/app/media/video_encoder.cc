@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <vector>
 
 // x264.h needs <cstdint> first.
 #include <x264.h>
@@ -25,6 +26,7 @@ constexpr double kRateGain = 3;
 constexpr double kPixelRatePerThread = 1280 * 720 * 32;
 constexpr double kAcceleration = 3;
 constexpr double kMaxThreadCount = 8;
+constexpr int kRegisteredUserDataType = 4;  // Of an SEI message.
 
 double get_frame_seconds(const pb::TranscodeState& state) {
   const std::uint32_t mean = state.mean_frame_duration();
@@ -55,6 +57,21 @@ void set_format(x264_param_t& parameters, const pb::PictureFormat& format) {
 std::string encode_parameter_set(const x264_nal_t& unit) {
   // The low half of the 4-byte length, then the NAL unit.
   return {unit.p_payload + 2, unit.p_payload + unit.i_payload};
+}
+
+// Returns the SEI payloads for `captions` (ATSC A/53 Part 4, 6.2.3).
+std::vector<std::string> create_caption_payloads(std::string_view captions) {
+  constexpr std::string_view kHeader("\xb5\0\x31GA94\3", 8);
+  constexpr std::size_t kConstructSize = 3;
+  constexpr std::size_t kMaxConstructCount = 31;
+  constexpr unsigned kProcessFlag = 0x40;
+  std::vector<std::string> payloads;
+  while (const std::size_t count = std::min(captions.size() / kConstructSize, kMaxConstructCount)) {
+    payloads.push_back(std::string(kHeader) + static_cast<char>(kProcessFlag | count) + '\xff' +
+                       std::string(captions.substr(0, count * kConstructSize)) + '\xff');
+    captions.remove_prefix(count * kConstructSize);
+  }
+  return payloads;
 }
 
 }  // namespace
@@ -112,7 +129,7 @@ std::string VideoEncoder::create_configuration() {
 }
 
 pb::VideoPacket VideoEncoder::encode(const AVFrame& picture, std::int64_t time,
-                                     pb::TranscodeState& state) {
+                                     std::string_view captions, pb::TranscodeState& state) {
   x264_picture_t input;
   x264_picture_init(&input);
   input.i_pts = time;
@@ -120,6 +137,15 @@ pb::VideoPacket VideoEncoder::encode(const AVFrame& picture, std::int64_t time,
   input.img.i_plane = 3;
   std::copy_n(picture.data, input.img.i_plane, input.img.plane);
   std::copy_n(picture.linesize, input.img.i_plane, input.img.i_stride);
+  // Without delay, x264 writes these before it returns.
+  std::vector<std::string> payloads = create_caption_payloads(captions);
+  std::vector<x264_sei_payload_t> messages;
+  messages.reserve(payloads.size());
+  for (std::string& payload : payloads) {
+    messages.push_back({static_cast<int>(payload.size()), kRegisteredUserDataType,
+                        reinterpret_cast<std::uint8_t*>(payload.data())});
+  }
+  input.extra_sei = {static_cast<int>(messages.size()), messages.data(), nullptr};
   x264_picture_t output;
   x264_nal_t* units = nullptr;
   int unit_count = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "media/libav.h"
 #include "proto/transcode.pb.h"
@@ -26,9 +27,10 @@ class VideoEncoder {
   [[nodiscard]] bool is_accelerated() const { return accelerated_; }
   // Returns the avcC record.
   [[nodiscard]] std::string create_configuration();
-  // `time` is above state.last_time. Throws Error("encoder_failed").
+  // `time` is above state.last_time. `captions` is A/53 cc_data, and may be empty. Throws
+  // Error("encoder_failed").
   [[nodiscard]] pb::VideoPacket encode(const AVFrame& picture, std::int64_t time,
-                                       pb::TranscodeState& state);
+                                       std::string_view captions, pb::TranscodeState& state);
   // Steers the next segment's rate factor towards the bitrate.
   static void finish_segment(std::uint64_t bitrate_bps, std::uint32_t frame_duration,
                              pb::TranscodeState& state);

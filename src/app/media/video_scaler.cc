@@ -1,13 +1,17 @@
 #include "media/video_scaler.h"
 
+#include <libyuv/rotate.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
+#include "codec/display.h"
 #include "core/error.h"
 
 extern "C" {
-#include <libavutil/imgutils.h>
+#include <libavutil/opt.h>
 #include <libswscale/swscale.h>
 }
 
@@ -37,16 +41,33 @@ int fit_size(double size, int limit) {
   return size >= limit - 2 ? limit : std::max(2, 2 * static_cast<int>(std::lround(size / 2)));
 }
 
-void copy_to_center(const AVFrame& content, AVFrame& canvas) {
-  const std::ptrdiff_t chroma_left = (canvas.width - content.width) / 4;
-  const std::ptrdiff_t chroma_top = (canvas.height - content.height) / 4;
+// Returns a view of the first field of an interlaced picture, or else of the whole picture. Unlike
+// a filter with several input pictures, this adds no delay and no state to a takeover.
+Picture select_field(const AVFrame& picture) {
+  Picture field = take_ownership(av_frame_clone(&picture));
+  if (picture.interlaced_frame == 0) return field;
+  field->height /= 2;
   for (int plane = 0; plane < kPlaneCount; ++plane) {
-    const int scale = plane == 0 ? 2 : 1;
-    av_image_copy_plane(
-        canvas.data[plane] + scale * (chroma_top * canvas.linesize[plane] + chroma_left),
-        canvas.linesize[plane], content.data[plane], content.linesize[plane],
-        content.width / 2 * scale, content.height / 2 * scale);
+    if (picture.top_field_first == 0) field->data[plane] += field->linesize[plane];
+    field->linesize[plane] *= 2;
   }
+  return field;
+}
+
+void draw_at_center(const AVFrame& content, const pb::Display& display, AVFrame& canvas) {
+  const bool is_sideways = display.quarter_turn_count() % 2 == 1;
+  const std::ptrdiff_t left = (canvas.width - (is_sideways ? content.height : content.width)) / 4;
+  const std::ptrdiff_t top = (canvas.height - (is_sideways ? content.width : content.height)) / 4;
+  const auto get_origin = [&](int plane) {
+    return canvas.data[plane] + (plane == 0 ? 2 : 1) * (top * canvas.linesize[plane] + left);
+  };
+  // A negative height flips vertically, and half a turn makes that a horizontal flip.
+  const unsigned turn_count = (display.quarter_turn_count() + (display.mirrored() ? 2 : 0)) % 4;
+  libyuv::I420Rotate(content.data[0], content.linesize[0], content.data[1], content.linesize[1],
+                     content.data[2], content.linesize[2], get_origin(0), canvas.linesize[0],
+                     get_origin(1), canvas.linesize[1], get_origin(2), canvas.linesize[2],
+                     content.width, display.mirrored() ? -content.height : content.height,
+                     static_cast<libyuv::RotationMode>(90 * turn_count));
 }
 
 }  // namespace
@@ -55,29 +76,50 @@ VideoScaler::VideoScaler(int width, int height) : canvas_(create_black_picture(w
 
 VideoScaler::~VideoScaler() { sws_freeContext(context_); }
 
-void VideoScaler::draw_picture(const AVFrame& picture) {
-  const AVRational pixel = picture.sample_aspect_ratio;
-  const double aspect_ratio =
-      (pixel.num > 0 && pixel.den > 0 ? av_q2d(pixel) : 1) * picture.width / picture.height;
-  const int width = fit_size(canvas_->height * aspect_ratio, canvas_->width);
-  const int height = fit_size(canvas_->width / aspect_ratio, canvas_->height);
-  if (width == canvas_->width && height == canvas_->height) {
+void VideoScaler::draw_picture(const AVFrame& picture, const pb::Display& display) {
+  pb::VideoConfig video;
+  video.set_width(picture.width);
+  video.set_height(picture.height);
+  *video.mutable_display() = display;
+  const codec::DisplaySize size = codec::get_display_size(video);
+  int width = fit_size(canvas_->height * size.width / size.height, canvas_->width);
+  int height = fit_size(canvas_->width * size.height / size.width, canvas_->height);
+  if (width == canvas_->width && height == canvas_->height && codec::is_upright(display)) {
     content_.reset();
-  } else if (!content_ || content_->width != width || content_->height != height) {
+    return scale_picture(*select_field(picture), *canvas_);
+  }
+  const bool is_sideways = display.quarter_turn_count() % 2 == 1;
+  if (is_sideways) std::swap(width, height);
+  if (std::exchange(is_sideways_, is_sideways) != is_sideways || !content_ ||
+      content_->width != width || content_->height != height) {
     content_ = create_black_picture(width, height);
     canvas_ = create_black_picture(canvas_->width, canvas_->height);
   }
-  context_ = sws_getCachedContext(context_, picture.width, picture.height,
-                                  static_cast<AVPixelFormat>(picture.format), width, height,
-                                  AV_PIX_FMT_YUV420P, SWS_BICUBIC, nullptr, nullptr, nullptr);
-  if (context_ == nullptr) {
-    throw Error("bad_picture", "cannot scale {}x{} with pixel_format={} to {}x{}", picture.width,
-                picture.height, picture.format, width, height);
+  scale_picture(*select_field(picture), *content_);
+  draw_at_center(*content_, display, *canvas_);
+}
+
+// sws_getCachedContext cannot set the range.
+void VideoScaler::scale_picture(const AVFrame& picture, const AVFrame& target) {
+  constexpr std::array kNames = {"srcw", "srch", "src_format", "src_range", "dstw", "dsth"};
+  const std::array options = {picture.width,  picture.height,
+                              picture.format, picture.color_range == AVCOL_RANGE_JPEG ? 1 : 0,
+                              target.width,   target.height};
+  if (std::exchange(context_options_, options) != options) {
+    sws_freeContext(std::exchange(context_, sws_alloc_context()));
+    if (context_ == nullptr) throw std::bad_alloc();
+    for (std::size_t index = 0; index < options.size(); ++index) {
+      av_opt_set_int(context_, kNames.at(index), options.at(index), 0);
+    }
+    av_opt_set_int(context_, "dst_format", target.format, 0);
+    av_opt_set_int(context_, "sws_flags", SWS_BICUBIC, 0);
+    if (sws_init_context(context_, nullptr, nullptr) < 0) {
+      throw Error("bad_picture", "cannot scale {}x{} with pixel_format={} to {}x{}", picture.width,
+                  picture.height, picture.format, target.width, target.height);
+    }
   }
-  const AVFrame& target = content_ ? *content_ : *canvas_;
   sws_scale(context_, picture.data, picture.linesize, 0, picture.height, target.data,
             target.linesize);
-  if (content_) copy_to_center(*content_, *canvas_);
 }
 
 }  // namespace vmesh::media

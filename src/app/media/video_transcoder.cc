@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <limits>
 #include <thread>
 
 #include "codec/media_config.h"
@@ -18,6 +19,9 @@ extern "C" {
 namespace vmesh::media {
 namespace {
 
+constexpr std::int64_t kEndOfTime = std::numeric_limits<std::int64_t>::max();
+// A segment may start this long before its first picture. Players bridge such a hole.
+constexpr std::int64_t kMaxHoleDuration = codec::kTicksPerSecond / 4;
 constexpr unsigned kMaxDecoderThreadCount = 8;
 // H.264 reorders at most 16 pictures, and each decoder thread holds one more.
 constexpr int kMaxDelayedCount = 16 + kMaxDecoderThreadCount;
@@ -30,15 +34,23 @@ std::uint32_t round_frame_duration(std::uint32_t duration) {
   return std::lround((is_ntsc ? 1.001 : 1) * kTicks / fps);
 }
 
-pb::PictureFormat create_format(const AVFrame& picture, std::uint32_t frame_duration) {
+pb::PictureFormat create_format(const std::optional<VideoDecoder>& decoder,
+                                std::uint32_t frame_duration) {
   pb::PictureFormat format;
   format.set_frame_duration(round_frame_duration(frame_duration));
-  format.set_color_primaries(picture.color_primaries);
-  format.set_transfer_characteristics(picture.color_trc);
+  const AVCodecContext* input = decoder ? &decoder->get_context() : nullptr;
+  format.set_color_primaries(input != nullptr ? input->color_primaries : AVCOL_PRI_UNSPECIFIED);
+  format.set_transfer_characteristics(input != nullptr ? input->color_trc : AVCOL_TRC_UNSPECIFIED);
+  const AVColorSpace matrix = input != nullptr ? input->colorspace : AVCOL_SPC_UNSPECIFIED;
   // swscale converts RGB with the BT.601 matrix, and keeps every other matrix.
-  format.set_matrix_coefficients(picture.colorspace == AVCOL_SPC_RGB ? AVCOL_SPC_SMPTE170M
-                                                                     : picture.colorspace);
+  format.set_matrix_coefficients(matrix == AVCOL_SPC_RGB ? AVCOL_SPC_SMPTE170M : matrix);
   return format;
+}
+
+std::string_view get_captions(const AVFrame& picture) {
+  const AVFrameSideData* captions = av_frame_get_side_data(&picture, AV_FRAME_DATA_A53_CC);
+  if (captions == nullptr) return {};
+  return {reinterpret_cast<const char*>(captions->data), captions->size};
 }
 
 }  // namespace
@@ -48,11 +60,13 @@ pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest reque
   state_.Swap(request_.mutable_state());
   if (!scaler_) scaler_.emplace(request_.width(), request_.height());
   if (request_.has_packet()) add_packet(request_.packet());
+  if (request_.has_due_interval()) encode_due_pictures(request_.due_interval());
   if (request_.ends_segment()) {
-    flush_pictures();
+    if (!request_.has_due_interval()) flush_pictures(kEndOfTime);
     encoder_.reset();
     VideoEncoder::finish_segment(request_.bitrate_bps(), request_.frame_duration(), state_);
   }
+  std::erase_if(pictures_, [&](const auto& entry) { return !is_needed(entry.first); });
   if (decoder_) response_.set_decoder_error(decoder_->take_error());
   response_.mutable_state()->Swap(&state_);
   return std::exchange(response_, {});
@@ -61,19 +75,21 @@ pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest reque
 void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
   const std::int64_t time = packet.dts() + packet.composition_offset();
   if (!request_.replay()) {
-    if (packet.keyframe()) flush_pictures();
+    if (packet.keyframe()) flush_pictures(kEndOfTime);
     auto& times = *state_.mutable_pending_times();
     times.Add(time);
     std::ranges::sort(times);
   }
-  if (packet.keyframe() && !request_.conceal()) open_decoder();
-  if (decoder_) decoder_->decode(packet, !is_pending(time), pictures_);
-  if (request_.replay()) {
-    std::erase_if(pictures_, [&](const Picture& picture) { return !is_pending(picture->pts); });
-    return;
+  if ((packet.keyframe() || (packet.recovery_point() && !decoder_)) && !request_.conceal()) {
+    open_decoder();
   }
-  encode_decoded_pictures();
-  while (state_.pending_times_size() > kMaxDelayedCount) encode_next_picture(nullptr);
+  if (decoder_) decoder_->decode(packet, !is_needed(time), pictures_);
+  if (request_.replay()) return;
+  while (state_.pending_times_size() > kMaxDelayedCount ||
+         (!state_.pending_times().empty() && pictures_.contains(state_.pending_times(0)) &&
+          (!is_output_early_ || state_.pending_times(0) <= packet.dts()))) {
+    encode_next_picture();
+  }
 }
 
 // Threads shorten a replay or a backlog. Afterwards they only add delay, so a keyframe drops them.
@@ -84,48 +100,75 @@ void VideoTranscoder::open_decoder() {
           : 1);
   if (!decoder_ || decoder_->get_thread_count() != thread_count ||
       decoder_->get_configuration() != request_.avc_decoder_configuration()) {
-    decoder_.emplace(request_.avc_decoder_configuration(), thread_count);
+    decoder_.emplace(request_.avc_decoder_configuration(), thread_count, request_.replay());
   }
 }
 
-void VideoTranscoder::flush_pictures() {
-  encode_decoded_pictures();
-  for (int count = 0; decoder_ && !state_.pending_times().empty() && count < kMaxDelayedCount;
-       ++count) {
+void VideoTranscoder::encode_due_pictures(const pb::TranscodeRequest::Interval& interval) {
+  flush_pictures(interval.end_time());
+  if (state_.segment_frame_count() > 0 ||
+      (!request_.ends_segment() && interval.end_time() - interval.start_time() <= kMaxHoleDuration))
+    return;
+  if (!state_.has_picture_time() && !state_.pending_times().empty()) {
+    return flush_pictures(state_.pending_times(0) + 1);  // The session's first picture.
+  }
+  if (state_.has_picture_time() && canvas_time_ != state_.picture_time()) {  // After a takeover.
+    force_output(state_.picture_time());
+    draw_picture(state_.picture_time());
+  }
+  encode_canvas(interval.start_time(), {});
+}
+
+void VideoTranscoder::flush_pictures(std::int64_t end_time) {
+  while (!state_.pending_times().empty() && state_.pending_times(0) < end_time) {
+    force_output(state_.pending_times(0));
+    encode_next_picture();
+  }
+  if (end_time == kEndOfTime) is_output_early_ = false;
+}
+
+void VideoTranscoder::force_output(std::int64_t time) {
+  for (int count = 0; decoder_ && count < kMaxDelayedCount && !pictures_.contains(time); ++count) {
     decoder_->advance_output(pictures_);
-    encode_decoded_pictures();
-  }
-  while (!state_.pending_times().empty()) encode_next_picture(nullptr);
-}
-
-void VideoTranscoder::encode_decoded_pictures() {
-  for (const Picture& picture : std::exchange(pictures_, {})) {
-    if (!is_pending(picture->pts)) continue;
-    while (state_.pending_times(0) < picture->pts) encode_next_picture(nullptr);
-    encode_next_picture(picture.get());
+    is_output_early_ = true;
   }
 }
 
-// Encodes the earliest pending time. A null `picture` repeats the previous one.
-void VideoTranscoder::encode_next_picture(const AVFrame* picture) {
-  // A B-frame is late if a segment had to end before it arrived.
-  const std::int64_t time = std::max(state_.pending_times(0), state_.last_time() + 1);
+// Returns null, and leaves the canvas as it is, if the decoder has not delivered the picture.
+Picture VideoTranscoder::draw_picture(std::int64_t time) {
+  auto entry = pictures_.extract(time);
+  if (!entry) return nullptr;
+  scaler_->draw_picture(*entry.mapped(), request_.display());
+  canvas_time_ = time;
+  state_.set_picture_time(time);
+  return std::move(entry.mapped());
+}
+
+void VideoTranscoder::encode_next_picture() {
+  const std::int64_t time = state_.pending_times(0);
   state_.mutable_pending_times()->erase(state_.pending_times().begin());
-  if (picture != nullptr) scaler_->draw_picture(*picture);
+  if (!pictures_.contains(time)) draw_picture(state_.picture_time());  // After a takeover.
+  const Picture picture = draw_picture(time);
+  encode_canvas(time, picture ? get_captions(*picture) : std::string_view());
+}
+
+void VideoTranscoder::encode_canvas(std::int64_t time, std::string_view captions) {
   if (!state_.has_format()) {
-    *state_.mutable_format() = create_format(picture != nullptr ? *picture : scaler_->get_canvas(),
-                                             request_.frame_duration());
+    *state_.mutable_format() = create_format(decoder_, request_.frame_duration());
   }
   if (!encoder_ || (request_.has_backlog() && !encoder_->is_accelerated())) {
     encoder_.emplace(request_.width(), request_.height(), request_.bitrate_bps(),
                      request_.has_backlog(), state_);
     response_.set_avc_decoder_configuration(encoder_->create_configuration());
   }
-  *response_.add_packets() = encoder_->encode(scaler_->get_canvas(), time, state_);
+  *response_.add_packets() = encoder_->encode(
+      scaler_->get_canvas(), std::max(time, state_.last_time() + 1), captions, state_);
 }
 
-bool VideoTranscoder::is_pending(std::int64_t time) const {
-  return std::ranges::binary_search(state_.pending_times(), time);
+// True for the pending times, and for a picture that a predecessor drew and a pause may repeat.
+bool VideoTranscoder::is_needed(std::int64_t time) const {
+  return std::ranges::binary_search(state_.pending_times(), time) ||
+         (time == state_.picture_time() && canvas_time_ != time);
 }
 
 void run_transcode_worker() {

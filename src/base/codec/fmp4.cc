@@ -1,9 +1,12 @@
 #include "codec/fmp4.h"
 
 #include <algorithm>
+#include <cmath>
 #include <initializer_list>
+#include <limits>
 #include <numeric>
 
+#include "codec/display.h"
 #include "codec/media_config.h"
 #include "core/big_endian.h"
 
@@ -34,8 +37,16 @@ std::string create_box(const char* type, const std::string& content) {
   return encode_u32({std::ssize(content) + kBoxHeaderSize}) + type + content;
 }
 
-std::string create_identity_matrix() {
-  return encode_u32({kFixedPointOne, 0, 0, 0, kFixedPointOne, 0, 0, 0, 0x40000000});
+std::string encode_matrix(const pb::Display& display) {
+  std::string bytes;
+  for (const std::int32_t value : create_display_matrix(display)) bytes += encode_u32({value});
+  return bytes;
+}
+
+std::string create_aspect_ratio(const pb::Display& display) {
+  if (display.sample_aspect_width() == 0) return {};
+  return create_box("pasp",
+                    encode_u32({display.sample_aspect_width(), display.sample_aspect_height()}));
 }
 
 std::string create_video_entry(const pb::VideoConfig& video) {
@@ -44,7 +55,8 @@ std::string create_video_entry(const pb::VideoConfig& video) {
   return create_box(
       "avc1", encode_u32({0, 1, 0, 0, 0, 0}) + encode_u16({video.width(), video.height()}) +
                   encode_u32({kResolution, kResolution, 0}) + encode_u16({1}) + compressor_name +
-                  encode_u16({24, -1}) + create_box("avcC", video.avc_decoder_configuration()));
+                  encode_u16({24, -1}) + create_box("avcC", video.avc_decoder_configuration()) +
+                  create_aspect_ratio(video.display()));
 }
 
 // An ISO/IEC 14496-1 descriptor of less than 128 bytes.
@@ -67,8 +79,7 @@ std::string create_audio_entry(const pb::AudioConfig& audio) {
 struct Track {
   std::uint32_t id = 0;
   std::int64_t timescale = 0;
-  std::uint32_t width = 0;
-  std::uint32_t height = 0;
+  pb::VideoConfig video;
   std::string sample_entry;
 };
 
@@ -88,10 +99,12 @@ std::string create_track(const Track& track) {
   constexpr std::uint32_t kEnabledInMovie = 3;
   constexpr std::uint32_t kUndeterminedLanguage = 0x55c4;
   const bool is_video = track.id == kVideoTrackId;
-  const std::string header = create_box(
-      "tkhd", encode_u32({kEnabledInMovie, 0, 0, track.id, 0, 0, 0, 0}) +
-                  encode_u16({0, 0, is_video ? 0 : 0x100, 0}) + create_identity_matrix() +
-                  encode_u16({track.width, 0, track.height, 0}));
+  const long width = std::lround(std::min(get_stretched_size(track.video).width, 65535.0));
+  const std::string header =
+      create_box("tkhd", encode_u32({kEnabledInMovie, 0, 0, track.id, 0, 0, 0, 0}) +
+                             encode_u16({0, 0, is_video ? 0 : 0x100, 0}) +
+                             encode_matrix(track.video.display()) +
+                             encode_u16({width, 0, track.video.height(), 0}));
   const std::string media_header = create_box(
       "mdhd", encode_u32({0, 0, 0, track.timescale, 0}) + encode_u16({kUndeterminedLanguage, 0}));
   const std::string handler = create_box("hdlr", encode_u32({0, 0}) + (is_video ? "vide" : "soun") +
@@ -135,15 +148,14 @@ std::string create_initialization_segment(const pb::MediaConfig& config) {
     defaults += create_box("trex", encode_u32({0, track.id, 1, 0, 0, 0}));
   };
   if (const pb::VideoConfig& video = config.video(); config.has_video()) {
-    add_track(
-        {kVideoTrackId, kTicksPerSecond, video.width(), video.height(), create_video_entry(video)});
+    add_track({kVideoTrackId, kTicksPerSecond, video, create_video_entry(video)});
   }
   if (const pb::AudioConfig& audio = config.audio(); config.has_audio()) {
-    add_track({kAudioTrackId, audio.sample_rate(), 0, 0, create_audio_entry(audio)});
+    add_track({kAudioTrackId, audio.sample_rate(), {}, create_audio_entry(audio)});
   }
   const std::string header = create_box(
       "mvhd", encode_u32({0, 0, 0, kTicksPerSecond, 0, kFixedPointOne, 0x01000000, 0, 0}) +
-                  create_identity_matrix() + encode_u32({0, 0, 0, 0, 0, 0, kAudioTrackId + 1}));
+                  encode_matrix({}) + encode_u32({0, 0, 0, 0, 0, 0, kAudioTrackId + 1}));
   return create_box("ftyp", "iso6" + encode_u32({0}) + "iso6mp41") +
          create_box("moov", header + tracks + create_box("mvex", defaults));
 }
@@ -159,6 +171,24 @@ std::string create_fragment_header(Sequence sequence, const pb::SampleTable& vid
   };
   return create_moof(std::ssize(create_moof(0)) + kBoxHeaderSize) +
          encode_u32({kBoxHeaderSize + video_size + get_total_size(audio)}) + "mdat";
+}
+
+std::uint32_t clamp_duration(std::int64_t duration) {
+  return std::clamp<std::int64_t>(duration, 1, std::numeric_limits<std::int32_t>::max());
+}
+
+void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
+                std::uint32_t duration) {
+  if (table.sizes().empty()) {
+    table.set_first_time(std::max<std::int64_t>(time, 0));
+    table.set_last_time(table.first_time());
+  } else {
+    const std::uint32_t distance = clamp_duration(time - table.last_time());
+    table.set_durations(table.durations_size() - 1, distance);
+    table.set_last_time(table.last_time() + distance);
+  }
+  table.add_sizes(size);
+  table.add_durations(duration);
 }
 
 std::uint32_t get_total_size(const pb::SampleTable& table) {

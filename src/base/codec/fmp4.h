@@ -18,6 +18,11 @@ namespace vmesh::codec {
 [[nodiscard]] std::string create_fragment_header(Sequence sequence, const pb::SampleTable& video,
                                                  const pb::SampleTable& audio);
 
+// Returns the nearest duration that a sample can have.
+[[nodiscard]] std::uint32_t clamp_duration(std::int64_t duration);
+// Sets the previous sample's duration from `time`, which is raised to exceed that sample's.
+void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
+                std::uint32_t duration);
 [[nodiscard]] std::uint32_t get_total_size(const pb::SampleTable& table);
 
 }  // namespace vmesh::codec

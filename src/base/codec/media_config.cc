@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "init1-";
 constexpr std::string_view kNameSuffix = ".mp4";
+constexpr std::uint32_t kMaxAspectTerm = 0x7fffffff;
 
 void check_range(std::string_view name, std::uint64_t value, std::uint64_t minimum,
                  std::uint64_t maximum) {
@@ -26,6 +27,11 @@ void check_video_config(const pb::VideoConfig& video) {
   check_range("width", video.width(), 1, kMaxPictureSize);
   check_range("height", video.height(), 1, kMaxPictureSize);
   check_range("pixel_count", std::uint64_t{video.width()} * video.height(), 1, kMaxPixelCount);
+  const pb::Display& display = video.display();
+  check_range("quarter_turn_count", display.quarter_turn_count(), 0, 3);
+  if (display.sample_aspect_width() == 0 && display.sample_aspect_height() == 0) return;
+  check_range("sample_aspect_width", display.sample_aspect_width(), 1, kMaxAspectTerm);
+  check_range("sample_aspect_height", display.sample_aspect_height(), 1, kMaxAspectTerm);
 }
 
 void check_audio_config(const pb::AudioConfig& audio) {

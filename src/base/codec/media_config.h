@@ -13,6 +13,10 @@ inline constexpr std::int64_t kTicksPerSecond = 90'000;
 inline constexpr std::int64_t kTicksPerMillisecond = kTicksPerSecond / 1000;
 inline constexpr std::uint32_t kMaxPictureSize = 8192;
 inline constexpr std::int64_t kMaxPixelCount = std::int64_t{4096} * 2304;
+// A longer interval between pictures is a pause of the video, whose end cannot be predicted.
+inline constexpr std::int64_t kMaxFrameDuration = kTicksPerSecond / 2;
+// With B-frames, the pictures after a pause are decoded before it.
+inline constexpr std::int64_t kMaxCompositionOffset = 60 * kTicksPerSecond;
 
 // The VBV of a transcoded rendition, relative to its bitrate. They bound a segment's size.
 inline constexpr double kMaxRateRatio = 1.1;

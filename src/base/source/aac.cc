@@ -73,17 +73,6 @@ AacFormat read_format(BitReader& reader) {
   return format;
 }
 
-AacFormat parse_audio_specific_config(std::string_view bytes) {
-  if (bytes.size() > kMaxConfigSize) {
-    throw Error("bad_message", "the AAC configuration has {} bytes, expected at most {}",
-                bytes.size(), kMaxConfigSize);
-  }
-  BitReader reader(bytes, "the AAC configuration");
-  AacFormat format = read_format(reader);
-  format.audio_specific_config = bytes;
-  return format;
-}
-
 // Pads the last byte with zeros.
 std::string read_unaligned_bytes(BitReader& reader, std::size_t bit_count) {
   std::string bytes;
@@ -140,6 +129,17 @@ std::optional<AacFrame> parse_adts_frame(std::string_view& input) {
 }
 
 }  // namespace
+
+AacFormat parse_audio_specific_config(std::string_view bytes) {
+  if (bytes.size() > kMaxConfigSize) {
+    throw Error("bad_message", "the AAC configuration has {} bytes, expected at most {}",
+                bytes.size(), kMaxConfigSize);
+  }
+  BitReader reader(bytes, "the AAC configuration");
+  AacFormat format = read_format(reader);
+  format.audio_specific_config = bytes;
+  return format;
+}
 
 std::vector<AacFrame> LatmReader::read_element(std::string_view bytes) {
   BitReader reader(bytes, "a LATM frame");

@@ -21,6 +21,8 @@ struct AacFormat {
   bool operator==(const AacFormat&) const = default;
 };
 
+[[nodiscard]] AacFormat parse_audio_specific_config(std::string_view bytes);
+
 struct AacFrame {
   AacFormat format;
   std::string data;  // Without framing.

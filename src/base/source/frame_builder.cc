@@ -1,6 +1,7 @@
 #include "source/frame_builder.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "core/error.h"
@@ -8,53 +9,77 @@
 namespace vmesh::source {
 namespace {
 
+using codec::kMaxFrameDuration;
+
 constexpr Ticks kTrackTimeout = kTicksPerSecond;  // For the second track of a new session.
 constexpr Ticks kKeyframeTimeout = 20 * kTicksPerSecond;
+// A takeover replays the frames since the last keyframe, hold frames too.
+constexpr Ticks kMaxHoldDuration = 60 * kTicksPerSecond;
+constexpr Ticks kMinHoldFrameDuration = kTicksPerSecond / 60;
+constexpr Ticks kEndOfTime = std::numeric_limits<Ticks>::max();
 constexpr std::size_t kMaxPendingVideoSize = std::size_t{16} << 20;
+constexpr std::size_t kMaxPendingAudioCount = 1000;
 constexpr std::int64_t kMaxRoundingSampleCount = 3;
+
+Ticks get_duration(const AacFormat& format) {
+  return format.frame_sample_count * kTicksPerSecond / format.sample_rate;
+}
 
 }  // namespace
 
 void FrameBuilder::add_video(Video video) {
   last_video_time_ = video.time;
-  if (mode_ != Mode::kVideo && pending_video_.empty() && !video.picture.config) {
-    return await_keyframe(video.time);
-  }
-  keyframe_wait_time_.reset();
+  if (!accept_picture(video)) return;
   if (mode_ == Mode::kStarting) {
     pending_video_.push_back(std::move(video));
     return try_start(false);
   }
   if (mode_ == Mode::kAudioOnly) enter_mode(Mode::kVideo, video.time);
+  emit_hold_frames(video.time);
   emit_video_frame(std::move(video));
 }
 
-void FrameBuilder::await_keyframe(Ticks time) {
-  keyframe_wait_time_ = keyframe_wait_time_.value_or(time);
-  if (time - *keyframe_wait_time_ <= kKeyframeTimeout) return;
+// Returns false for a picture that cannot be decoded, since the input starts after its references.
+bool FrameBuilder::accept_picture(Video& video) {
+  const Ticks presentation_time = video.time + video.composition_offset;
+  const bool is_first = mode_ != Mode::kVideo && pending_video_.empty();
+  if (video.picture.config) {
+    video.picture.is_keyframe = video.picture.is_keyframe || is_first;
+    keyframe_wait_time_.reset();
+    min_presentation_time_.reset();
+    if (video.picture.is_keyframe && !video.picture.is_idr) {
+      min_presentation_time_ = presentation_time;
+    }
+    return true;
+  }
+  if (!is_first) return presentation_time >= min_presentation_time_.value_or(presentation_time);
+  keyframe_wait_time_ = keyframe_wait_time_.value_or(video.time);
+  if (video.time - *keyframe_wait_time_ <= kKeyframeTimeout) return false;
   throw Error("gop_too_long",
-              "the video has no IDR frame with an SPS and a PPS for {} s; set the encoder's "
-              "keyframe interval to 2 s",
+              "the video has no IDR picture or recovery point with an SPS and a PPS for {} s; set "
+              "the encoder's keyframe interval to 2 s",
               kKeyframeTimeout / kTicksPerSecond);
 }
 
 void FrameBuilder::add_audio(Audio audio) {
   const Ticks time = audio.time;
-  last_audio_time_ = time;
-  input_audio_format_ = audio.format;
+  if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.pop_front();
   pending_audio_.push_back(std::move(audio));
   if (mode_ == Mode::kStarting) try_start(false);
-  if (mode_ == Mode::kVideo && time - last_video_time_.value_or(time) > kMaxGap) {
-    enter_mode(Mode::kAudioOnly, pending_audio_.empty() ? time : pending_audio_.front().time);
+  if (mode_ == Mode::kVideo && get_pending_audio_duration() > kMaxSkew) {
+    emit_hold_frames(time - kMaxSkew);
+    if (frame_time_ - last_video_time_.value_or(frame_time_) > kMaxHoldDuration &&
+        !pending_audio_.empty()) {
+      enter_mode(Mode::kAudioOnly, pending_audio_.front().time);
+    }
   }
   if (mode_ == Mode::kAudioOnly) emit_audio_frames();
-  while (!pending_audio_.empty() && time - pending_audio_.front().time > 2 * kMaxGap) {
-    pending_audio_.pop_front();
-  }
 }
 
 void FrameBuilder::finish() {
   if (mode_ == Mode::kStarting) try_start(true);
+  if (mode_ != Mode::kVideo || pending_audio_.empty()) return;
+  emit_hold_frames(pending_audio_.back().time + frame_duration_);
 }
 
 void FrameBuilder::try_start(bool is_finished) {
@@ -68,72 +93,98 @@ void FrameBuilder::try_start(bool is_finished) {
   }
   std::size_t size = 0;
   for (const Video& video : pending_video_) size += video.picture.data.size();
-  const Ticks start_time = pending_video_.front().time;
-  const Ticks time = std::max(pending_video_.back().time, last_audio_time_.value_or(start_time));
+  Video& first = pending_video_.front();
+  const Ticks time = std::max(pending_video_.back().time,
+                              pending_audio_.empty() ? first.time : pending_audio_.back().time);
   // The second picture gives the duration of the first.
   const bool has_both_tracks = pending_video_.size() > 1 && !pending_audio_.empty();
-  if (!is_finished && !has_both_tracks && time - start_time < kTrackTimeout &&
-      size < kMaxPendingVideoSize) {
+  if (!is_finished && !has_both_tracks && size < kMaxPendingVideoSize &&
+      time - first.time < kTrackTimeout + std::min(first.composition_offset, kMaxSkew)) {
     return;
   }
-  pending_video_.front().duration = pending_video_.back().duration;
-  enter_mode(Mode::kVideo, start_time);
+  first.duration = pending_video_.back().duration;
+  enter_mode(Mode::kVideo, first.time);
   for (Video& video : std::exchange(pending_video_, {})) emit_video_frame(std::move(video));
 }
 
-// The first frame of the new mode, at input `time`, starts where the previous frame ends.
+// The first frame of the new mode, at `time`, starts no earlier than the previous frame's end.
 void FrameBuilder::enter_mode(Mode mode, Ticks time) {
+  if (mode_ == Mode::kStarting) {
+    origin_ = start_time_ = time;
+  } else {
+    origin_ -= std::max<Ticks>(frame_time_ + frame_duration_ - time, 0);
+  }
   mode_ = mode;
-  origin_ = time - end_time_;
-  audio_format_.reset();
+  frame_time_ = time - kTicksPerMillisecond;
+  config_.clear_video();
+}
+
+Ticks FrameBuilder::get_pending_audio_duration() const {
+  if (pending_audio_.empty()) return 0;
+  return std::ssize(pending_audio_) * get_duration(pending_audio_.back().format);
 }
 
 void FrameBuilder::emit_video_frame(Video video) {
-  pb::MediaFrame& frame = frames_.emplace_back();
-  if (video.picture.config) {
-    const bool has_audio = last_audio_time_ && video.time - *last_audio_time_ <= kMaxGap;
-    select_audio_format(has_audio ? std::optional(input_audio_format_) : std::nullopt, video.time);
-    *frame.mutable_config()->mutable_video() = std::move(*video.picture.config);
-    describe_audio(*frame.mutable_config());
-  }
+  Picture& picture = video.picture;
+  const bool changes_display =
+      video.display.SerializeAsString() != config_.video().display().SerializeAsString();
+  if (picture.config && picture.is_keyframe) *config_.mutable_video() = std::move(*picture.config);
+  config_.mutable_video()->clear_display();
+  if (video.display.ByteSizeLong() > 0) *config_.mutable_video()->mutable_display() = video.display;
+  frame_time_ = std::max(video.time, frame_time_ + kTicksPerMillisecond);
+  is_holding_ = false;
+  pb::MediaFrame& frame = emit_frame(video.duration, kEndOfTime);
+  if (picture.is_keyframe || changes_display) *frame.mutable_config() = config_;
   pb::VideoPacket& packet = *frame.mutable_video();
-  packet.set_data(std::move(video.picture.data));
-  packet.set_dts(video.time - origin_);
+  packet.set_data(std::move(picture.data));
+  packet.set_dts(frame_time_ - origin_);
   packet.set_composition_offset(static_cast<std::int32_t>(video.composition_offset));
-  packet.set_keyframe(frame.has_config());
-  frame.set_duration(static_cast<std::uint32_t>(video.duration));
-  end_time_ = packet.dts() + video.duration;
-  for (Audio& audio : std::exchange(pending_audio_, {})) {
-    if (audio.format == audio_format_ && audio.time >= audio_start_time_) {
-      append_audio(frame, std::move(audio));
-    }
+  packet.set_keyframe(picture.is_keyframe);
+  packet.set_recovery_point(picture.config && !picture.is_keyframe);
+}
+
+// Hold frames continue the video's cadence up to `end_time`, except where the audio pauses too.
+void FrameBuilder::emit_hold_frames(Ticks end_time) {
+  if (!is_holding_ && get_pending_audio_duration() < kMaxFrameDuration) return;
+  const Ticks duration = std::max(frame_duration_, kMinHoldFrameDuration);
+  while (true) {
+    Ticks time = frame_time_ + frame_duration_;
+    const Ticks audio_time = pending_audio_.empty() ? end_time : pending_audio_.front().time;
+    if (audio_time - time > kMaxSkew / 2) time = audio_time;
+    if (time + duration / 2 >= end_time) return;
+    frame_time_ = time;
+    is_holding_ = true;
+    emit_frame(duration, time + duration).set_hold_time(time - origin_);
   }
 }
 
 void FrameBuilder::emit_audio_frames() {
-  for (Audio& audio : std::exchange(pending_audio_, {})) {
-    pb::MediaFrame& frame = frames_.emplace_back();
-    select_audio_format(audio.format, audio.time);
-    describe_audio(*frame.mutable_config());
-    frame.set_duration(audio.format.frame_sample_count * kTicksPerSecond /
-                       audio.format.sample_rate);
-    end_time_ = audio.time - origin_ + frame.duration();
-    append_audio(frame, std::move(audio));
+  while (!pending_audio_.empty()) {
+    const Audio& audio = pending_audio_.front();
+    frame_time_ = audio.time;
+    pb::MediaFrame& frame = emit_frame(get_duration(audio.format), audio.time + 1);
+    *frame.mutable_config() = config_;
   }
 }
 
-void FrameBuilder::select_audio_format(std::optional<AacFormat> format, Ticks time) {
-  if (format == audio_format_) return;
-  audio_format_ = std::move(format);
-  audio_start_time_ = time;
-  next_audio_pts_.reset();
-}
-
-void FrameBuilder::describe_audio(pb::MediaConfig& config) const {
-  if (!audio_format_) return;
-  config.mutable_audio()->set_audio_specific_config(audio_format_->audio_specific_config);
-  config.mutable_audio()->set_sample_rate(audio_format_->sample_rate);
-  config.mutable_audio()->set_channel_count(audio_format_->channel_count);
+pb::MediaFrame& FrameBuilder::emit_frame(Ticks duration, Ticks end_time) {
+  pb::MediaFrame& frame = frames_.emplace_back();
+  frame_duration_ = duration;
+  frame.set_duration(static_cast<std::uint32_t>(duration));
+  if (!pending_audio_.empty() && pending_audio_.front().format != audio_format_) {
+    const AacFormat& format = audio_format_.emplace(pending_audio_.front().format);
+    config_.mutable_audio()->set_audio_specific_config(format.audio_specific_config);
+    config_.mutable_audio()->set_sample_rate(format.sample_rate);
+    config_.mutable_audio()->set_channel_count(format.channel_count);
+    *frame.mutable_config() = config_;
+    next_audio_pts_.reset();
+  }
+  for (; !pending_audio_.empty(); pending_audio_.pop_front()) {
+    Audio& audio = pending_audio_.front();
+    if (audio.format != audio_format_ || audio.time >= end_time) break;
+    if (audio.time >= start_time_) append_audio(frame, std::move(audio));
+  }
+  return frame;
 }
 
 void FrameBuilder::append_audio(pb::MediaFrame& frame, Audio audio) {

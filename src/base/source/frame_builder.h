@@ -12,13 +12,14 @@
 namespace vmesh::source {
 
 // Interleaves timed packets into MediaFrames, and decides which tracks the session has. A track is
-// present while it has packets, whatever the container declares. Output starts once both tracks
-// have packets, or one has had them for a second. While there is video, tracks and their
-// configurations change only at a keyframe.
+// present from its first packet, whatever the container declares. Output starts once both tracks
+// have packets, or one has had them for a second. While the video pauses, hold frames carry the
+// audio.
 class FrameBuilder {
  public:
   struct Video {
     Picture picture;
+    pb::Display display;
     Ticks time = 0;
     Ticks composition_offset = 0;
     Ticks duration = 0;
@@ -29,10 +30,10 @@ class FrameBuilder {
     Ticks time = 0;
   };
 
-  // Throws Error("gop_too_long") after 20 s of pictures without a usable keyframe.
+  // Throws Error("gop_too_long") after 20 s of pictures at none of which decoding can start.
   void add_video(Video video);
   void add_audio(Audio audio);
-  // Releases the packets that wait for the other track to start.
+  // Releases the packets that wait for the other track.
   void finish();
 
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame();
@@ -40,29 +41,35 @@ class FrameBuilder {
  private:
   enum class Mode : std::uint8_t { kStarting, kVideo, kAudioOnly };
 
-  void await_keyframe(Ticks time);
+  [[nodiscard]] bool accept_picture(Video& video);
   void try_start(bool is_finished);
   void enter_mode(Mode mode, Ticks time);
+  [[nodiscard]] Ticks get_pending_audio_duration() const;
   void emit_video_frame(Video video);
+  void emit_hold_frames(Ticks end_time);
   void emit_audio_frames();
-  void select_audio_format(std::optional<AacFormat> format, Ticks time);
+  // Moves the pending audio before `end_time` to a new frame, up to a change of its format.
+  pb::MediaFrame& emit_frame(Ticks duration, Ticks end_time);
   void append_audio(pb::MediaFrame& frame, Audio audio);
-  void describe_audio(pb::MediaConfig& config) const;
 
+  // Times are the input's, and origin_ is subtracted from the output's.
   Mode mode_ = Mode::kStarting;
   std::deque<Video> pending_video_;  // Only in Mode::kStarting.
   std::deque<Audio> pending_audio_;
   std::deque<pb::MediaFrame> frames_;
 
-  std::optional<Ticks> last_video_time_;  // Of input, including dropped packets.
-  std::optional<Ticks> last_audio_time_;
+  std::optional<Ticks> last_video_time_;     // Including dropped packets.
   std::optional<Ticks> keyframe_wait_time_;  // Of the first picture dropped before a keyframe.
-  AacFormat input_audio_format_;
+  // Set from a start at a recovery point to the next one. Earlier pictures lack their references.
+  std::optional<Ticks> min_presentation_time_;
 
-  Ticks origin_ = 0;                       // The input time of output time 0.
-  Ticks end_time_ = 0;                     // The output time at which the last frame ends.
-  std::optional<AacFormat> audio_format_;  // As in the last MediaConfig.
-  Ticks audio_start_time_ = 0;             // Earlier audio precedes that MediaConfig.
+  Ticks origin_ = 0;
+  Ticks start_time_ = 0;  // Of the first frame. Earlier audio is dropped.
+  Ticks frame_time_ = 0;  // Of the last frame.
+  Ticks frame_duration_ = 0;
+  bool is_holding_ = false;
+  pb::MediaConfig config_;
+  std::optional<AacFormat> audio_format_;  // As in config_.
   std::optional<std::int64_t> next_audio_pts_;
 };
 

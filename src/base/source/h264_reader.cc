@@ -1,10 +1,10 @@
 #include "source/h264_reader.h"
 
 #include <algorithm>
-#include <vector>
+#include <iterator>
+#include <utility>
 
 #include "core/big_endian.h"
-#include "source/sps.h"
 
 namespace vmesh::source {
 namespace {
@@ -12,6 +12,7 @@ namespace {
 enum UnitType : std::uint8_t {
   kSlice = 1,
   kIdrSlice = 5,
+  kSei = 6,
   kSps = 7,
   kPps = 8,
   kDelimiter = 9,
@@ -22,10 +23,14 @@ constexpr std::string_view kStartCode{"\0\0\1", 3};
 constexpr std::size_t kMaxParameterSetSize = 2048;
 constexpr std::size_t kMaxPpsCount = 64;
 constexpr std::size_t kMaxUnitCount = 4096;
+constexpr std::size_t kMaxPrefixSize = 65536;
 
 using Units = std::vector<std::string_view>;
 
 unsigned get_type(std::string_view unit) { return static_cast<std::uint8_t>(unit.front()) & 31U; }
+bool is_slice(std::string_view unit) {
+  return get_type(unit) >= kSlice && get_type(unit) <= kIdrSlice;
+}
 bool is_parameter_set(std::string_view unit) {
   return !unit.empty() && (get_type(unit) == kSps || get_type(unit) == kPps);
 }
@@ -72,6 +77,34 @@ void append_unit(std::string& output, std::string_view unit, std::size_t length_
   output += unit;
 }
 
+std::string join_units(const Units& units, std::size_t length_size = 4) {
+  std::string bytes;
+  for (const std::string_view unit : units) append_unit(bytes, unit, length_size);
+  return bytes;
+}
+
+// `parameter_sets` is an SPS, then its PPSs.
+pb::VideoConfig create_config(const Units& parameter_sets) {
+  const std::string_view sps_unit = parameter_sets.front();
+  const SequenceParameters sps = parse_sps(sps_unit);
+  // 4-byte lengths, and one SPS.
+  std::string record = '\1' + std::string(sps_unit.substr(1, 3)) + "\xff\xe1";
+  append_unit(record, sps_unit, 2);
+  append_big_endian(record, parameter_sets.size() - 1, 1);
+  record += join_units({parameter_sets.begin() + 1, parameter_sets.end()}, 2);
+  if (sps.has_format_fields) {
+    for (const std::uint32_t byte : {0xfcU | sps.chroma_format, 0xf8U | sps.luma_extra_bits,
+                                     0xf8U | sps.chroma_extra_bits, 0U}) {
+      append_big_endian(record, byte, 1);
+    }
+  }
+  pb::VideoConfig config;
+  config.set_avc_decoder_configuration(std::move(record));
+  config.set_width(sps.width);
+  config.set_height(sps.height);
+  return config;
+}
+
 }  // namespace
 
 void H264Reader::set_configuration(std::string_view bytes) {
@@ -90,21 +123,53 @@ void H264Reader::set_configuration(std::string_view bytes) {
 }
 
 std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
-  const Units units = split_units(bytes, length_size_);
-  Picture picture{
-      .is_idr = std::ranges::any_of(units, [](auto unit) { return get_type(unit) == kIdrSlice; })};
-  picture.data.reserve(bytes.size() + units.size());
-  bool has_slice = false;
-  for (const std::string_view unit : units) {
-    const unsigned type = get_type(unit);
-    if (type == kDelimiter || type == kFiller) continue;
-    if (is_parameter_set(unit) && (!store_parameter_set(unit) || picture.is_idr)) continue;
-    has_slice = has_slice || (type >= kSlice && type <= kIdrSlice);
-    append_unit(picture.data, unit, 4);
+  const std::string prefix = std::exchange(prefix_, {});
+  Units units = split_units(prefix, 4);
+  for (const std::string_view unit : split_units(bytes, length_size_)) {
+    if (get_type(unit) == kDelimiter || get_type(unit) == kFiller) continue;
+    if (!is_parameter_set(unit) || store_parameter_set(unit)) units.push_back(unit);
   }
-  if (!has_slice) return std::nullopt;
-  if (picture.is_idr) picture.config = create_config();
+  Units slices;
+  std::ranges::copy_if(units, std::back_inserter(slices), is_slice);
+  if (slices.empty()) {
+    std::erase_if(units,
+                  [](auto unit) { return get_type(unit) != kSei && !is_parameter_set(unit); });
+    if (prefix.size() + bytes.size() <= kMaxPrefixSize && units.size() <= kMaxUnitCount) {
+      prefix_ = join_units(units);
+    }
+    return std::nullopt;
+  }
+  SupplementalInformation information;
+  for (const std::string_view unit : units) {
+    if (get_type(unit) == kSei) parse_sei(unit, information);
+  }
+  const bool is_idr = get_type(slices.front()) == kIdrSlice;
+  if (is_idr) remaining_recovery_count_ = 0;
+  const bool is_recovery_point = accept_recovery_point(information.recovery_frame_count);
+  Picture picture{.is_idr = is_idr};
+  if (const Units sets = list_parameter_sets(slices.front()); !sets.empty()) {
+    const SequenceParameters sps = parse_sps(sets.front());
+    picture.field = find_slice_field(slices.front(), sps);
+    if (picture.field != find_slice_field(slices.back(), sps)) picture.field.reset();
+    if (is_idr || is_recovery_point) {
+      picture.config = create_config(sets);
+      picture.is_keyframe = std::exchange(active_sps_, sets.front()) != sets.front() || is_idr;
+      std::erase_if(units, is_parameter_set);
+      if (!picture.is_keyframe) units.insert(units.begin(), sets.begin(), sets.end());
+    }
+  }
+  if (picture.is_keyframe || information.orientation) orientation_ = information.orientation;
+  picture.orientation = orientation_;
+  picture.data = join_units(units);
   return picture;
+}
+
+// Skips a recovery point that precedes the end of the previous one's recovery.
+bool H264Reader::accept_recovery_point(std::optional<std::uint32_t> recovery_frame_count) {
+  if (remaining_recovery_count_ > 0) --remaining_recovery_count_;
+  if (!recovery_frame_count || remaining_recovery_count_ > 0) return false;
+  remaining_recovery_count_ = *recovery_frame_count;
+  return true;
 }
 
 bool H264Reader::store_parameter_set(std::string_view unit) {
@@ -114,33 +179,26 @@ bool H264Reader::store_parameter_set(std::string_view unit) {
     throw Error("bad_message", "an H.264 parameter set has {} bytes, expected at most {}",
                 unit.size(), kMaxParameterSetSize);
   }
-  std::string& stored = get_type(unit) == kSps ? sps_ : pps_by_id_[parse_pps_id(unit)];
+  if (get_type(unit) == kSps) return std::exchange(sps_by_id_[parse_sps(unit).id], unit) != unit;
+  const ParameterSetIds ids = parse_pps(unit);
+  ParameterSet& pps = pps_by_id_[ids.pps_id];
   if (pps_by_id_.size() > kMaxPpsCount) {
     throw Error("bad_message", "the H.264 stream has more than {} PPS ids", kMaxPpsCount);
   }
-  if (stored == unit) return false;
-  stored = unit;
-  return true;
+  pps.sps_id = ids.sps_id;
+  return std::exchange(pps.unit, unit) != unit;
 }
 
-std::optional<pb::VideoConfig> H264Reader::create_config() const {
-  if (sps_.empty() || pps_by_id_.empty()) return std::nullopt;
-  const SequenceParameters sps = parse_sps(sps_);
-  std::string record = '\1' + sps_.substr(1, 3) + "\xff\xe1";  // 4-byte lengths, and one SPS.
-  append_unit(record, sps_, 2);
-  append_big_endian(record, pps_by_id_.size(), 1);
-  for (const auto& [id, pps] : pps_by_id_) append_unit(record, pps, 2);
-  if (sps.has_format_fields) {
-    for (const std::uint32_t byte : {0xfcU | sps.chroma_format, 0xf8U | sps.luma_extra_bits,
-                                     0xf8U | sps.chroma_extra_bits, 0U}) {
-      append_big_endian(record, byte, 1);
-    }
+Units H264Reader::list_parameter_sets(std::string_view slice) const {
+  const std::optional<std::uint32_t> pps_id = find_slice_pps_id(slice);
+  if (!pps_id || !pps_by_id_.contains(*pps_id)) return {};
+  const auto sps = sps_by_id_.find(pps_by_id_.at(*pps_id).sps_id);
+  if (sps == sps_by_id_.end()) return {};
+  Units sets = {sps->second};
+  for (const auto& [id, pps] : pps_by_id_) {
+    if (pps.sps_id == sps->first) sets.push_back(pps.unit);
   }
-  pb::VideoConfig config;
-  config.set_avc_decoder_configuration(std::move(record));
-  config.set_width(sps.width);
-  config.set_height(sps.height);
-  return config;
+  return sets;
 }
 
 }  // namespace vmesh::source

@@ -6,37 +6,55 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "proto/media.pb.h"
+#include "source/sps.h"
 
 namespace vmesh::source {
 
 struct Picture {
   std::string data;  // NAL units with 4-byte lengths.
+  // Set if decoding can start here: at an IDR picture or a recovery point whose SPS and PPS are
+  // known.
+  std::optional<pb::VideoConfig> config;
   bool is_idr = false;
-  std::optional<pb::VideoConfig> config;  // Set on an IDR picture whose SPS and PPS are known.
+  bool is_keyframe = false;    // It has `config`, and is an IDR picture or has a new SPS.
+  std::optional<Field> field;  // Set if `data` is a single field.
+  std::optional<pb::Display> orientation;  // From an SEI message since the last keyframe.
 };
 
-// Converts H.264 access units to one form, and tracks their parameter sets. Methods throw
-// Error("bad_message").
+// Converts H.264 access units to one form, and tracks their parameter sets. Methods throw Error
+// "bad_message" or "unsupported_codec".
 class H264Reader {
  public:
   // `bytes` is an avcC record, or parameter sets in Annex B form.
   void set_configuration(std::string_view bytes);
 
   // `bytes` has NAL lengths of the configured size, or start codes. Delimiters and filler are
-  // removed, and so are parameter sets unless they change inside a GOP. Returns nothing if there is
-  // no slice.
+  // removed, and so are parameter sets unless they change inside a GOP. A recovery point gets all
+  // its parameter sets. Returns nothing if there is no slice, and keeps the units for the next one.
   [[nodiscard]] std::optional<Picture> read_picture(std::string_view bytes);
 
  private:
+  struct ParameterSet {
+    std::string unit;
+    std::uint32_t sps_id = 0;
+  };
+
   // Returns true if `unit` differs from the stored set with its id.
   bool store_parameter_set(std::string_view unit);
-  [[nodiscard]] std::optional<pb::VideoConfig> create_config() const;
+  // Returns the SPS of `slice`, then its PPSs. Empty if they are unknown.
+  [[nodiscard]] std::vector<std::string_view> list_parameter_sets(std::string_view slice) const;
+  [[nodiscard]] bool accept_recovery_point(std::optional<std::uint32_t> recovery_frame_count);
 
   std::size_t length_size_ = 0;  // 0 without an avcC record.
-  std::string sps_;
-  std::map<std::uint32_t, std::string> pps_by_id_;
+  std::map<std::uint32_t, std::string> sps_by_id_;
+  std::map<std::uint32_t, ParameterSet> pps_by_id_;
+  std::string active_sps_;  // Of the last keyframe.
+  std::string prefix_;      // The units of packets without a slice.
+  std::uint32_t remaining_recovery_count_ = 0;
+  std::optional<pb::Display> orientation_;
 };
 
 }  // namespace vmesh::source

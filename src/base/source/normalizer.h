@@ -18,20 +18,28 @@ class Normalizer {
 
   // See H264Reader for the accepted forms.
   void set_video_configuration(std::string_view bytes) { h264_.set_configuration(bytes); }
+  // What the container says. Its values take precedence over the bitstream's.
+  void set_display(pb::Display display) { display_ = std::move(display); }
+  // The two fields of a frame become one picture.
   void add_video(std::string_view bytes, std::optional<Ticks> dts, Ticks composition_offset);
 
   // See AacReader for the accepted forms.
   void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
   void add_audio(std::string_view bytes, std::optional<Ticks> pts);
 
-  // Call at the end of the input. Audio after the last picture is dropped.
+  // Call at the end of the input. Less than kMaxFrameDuration of audio after the last picture is
+  // dropped.
   void finish() { builder_.finish(); }
 
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
 
  private:
+  void flush_field();
+
   H264Reader h264_;
   AacReader aac_;
+  pb::Display display_;
+  std::optional<FrameBuilder::Video> first_field_;  // Waits for the second field.
   Timeline timeline_;
   FrameBuilder builder_;
 };

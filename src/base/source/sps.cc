@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "codec/display.h"
 #include "core/big_endian.h"
 
 namespace vmesh::source {
@@ -11,6 +12,15 @@ namespace {
 constexpr std::uint32_t kMaxMacroblockIndex = 511;  // 8192 pixels.
 constexpr std::array<std::uint32_t, 13> kProfilesWithFormatFields = {
     100, 110, 122, 244, 44, 83, 86, 118, 128, 138, 139, 134, 135};
+constexpr std::size_t kMaxSliceHeaderSize = 32;  // Up to bottom_field_flag.
+constexpr std::uint32_t kExtendedAspectRatio = 255;
+// Table E-1, by aspect_ratio_idc.
+constexpr std::array<std::uint32_t, 17> kSampleAspectWidths = {0,  1,  12, 10, 16,  40, 24, 20, 32,
+                                                               80, 18, 15, 64, 160, 4,  3,  2};
+constexpr std::array<std::uint32_t, 17> kSampleAspectHeights = {0,  1,  11, 11, 11, 33, 11, 11, 11,
+                                                                33, 11, 11, 33, 99, 3,  2,  1};
+constexpr std::uint32_t kRecoveryPointType = 6;
+constexpr std::uint32_t kDisplayOrientationType = 47;
 
 // Returns the payload of `unit` without its header and emulation prevention bytes.
 std::string unescape_payload(std::string_view unit) {
@@ -29,8 +39,8 @@ std::uint32_t read_code(BitReader& reader, std::string_view field, std::uint32_t
   while (zero_count < 32 && !reader.read_flag()) ++zero_count;
   const std::uint64_t value = (1ULL << zero_count) - 1 + reader.read_bits(zero_count);
   if (value > maximum) {
-    throw Error("bad_message", "an H.264 parameter set has {}={}, expected at most {}", field,
-                value, maximum);
+    throw Error("bad_message", "an H.264 header has {}={}, expected at most {}", field, value,
+                maximum);
   }
   return static_cast<std::uint32_t>(value);
 }
@@ -45,7 +55,7 @@ void skip_scaling_list(BitReader& reader, int size) {
 
 void read_format_fields(BitReader& reader, SequenceParameters& sps) {
   sps.chroma_format = read_code(reader, "chroma_format_idc", 3);
-  if (sps.chroma_format == 3) reader.read_flag();  // separate_colour_plane_flag
+  if (sps.chroma_format == 3) sps.has_separate_planes = reader.read_flag();
   sps.luma_extra_bits = read_code(reader, "bit_depth_luma_minus8", 6);
   sps.chroma_extra_bits = read_code(reader, "bit_depth_chroma_minus8", 6);
   reader.read_flag();  // qpprime_y_zero_transform_bypass_flag
@@ -77,7 +87,8 @@ std::uint32_t apply_cropping(BitReader& reader, std::uint32_t size, std::uint32_
 void read_size(BitReader& reader, SequenceParameters& sps) {
   sps.width = 16 * (read_code(reader, "pic_width_in_mbs_minus1", kMaxMacroblockIndex) + 1);
   sps.height = 16 * (read_code(reader, "pic_height_in_map_units_minus1", kMaxMacroblockIndex) + 1);
-  const std::uint32_t field_count = reader.read_flag() ? 1 : 2;
+  sps.is_interlaced = !reader.read_flag();
+  const std::uint32_t field_count = sps.is_interlaced ? 2 : 1;
   sps.height *= field_count;
   if (field_count == 2) reader.read_flag();  // mb_adaptive_frame_field_flag
   reader.read_flag();                        // direct_8x8_inference_flag
@@ -87,6 +98,51 @@ void read_size(BitReader& reader, SequenceParameters& sps) {
   sps.height = apply_cropping(reader, sps.height, field_count * (sps.chroma_format == 1 ? 2 : 1));
 }
 
+void read_aspect_ratio(BitReader& reader, SequenceParameters& sps) {
+  if (!reader.read_flag() || !reader.read_flag()) return;  // The VUI, and its aspect ratio.
+  const std::uint32_t index = reader.read_bits(8);
+  if (index == kExtendedAspectRatio) {
+    sps.sample_aspect_width = reader.read_bits(16);
+    sps.sample_aspect_height = reader.read_bits(16);
+  } else if (index < kSampleAspectWidths.size()) {
+    sps.sample_aspect_width = kSampleAspectWidths.at(index);
+    sps.sample_aspect_height = kSampleAspectHeights.at(index);
+  }
+}
+
+// Returns the result of `parse`, or nothing if its input is damaged.
+template <typename Parse>
+auto try_parse(Parse parse) -> decltype(parse()) {
+  try {
+    return parse();
+  } catch (const Error& error) {
+    if (error.get_code() != "bad_message") throw;
+    return {};
+  }
+}
+
+std::uint32_t read_slice_pps_id(BitReader& reader) {
+  read_code(reader, "first_mb_in_slice");
+  read_code(reader, "slice_type");
+  return read_code(reader, "pic_parameter_set_id");
+}
+
+// Reads the type or the size of an SEI message.
+std::uint32_t read_byte_sum(ByteReader& reader) {
+  std::uint32_t sum = 0;
+  for (std::uint32_t byte = 255; byte == 255; sum += byte) byte = reader.read_integer(1);
+  return sum;
+}
+
+pb::Display read_orientation(BitReader& reader) {
+  if (reader.read_flag()) return {};  // display_orientation_cancel_flag
+  const bool flips_horizontally = reader.read_flag();
+  const bool flips_vertically = reader.read_flag();
+  const double anticlockwise_degrees = reader.read_bits(16) * 360.0 / 65536;
+  return codec::create_orientation(flips_horizontally != flips_vertically,
+                                   (flips_vertically ? 180 : 0) - anticlockwise_degrees);
+}
+
 }  // namespace
 
 SequenceParameters parse_sps(std::string_view unit) {
@@ -94,22 +150,69 @@ SequenceParameters parse_sps(std::string_view unit) {
   BitReader reader(payload, "the H.264 SPS");
   const std::uint32_t profile = reader.read_bits(8);
   reader.read_bits(16);  // Constraint flags and level.
-  read_code(reader, "seq_parameter_set_id", 31);
-  SequenceParameters sps{.has_format_fields =
-                             std::ranges::count(kProfilesWithFormatFields, profile) != 0};
+  SequenceParameters sps{
+      .id = read_code(reader, "seq_parameter_set_id", 31),
+      .has_format_fields = std::ranges::count(kProfilesWithFormatFields, profile) != 0};
   if (sps.has_format_fields) read_format_fields(reader, sps);
-  read_code(reader, "log2_max_frame_num_minus4");
+  sps.frame_number_bit_count = read_code(reader, "log2_max_frame_num_minus4", 12) + 4;
   skip_picture_order(reader);
   read_code(reader, "max_num_ref_frames");
   reader.read_flag();  // gaps_in_frame_num_value_allowed_flag
   read_size(reader, sps);
+  read_aspect_ratio(reader, sps);
   return sps;
 }
 
-std::uint32_t parse_pps_id(std::string_view unit) {
+std::optional<SequenceParameters> find_sps(const pb::VideoConfig& video) {
+  return try_parse([&]() -> std::optional<SequenceParameters> {
+    ByteReader reader(video.avc_decoder_configuration(), "the avcC record");
+    reader.read_bytes(6);  // Up to the number of SPSs.
+    const std::string_view unit = reader.read_bytes(reader.read_integer(2));
+    if (unit.empty()) return std::nullopt;
+    return parse_sps(unit);
+  });
+}
+
+ParameterSetIds parse_pps(std::string_view unit) {
   const std::string payload = unescape_payload(unit);
   BitReader reader(payload, "the H.264 PPS");
-  return read_code(reader, "pic_parameter_set_id", 255);
+  return {read_code(reader, "pic_parameter_set_id", 255),
+          read_code(reader, "seq_parameter_set_id", 31)};
+}
+
+std::optional<std::uint32_t> find_slice_pps_id(std::string_view unit) {
+  const std::string payload = unescape_payload(unit.substr(0, kMaxSliceHeaderSize));
+  BitReader reader(payload, "an H.264 slice");
+  return try_parse([&] { return std::optional(read_slice_pps_id(reader)); });
+}
+
+std::optional<Field> find_slice_field(std::string_view unit, const SequenceParameters& sps) {
+  if (!sps.is_interlaced) return std::nullopt;
+  const std::string payload = unescape_payload(unit.substr(0, kMaxSliceHeaderSize));
+  BitReader reader(payload, "an H.264 slice");
+  return try_parse([&]() -> std::optional<Field> {
+    read_slice_pps_id(reader);
+    if (sps.has_separate_planes) reader.read_bits(2);  // colour_plane_id
+    const std::uint32_t frame_number = reader.read_bits(sps.frame_number_bit_count);
+    if (!reader.read_flag()) return std::nullopt;  // field_pic_flag
+    return Field{frame_number, reader.read_flag()};
+  });
+}
+
+void parse_sei(std::string_view unit, SupplementalInformation& information) {
+  const std::string payload = unescape_payload(unit);
+  ByteReader messages(payload, "an H.264 SEI");
+  const auto read_message = [&] {
+    const std::uint32_t type = read_byte_sum(messages);
+    BitReader reader(messages.read_bytes(read_byte_sum(messages)), "an H.264 SEI");
+    if (type == kRecoveryPointType) {
+      information.recovery_frame_count = read_code(reader, "recovery_frame_cnt", 65535);
+    }
+    if (type == kDisplayOrientationType) information.orientation = read_orientation(reader);
+    return true;
+  };
+  while (messages.get_rest().size() > 1 && try_parse(read_message)) {
+  }
 }
 
 }  // namespace vmesh::source

@@ -1,23 +1,58 @@
 #pragma once
 
-// H.264 parameter sets (ITU-T H.264, 7.3.2). Each argument is one NAL unit with its header.
+// H.264 syntax (ITU-T H.264, 7.3.2 and D.1). Each `unit` is one NAL unit with its header.
 // Functions throw Error("bad_message").
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
+
+#include "proto/media.pb.h"
 
 namespace vmesh::source {
 
 struct SequenceParameters {
+  std::uint32_t id = 0;
   std::uint32_t width = 0;  // After cropping.
   std::uint32_t height = 0;
-  bool has_format_fields = false;  // The profile, High or above, codes the three fields below.
+  bool has_format_fields = false;  // The profile, High or above, codes the four fields below.
   std::uint32_t chroma_format = 1;
+  bool has_separate_planes = false;
   std::uint32_t luma_extra_bits = 0;  // The bit depth minus 8.
   std::uint32_t chroma_extra_bits = 0;
+  std::uint32_t frame_number_bit_count = 0;
+  bool is_interlaced = false;             // Pictures may be fields, or have field macroblocks.
+  std::uint32_t sample_aspect_width = 0;  // 0 if unspecified.
+  std::uint32_t sample_aspect_height = 0;
+};
+
+struct ParameterSetIds {
+  std::uint32_t pps_id = 0;
+  std::uint32_t sps_id = 0;
+};
+
+// A picture that is one field.
+struct Field {
+  std::uint32_t frame_number = 0;
+  bool is_bottom = false;
+  bool operator==(const Field&) const = default;
+};
+
+struct SupplementalInformation {
+  std::optional<std::uint32_t> recovery_frame_count;  // Set by a recovery point.
+  std::optional<pb::Display> orientation;
 };
 
 [[nodiscard]] SequenceParameters parse_sps(std::string_view unit);
-[[nodiscard]] std::uint32_t parse_pps_id(std::string_view unit);
+// Returns nothing unless the avcC record of `video` starts with a valid SPS.
+[[nodiscard]] std::optional<SequenceParameters> find_sps(const pb::VideoConfig& video);
+[[nodiscard]] ParameterSetIds parse_pps(std::string_view unit);
+// These two return nothing for a damaged slice, which the decoder conceals.
+[[nodiscard]] std::optional<std::uint32_t> find_slice_pps_id(std::string_view unit);
+[[nodiscard]] std::optional<Field> find_slice_field(std::string_view unit,
+                                                    const SequenceParameters& sps);
+// Adds the messages of `unit` to `information`, up to the first damaged one. Throws
+// Error("unsupported_codec") for a rotation that is not a multiple of 90 degrees.
+void parse_sei(std::string_view unit, SupplementalInformation& information);
 
 }  // namespace vmesh::source

@@ -15,13 +15,12 @@ using codec::kTicksPerSecond;
 inline constexpr Ticks kRtmpWrapPeriod = (Ticks{1} << 32) * kTicksPerMillisecond;
 inline constexpr Ticks kMpegTsWrapPeriod = Ticks{1} << 33;
 
-// A longer step of one track is a timestamp jump, and a track this far behind the other has
-// stopped.
-inline constexpr Ticks kMaxGap = 2 * kTicksPerSecond;
+// A track this far behind the other has paused.
+inline constexpr Ticks kMaxSkew = 2 * kTicksPerSecond;
 
-// Maps a sender's timestamps to times that rise without jumps. After a jump, a track continues at
-// its expected time, and the other track adopts the same offset when it jumps too, so the two stay
-// synchronized. A missing timestamp means the expected time.
+// Maps a sender's timestamps to times that rise without jumps, and keeps pauses. After a jump, a
+// track continues at its expected time, and the other track adopts the same offset when it jumps
+// too, so the two stay synchronized. A missing timestamp means the expected time.
 class Timeline {
  public:
   // Timestamps are modulo `wrap_period`.
@@ -35,16 +34,19 @@ class Timeline {
   [[nodiscard]] std::optional<Ticks> map_audio(std::optional<Ticks> pts, std::uint32_t sample_count,
                                                std::uint32_t sample_rate);
 
-  // The expected distance between video frames.
+  // The expected distance between video frames, at most kMaxFrameDuration.
   [[nodiscard]] Ticks get_frame_duration() const { return frame_duration_; }
 
  private:
   struct Track {
     std::optional<Ticks> next_time;  // Empty before the first packet.
-    Ticks offset = 0;                // Time minus timestamp, modulo wrap_period_.
+    Ticks last_time = 0;
+    Ticks offset = 0;  // Time minus timestamp, modulo wrap_period_.
   };
 
   [[nodiscard]] Ticks get_deviation(Ticks timestamp, Ticks offset, Ticks expected_time) const;
+  [[nodiscard]] Ticks find_nearest_time(const Track& track, const Track& other, Ticks timestamp,
+                                        Ticks expected_time) const;
   [[nodiscard]] Ticks map_timestamp(Track& track, const Track& other,
                                     std::optional<Ticks> timestamp) const;
   void add_frame_interval(Ticks interval);
@@ -52,7 +54,6 @@ class Timeline {
   Ticks wrap_period_;
   Track video_;
   Track audio_;
-  std::optional<Ticks> last_video_time_;
   std::deque<Ticks> frame_intervals_;
   Ticks frame_duration_ = kTicksPerSecond / 30;
   Ticks audio_start_time_ = 0;  // Of the current run of contiguous samples.

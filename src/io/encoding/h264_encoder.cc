@@ -1,13 +1,15 @@
 #include "encoding/h264_encoder.h"
 
 #include <algorithm>
-#include <cstdlib>
-#include <limits>
 
+#include "codec/display.h"
 #include "codec/fmp4.h"
 #include "codec/media_config.h"
+#include "codec/placeholder_tracks.h"
 #include "core/error.h"
+#include "encoding/audio_track.h"
 #include "encoding/transcode_worker.h"
+#include "source/sps.h"
 
 namespace vmesh::codec {
 namespace {
@@ -15,29 +17,25 @@ namespace {
 constexpr std::uint32_t kStateVersion = 1;
 // Limits the rate at which workers start if every keyframe kills one.
 constexpr std::int64_t kMinConcealedDuration = kTicksPerSecond;
+// Browsers start to play only once they have decoded several pictures.
+constexpr std::int64_t kPlaceholderFrameDuration = kTicksPerSecond / 5;
 
-std::uint32_t clamp_duration(std::int64_t duration) {
-  return std::clamp<std::int64_t>(duration, 1, std::numeric_limits<std::int32_t>::max());
-}
-
-void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
-                std::uint32_t duration) {
-  if (table.sizes().empty()) {
-    table.set_first_time(std::max<std::int64_t>(time, 0));
-    table.set_last_time(table.first_time());
-  } else {
-    const std::uint32_t distance = clamp_duration(time - table.last_time());
-    table.set_durations(table.durations_size() - 1, distance);
-    table.set_last_time(table.last_time() + distance);
+// Returns `video` with the sample aspect ratio of its SPS, unless the container gave another.
+pb::VideoConfig resolve_aspect_ratio(pb::VideoConfig video) {
+  const std::optional<source::SequenceParameters> sps = source::find_sps(video);
+  if (sps && video.display().sample_aspect_width() == 0 &&
+      sps->sample_aspect_width != sps->sample_aspect_height &&
+      std::min(sps->sample_aspect_width, sps->sample_aspect_height) > 0) {
+    video.mutable_display()->set_sample_aspect_width(sps->sample_aspect_width);
+    video.mutable_display()->set_sample_aspect_height(sps->sample_aspect_height);
   }
-  table.add_sizes(size);
-  table.add_durations(duration);
+  return video;
 }
 
 // hls.js continues at the first decoding time after a discontinuity, so the reorder delay of
 // B-frames would become a hole in its buffer.
 void remove_reorder_delay(pb::VideoPacket& packet) {
-  if (packet.composition_offset() <= 0) return;
+  if (!packet.keyframe() || packet.composition_offset() <= 0) return;
   packet.set_dts(packet.dts() + packet.composition_offset());
   packet.set_composition_offset(0);
 }
@@ -60,13 +58,15 @@ class H264Encoder final : public Encoder {
     }
     const bool is_discontinuity =
         job.frame && job.frame->discontinuity_sequence != state_.discontinuity_sequence();
-    if (job.frame && !job.replay) begin_frame(job, frame, output);
+    if (job.frame && !job.replay) {
+      begin_frame(job, frame);
+      AudioTrack(job.media, state_, output.trailing_payload).add_frame(frame);
+    }
     if (frame.has_video()) frame.mutable_video()->set_dts(job.media.frame_time());
     if (is_source()) {
       if (frame.has_video() && is_discontinuity) remove_reorder_delay(*frame.mutable_video());
       if (frame.has_video()) add_video(frame.video(), output);
-    } else if (frame.has_video() || state_.transcode().segment_frame_count() > 0 ||
-               !state_.transcode().pending_times().empty()) {
+    } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
     if (job.ends_segment) finish_segment(job, output);
@@ -77,25 +77,23 @@ class H264Encoder final : public Encoder {
  private:
   [[nodiscard]] bool is_source() const { return parameters_.bitrate_bps == 0; }
 
-  void begin_frame(const EncoderJob& job, const pb::MediaFrame& frame, EncoderOutput& output) {
+  void begin_frame(const EncoderJob& job, const pb::MediaFrame& frame) {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
       state_.set_discontinuity_sequence(job.frame->discontinuity_sequence);
       state_.mutable_transcode()->clear_format();
       state_.mutable_transcode()->clear_mean_frame_duration();
+      state_.clear_audio_end_time();
+      state_.set_audio_arrival_time(job.media.frame_time());
     }
-    if (frame.video().keyframe() &&
+    // The pictures that a pause deferred have no segment if the video never continues.
+    if (job.frame->frame_index == 0 || !job.media.config().has_video()) {
+      state_.mutable_transcode()->clear_pending_times();
+      state_.mutable_transcode()->clear_picture_time();
+    }
+    if ((frame.video().keyframe() || frame.video().recovery_point()) &&
         (job.frame->frame_index == 0 ||
          job.media.frame_time() >= state_.failure_time() + kMinConcealedDuration)) {
       state_.clear_failure_time();
-    }
-    // In two parts, because time_offset * sample_rate can overflow.
-    const auto [seconds, ticks] = std::div(job.media.time_offset(), kTicksPerSecond);
-    const std::int64_t sample_rate = job.media.config().audio().sample_rate();
-    const std::int64_t offset = seconds * sample_rate + ticks * sample_rate / kTicksPerSecond;
-    for (const pb::AudioPacket& packet : frame.audio()) {
-      add_sample(*state_.mutable_audio(), packet.pts() + offset, packet.data().size(),
-                 packet.sample_count());
-      output.trailing_payload += packet.data();
     }
   }
 
@@ -116,6 +114,11 @@ class H264Encoder final : public Encoder {
     request.set_bitrate_bps(parameters_.bitrate_bps);
     *request.mutable_state() = state_.transcode();
     request.set_avc_decoder_configuration(job.media.config().video().avc_decoder_configuration());
+    *request.mutable_display() = resolve_aspect_ratio(job.media.config().video()).display();
+    if (job.media.awaits_picture() && (job.ends_segment || frame.has_hold_time())) {
+      request.mutable_due_interval()->set_start_time(job.media.segment_start_time());
+      request.mutable_due_interval()->set_end_time(job.media.end_time());
+    }
     if (frame.has_video()) request.mutable_packet()->Swap(frame.mutable_video());
     request.set_frame_duration(clamp_duration(job.media.end_time() - job.media.frame_time()));
     request.set_replay(job.replay);
@@ -150,25 +153,52 @@ class H264Encoder final : public Encoder {
     return response;
   }
 
-  void finish_segment(const EncoderJob& job, EncoderOutput& output) {
-    pb::SampleTable& video = *state_.mutable_video();
-    pb::SegmentMedia& media = output.segment_media.emplace();
-    *media.mutable_config() = job.media.config();
-    if (!is_source() && media.config().has_video()) {
-      pb::VideoConfig& config = *media.mutable_config()->mutable_video();
+  void add_placeholder_pictures(const pb::MediaState& media, EncoderOutput& output) {
+    const std::int64_t duration = media.end_time() - media.segment_start_time();
+    // An even number, so that the next segment's first picture differs from the last.
+    const std::int64_t count = 2 * (duration / (2 * kPlaceholderFrameDuration) + 1);
+    for (std::int64_t index = 0; index < count; ++index) {
+      pb::VideoPacket packet;
+      packet.set_data(create_placeholder_picture(index));
+      packet.set_dts(media.segment_start_time() + duration * index / count);
+      packet.set_keyframe(true);
+      add_video(packet, output);
+    }
+  }
+
+  void describe_video(const pb::MediaConfig& input, pb::SegmentMedia& media) const {
+    pb::VideoConfig& config = *media.mutable_config()->mutable_video();
+    if (!input.has_video()) {
+      config = create_placeholder_video_config();
+    } else if (is_source()) {
+      config = resolve_aspect_ratio(input.video());
+    } else {
       config.set_avc_decoder_configuration(state_.avc_decoder_configuration());
       config.set_width(parameters_.width);
       config.set_height(parameters_.height);
+      const DisplaySize size = get_display_size(resolve_aspect_ratio(input.video()));
+      media.set_upscaled(size.width < parameters_.width && size.height < parameters_.height);
     }
+  }
+
+  void finish_segment(const EncoderJob& job, EncoderOutput& output) {
+    pb::SegmentMedia& media = output.segment_media.emplace();
+    AudioTrack audio(job.media, state_, output.trailing_payload);
+    audio.finish_segment();
+    *media.mutable_config()->mutable_audio() = audio.get_config();
+    if (!job.media.config().has_video()) add_placeholder_pictures(job.media, output);
+    describe_video(job.media.config(), media);
+    pb::SampleTable& video = *state_.mutable_video();
     media.set_unix_time_ms(job.media.unix_time_offset_ms() +
                            job.media.segment_start_time() * 1000 / kTicksPerSecond);
     media.set_video_frame_count(video.sizes_size());
     media.set_audio_byte_count(get_total_size(state_.audio()));
-    media.set_independent(video.sizes().empty() ||
-                          (!video.keyframe_indexes().empty() && video.keyframe_indexes(0) == 0));
+    media.set_independent(!video.keyframe_indexes().empty() && video.keyframe_indexes(0) == 0);
     if (!video.sizes().empty()) {
+      // A transcoded picture's time is its presentation time, which is not before frame_time.
+      const std::int64_t last_time = std::min(video.last_time(), job.media.frame_time());
       video.set_durations(video.durations_size() - 1,
-                          clamp_duration(job.media.end_time() - job.media.frame_time()));
+                          clamp_duration(job.media.end_time() - last_time));
     }
     output.segment_prefix = create_fragment_header(job.sequence, video, state_.audio());
     state_.clear_video();

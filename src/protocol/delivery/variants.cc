@@ -3,9 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
+#include "codec/display.h"
 #include "codec/media_config.h"
+#include "codec/placeholder_tracks.h"
 #include "core/channel.h"
+#include "source/sps.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -61,9 +65,34 @@ const pb::MediaConfig* find_media_config(const pb::LiveEdge& live_edge) {
 std::string format_attributes(const pb::MediaConfig& media, const Peaks& peaks) {
   std::string text = fmt::format(",CODECS=\"{}\"", codec::format_codecs(media));
   if (!media.has_video()) return text;
-  text += fmt::format(",RESOLUTION={}x{}", media.video().width(), media.video().height());
+  const codec::DisplaySize size = codec::get_display_size(media.video());
+  text += fmt::format(",RESOLUTION={}x{}", std::lround(size.width), std::lround(size.height));
   if (peaks.fps > 0) text += fmt::format(",FRAME-RATE={:.3f}", peaks.fps);
   return text;
+}
+
+// Returns what browsers would show wrongly, and a transcoded rendition corrects.
+std::optional<std::string> find_display_problem(const pb::VideoConfig& video) {
+  if (!codec::is_upright(video.display())) {
+    return "the input is rotated or mirrored, which players apply only to their first variant";
+  }
+  const std::optional<source::SequenceParameters> sps = source::find_sps(video);
+  if (!sps || !sps->is_interlaced) return std::nullopt;
+  return "the input is interlaced, and browsers do not deinterlace";
+}
+
+std::optional<std::string> find_dependent_segment(const pb::LiveEdge& live_edge) {
+  for (const pb::SegmentInfo& info : live_edge.window()) {
+    if (info.media().independent()) continue;
+    if (info.media().video_frame_count() == 0) {
+      return fmt::format("segment {} has no picture, since the video paused", info.sequence());
+    }
+    return fmt::format(
+        "segment {} does not start with a keyframe; set the encoder's keyframe interval to 2 s, "
+        "with closed GOPs and without intra refresh",
+        info.sequence());
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -72,16 +101,17 @@ std::optional<std::string> find_unlisted_reason(const pb::ChannelConfig& config,
                                                 const pb::LiveEdge& live_edge) {
   if (config.codec() != pb::CODEC_H264) return std::nullopt;
   const pb::MediaConfig* media = find_media_config(live_edge);
-  if (media != nullptr && !media->has_video() && number + 1 < get_log_count(config)) {
-    return "the session has no video, so the lowest rendition has the same content";
+  if (media != nullptr && number + 1 < get_log_count(config)) {
+    if (!codec::has_input_video(*media)) {
+      return "the session has no video, so the lowest rendition has the same content";
+    }
+    if (live_edge.window().rbegin()->media().upscaled()) {
+      return "the rendition is larger than the input";
+    }
+    if (auto problem = find_display_problem(media->video())) return problem;
   }
   if (number != kSourceLog) return std::nullopt;
-  for (const pb::SegmentInfo& info : live_edge.window()) {
-    if (info.media().independent()) continue;
-    return fmt::format(
-        "segment {} does not start with a keyframe; set the encoder's keyframe interval to 2 s",
-        info.sequence());
-  }
+  if (auto reason = find_dependent_segment(live_edge)) return reason;
   if (live_edge.window_size() >= 2) return std::nullopt;
   return "the keyframe interval is unknown before the second segment";
 }
@@ -95,7 +125,7 @@ std::optional<Variant> create_variant(const pb::ChannelConfig& config, LogNumber
   Variant variant{format_rendition_name(rendition.name(), live_edge.generation()),
                   rendition.bitrate_bps(),
                   media != nullptr ? format_attributes(*media, peaks) : std::string()};
-  if (number == kSourceLog || (media != nullptr && !media->has_video())) {
+  if (number == kSourceLog || (media != nullptr && !codec::has_input_video(*media))) {
     variant.bandwidth_bps = estimate_source_bitrate(config, peaks);
     if (media != nullptr) variant.bandwidth_bps += variant.bandwidth_bps / 10;  // Later peaks.
   } else if (config.codec() == pb::CODEC_H264) {

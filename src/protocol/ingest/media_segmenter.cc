@@ -12,6 +12,7 @@
 namespace vmesh::ingest {
 namespace {
 
+using codec::kMaxCompositionOffset;
 using codec::kTicksPerMillisecond;
 using codec::kTicksPerSecond;
 
@@ -22,7 +23,8 @@ constexpr std::int64_t kMaxSegmentDuration = 2450 * kTicksPerMillisecond;  // Ro
 constexpr std::int64_t kAlignmentTolerance = 10 * kTicksPerMillisecond;
 // Leaves room for audio and pictures that precede the first decoding time.
 constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
-constexpr std::int64_t kMaxCompositionOffset = 10 * kTicksPerSecond;
+// Covers timestamps in milliseconds, and is less than a frame at 240 fps.
+constexpr std::int64_t kReorderTolerance = 3 * kTicksPerMillisecond;
 constexpr std::int64_t kMaxTime = std::int64_t{1} << 45U;  // 12 years.
 // Exceeds any pause that a session survives. A longer gap is a timestamp jump, which would move the
 // dates of all later segments into the future.
@@ -66,8 +68,16 @@ void check_audio(const pb::AudioPacket& packet) {
 }
 
 void check_packets(const pb::MediaFrame& frame, const pb::MediaConfig& config) {
-  if (frame.has_video() != config.has_video() || (!config.has_audio() && frame.audio_size() > 0) ||
-      (!frame.has_video() && frame.audio().empty()) ||
+  if (frame.has_hold_time() && (frame.has_video() || !config.has_video() ||
+                                frame.hold_time() < -kMaxTime || frame.hold_time() > kMaxTime)) {
+    throw Error("bad_message",
+                "the frame has hold_time={}, expected a magnitude of at most {} in place of a "
+                "video packet",
+                frame.hold_time(), kMaxTime);
+  }
+  if ((frame.has_video() || frame.has_hold_time()) != config.has_video() ||
+      (!config.has_audio() && frame.audio_size() > 0) ||
+      (!config.has_video() && frame.audio().empty()) ||
       static_cast<std::uint32_t>(frame.audio_size()) > kMaxSegmentSampleCount) {
     throw Error("bad_message",
                 "the frame has {:d} video and {} audio packets, expected those of the tracks "
@@ -102,14 +112,19 @@ class FrameStep {
     const pb::MediaConfig config = changes_config ? frame_.config() : media_.config();
     check_packets(frame_, config);
     read_times(config);
-    if (changes_config) {
+    media_.set_awaits_picture(false);
+    if (changes_config && (frame_.video().keyframe() || !config.has_video())) {
       if (!begins_session) begin_discontinuity();
       *media_.mutable_config() = config;
       restart_timeline(begins_session ? std::optional(unix_time_ms) : std::nullopt);
     } else {
       continue_timeline();
+      if (changes_config) {
+        begin_discontinuity();
+        *media_.mutable_config() = config;
+      }
     }
-    if (frame_.has_video()) add_video();
+    if (config.has_video()) add_to_gop();
     add_to_segment();
     return {std::move(before_), std::move(state_)};
   }
@@ -122,16 +137,18 @@ class FrameStep {
       return false;
     }
     codec::check_media_config(frame_.config());
-    if (frame_.has_video() && !frame_.video().keyframe()) {
-      throw Error("bad_message", "a new media configuration starts without a keyframe");
+    if (frame_.config().has_video() && !frame_.video().keyframe() &&
+        (begins_session || frame_.config().video().avc_decoder_configuration() !=
+                               media_.config().video().avc_decoder_configuration())) {
+      throw Error("bad_message", "a new video configuration starts without a keyframe");
     }
     return true;
   }
 
   void read_times(const pb::MediaConfig& config) {
     std::int64_t duration = frame_.duration();
-    time_ = frame_.video().dts();
-    if (!frame_.has_video()) {
+    time_ = frame_.has_hold_time() ? frame_.hold_time() : frame_.video().dts();
+    if (!config.has_video()) {
       const pb::AudioPacket& last = *frame_.audio().rbegin();
       const std::int64_t rate = config.audio().sample_rate();
       time_ = frame_.audio(0).pts() * kTicksPerSecond / rate;
@@ -158,6 +175,7 @@ class FrameStep {
     media_.set_end_time(time_);
     media_.set_keyframe_time(time_);
     media_.set_gop_frame_count(0);
+    media_.set_reorder_delay(frame_.video().composition_offset());
   }
 
   void continue_timeline() {
@@ -166,11 +184,16 @@ class FrameStep {
       throw Error("bad_message", "the frame has time={}, expected above the previous frame's {}",
                   time_ - media_.time_offset(), media_.frame_time() - media_.time_offset());
     }
+    // After a pause, the pictures that are shown later belong to a later segment.
+    media_.set_awaits_picture(frame_.has_hold_time() || is_reordered() ||
+                              time_ - media_.frame_time() > codec::kMaxFrameDuration);
     if (state_.segment_frame_count() > 0 && ends_segment_before()) {
       set_end_time(time_);
       end_segment_before();
     }
-    if (time_ + duration_ - media_.end_time() > kMaxSegmentDuration) {
+    if (const std::int64_t gap = time_ - media_.end_time();
+        gap + duration_ > kMaxSegmentDuration ||
+        (state_.segment_frame_count() == 0 && gap > codec::kMaxFrameDuration)) {
       // No segment can cover this gap. It does not count towards the GOP's duration.
       begin_discontinuity();
       const std::int64_t excess =
@@ -182,11 +205,23 @@ class FrameStep {
     }
   }
 
+  // True if the frame's picture is shown before that of an earlier frame.
+  [[nodiscard]] bool is_reordered() const {
+    return frame_.has_video() &&
+           time_ + frame_.video().composition_offset() < media_.max_presentation_time();
+  }
+
+  // True if the frame rate is so low that duration_ is only a lower bound.
+  [[nodiscard]] bool has_open_duration() const {
+    return frame_.has_video() && duration_ >= codec::kMaxFrameDuration;
+  }
+
   [[nodiscard]] bool ends_segment_before() const {
     const std::int64_t elapsed = time_ - media_.segment_start_time();
-    if (elapsed + duration_ > kMaxSegmentDuration) return true;
+    const std::int64_t last_interval = has_open_duration() ? time_ - media_.frame_time() : 0;
+    if (elapsed + std::max(duration_, last_interval) > kMaxSegmentDuration) return true;
+    if (elapsed >= kSegmentDuration - kAlignmentTolerance && !is_reordered()) return true;
     if (!frame_.video().keyframe()) return false;
-    if (elapsed >= kSegmentDuration - kAlignmentTolerance) return true;
     const std::int64_t gop_duration = time_ - media_.keyframe_time();
     if (gop_duration > kSegmentDuration + kAlignmentTolerance) return false;
     // One short segment restores the alignment of a regular source.
@@ -212,19 +247,26 @@ class FrameStep {
     state_.set_discontinuity_sequence(state_.discontinuity_sequence() + 1);
   }
 
-  void add_video() {
+  void add_to_gop() {
     const pb::VideoPacket& video = frame_.video();
-    if (video.keyframe()) {
+    media_.set_is_recovery_point(video.recovery_point() && !video.keyframe());
+    if (video.keyframe() || video.recovery_point()) {
       media_.set_gop_frame_count(0);
       media_.set_gop_byte_count(0);
       media_.set_keyframe_time(time_);
-      media_.set_keyframe_composition_offset(video.composition_offset());
-      media_.set_reorder_end_time(time_);
     }
+    if (video.keyframe()) media_.set_reorder_end_time(time_);
     media_.set_gop_frame_count(media_.gop_frame_count() + 1);
     media_.set_gop_byte_count(media_.gop_byte_count() + byte_count_);
-    media_.set_max_presentation_time(
-        std::max(media_.max_presentation_time(), time_ + video.composition_offset()));
+    if (frame_.has_hold_time()) {  // It needs no decoding.
+      media_.set_keyframe_time(media_.keyframe_time() + time_ -
+                               std::max(media_.frame_time(), media_.keyframe_time()));
+    } else {
+      media_.set_max_presentation_time(
+          std::max(media_.max_presentation_time(), time_ + video.composition_offset()));
+      media_.set_reorder_delay(static_cast<std::int32_t>(
+          std::min<std::int64_t>(media_.reorder_delay(), media_.max_presentation_time() - time_)));
+    }
     const std::int64_t gop_duration = time_ - media_.keyframe_time();
     if (gop_duration > kMaxGopDuration + kAlignmentTolerance ||
         media_.gop_byte_count() > kMaxGopByteCount) {
@@ -254,13 +296,14 @@ class FrameStep {
     state_.set_segment_byte_count(state_.segment_byte_count() + byte_count_);
     if (ends_segment_after()) log::end_segment(state_);
     if (!awaits_reordered_frame()) media_.set_reorder_end_time(media_.end_time());
+    media_.set_awaits_picture(frame_.has_hold_time() || awaits_reordered_frame());
   }
 
-  // Presentation times are the decoding times, reordered and delayed by a keyframe's offset. A
-  // picture beyond that delay has skipped over B-frames that have not arrived yet.
+  // Presentation times are the decoding times, reordered and delayed. A picture beyond the least
+  // delay has skipped over B-frames that have not arrived yet, or else the frame rate has dropped.
   [[nodiscard]] bool awaits_reordered_frame() const {
-    return frame_.has_video() && media_.max_presentation_time() >
-                                     time_ + media_.keyframe_composition_offset() + duration_ / 2;
+    return frame_.has_video() &&
+           media_.max_presentation_time() > time_ + media_.reorder_delay() + kReorderTolerance;
   }
 
   [[nodiscard]] bool ends_segment_after() const {
@@ -269,7 +312,7 @@ class FrameStep {
         state_.segment_byte_count() >= kMaxGopByteCount) {
       return true;
     }
-    if (awaits_reordered_frame()) return false;
+    if (awaits_reordered_frame() || has_open_duration()) return false;
     const std::int64_t elapsed = media_.end_time() - media_.segment_start_time();
     const std::int64_t reorder_duration =
         frame_.has_video() ? media_.end_time() - media_.reorder_end_time() : 0;

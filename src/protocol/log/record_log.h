@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstddef>
 #include <deque>
@@ -30,6 +31,16 @@ template <typename RecordOrSummary>
 [[nodiscard]] inline LogIndex get_resume_index(const pb::Checkpoint& checkpoint) {
   return checkpoint.keyframe_index() != 0 ? checkpoint.keyframe_index()
                                           : checkpoint.input_index() + 1;
+}
+
+// Notes the keyframe or recovery point at `index`. The pictures that follow a recovery point may
+// refer to earlier ones, so a decoder must start at the one before it.
+inline void add_random_access_point(pb::Checkpoint& checkpoint, LogIndex index,
+                                    const pb::MediaState& media) {
+  const LogIndex previous_index =
+      std::max(checkpoint.keyframe_index(), checkpoint.recovery_point_index());
+  checkpoint.set_keyframe_index(media.is_recovery_point() ? previous_index : index);
+  checkpoint.set_recovery_point_index(index);
 }
 
 // The records that one replica holds in memory: everything after a committed base.

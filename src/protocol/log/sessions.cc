@@ -24,6 +24,7 @@ void end_segment(pb::FrameState& state) {
 void end_session(pb::FrameState& state) {
   end_segment(state);
   state.set_open(false);
+  if (state.has_media()) state.mutable_media()->clear_awaits_picture();
 }
 
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {

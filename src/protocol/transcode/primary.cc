@@ -246,7 +246,7 @@ void Primary::submit_job(pb::Record record) {
         get_segment_duration_us(input, submitted_.segment_frame_count()));
   }
   if (is_keyframe(record) && log_id_.number != kSourceLog) {
-    submitted_.set_keyframe_index(record.index());
+    log::add_random_access_point(submitted_, record.index(), input.media());
   } else if (!input.open() || input.next_frame_index() == 0 ||
              input.media().gop_frame_count() == 0) {
     submitted_.clear_keyframe_index();

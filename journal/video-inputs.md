@@ -1,0 +1,52 @@
+# Inputs that release 0.2.0 showed wrongly
+
+## Problem
+
+Outside checks lost 180 of 270 frames after a 3 s video gap, all five frames of a slideshow, and every open-GOP stream after 20 s. A
+session with audio after one without it was fatal in hls.js. Aspect ratio, captions and interlacing were ignored. The tests had counted
+frames of one well-behaved generator. `tests/video/` now runs ffmpeg's output through the real demultiplexer, segmenter and worker,
+with a takeover every 23 records, and compares decoded pictures (PSNR of at least 33 dB, times within 2 ms) and sound with the input.
+
+## Pauses in the video
+
+0.2.0 declared the video track gone after 2 s, and then dropped pictures until the next IDR frame.
+
+| Option | Result |
+| --- | --- |
+| Segments with only audio samples | Exact frame counts. A browser's buffered range is the intersection of the tracks, so it skips the audio of the pause, and a long pause never plays. A transcoded segment would not start with a keyframe |
+| Repeat the picture at the frame rate | Plays well, but cannot be done for the source, and encodes 30 pictures a second of nothing |
+| **Hold frames** | Frames in the log that have a time and audio but no picture. The segmenter cuts them like pictures. A transcoded segment that starts in a pause repeats the picture once |
+
+Hold frames trail the audio by 2 s, since a picture may still arrive for that time. Without audio nothing marks the passing of time, so a
+slideshow keeps its times through discontinuities, with no repeated picture.
+
+Things that only the comparison of pictures showed:
+
+- With B-frames, x264 puts the first two pictures after a pause *before* it in decoding order, with composition offsets as long as the
+  pause. 0.2.0 zeroed offsets over 5 s, and flushed the decoder at each segment's end. The segmenter now says when a picture may
+  still be outstanding, and the transcoder then encodes only pictures before the next decoding time, which no later packet can precede.
+- The reorder delay was the last keyframe's offset. That is too large at an open-GOP I-frame and after a pause, so a segment could end
+  between B-frames. It is now the least delay seen. When that errs, the segment ends one frame later, by the next frame's time.
+- After 1 fps, the first frame at 30 fps was "970 ms early", which counted as a jump and shifted the video against the audio. A
+  backward step is now measured from the last frame, not from the prediction.
+- A forward step of up to 10 s is a pause, not a jump. Multiplexers interleave by time, so a real step in one track always arrives as a gap.
+
+## A constant set of tracks
+
+Keeping the previous session's tracks cannot work when the first session is the one without audio: the viewer's SourceBuffer already
+exists. So every segment has both tracks. The packager adds them, not the normalizer, so that native clients are covered and the frame
+log holds only input. A silent AAC frame is 4 to 30 bytes of zeros and element headers, which needs no encoder in the node. The black
+picture is a 60-byte constant, so an audio-only session still starts no worker.
+
+## Recovery points
+
+A takeover decodes from the last but one recovery point, since leading B-frames and a refresh in progress refer to the period before
+the last. Wrong guess: that this sufficed for intra refresh. x264 counts `recovery_frame_cnt` in pictures and libavcodec in reference
+pictures, so with B-frames the decoder withheld correct pictures, and the rendition was black after a takeover. A replaying decoder now
+outputs them.
+
+## Deinterlacing
+
+yadif and bwdif need the next picture, which would add a frame of delay at each segment's end and more state to a takeover, and
+libavfilter to each worker's start. Scaling from one field has neither. It halves the vertical resolution of still areas: 540 lines
+for 1080i, which only the 720p rendition notices.

@@ -1,0 +1,80 @@
+#include "encoding/audio_track.h"
+
+#include <cstdlib>
+
+#include "codec/fmp4.h"
+#include "codec/media_config.h"
+#include "codec/placeholder_tracks.h"
+#include "source/aac_silence.h"
+
+namespace vmesh::codec {
+namespace {
+
+// MPEG-TS multiplexers deliver audio up to 0.7 s after the video of the same time.
+constexpr std::int64_t kMaxAudioLag = kTicksPerSecond;
+// A longer gap is a timestamp jump of a native client.
+constexpr std::int64_t kMaxSilenceDuration = 12 * kTicksPerSecond;
+
+}  // namespace
+
+AudioTrack::AudioTrack(const pb::MediaState& media, pb::H264State& state, std::string& payload)
+    : media_(media),
+      state_(state),
+      payload_(payload),
+      config_(media.config().has_audio() ? media.config().audio()
+                                         : create_placeholder_audio_config()) {}
+
+// In two parts, because ticks * sample_rate can overflow.
+std::int64_t AudioTrack::to_samples(std::int64_t ticks) const {
+  const auto [seconds, rest] = std::div(ticks, kTicksPerSecond);
+  return seconds * config_.sample_rate() + rest * config_.sample_rate() / kTicksPerSecond;
+}
+
+// Returns nothing before the first sample after a discontinuity.
+std::optional<std::int64_t> AudioTrack::find_end_time() const {
+  const pb::SampleTable& table = state_.audio();
+  if (!table.sizes().empty()) return table.last_time() + *table.durations().rbegin();
+  return state_.has_audio_end_time() ? std::optional(state_.audio_end_time()) : std::nullopt;
+}
+
+void AudioTrack::add_frame(const pb::MediaFrame& frame) {
+  if (!frame.audio().empty()) state_.set_audio_arrival_time(media_.frame_time());
+  const std::int64_t max_start_time =
+      to_samples(media_.segment_start_time() + media_.reorder_delay() + kMaxFrameDuration);
+  for (const pb::AudioPacket& packet : frame.audio()) {
+    const std::int64_t time = packet.pts() + to_samples(media_.time_offset());
+    const std::optional<std::int64_t> end_time = find_end_time();
+    if (end_time && time + packet.sample_count() / 2 < *end_time) continue;
+    if (end_time || time > max_start_time) add_silence(time);
+    add_packet(time, packet.data(), packet.sample_count());
+  }
+}
+
+void AudioTrack::finish_segment() {
+  if (!media_.config().has_audio()) {
+    add_silence(to_samples(media_.end_time() + media_.reorder_delay()));
+  } else if (media_.frame_time() - state_.audio_arrival_time() > kMaxAudioLag) {
+    add_silence(to_samples(media_.end_time() - kMaxAudioLag));
+  }
+  if (const auto end_time = find_end_time()) state_.set_audio_end_time(*end_time);
+}
+
+// Adds the number of frames that ends nearest to `end_time`.
+void AudioTrack::add_silence(std::int64_t end_time) {
+  std::int64_t time =
+      find_end_time().value_or(to_samples(media_.segment_start_time() + media_.reorder_delay()));
+  if (end_time <= time || end_time - time > to_samples(kMaxSilenceDuration)) return;
+  const std::optional<source::AacFrame> frame =
+      source::create_silent_frame(config_.audio_specific_config());
+  if (!frame) return;
+  const std::uint32_t count = frame->format.frame_sample_count;
+  for (; time + count / 2 < end_time; time += count) add_packet(time, frame->data, count);
+}
+
+void AudioTrack::add_packet(std::int64_t time, const std::string& data,
+                            std::uint32_t sample_count) {
+  add_sample(*state_.mutable_audio(), time, data.size(), sample_count);
+  payload_ += data;
+}
+
+}  // namespace vmesh::codec

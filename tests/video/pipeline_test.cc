@@ -1,0 +1,377 @@
+// Compares each rendition's decoded pictures and sound with the input's.
+
+#include "video/pipeline.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "codec/placeholder_tracks.h"
+#include "core/big_endian.h"
+
+namespace vmesh::test {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+
+constexpr double kMinPsnr = 33;  // Consecutive pictures have less than 25 dB.
+constexpr double kTimeTolerance = 0.002;
+constexpr int kSampleRate = 48'000;
+const std::string kFit =
+    "scale='min(128,2*round(36*dar))':'min(72,2*round(64/dar))':"
+    "out_range=tv,format=yuv420p,pad=128:72:(ow-iw)/2:(oh-ih)/2";
+
+// A smooth pattern without symmetry, which moves with every frame.
+std::string create_video_input(double seconds, const std::string& fps = "15",
+                               const std::string& size = "256x144") {
+  return fmt::format(
+      "-f lavfi -i \"nullsrc=s=32x18:r={}:d={},format=yuv444p,geq='120+50*sin(X/5+N)+2*(X-2*Y)':"
+      "'128+40*sin(Y/5+N/3)':'90+2*X',scale={},setsar=1,format=yuv420p\" ",
+      fps, seconds, size);
+}
+
+// Its volume changes every 100 ms, and repeats only after 1.3 s.
+std::string create_audio_input(double seconds) {
+  return fmt::format(
+      "-f lavfi -i \"aevalsrc='sin(3000*t)*(1+mod(5*floor(10*t),13))/16':s=48000:d={}\" ", seconds);
+}
+
+// Returns the RMS amplitude in the middle half of each 100 ms.
+std::vector<double> measure_volumes(const std::vector<std::int16_t>& samples) {
+  constexpr std::size_t kWindow = kSampleRate / 10;
+  std::vector<double> volumes;
+  for (std::size_t start = 0; start + kWindow <= samples.size(); start += kWindow) {
+    double sum = 0;
+    for (std::size_t index = start + kWindow / 4; index < start + 3 * kWindow / 4; ++index) {
+      sum += std::pow(samples[index], 2);
+    }
+    volumes.push_back(std::sqrt(2 * sum / kWindow));
+  }
+  return volumes;
+}
+
+// Each expected picture appears once and at its time. Only a segment in a pause adds a repetition.
+void expect_pictures(const Pictures& actual, const Pictures& expected, std::size_t repeat_count = 0,
+                     double min_psnr = kMinPsnr) {
+  EXPECT_EQ(actual.size(), expected.size() + repeat_count);
+  std::size_t next = 0;
+  for (const Picture& picture : actual) {
+    if (next < expected.size() && picture.time_s > expected[next].time_s - kTimeTolerance) {
+      ASSERT_NEAR(picture.time_s, expected[next++].time_s, kTimeTolerance);
+    }
+    ASSERT_GE(compute_psnr(picture, expected.at(next - 1)), min_psnr) << picture.time_s << " s";
+  }
+  EXPECT_EQ(next, expected.size());
+}
+
+class PipelineTest : public ::testing::Test, protected Pipeline {
+ protected:
+  void encode_input(const std::string& arguments, const std::string& name = "in.ts") const {
+    const bool is_mp4 = name.ends_with(".mp4");
+    run_ffmpeg(
+        fmt::format("{} -fps_mode passthrough -c:v libx264 -crf 14 -threads 1 -c:a aac {} {}",
+                    arguments, is_mp4 ? "-movflags faststart" : "", name));
+  }
+
+  void publish_input(const std::string& arguments, const std::string& name = "in.ts") {
+    encode_input(arguments, name);
+    publish_session(demux_file(name));
+  }
+
+  // Up to half a second after the last picture may be missing.
+  void expect_sound(const std::string& actual_name, const std::string& expected_name) const {
+    const std::vector<double> actual = measure_volumes(decode_sound(actual_name));
+    const std::vector<double> expected = measure_volumes(decode_sound(expected_name));
+    ASSERT_GE(actual.size() + 5, expected.size());
+    for (std::size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
+      ASSERT_NEAR(actual[index], expected[index], 1000) << index * 100 << " ms";
+    }
+  }
+
+  // A hole in either track stalls a player.
+  void expect_contiguous_audio(const std::string& name) const {
+    std::istringstream times(probe_file(name, "a", "packet=pts"));
+    std::int64_t previous = 0;
+    times >> previous;
+    for (std::int64_t time = 0; times >> time; previous = time) {
+      ASSERT_NEAR(time - previous, 1024, 512) << time;
+    }
+  }
+
+  static void expect_playable(const Segments& segments) {
+    for (const Segment& segment : segments) {
+      EXPECT_TRUE(segment.media.independent());
+      EXPECT_LT(segment.duration_s, 2.5);
+      EXPECT_TRUE(segment.media.config().has_video() && segment.media.config().has_audio());
+      EXPECT_GT(segment.media.audio_byte_count(), 0);
+    }
+  }
+};
+
+struct TimingCase {
+  std::string name;
+  std::string arguments;
+  std::size_t repeat_count = 0;
+  std::string file_name = "in.flv";
+};
+
+void PrintTo(const TimingCase& value, std::ostream* output) { *output << value.name; }  // NOLINT
+
+class TimingTest : public PipelineTest, public ::testing::WithParamInterface<TimingCase> {};
+
+TEST_P(TimingTest, EachPictureAndSoundKeepsItsTimeAcrossTakeovers) {
+  const std::string& input = GetParam().file_name;
+  publish_input(GetParam().arguments, input);
+  const bool has_audio = GetParam().arguments.find("aevalsrc") != std::string::npos;
+  const std::string source = write_segments(encode_rendition(kSource, 1));
+  expect_pictures(decode_pictures(source), decode_pictures(input), 0, 100);
+  const Pictures expected = decode_pictures(input, kFit);
+  for (const std::size_t takeover_interval : {0, 23}) {
+    SCOPED_TRACE(takeover_interval);
+    const Segments segments = encode_rendition(kTranscoded, takeover_interval);
+    expect_playable(segments);
+    expect_pictures(decode_pictures(write_segments(segments)), expected, GetParam().repeat_count);
+    if (!has_audio || takeover_interval == 0) continue;
+    expect_sound("out.mp4", input);
+    if (segments.back().discontinuity_sequence == 0) expect_contiguous_audio("out.mp4");
+  }
+}
+
+const std::string kBothTracks = create_video_input(10) + create_audio_input(10);
+const std::string kVideoGap = "-vf \"select='not(between(t,3,5.99))'\" ";
+const std::string kAudioGap = "-af \"aselect='not(between(t,3,5.99))'\" ";
+
+INSTANTIATE_TEST_SUITE_P(
+    , TimingTest,
+    ::testing::ValuesIn(std::vector<TimingCase>{
+        {"VideoGap", kBothTracks + kVideoGap + "-g 300 -bf 0", 1},
+        {"VideoGapWithBFrames", kBothTracks + kVideoGap + "-g 300 -sc_threshold 0", 1},
+        {"VideoGapBeforeAKeyframe", kBothTracks + kVideoGap + "-g 15", 2},
+        {"VideoGapOf22Seconds",
+         create_video_input(26, "5") + create_audio_input(26) +
+             "-vf \"select='not(between(t,1,22.99))'\" -g 300 -sc_threshold 0 "
+             "-max_interleave_delta 0",
+         11},
+        {"VideoGapWithoutAudio", create_video_input(10) + kVideoGap + "-g 300 -sc_threshold 0"},
+        {"VideoEndsEarly", create_video_input(3) + create_audio_input(7.5) + "-bf 0", 2},
+        {"AudioGap", kBothTracks + kAudioGap + "-g 30"},
+        {"GapInBothTracks", kBothTracks + kVideoGap + kAudioGap + "-bf 0"},
+        {"OneFrameIn5Seconds", create_video_input(25, "1/5") + "-g 1"},
+        {"OneFrameIn5SecondsWithAudio",
+         create_video_input(15, "1/5") + create_audio_input(11) + "-g 1", 4},
+        {"OneFrameIn1500Milliseconds", create_video_input(12, "2/3") + "-bf 0"},
+        {"OneFramePerSecondWithBFrames", create_video_input(12, "1") + "-b_strategy 0"},
+        {"VariableRateWithBFrames",
+         kBothTracks + "-vf \"select='lt(mod(n*n,17),6)'\" -b_strategy 0 -sc_threshold 0"},
+        {"RateRisesFrom1To15", kBothTracks + "-vf \"select='gte(t,5)+not(mod(n,15))'\" -bf 0"},
+        {"OpenGop", kBothTracks + "-g 30 -x264-params open-gop=1:b-adapt=0:scenecut=0"},
+        {"ShortOpenGop", kBothTracks + "-g 11 -x264-params open-gop=1:b-adapt=0:scenecut=0"},
+        {"IntraRefresh", kBothTracks + "-g 20 -x264-params intra-refresh=1:scenecut=0"},
+    }),
+    ::testing::PrintToStringParamName());
+
+struct FormatCase {
+  std::string name;
+  std::string size;
+  std::string arguments;
+  std::string filter = kFit;  // Gives the expected picture.
+  std::string colors = "unknown,unknown,unknown";
+};
+
+void PrintTo(const FormatCase& value, std::ostream* output) { *output << value.name; }  // NOLINT
+
+class FormatTest : public PipelineTest, public ::testing::WithParamInterface<FormatCase> {};
+
+TEST_P(FormatTest, TranscodedPictureLooksLikeTheInput) {
+  publish_input(create_video_input(0.6, "15", GetParam().size) + GetParam().arguments);
+  const std::string output = write_segments(encode_rendition(kTranscoded, 5));
+  expect_pictures(decode_pictures(output), decode_pictures("in.ts", GetParam().filter));
+  EXPECT_EQ(probe_file(output, "v", "stream=color_space,color_transfer,color_primaries"),
+            GetParam().colors + "\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , FormatTest,
+    ::testing::ValuesIn(std::vector<FormatCase>{
+        {"Anamorphic", "180x144", "-vf setsar=64/45"},
+        {"Portrait", "144x256", ""},
+        {"CroppedOnEachSide", "296x164", "-x264-params crop-rect=26,6,14,14"},
+        {"FullRange", "256x144", "-pix_fmt yuvj420p"},
+        {"FullRangeAt10Bits", "256x144",
+         "-vf scale=out_range=pc -color_range pc -pix_fmt yuv420p10"},
+        {"FullRangeWithoutScaling", "128x72", "-pix_fmt yuvj420p"},
+        {"Chroma422At10Bits", "256x144", "-pix_fmt yuv422p10"},
+        {"Chroma444AtAnOddSize", "257x145", "-vf scale=257:145,setsar=1 -pix_fmt yuv444p"},
+        {"Monochrome", "256x144", "-pix_fmt gray"},
+        {"Bt709", "256x144", "-colorspace bt709 -color_trc bt709 -color_primaries bt709", kFit,
+         "bt709,bt709,bt709"},
+        {"Hlg", "256x144",
+         "-pix_fmt yuv420p10 -colorspace bt2020nc -color_trc arib-std-b67 -color_primaries bt2020",
+         kFit, "bt2020nc,arib-std-b67,bt2020"},
+        {"TopFieldFirst", "256x144", "-vf tinterlace=interleave_top -flags +ildct+ilme",
+         "field=top,scale=128:72"},
+        {"BottomFieldFirst", "256x144", "-vf tinterlace=interleave_bottom -flags +ildct+ilme",
+         "field=bottom,scale=128:72"},
+        {"SoftPulldown", "256x144", "-x264-params pulldown=32"},
+    }),
+    ::testing::PrintToStringParamName());
+
+TEST_F(PipelineTest, SourceDeclaresTheAspectRatioOfTheSpsOrElseOfTheContainer) {
+  publish_input(create_video_input(0.2, "15", "180x144") + "-vf setsar=64/45");
+  const Segments segments = encode_rendition(kSource);
+  const std::string bytes = run_command("cat " + write_segments(segments));
+  EXPECT_THAT(bytes, HasSubstr(std::string("pasp\0\0\0\x40\0\0\0\x2d", 12)));
+  EXPECT_THAT(bytes, HasSubstr(std::string("\1\0\0\0\0\x90\0\0", 8)));  // The track is 256x144.
+
+  run_ffmpeg("-i in.ts -c copy -aspect 1:1 -movflags faststart in.mp4");
+  publish_session(demux_file("in.mp4"));
+  EXPECT_EQ(probe_file(write_segments({encode_rendition(kSource).back()}), "v",
+                       "stream=display_aspect_ratio"),
+            "1:1\n");
+  expect_pictures(decode_pictures(write_segments({encode_rendition(kTranscoded).back()})),
+                  decode_pictures("in.mp4", kFit));
+}
+
+TEST_F(PipelineTest, ContainerRotationIsAppliedOrPassedOn) {
+  encode_input(create_video_input(0.2), "upright.mp4");
+  for (const int degrees : {90, 180, 270}) {
+    run_ffmpeg(fmt::format(
+        "-i upright.mp4 -c copy -metadata:s:v rotate={} -movflags faststart in.mp4", degrees));
+    publish_session(demux_file("in.mp4"));
+    const Pictures expected = decode_pictures("in.mp4", kFit);  // ffmpeg applies the matrix.
+    expect_pictures(decode_pictures(write_segments({encode_rendition(kTranscoded).back()})),
+                    expected);
+    expect_pictures(decode_pictures(write_segments({encode_rendition(kSource).back()}), kFit),
+                    expected);
+  }
+  run_ffmpeg("-i upright.mp4 -c copy -metadata:s:v rotate=30 -movflags faststart in.mp4");
+  EXPECT_THAT([&] { std::ignore = demux_file("in.mp4"); },
+              ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("rotated by 30 degrees")));
+}
+
+// Inserts an SEI message before each slice of a raw stream.
+template <typename CreateMessage>
+std::string insert_messages(std::string stream, CreateMessage create_message) {
+  const std::string start_code("\0\0\1", 3);
+  int index = 0;
+  for (std::size_t offset = 0; (offset = stream.find(start_code, offset)) != std::string::npos;) {
+    const int type = stream[offset + 3] & 31;
+    const std::string message = type == 1 || type == 5 ? create_message(index++) : "";
+    const std::string unit = message.empty() ? "" : start_code + '\6' + message + '\x80';
+    stream.insert(offset, unit);
+    offset += unit.size() + start_code.size();
+  }
+  return stream;
+}
+
+TEST_F(PipelineTest, OrientationMessageFlipsAndThenRotates) {
+  encode_input(create_video_input(0.4) + "-bf 0", "upright.h264");
+  const std::string stream = run_command("cat upright.h264");
+  // The flags for horizontal and vertical flips, and the anticlockwise quarter turns.
+  for (const auto& [flips, turn_count, filter] : {std::tuple{0U, 1U, "transpose=cclock"},
+                                                  {2U, 0U, "hflip"},
+                                                  {1U, 0U, "vflip"},
+                                                  {2U, 3U, "hflip,transpose=clock"}}) {
+    std::string message = "\x2f\3";
+    append_big_endian(message, flips << 21U | turn_count << 19U | 0b01001U, 3);
+    write_input("in.h264",
+                insert_messages(stream, [&](int index) { return index == 0 ? message : ""; }));
+    run_ffmpeg("-r 15 -i in.h264 -c copy in.flv");
+    publish_session(demux_file("in.flv"));
+    run_ffmpeg("-r 15 -i upright.h264 -c copy upright.flv");
+    const Pictures expected = decode_pictures("upright.flv", fmt::format("{},{}", filter, kFit));
+    expect_pictures(decode_pictures(write_segments({encode_rendition(kTranscoded).back()})),
+                    expected);
+  }
+}
+
+TEST_F(PipelineTest, EachCaptionStaysWithItsPictureAcrossTakeovers) {
+  encode_input(create_video_input(5) + "-bf 0", "plain.h264");
+  write_input("in.h264", insert_messages(run_command("cat plain.h264"), [](int index) {
+                return std::string("\4\x0e\xb5\0\x31GA94\3\x41\xff\xfc", 13) +
+                       static_cast<char>(0x20 + index) + "x\xff";
+              }));
+  // This encoder reorders the captions with its B-frames.
+  publish_input("-r 15 -i in.h264 -a53cc 1 -b_strategy 0 -g 50");
+  const auto extract_captions = [&](const std::string& name) {
+    return run_ffmpeg("-f lavfi -i 'movie=" + name + "[out0+subcc]' -map 0:s -c copy -f data -");
+  };
+  const std::string expected = extract_captions("in.ts");
+  ASSERT_EQ(expected.size(), 3 * 75);
+  EXPECT_EQ(extract_captions(write_segments(encode_rendition(kSource))), expected);
+  EXPECT_EQ(extract_captions(write_segments(encode_rendition(kTranscoded, 7))), expected);
+}
+
+TEST_F(PipelineTest, InputWithoutAnyIdrPictureStartsAtARecoveryPointAndExceeds20Seconds) {
+  encode_input(create_video_input(24, "5") + "-g 10 -x264-params open-gop=1:b-adapt=0:scenecut=0",
+               "whole.flv");
+  run_ffmpeg("-i whole.flv -c copy -copyinkf -bsf:v 'noise=drop=lt(n\\,3)' in.flv");
+  publish_session(demux_file("in.flv"));
+  expect_pictures(decode_pictures(write_segments(encode_rendition(kTranscoded))),
+                  decode_pictures("whole.flv", "trim=start_frame=10," + kFit));
+}
+
+TEST_F(PipelineTest, EverySegmentHasBothTracksWhateverTheSessionHas) {
+  publish_input(create_video_input(2) + "-g 30");
+  publish_input(create_audio_input(1.9), "audio.ts");
+  for (const codec::EncoderParameters& parameters : {kSource, kTranscoded}) {
+    const Segments segments = encode_rendition(parameters, 23);
+    ASSERT_EQ(segments.size(), 2);
+    expect_playable(segments);
+    const std::vector<std::int16_t> silence = decode_sound(write_segments({segments[0]}));
+    EXPECT_NEAR(silence.size(), 2 * kSampleRate, 1024);
+    EXPECT_THAT(silence, Each(0));
+    EXPECT_FALSE(codec::has_input_video(segments[1].media.config()));
+    const std::string black = std::string(128 * 72, '\x10') + std::string(128 * 72 / 2, '\x80');
+    EXPECT_THAT(decode_pictures(write_segments({segments[1]})),
+                Each(Field(&Picture::pixels, black)));
+    EXPECT_EQ(run_ffmpeg("-i out.mp4 -vn -f md5 -"), run_ffmpeg("-i audio.ts -f md5 -"));
+  }
+}
+
+TEST_F(PipelineTest, AudioThatStartsInsideAGopLosesNoPacket) {
+  publish_input(create_video_input(6) + "-itsoffset 2.5 " + create_audio_input(3) + "-g 300");
+  const Segments segments = encode_rendition(kTranscoded, 23);
+  expect_playable(segments);
+  ASSERT_EQ(segments.size(), 4);
+  const std::string late = write_segments({segments.begin() + 2, segments.end()});
+  const std::string expected = run_ffmpeg("-i in.ts -vn -f s16le -");
+  EXPECT_TRUE(run_ffmpeg("-i " + late + " -vn -f s16le -").starts_with(expected));
+  Pictures pictures =
+      decode_pictures(write_segments({segments.begin(), segments.begin() + 2}, "early.mp4"));
+  const double late_start_s = static_cast<double>(pictures.size()) / 15;
+  for (const Picture& picture : decode_pictures(late)) {
+    pictures.push_back({late_start_s + picture.time_s, picture.pixels});
+  }
+  expect_pictures(pictures, decode_pictures("in.ts", kFit));
+}
+
+TEST_F(PipelineTest, SilenceDecodesInEachChannelLayout) {
+  for (const char* layout : {"mono", "stereo", "3.0", "4.0", "5.0", "5.1", "7.1"}) {
+    publish_input(
+        create_video_input(1) + create_audio_input(1) +
+            "-af \"aselect='not(between(t,0.27,0.68))',aformat=channel_layouts=" + layout + '"',
+        "in.flv");
+    expect_contiguous_audio(write_segments({encode_rendition(kSource).back()}));
+    expect_sound("out.mp4", "in.flv");
+  }
+}
+
+TEST_F(PipelineTest, RenditionIsUpscaledOnlyIfBothSidesOfTheShownInputAreSmaller) {
+  for (const char* size : {"126x70", "128x54", "40x72"}) {
+    publish_input(create_video_input(0.2, "15", size));
+  }
+  publish_input(create_video_input(0.2, "15", "96x70") + "-vf setsar=4/3");
+  std::vector<bool> flags;
+  for (const Segment& segment : encode_rendition(kTranscoded)) {
+    flags.push_back(segment.media.upscaled());
+  }
+  EXPECT_THAT(flags, ElementsAre(true, false, false, false));
+}
+
+}  // namespace
+}  // namespace vmesh::test
