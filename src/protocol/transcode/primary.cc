@@ -1,15 +1,12 @@
 #include "transcode/primary.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "codec/media_config.h"
 #include "core/channel.h"
 #include "core/defects.h"
-#include "core/digest.h"
 #include "core/ingest_protocol.h"
-#include "delivery/push_message.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -359,7 +356,7 @@ bool Primary::is_chunk_complete() const {
 }
 
 void Primary::append_chunk() {
-  if (has_defect("zombie_primary")) offer_stale_segment(chunk_);
+  if (has_defect("zombie_primary")) stale_output_sender_.add_chunk(chunk_, encoded_, writer_);
   if (chunk_.ends_segment()) {
     context_.report({.severity = Severity::kDebug,
                      .name = "segment_appended",
@@ -457,37 +454,6 @@ bool Primary::is_on_air() const {
 double Primary::get_required_cores() const {
   if (!has_video_ || !is_on_air()) return 0;
   return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
-}
-
-// Test builds only: offers the version of a deposed primary to every delivery node.
-void Primary::offer_stale_segment(const pb::Chunk& chunk) {
-  test_segment_body_ += chunk.payload();
-  if (!chunk.ends_segment()) return;
-  pb::Segment segment;
-  segment.set_body(chunk.segment_prefix() + std::exchange(test_segment_body_, {}));
-  pb::SegmentInfo& info = *segment.mutable_info();
-  info.set_sequence(encoded_.next_sequence() - 1);
-  info.set_epoch(writer_.get_epoch());
-  info.set_duration_us(chunk.segment_duration_us());
-  info.set_size(segment.body().size());
-  info.set_digest(compute_digest(segment.body()));
-  context_.report({.name = "segment_encoded",
-                   .log_id = log_id_,
-                   .epoch = info.epoch(),
-                   .sequence = info.sequence(),
-                   .detail = encode_hex(info.digest())});
-  if (!writer_.has_seen_higher_epoch()) return;
-  pb::LiveEdge live_edge;
-  live_edge.set_log_index(std::numeric_limits<LogIndex>::max());
-  live_edge.set_epoch(info.epoch());
-  live_edge.set_next_sequence(encoded_.next_sequence());
-  *live_edge.add_window() = info;
-  pb::Message message = context_.create_message(log_id_);
-  *message.mutable_delivery() = delivery::create_push_message(0, live_edge);
-  *message.mutable_delivery()->mutable_push()->mutable_segment() = segment;
-  for (const auto& [node_id, node] : context_.get_directory().get_nodes()) {
-    context_.send(node_id, message, Lane::kBulk);
-  }
 }
 
 }  // namespace vmesh::transcode

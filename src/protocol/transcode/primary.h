@@ -10,6 +10,7 @@
 #include "log/writer.h"
 #include "runtime/inputs.h"
 #include "transcode/checkpoint_sender.h"
+#include "transcode/stale_output_sender.h"
 
 namespace vmesh::transcode {
 
@@ -95,7 +96,6 @@ class Primary {
   void append_chunk();
   void advance_backfill();
   void send_checkpoint();
-  void offer_stale_segment(const pb::Chunk& chunk);
 
   Context& context_;
   LogId log_id_;
@@ -124,7 +124,7 @@ class Primary {
   std::uint32_t fps_;
   Duration encoded_cost_{};
   std::map<NodeId, std::uint32_t> audiences_;  // By replica.
-  std::string test_segment_body_;              // Only under the zombie_primary defect.
+  StaleOutputSender stale_output_sender_{context_, log_id_};
 };
 
 }  // namespace vmesh::transcode
