@@ -4,7 +4,9 @@
  *
  * A request and its reply are one step. A step may happen at any time, repeatedly or never, and its
  * reply may be lost, which covers delay, duplication and reordering. Leases are absent: any writer
- * may try to acquire at any time. Each WITHOUT_* macro removes one safeguard.
+ * may try to acquire at any time. A writer forgets its replies at each commit, so it also stands for
+ * a replica or a reader that applies the commit rule to copies of some of them.
+ * Each WITHOUT_* macro removes one safeguard.
  */
 
 #ifndef WRITERS

@@ -1,0 +1,48 @@
+# One move policy
+
+It replaces the rules of [degraded-links.md](degraded-links.md), and the starvation thresholds of [cpu-overload.md](cpu-overload.md).
+
+## Problem
+
+At 1% loss on every link, 0.2.0 moved 16 leases in 68 s without a fault, and 77 at 3%. Each of its three release rules asked only whether *this*
+link was bad. None asked whether another was better, so after a failover healthy writers released in turn. Each rule had its own exemptions, and there were
+four hold-downs and two counts of release copies. Two simulator seeds still fell between the rules.
+
+## Who decides
+
+**The replicas** (not built). They see the lag, and a quorum of them could end a lease with no message over the bad link. But they cannot
+see an ingest node's lag, since missing frames may be a slow broadcaster, and they cannot see an encoder's queue. Two of the three cases would need a second policy.
+
+**The holder** (chosen), with evidence from the others. A standby's own link estimate is stale, because its links are idle: when all links go bad at once, every
+standby looks better. So each heartbeat reply also carries the replica's best link to a peer replica, which always has traffic, and no node counts as better than that.
+If replies stop arriving, the last figure stays, which is the right default: then this node's link is the bad one.
+
+## The budget
+
+The old rules fired at 300 and 500 ms, below the lag that a 500 ms outage causes, and so needed to tell an outage from loss. With the lease
+duration as the budget, an outage that the lease survives never reaches it, and every exemption goes: outage recovery, slow disks, silence. A slow disk
+makes lag but no link delay, so nothing is better. The price is that a stalled link is left after 760 ms instead of 300 to 500.
+
+I feared that an ingest node and a primary in one bad cabinet would take twice that, in series. The backlog is counted in frames, though, so
+it is over the budget as soon as the new ingest node commits its burst, and only the 100 ms of the trend remain.
+
+- **Wrong guess:** "not shrinking" as "no new minimum since the lag passed the budget". A burst rises through the budget and then falls for a long time above it.
+  The lag is now compared with the highest value of one period earlier.
+- **Wrong guess:** the penalty adds to the budget. A second, real fault at the successor then waited 1.2 s. The gain is now the whole lag, so the second move is on
+  time, and the third waits for 1.5 s of lag.
+- In a joint phase, the new member's silence made every link look bad, and two tests moved the ingest node. Only the old set counts.
+- At 10 frames/s, the frame in the encoder was 100 ms of "lag", which made an outage's backlog look like starvation. One frame is now subtracted.
+
+## The release
+
+Copies of a release were a guess at the loss rate. The liveness session repeats it in each 10 ms heartbeat until the replica echoes it. Forwarding
+between replicas went too.
+
+The replica used to subtract a heartbeat's queueing time, from a running minimum of the clock offset. An echo of the replica's own clock needs no state, and also
+ends the lease of a holder that hears nothing. Counting the lease *from* the echo would cost a round trip of the outage margin, because the
+first heartbeat after an outage has an old echo. So only the age beyond a third of the lease is subtracted.
+
+## One offer, several primaries
+
+A standby now reserves cores when asked, and the primary releases only after its answer. That costs a round trip on a path that is not urgent,
+and also proves that the standby is alive.

@@ -1,0 +1,59 @@
+# The serial path
+
+`d` is a one-way trip between cabinets: 15 ms on the reference network, plus up to 5 ms of jitter.
+
+## The floor
+
+| Steady state, after the last frame reaches the ingest node | 0.2.0 | Now | Floor |
+| --- | --- | --- | --- |
+| The primary may encode the frame | 4 d: append, acknowledgement, commit notice, push | 2 d | 2 d, with the encoder running from 1 d |
+| Encoding 720p | 16 ms | 16 ms | Hidden |
+| A replica knows that the chunk is committed | 3 d | 2 d | |
+| A root relay has the segment | 1 d | 1 d | 2 d for both steps |
+| Sum at d = 17.5 ms | 156 ms | 104 ms | 70 ms |
+
+| Takeover, after the lease's 660 ms | 0.2.0 | Now |
+| --- | --- | --- |
+| Notice, request, grant | 3 d | 1 d |
+| Read request, and up to 600 KB of frames | 2 d and the transfer | 0 |
+| Replay, then the last two steps above | 48 ms + 4 d | 48 ms + 3 d |
+
+| Ingest node lost, after the client's 600 ms | 0.2.0 | Now |
+| --- | --- | --- |
+| Probe, grant, epoch-start record | 6 d | 4 d |
+| The resent frames, then the steady path | 8 d and the transfer | 5 d and the transfer |
+
+## What was built
+
+**One commit rule, three users.** The writer's rule moved into `CommitTracker`. A replica sends copies of each acknowledgement to the nodes that
+wait for the record, and they run the same class. The three traps of such notices are then closed by construction: an acknowledgement
+follows the sync, exists only when the replica's tail has the request's epoch, and carries the membership number and the incarnations.
+The model needed no new process. Its writer may lose any reply and forgets its votes at each commit, so it already is an observer of
+an arbitrary subset, and the durability monitor checks each commit by itself.
+
+The writer's separate commit notices are gone. Replicas get no notices for frames, since nothing there waits for one: the next append or
+heartbeat tells them. The first version sent none for the frame log at all, and a replica then answered a delayed `HELLO` before it knew
+that the session had closed, so records without a frame do get them.
+
+**Frames before their commit.** The source replica pushes a frame when it arrives. The reader holds it, and releases it when a commit of the
+same *epoch* covers it or a later record that continues it. The trap is the next epoch reusing the index;
+`PrimaryEncodesNoFrameThatNextEpochReplaces` builds that case.
+
+**An offer one round trip early.** An earlier entry rejected "requests held at the replica until the expiry", because one replica could raise its
+epoch alone. The simpler observation: every takeover needs a round trip after the replicas call a lease available, and a holder that returns
+in that time keeps it. So 0.2.0 really tolerated 660 ms *plus* a round trip. Offering that much earlier makes it 660 ms at every round trip,
+with no new message, and the quorum of notices still protects a healthy holder.
+
+**Prefetch.** At half the lease, replicas tell the first standby where the committed checkpoint resumes, and it subscribes. An outage of over 330 ms
+thus costs one needless copy of its frames. The standby does not decode: for H.264 that would save the replay from the keyframe, and is not built.
+
+**A resumption without a probe.** A replica grants a probe at once if it resumes the open session, the holder is overdue, and the epoch is the tail's
+plus one. The last condition matters. With "promised + 1", a client that tried two nodes of a cut-off cabinet would raise that cabinet's
+replica twice, above the real successor, and depose it when the cabinet returned.
+
+## Not built
+
+- **Encoding uncommitted frames.** It hides the 16 ms only if the ingest node sends to the primaries itself, which more than doubles its upload. A mismatch would also restart an
+  H.264 encoder from its keyframe, exactly during an ingest failover.
+- **Relays that learn the commit.** One d. A relay would hold uncommitted chunks and build live edges, which today only replicas do.
+- **Notices only for a segment's last records.** Fewer messages, but the frames before the last would then commit two frames late, and the encoder would have three to do instead of one.
