@@ -1,1 +1,1 @@
-add_layer(vmesh_protocol vmesh_base)
+add_layer(vmesh_protocol vmesh_base PkgConfig::PROTOCOL_PACKAGES)

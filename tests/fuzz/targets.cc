@@ -1,10 +1,11 @@
 #include "fuzz/targets.h"
 
+#include "core/big_endian.h"
 #include "core/digest.h"
 #include "http/request.h"
+#include "link/link.h"
 #include "net/ingest_framing.h"
 #include "net/peer_datagram.h"
-#include "net/peer_framing.h"
 #include "storage/file_format.h"
 #include "support/scripted_cluster.h"
 
@@ -38,24 +39,50 @@ Seeds create_ingest_seeds() {
           net::encode_ingest_message(ingest::kEnd, "")};
 }
 
-void run_peer_framing(std::string_view input) {
-  try {
-    net::StreamDecoder("b", "a").decode_bytes(input, {[](const auto&) {}, [](const auto&) {}});
-  } catch (const Error&) {
-    std::ignore = net::parse_datagram(input);
-  }
+void run_peer_datagram(std::string_view input) { std::ignore = net::parse_datagram(input); }
+
+Seeds create_peer_datagram_seeds() {
+  Seeds seeds(2);
+  net::encode_datagram({net::DatagramType::kHello, 1, "hello"}, seeds[0]);
+  net::encode_datagram({net::DatagramType::kRecords, 1, "records"}, seeds[1]);
+  return seeds;
 }
 
-Seeds create_peer_framing_seeds() {
-  pb::PeerHandshake handshake;
-  handshake.set_version(net::kPeerProtocolVersion);
-  handshake.set_source_id("b");
-  handshake.set_source_host("127.0.0.1");
-  handshake.set_source_port(7100);
-  handshake.set_destination_id("a");
-  security::DatagramCipher cipher;
-  return {net::encode_frame(handshake) + net::encode_frame(ScriptedCluster().create_message()),
-          net::DatagramSealer("b", "a").seal_datagram(cipher, "")};
+// A lossy link with messages in flight on each lane.
+struct BusyLink {
+  explicit BusyLink(link::LinkId id) : link(id, group) {
+    group.loss.record_packet(/*begins_loss=*/true);
+    for (const Lane lane : {Lane::kDatagram, Lane::kStream, Lane::kBulk}) {
+      link.queue_message(lane, {}, std::string(lane == Lane::kBulk ? 2000 : 20, 'x'), {});
+    }
+    write_packets({});
+  }
+  // Appends each packet to `packets`, after its size.
+  void write_packets(MonotonicTime now) {
+    for (std::string packet; link.write_packet(packet, now); packets += packet) {
+      append_big_endian(packets, packet.size(), 2);
+    }
+  }
+  void read_packets(std::string_view input) {
+    std::vector<std::string> messages;
+    MonotonicTime now;
+    for (ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
+      link.handle_packet(reader.read_bytes(reader.read_integer(2)), now += 20ms, messages);
+      write_packets(now);
+    }
+  }
+
+  link::LinkGroup group;
+  link::Link link;
+  std::string packets;
+};
+
+void run_link(std::string_view input) { BusyLink(1).read_packets(input); }
+
+Seeds create_link_seeds() {
+  BusyLink peer(2);
+  peer.read_packets(BusyLink(1).packets);
+  return {peer.packets};
 }
 
 void run_peer_message(std::string_view input) {
@@ -137,12 +164,14 @@ Seeds create_replay_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> get_fuzz_targets() {
-  std::vector<FuzzTarget> targets = {{"ingest", run_ingest, create_ingest_seeds},
-                                     {"peer_framing", run_peer_framing, create_peer_framing_seeds},
-                                     {"peer_message", run_peer_message, create_peer_message_seeds},
-                                     {"http", run_http, create_http_seeds},
-                                     {"file", run_file, create_file_seeds},
-                                     {"replay", run_replay, create_replay_seeds}};
+  std::vector<FuzzTarget> targets = {
+      {"ingest", run_ingest, create_ingest_seeds},
+      {"peer_datagram", run_peer_datagram, create_peer_datagram_seeds},
+      {"link", run_link, create_link_seeds},
+      {"peer_message", run_peer_message, create_peer_message_seeds},
+      {"http", run_http, create_http_seeds},
+      {"file", run_file, create_file_seeds},
+      {"replay", run_replay, create_replay_seeds}};
   for (const FuzzTarget& target : get_media_fuzz_targets()) targets.push_back(target);
   return targets;
 }

@@ -1,13 +1,10 @@
 #include <gmock/gmock.h>
 
-#include <boost/asio/ip/udp.hpp>
-#include <boost/asio/write.hpp>
-
-#include "net/peer_datagram.h"
-#include "net/peer_framing.h"
+#include "net/association_table.h"
 #include "net/test_peer.h"
-#include "net/tls_handshake.h"
+#include "net/udp_relay.h"
 #include "security/certificates.h"
+#include "security/dtls_session.h"
 #include "storage/file.h"
 #include "support/tcp_client.h"
 
@@ -15,7 +12,7 @@ namespace vmesh::net {
 namespace {
 
 namespace asio = boost::asio;
-using security::MutualTlsSession;
+using security::DtlsSession;
 using security::Role;
 using testing::ElementsAre;
 using testing::IsEmpty;
@@ -44,30 +41,25 @@ class PeerSecurityTest : public testing::Test {
     return run_until(io_context, [&] { return receiver->numbers.size() >= count; });
   }
 
-  // Connects as node "a", and announces the key of `sealer`.
-  void announce_key(const DatagramSealer& sealer) {
-    pb::PeerHandshake handshake;
-    handshake.set_version(kPeerProtocolVersion);
-    handshake.set_source_id("a");
-    handshake.set_source_host(test::kLoopbackHost);
-    handshake.set_source_port(udp_socket.local_endpoint().port());
-    handshake.set_destination_id("b");
-    *handshake.mutable_datagram_key() = sealer.get_key();
-    tcp_socket->connect({asio::ip::address_v4::loopback(), receiver->transport.get_port()});
-    start_tls_handshake(
-        tcp_socket, test::get_test_authority().issue_credentials(Role::kNode, "a"),
-        MutualTlsSession::Side::kClient,
-        [this, handshake](std::unique_ptr<MutualTlsSession> session, const std::string&) {
-          std::string records;
-          session->encrypt_bytes(encode_frame(handshake) + encode_frame(create_numbered_message(0)),
-                                 records);
-          asio::write(*tcp_socket, asio::buffer(records));
-        });
-    ASSERT_TRUE(wait_for_messages(1));
-    receiver->numbers.clear();
+  std::string receive_datagram() {
+    EXPECT_TRUE(run_until(io_context, [&] { return udp_socket.available() > 0; }));
+    std::string bytes(udp_socket.available(), '\0');
+    if (!bytes.empty()) udp_socket.receive(asio::buffer(bytes));
+    return bytes;
   }
-  std::string seal_number(DatagramSealer& sealer, std::uint64_t number) {
-    return sealer.seal_datagram(cipher, create_numbered_message(number).SerializeAsString());
+  void send_records(AssociationId id, std::string_view records) {
+    const bool is_hello = DtlsSession::find_hello_sequence(records).has_value();
+    std::string bytes;
+    encode_datagram({is_hello ? DatagramType::kHello : DatagramType::kRecords, id, records}, bytes);
+    send_datagram(bytes);
+  }
+  // Returns the client of a handshake that has sent its ClientHello.
+  std::unique_ptr<DtlsSession> start_handshake(AssociationId id) {
+    auto session =
+        std::make_unique<DtlsSession>(*credentials, DtlsSession::Side::kClient, kMaxHelloSize);
+    session->continue_handshake({});
+    send_records(id, session->take_datagrams().at(0));
+    return session;
   }
   void send_datagram(const std::string& bytes) {
     udp_socket.send_to(asio::buffer(bytes),
@@ -77,20 +69,30 @@ class PeerSecurityTest : public testing::Test {
   asio::io_context io_context;
   security::RevocationList revocations;
   std::unique_ptr<TestPeer> receiver = create_receiver();
-  std::shared_ptr<asio::ip::tcp::socket> tcp_socket =
-      std::make_shared<asio::ip::tcp::socket>(io_context);
+  security::MutualTlsPointer credentials =
+      test::get_test_authority().issue_credentials(Role::kNode, "a");
   asio::ip::udp::socket udp_socket{io_context, {asio::ip::address_v4::loopback(), 0}};
-  security::DatagramCipher cipher;
 };
 
 TEST_F(PeerSecurityTest, RejectsClientWithoutCertificate) {
-  const security::OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_client_method()));
+  const security::OpenSslPointer<SSL_CTX> context(SSL_CTX_new(DTLS_client_method()));
   const security::OpenSslPointer<SSL> session(SSL_new(context.get()));
-  tcp_socket->connect({asio::ip::address_v4::loopback(), receiver->transport.get_port()});
-  tcp_socket->native_non_blocking(true);
-  SSL_set_fd(session.get(), tcp_socket->native_handle());
-  ASSERT_TRUE(run_until(io_context, [&] { return SSL_connect(session.get()) == 1; }));
-  EXPECT_TRUE(wait_for_event(*receiver, "peer did not return a certificate"));
+  BIO* input = BIO_new(BIO_s_mem());
+  BIO* output = BIO_new(BIO_s_mem());
+  SSL_set_bio(session.get(), input, output);
+  SSL_set_options(session.get(), SSL_OP_NO_QUERY_MTU);
+  SSL_set_mtu(session.get(), kMaxHelloSize);
+  EXPECT_TRUE(run_until(io_context, [&] {
+    if (udp_socket.available() > 0) {
+      const std::string records = receive_datagram().substr(kDatagramPrefixSize);
+      BIO_write(input, records.data(), static_cast<int>(records.size()));
+    }
+    SSL_connect(session.get());
+    std::string records(kMaxHelloSize, '\0');
+    const int size = BIO_read(output, records.data(), static_cast<int>(records.size()));
+    if (size > 0) send_records(1, records.substr(0, size));
+    return receiver->event_text.find("peer did not return a certificate") != std::string::npos;
+  }));
 }
 
 TEST_F(PeerSecurityTest, RejectsServerOfForeignAuthority) {
@@ -118,13 +120,13 @@ TEST_F(PeerSecurityTest, RejectsClientOfForeignAuthority) {
   EXPECT_THAT(receiver->numbers, IsEmpty());
 }
 
-TEST_F(PeerSecurityTest, RejectsNodeThatClaimsAnotherId) {
+TEST_F(PeerSecurityTest, AttributesMessagesToTheCertificateOfNodeThatClaimsAnotherId) {
   PeerTransportOptions options = create_peer_options("a", test::kLoopbackHost);
   options.self.set_id("c");
   const auto sender = create_sender(options);
   sender->transport.send("b", Lane::kStream, create_numbered_message(1));
-  EXPECT_TRUE(wait_for_event(*receiver, "wrong_identity: source_id=c"));
-  EXPECT_THAT(receiver->numbers, IsEmpty());
+  ASSERT_TRUE(wait_for_messages(1));
+  EXPECT_EQ(receiver->last_input.source, "a");
 }
 
 TEST_F(PeerSecurityTest, RejectsAdministratorAsPeer) {
@@ -157,50 +159,69 @@ TEST_F(PeerSecurityTest, AcceptsControllerMessagesOnlyFromControllers) {
   EXPECT_THAT(revocations.get_ids(), ElementsAre("other"));
 }
 
-TEST_F(PeerSecurityTest, DropsReplayedAndForgedDatagrams) {
-  DatagramSealer sealer("a", "b");
-  DatagramSealer unannounced_sealer("a", "b");
-  announce_key(sealer);
-  const std::string first = seal_number(sealer, 1);
-  std::string forged = seal_number(sealer, 2);
+TEST_F(PeerSecurityTest, DropsReplayedForgedAndMalformedDatagrams) {
+  const auto sender = create_sender("a");
+  UdpRelay relay(io_context, *sender, *receiver);
+  sender->transport.send("b", Lane::kDatagram, create_numbered_message(1, 1000));
+  ASSERT_TRUE(wait_for_messages(1));
+  relay.is_dropped = [] { return true; };
+  const std::string replayed = relay.datagrams.back();
+  sender->transport.send("b", Lane::kDatagram, create_numbered_message(2, 500));
+  ASSERT_TRUE(run_until(io_context,
+                        [&] { return relay.datagrams.back().size() + 500 == replayed.size(); }));
+  const std::string authentic = relay.datagrams.back();
+  std::string forged = authentic;
   forged.back() ^= 1;
+  const std::uint64_t rejected_count = receiver->transport.get_statistics().rejected_input_count;
   for (const std::string& bytes :
-       {first, first, forged, seal_number(unannounced_sealer, 3), seal_number(sealer, 4)}) {
+       {replayed, forged, std::string("GET /"), std::string(), authentic}) {
     send_datagram(bytes);
   }
   ASSERT_TRUE(wait_for_messages(2));
-  EXPECT_THAT(receiver->numbers, ElementsAre(1, 4));
-  EXPECT_EQ(receiver->transport.get_statistics().rejected_input_count, 3);
+  EXPECT_THAT(receiver->numbers, ElementsAre(1, 2));
+  EXPECT_GE(receiver->transport.get_statistics().rejected_input_count, rejected_count + 3);
+  EXPECT_TRUE(wait_for_event(*receiver, "unsupported_version: version=71, expected 3"));
+  EXPECT_EQ(receiver->transport.get_statistics().handshake_count, 1);
 }
 
-TEST_F(PeerSecurityTest, AcceptsDatagramsAfterTheirConnectionEnds) {
-  DatagramSealer sealer("a", "b");
-  announce_key(sealer);
-  tcp_socket->close();
-  ASSERT_TRUE(run_until(
-      io_context, [&] { return receiver->transport.get_statistics().connection_count == 0; }));
-  send_datagram(seal_number(sealer, 1));
-  EXPECT_TRUE(wait_for_messages(1));
+TEST_F(PeerSecurityTest, AnswersUnknownAssociationWithShorterReset) {
+  send_records(7, "records");
+  const std::string reply = receive_datagram();
+  EXPECT_EQ(reply.size(), kDatagramPrefixSize);
+  EXPECT_EQ(parse_datagram(reply).type, DatagramType::kReset);
+  EXPECT_EQ(parse_datagram(reply).association_id, 7);
 }
 
-TEST_F(PeerSecurityTest, AnswersUnknownKeyWithShorterNotice) {
-  DatagramSealer sealer("a", "b");
-  const std::string bytes = seal_number(sealer, 1);
-  send_datagram(bytes);
-  ASSERT_TRUE(run_until(io_context, [&] { return udp_socket.available() > 0; }));
-  std::string notice(bytes.size(), '\0');
-  notice.resize(udp_socket.receive(asio::buffer(notice)));
-  EXPECT_LT(notice.size(), bytes.size());
-  EXPECT_TRUE(parse_datagram(notice).is_unknown_key_notice);
-  EXPECT_EQ(parse_datagram(notice).key_id, sealer.get_key().id());
+TEST_F(PeerSecurityTest, KeepsNoStateWithoutCookieWhileHandshakesAccumulate) {
+  constexpr std::size_t kLimit = AssociationTable::kMaxPendingCountWithoutCookie;
+  for (AssociationId id = 0; id < kLimit; ++id) start_handshake(id);
+  const auto session = start_handshake(kLimit);
+  const auto receive_records = [&] {
+    while (!HasFailure()) {
+      const std::string bytes = receive_datagram();
+      if (parse_datagram(bytes).association_id == kLimit) return bytes.substr(kDatagramPrefixSize);
+    }
+    return std::string();
+  };
+  const std::string request = receive_records();
+  EXPECT_LT(request.size(), 100);
+  EXPECT_EQ(receiver->transport.get_statistics().connection_count, kLimit);
+  const PeerStatistics statistics = receiver->transport.get_statistics();
+  EXPECT_LE(statistics.sent_bytes, statistics.received_bytes);
+
+  session->continue_handshake(request);
+  while (!session->is_established() && !HasFailure()) {
+    for (const std::string& records : session->take_datagrams()) send_records(kLimit, records);
+    session->continue_handshake(receive_records());
+  }
+  EXPECT_EQ(session->get_peer_identity().id, "b");
 }
 
 TEST_F(PeerSecurityTest, ResumesDatagramsAfterReceiverRestarts) {
   const auto sender = create_sender("a");
   const auto exchange_datagrams = [&] {
     sender->transport.send("b", Lane::kDatagram, create_numbered_message(1));
-    return receiver->numbers.size() > 100 &&
-           receiver->transport.get_statistics().connection_count == 2;
+    return receiver->numbers.size() > 100;
   };
   ASSERT_TRUE(run_until(io_context, exchange_datagrams));
   const std::uint32_t port = receiver->info.peer_port();
@@ -211,10 +232,8 @@ TEST_F(PeerSecurityTest, ResumesDatagramsAfterReceiverRestarts) {
 
 TEST_F(PeerSecurityTest, RevocationClosesOpenConnectionsAndRefusesNewOnes) {
   const auto sender = create_sender("a");
-  ASSERT_TRUE(run_until(io_context, [&] {  // Only a datagram opens the reverse connection.
-    sender->transport.send("b", Lane::kDatagram, create_numbered_message(1));
-    return receiver->transport.get_statistics().connection_count == 2;
-  }));
+  sender->transport.send("b", Lane::kStream, create_numbered_message(1));
+  ASSERT_TRUE(wait_for_messages(1));
   revocations.add_id("a");
   receiver->numbers.clear();
   EXPECT_TRUE(run_until(io_context, [&] {

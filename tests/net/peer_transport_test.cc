@@ -1,17 +1,19 @@
 #include "net/peer_transport.h"
 
 #include <gmock/gmock.h>
-#include <linux/filter.h>
 
-#include <filesystem>
+#include <boost/asio/post.hpp>
+#include <deque>
+#include <future>
 #include <numeric>
 
-#include "net/handshake_queue.h"
-#include "net/outbound_stream.h"
-#include "net/peer_framing.h"
+#include "link/lane_sender.h"
+#include "net/handshake_thread.h"
 #include "net/test_peer.h"
+#include "net/udp_relay.h"
 #include "support/error_text.h"
 #include "support/tcp_client.h"
+#include "system/system.h"
 
 namespace vmesh::net {
 namespace {
@@ -19,21 +21,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-// Makes this process's sockets on `port` silently drop what arrives. Needs no privileges.
-void set_port_blocked(std::uint16_t port, bool blocked) {
-  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, blocked ? 0 : UINT32_MAX);
-  const sock_fprog program{1, &instruction};
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const int descriptor = std::stoi(entry.path().filename());
-    sockaddr_in address{};
-    socklen_t size = sizeof address;
-    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
-        address.sin_family == AF_INET && ntohs(address.sin_port) == port) {
-      ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
-    }
-  }
-}
 
 class PeerTransportTest : public testing::Test {
  public:
@@ -51,6 +38,17 @@ class PeerTransportTest : public testing::Test {
   void run_for(Duration duration) {
     run_until(
         io_context, [] { return false; }, duration);
+  }
+  // Without an association, messages expire during a slow loop.
+  void connect_peers() {
+    send_number(Lane::kStream, 0);
+    ASSERT_TRUE(wait_for_messages(*receiver, 1));
+    ASSERT_TRUE(wait_for_acks());
+    receiver->numbers.clear();
+  }
+  bool wait_for_acks() {
+    return run_until(io_context,
+                     [&] { return sender.transport.get_statistics().queued_bytes == 0; });
   }
   void restart_receiver(const std::function<void()>& during_outage) {
     PeerTransportOptions options = create_peer_options("b", test::kLoopbackHost);
@@ -79,46 +77,42 @@ TEST_P(PeerLaneTest, RepliesToPeerMissingFromDirectory) {
   EXPECT_THAT(sender.numbers, ElementsAre(2));
 }
 
-TEST_P(PeerLaneTest, DropsTrafficWhileIsolatedExceptForListedHosts) {
+TEST_F(PeerTransportTest, DropsTrafficWhileIsolatedExceptForListedHosts) {
+  connect_peers();
   sender.transport.set_faults({.drops_outbound = true});
-  send_number(GetParam(), 1);
+  send_number(Lane::kDatagram, 1);
+  io_context.poll();
   sender.transport.set_faults({.drops_outbound = true, .except_hosts = {test::kLoopbackHost}});
   receiver->transport.set_faults({.drops_inbound = true});
-  send_number(GetParam(), 2);
-  ASSERT_TRUE(run_until(io_context,
-                        [&] { return receiver->transport.get_statistics().received_bytes > 0; }));
+  const std::uint64_t received_bytes = receiver->transport.get_statistics().received_bytes;
+  send_number(Lane::kDatagram, 2, 500);
+  ASSERT_TRUE(run_until(io_context, [&] {
+    return receiver->transport.get_statistics().received_bytes > received_bytes + 500;
+  }));
   receiver->transport.set_faults({.drops_inbound = true, .except_hosts = {"127.0.0.2"}});
-  send_number(GetParam(), 3);
+  send_number(Lane::kDatagram, 3);
   ASSERT_TRUE(wait_for_messages(*receiver, 1));
   EXPECT_THAT(receiver->numbers, ElementsAre(3));
 }
 
-TEST_P(PeerLaneTest, HoldsMessageForEmulatedDelay) {
-  sender.transport.set_faults({.delay = 30ms});
-  const MonotonicTime start_time = MonotonicClock::now();
-  send_number(GetParam(), 1);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  EXPECT_GE(MonotonicClock::now() - start_time, 30ms);
-}
-
 TEST_F(PeerTransportTest, PreservesStreamOrderForMixedSizes) {
-  send_number(Lane::kStream, 0);  // Without a connection, frames expire during a slow loop.
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  receiver->numbers.clear();
+  connect_peers();
   std::vector<std::uint64_t> expected(2000);
   std::iota(expected.begin(), expected.end(), 1);
   for (const auto number : expected) {
-    send_number(Lane::kStream, number, number % 500 == 0 ? 4 << 20 : number % 700);
+    send_number(Lane::kStream, number, number % 500 == 0 ? 1 << 20 : number % 700);
   }
   ASSERT_TRUE(wait_for_messages(*receiver, expected.size()));
   EXPECT_EQ(receiver->numbers, expected);
-  EXPECT_EQ(sender.transport.get_statistics().queued_bytes, 0);
+  EXPECT_TRUE(wait_for_acks());
 }
 
 TEST_F(PeerTransportTest, CarriesMessageAboveStreamLimitOnlyOnBulkLane) {
-  send_number(Lane::kStream, 1, kMaxStreamMessageSize);
-  send_number(Lane::kBulk, 2, kMaxStreamMessageSize);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
+  connect_peers();
+  send_number(Lane::kStream, 1, link::get_max_message_size(Lane::kStream));
+  send_number(Lane::kBulk, 2, link::get_max_message_size(Lane::kStream));
+  ASSERT_TRUE(run_until(
+      io_context, [&] { return !receiver->numbers.empty(); }, 120s));
   EXPECT_THAT(receiver->numbers, ElementsAre(2));
   EXPECT_THAT(sender.event_text, HasSubstr("peer_message_too_large"));
 }
@@ -135,111 +129,142 @@ TEST_F(PeerTransportTest, DeliversMessageToItselfAfterTheCall) {
   EXPECT_TRUE(wait_for_messages(sender, 1));
 }
 
-TEST_F(PeerTransportTest, ConnectsFromItsOwnHost) {
-  boost::asio::ip::tcp::acceptor acceptor(io_context,
-                                          {boost::asio::ip::make_address(test::kLoopbackHost), 0});
-  pb::NodeInfo moved_receiver = receiver->info;
-  moved_receiver.set_peer_port(acceptor.local_endpoint().port());
-  sender.transport.update_peer(moved_receiver);
-  send_number(Lane::kStream, 1);
-  EXPECT_EQ(acceptor.accept().remote_endpoint().address().to_string(), "127.0.0.2");
+TEST_F(PeerTransportTest, SendsFromItsOwnAddressWithinTheMinimumIpv6Mtu) {
+  UdpRelay relay(io_context, sender, *receiver);
+  send_number(Lane::kStream, 1, 10'000);
+  ASSERT_TRUE(wait_for_messages(*receiver, 1));
+  EXPECT_EQ(relay.client.address().to_string(), "127.0.0.2");
+  EXPECT_EQ(relay.client.port(), sender.info.peer_port());
+  for (const std::string& datagram : relay.datagrams) EXPECT_LE(datagram.size() + 48, 1280);
 }
 
 TEST_F(PeerTransportTest, DropsMessagesBeyondQueueLimit) {
-  send_number(Lane::kStream, 0);  // Without a connection, frames expire during a slow loop.
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
+  connect_peers();
   constexpr std::size_t kSize = 1 << 20;
   for (std::uint64_t number = 1; number <= 40; ++number) send_number(Lane::kStream, number, kSize);
-  EXPECT_LE(sender.transport.get_statistics().queued_bytes,
-            OutboundStream::kMaxQueuedBytes + kSize);
   EXPECT_EQ(sender.transport.get_statistics().dropped_message_count, 8);
   EXPECT_TRUE(wait_for_event(sender, "peer_queue_full"));
+  EXPECT_LE(sender.transport.get_statistics().queued_bytes,
+            link::LaneSender::kMaxQueuedBytes + kSize);
 }
 
-TEST_F(PeerTransportTest, RetriesConnectUntilPeerRestartsAndDropsStaleMessages) {
-  send_number(Lane::kStream, 1);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
+TEST_F(PeerTransportTest, DeliversMessageThatWasSentToThePreviousProcessOfThePeer) {
+  connect_peers();
   restart_receiver([&] {
-    ASSERT_TRUE(wait_for_event(sender, "peer_disconnected"));
+    send_number(Lane::kStream, 1, 100'000);
+    run_for(20ms);
+  });
+  send_number(Lane::kStream, 2);
+  ASSERT_TRUE(wait_for_messages(*receiver, 2));
+  EXPECT_THAT(receiver->numbers, ElementsAre(1, 2));
+}
+
+TEST_F(PeerTransportTest, DropsStaleMessagesAndKeepsDialingAnAbsentPeer) {
+  restart_receiver([&] {
+    send_number(Lane::kStream, 1);
+    ASSERT_TRUE(wait_for_event(sender, "peer_unreachable"));
+    EXPECT_EQ(sender.transport.get_statistics().dropped_message_count, 1);
     send_number(Lane::kStream, 2);
-    ASSERT_TRUE(wait_for_event(sender, "Connection refused"));
-    send_number(Lane::kStream, 3);
     run_for(20ms);
   });
   ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  EXPECT_THAT(receiver->numbers, ElementsAre(3));
+  EXPECT_THAT(receiver->numbers, ElementsAre(2));
 }
 
-TEST_F(PeerTransportTest, RedialsStreamInBackoffWhenPeerIsHeardAgain) {
-  send_number(Lane::kStream, 1);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  receiver->transport.send("a", Lane::kStream, create_numbered_message(0));
-  ASSERT_TRUE(wait_for_messages(sender, 1));
-  set_port_blocked(receiver->transport.get_port(), true);
-  send_number(Lane::kStream, 2);
-  ASSERT_TRUE(run_until(io_context, [&] {
-    receiver->transport.send("a", Lane::kDatagram, create_numbered_message(0));
-    run_for(20ms);
-    return sender.transport.get_statistics().redial_count == 1;
-  }));
-  set_port_blocked(receiver->transport.get_port(), false);
-  send_number(Lane::kStream, 3);
-  ASSERT_TRUE(wait_for_messages(*receiver, 2));
-  EXPECT_THAT(receiver->numbers, ElementsAre(1, 3));
-  EXPECT_EQ(receiver->transport.get_statistics().connection_count, 2);
+class PeerHandshakeTest : public PeerTransportTest,
+                          public testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(EachDatagram, PeerHandshakeTest, testing::Range<std::size_t>(0, 6));
+
+TEST_P(PeerHandshakeTest, CompletesDespiteOneLostDatagram) {
+  UdpRelay relay(io_context, sender, *receiver);
+  relay.is_dropped = [&] { return relay.datagrams.size() == GetParam() + 1; };
+  connect_peers();
+  EXPECT_EQ(sender.transport.get_statistics().handshake_count, 1);
+  EXPECT_THAT(sender.event_text, IsEmpty());
 }
 
-TEST_F(PeerTransportTest, KeepsHandshakeWithBusyPeerThatIsHeard) {
-  // The receiver supplies the traffic of "b", while the sender dials a paused transport of that id.
-  boost::asio::io_context paused_context;
-  TestPeer busy_peer(paused_context, create_peer_options("b", test::kLoopbackHost));
-  sender.transport.update_peer(busy_peer.info);
+TEST_F(PeerTransportTest, DeliversBothWaysAfterSimultaneousOpen) {
   receiver->transport.update_peer(sender.info);
-  const MonotonicTime start_time = MonotonicClock::now();
-  send_number(Lane::kStream, 1);
-  run_for(700ms);
-  receiver->transport.send("a", Lane::kStream, create_numbered_message(0));
-  ASSERT_TRUE(wait_for_messages(sender, 1));
-  if (MonotonicClock::now() - start_time >= 2s) GTEST_SKIP() << "the handshake timeout has passed";
-  EXPECT_EQ(sender.transport.get_statistics().redial_count, 0);
-}
-
-TEST(HandshakeQueueTest, ReturnsUrgentThenStartedThenNewStepsInArrivalOrder) {
-  HandshakeQueue<int> queue;
-  queue.push_step(HandshakePriority::kNew, 3);
-  queue.push_step(HandshakePriority::kStarted, 2);
-  queue.push_step(HandshakePriority::kNew, 4);
-  queue.push_step(HandshakePriority::kUrgent, 1);
-  for (int expected = 1; expected <= 4; ++expected) EXPECT_EQ(queue.pop_step(), expected);
-}
-
-TEST_F(PeerTransportTest, KeepsStreamToPeerThatIsMerelySlowToRead) {
-  boost::asio::io_context paused_context;
-  TestPeer slow_peer(paused_context, create_peer_options("c", test::kLoopbackHost));
-  sender.transport.update_peer(slow_peer.info);
-  slow_peer.transport.update_peer(sender.info);
-  sender.transport.send("c", Lane::kStream, create_numbered_message(0));
-  slow_peer.transport.send("a", Lane::kStream, create_numbered_message(0));
-  ASSERT_TRUE(run_until(io_context, [&] {
-    paused_context.poll();
-    return !slow_peer.numbers.empty() && !sender.numbers.empty();
-  }));
-  ASSERT_TRUE(run_until(paused_context, [&] {  // Until the sender has acknowledged the key.
-    const auto sent_bytes = slow_peer.transport.get_statistics().sent_bytes;
-    slow_peer.transport.send("a", Lane::kDatagram, create_numbered_message(0));
-    return slow_peer.transport.get_statistics().sent_bytes > sent_bytes;
-  }));
-  slow_peer.numbers.clear();
-  sender.transport.send("c", Lane::kStream, create_numbered_message(1, 16 << 20));
-  for (int index = 0; index < 40; ++index) {
-    slow_peer.transport.send("a", Lane::kDatagram, create_numbered_message(0));
-    run_for(25ms);
+  for (std::uint64_t number = 1; number <= 3; ++number) {
+    send_number(Lane::kStream, number);
+    receiver->transport.send("a", Lane::kStream, create_numbered_message(number));
+    ASSERT_TRUE(wait_for_messages(*receiver, number) && wait_for_messages(sender, number));
   }
-  EXPECT_EQ(sender.transport.get_statistics().redial_count, 0);
-  EXPECT_TRUE(run_until(io_context, [&] {
-    paused_context.poll();
-    return !slow_peer.numbers.empty();
-  }));
+  EXPECT_THAT(receiver->numbers, ElementsAre(1, 2, 3));
+  EXPECT_THAT(sender.numbers, ElementsAre(1, 2, 3));
+}
+
+TEST_F(PeerTransportTest, ReplacesKeysWithoutLosingOrRepeatingMessages) {
+  PeerTransportOptions options = create_peer_options("c", test::kLoopbackHost);
+  options.max_packets_per_key = 50;
+  TestPeer peer(io_context, options);
+  peer.transport.update_peer(receiver->info);
+  std::vector<std::uint64_t> expected(30);
+  std::iota(expected.begin(), expected.end(), 1);
+  for (const std::uint64_t number : expected) {
+    peer.transport.send("b", Lane::kStream, create_numbered_message(number, 30'000));
+    ASSERT_TRUE(wait_for_messages(*receiver, number));
+  }
+  EXPECT_EQ(receiver->numbers, expected);
+  EXPECT_GE(peer.transport.get_statistics().handshake_count, 4);
+  EXPECT_LE(receiver->transport.get_statistics().connection_count, 4);
+}
+
+// Their handshakes accumulate, so most of them need a cookie.
+TEST_F(PeerTransportTest, ServesOneHundredSixtyPeersThatDialAtOnce) {
+  std::deque<TestPeer> peers;
+  raise_descriptor_limit();
+  for (int index = 1; index <= 160; ++index) {
+    const std::string name = std::to_string(index);
+    peers.emplace_back(io_context, create_peer_options("p" + name, "127.0.1." + name))
+        .transport.update_peer(receiver->info);
+  }
+  std::set<std::uint64_t> numbers;
+  for (int round = 0; round < 30 && numbers.size() < peers.size(); ++round) {
+    for (std::uint64_t index = 0; index < peers.size(); ++index) {
+      if (numbers.contains(index)) continue;
+      peers[index].transport.send("b", Lane::kStream, create_numbered_message(index, 23'000));
+    }
+    run_until(
+        io_context,
+        [&] {
+          numbers.insert(receiver->numbers.begin(), receiver->numbers.end());
+          return numbers.size() == peers.size();
+        },
+        3s);
+  }
+  EXPECT_EQ(numbers.size(), peers.size());
+}
+
+TEST(HandshakeThreadTest, RunsUrgentThenStartedThenNewStepsInArrivalOrder) {
+  boost::asio::io_context io_context;
+  std::promise<void> release;
+  const std::future<void> released = release.get_future();
+  std::vector<int> order;
+  const auto queue_step = [&](HandshakePriority priority, int number) {
+    queue_handshake_step(
+        io_context.get_executor(), priority,
+        [&, number] {
+          if (number == 0) released.wait();
+        },
+        [&, number] { order.push_back(number); });
+  };
+  queue_step(HandshakePriority::kUrgent, 0);
+  queue_step(HandshakePriority::kNew, 3);
+  queue_step(HandshakePriority::kStarted, 2);
+  queue_step(HandshakePriority::kNew, 4);
+  queue_step(HandshakePriority::kUrgent, 1);
+  release.set_value();
+  io_context.run();
+  EXPECT_THAT(order, ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(PeerTransportTest, EstimatesLinkOnlyOfPeerThatHasAnswered) {
+  EXPECT_EQ(sender.transport.get_link("b").last_receive_time, kDistantPast);
+  const MonotonicTime start_time = MonotonicClock::now();
+  connect_peers();
+  EXPECT_GE(sender.transport.get_link("b").last_receive_time, start_time);
+  EXPECT_GT(sender.transport.get_link("b").delivery_bytes_per_second, 0);
 }
 
 TEST_F(PeerTransportTest, ClosesIdleConnectionAndReconnectsOnDemand) {
@@ -250,21 +275,9 @@ TEST_F(PeerTransportTest, ClosesIdleConnectionAndReconnectsOnDemand) {
   for (std::size_t count = 1; count <= 2; ++count) {
     peer.transport.send("b", Lane::kStream, create_numbered_message(count));
     ASSERT_TRUE(wait_for_messages(*receiver, count));
-    ASSERT_TRUE(run_until(
-        io_context, [&] { return receiver->transport.get_statistics().connection_count == 0; }));
+    ASSERT_TRUE(run_until(io_context,
+                          [&] { return peer.transport.get_statistics().connection_count == 0; }));
   }
-}
-
-TEST_F(PeerTransportTest, MalformedInputClosesOnlyItsConnection) {
-  send_number(Lane::kStream, 1);
-  ASSERT_TRUE(wait_for_messages(*receiver, 1));
-  test::TcpClient client(receiver->transport.get_port());
-  client.send_bytes("GET / HTTP/1.1\r\n\r\n");
-  ASSERT_TRUE(wait_for_event(*receiver, "tls_failed"));
-  EXPECT_EQ(client.read_until_closed(), "");
-  send_number(Lane::kStream, 2);
-  EXPECT_TRUE(wait_for_messages(*receiver, 2));
-  EXPECT_THAT(sender.event_text, IsEmpty());
 }
 
 TEST_F(PeerTransportTest, SendsNothingToProcessWithAnotherId) {

@@ -14,7 +14,7 @@ namespace vmesh::net {
 // The message carries `number` and `padding_size` further bytes.
 inline pb::Message create_numbered_message(std::uint64_t number, std::size_t padding_size = 0) {
   pb::Message message;
-  message.set_channel_id(number);
+  message.set_config_version(number);
   if (padding_size > 0) {
     message.mutable_config()->set_stream_key_hash(std::string(padding_size, 'x'));
   }
@@ -50,7 +50,7 @@ struct TestPeer {
         transport(
             io_context, options,
             [this](const NodeId& source, pb::Message message) {
-              numbers.push_back(message.channel_id());
+              numbers.push_back(message.config_version());
               last_input = {source, std::move(message)};
             },
             [this](const Event& event) {

@@ -76,6 +76,7 @@ NodeHost::NodeHost(const NodeConfig& config)
                      .credentials = credentials_,
                      .revocations = &process_.get_revocations().get_list()}),
       sample_timer_(process_.get_io_context()) {
+  core_.set_link_source([this](const NodeId& peer) { return transport_.get_link(peer); });
   for (const pb::NodeInfo& controller : config.settings.controllers) {
     transport_.update_peer(controller);
   }

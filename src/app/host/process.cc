@@ -98,8 +98,12 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                        create_reader(&Statistics::dropped_message_count));
   metrics_.add_counter("vmesh_peer_rejected_inputs_total", "Malformed or unauthenticated input.",
                        create_reader(&Statistics::rejected_input_count));
-  metrics_.add_counter("vmesh_peer_redials_total", "Stalled connections that were replaced.",
-                       create_reader(&Statistics::redial_count));
+  metrics_.add_counter("vmesh_peer_sent_packets_total", "Packets sent to peers.",
+                       create_reader(&Statistics::sent_packet_count));
+  metrics_.add_counter("vmesh_peer_lost_packets_total", "Packets of messages that peers missed.",
+                       create_reader(&Statistics::lost_packet_count));
+  metrics_.add_counter("vmesh_peer_handshakes_total", "Completed handshakes with peers.",
+                       create_reader(&Statistics::handshake_count));
   metrics_.add_gauge("vmesh_revoked_ids", "Ids whose credentials this process refuses.",
                      [this] { return revocations_.get_list().get_ids().size(); });
   metrics_.add_gauge("vmesh_credentials_expiry_time_seconds",
@@ -107,9 +111,9 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                      [expiry_time = transport.get_credentials().get_expiry_time()] {
                        return expiry_time.time_since_epoch().count();
                      });
-  metrics_.add_gauge("vmesh_peer_connections", "Open peer connections.",
+  metrics_.add_gauge("vmesh_peer_connections", "DTLS associations with peers.",
                      create_reader(&Statistics::connection_count));
-  metrics_.add_gauge("vmesh_peer_queued_bytes", "Bytes that wait to be sent to peers.",
+  metrics_.add_gauge("vmesh_peer_queued_bytes", "Bytes that peers have not acknowledged.",
                      create_reader(&Statistics::queued_bytes));
 }
 

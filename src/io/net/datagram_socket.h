@@ -2,33 +2,62 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
+#include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <string_view>
+#include <vector>
+
+#include "core/time.h"
 
 namespace vmesh::net {
 
-// A non-blocking UDP socket. No handler runs after destruction. Not thread-safe.
+// A non-blocking UDP port that sends and receives in batches, with segmentation offload. Several
+// sockets share the port, and each peer uses one of them: without root, a socket's buffers are too
+// small for the bursts of many peers. No handler runs after destruction. Not thread-safe.
 class DatagramSocket {
  public:
   using Endpoint = boost::asio::ip::udp::endpoint;
-  using DatagramHandler = std::function<void(std::string_view datagram, const Endpoint& source)>;
+  // `arrival_time` is the kernel's, so it excludes the wait for this process.
+  using DatagramHandler = std::function<void(std::string_view datagram, const Endpoint& source,
+                                             MonotonicTime arrival_time)>;
 
-  // Throws Error("listen_failed").
-  DatagramSocket(boost::asio::io_context& io_context, const Endpoint& local_endpoint,
+  // Port 0 selects a free port. Throws Error("listen_failed").
+  DatagramSocket(boost::asio::io_context& io_context, Endpoint local_endpoint,
                  DatagramHandler on_datagram);
   DatagramSocket(const DatagramSocket&) = delete;
   DatagramSocket& operator=(const DatagramSocket&) = delete;
 
-  // Returns false if the kernel refused the datagram.
-  bool send_datagram(std::string_view datagram, const Endpoint& destination);
+  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+
+  // The datagram leaves at the next flush_datagrams, or earlier. One that the kernel refuses is
+  // lost.
+  void queue_datagram(std::string_view datagram, const Endpoint& destination);
+  void flush_datagrams();
 
  private:
-  void wait_for_input();
-  void read_datagrams();
+  using Socket = std::shared_ptr<boost::asio::ip::udp::socket>;
+  // Datagrams to one destination, of one size except for a shorter last one.
+  struct Batch {
+    Endpoint destination;
+    std::size_t offset = 0;  // In output_.
+    std::size_t size = 0;
+    std::size_t segment_size = 0;
+  };
 
-  std::shared_ptr<boost::asio::ip::udp::socket> socket_;
+  void wait_for_input(const Socket& socket);
+  // Returns true if more may be waiting.
+  bool read_datagrams(int descriptor);
+
+  std::vector<Socket> sockets_;
+  std::uint16_t port_ = 0;
   DatagramHandler on_datagram_;
+  std::unique_ptr<char[]> input_;
+  std::string output_;
+  std::vector<Batch> batches_;
+  std::size_t output_socket_index_ = 0;
+  bool uses_segmentation_ = true;
 };
 
 }  // namespace vmesh::net

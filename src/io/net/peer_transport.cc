@@ -3,41 +3,37 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
-#include <random>
+#include <set>
+#include <unordered_map>
 
 #include "core/error.h"
-#include "net/datagram_socket.h"
-#include "net/inbound_streams.h"
-#include "net/link_emulator.h"
-#include "net/outbound_stream.h"
+#include "link/link.h"
+#include "net/association_table.h"
 #include "net/peer_authorization.h"
-#include "net/peer_framing.h"
+#include "system/system.h"
 
 namespace vmesh::net {
 namespace {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
+using Endpoint = AssociationTable::Endpoint;
 
-constexpr std::size_t kMaxLearnedPeerCount = 8192;
 constexpr Duration kMaxSweepInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 constexpr Duration kRevocationInterval = 500ms;
+constexpr Duration kDialInterval = 250ms;
 
 struct Peer {
-  tcp::endpoint endpoint;
-  std::string cabinet;
-  bool is_learned = true;  // Known only from its own traffic, and forgotten when idle.
-  bool is_urgent = false;  // It has exchanged leases or logs with this process.
+  NodeId id;
+  Endpoint endpoint;
+  bool is_learned = true;            // Known only from its own traffic, and forgotten when idle.
+  bool is_urgent = false;            // It has exchanged leases or logs with this process.
+  std::unique_ptr<link::Link> link;  // Null while idle.
   MonotonicTime last_use_time = kDistantPast;
-  std::array<std::shared_ptr<OutboundStream>, 2> streams;  // kStream and kBulk. Null until used.
-  security::Role role = security::Role::kNode;  // From the certificate of its last connection.
-  std::unique_ptr<DatagramOpener> opener;       // Null until it announces a key.
+  MonotonicTime wake_time = MonotonicTime::max();  // Its entry in wake_times_.
+  bool needs_flush = false;
+  std::size_t queued_bytes = 0;  // Its share of PeerStatistics::queued_bytes.
   Throttle revocation_throttle;
-
-  void set_endpoint(const tcp::endpoint& new_endpoint) {
-    if (std::exchange(endpoint, new_endpoint) != new_endpoint) streams = {};
-  }
 };
 
 PeerTransportOptions apply_defaults(PeerTransportOptions options,
@@ -53,22 +49,15 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
  public:
   Implementation(asio::io_context& io_context, PeerTransportOptions options,
                  MessageHandler on_message, EventHandler on_event)
-      : options_(apply_defaults(std::move(options), default_revocations_)),
+      : io_context_(io_context),
+        options_(apply_defaults(std::move(options), default_revocations_)),
         on_message_(std::move(on_message)),
         on_event_(std::move(on_event)),
-        inbound_streams_(io_context, options_, statistics_,
-                         {std::bind_front(&Implementation::handle_handshake, this),
-                          std::bind_front(&Implementation::handle_message, this),
-                          std::bind_front(&Implementation::report_event, this)}),
-        port_(inbound_streams_.get_port()),
-        environment_{
-            io_context,           asio::ip::make_address(options_.bind_host),
-            statistics_,          std::bind_front(&Implementation::report_event, this),
-            options_.credentials, std::bind_front(&Implementation::report_handshake, this)},
-        datagram_socket_(io_context, {environment_.local_address, port_},
-                         std::bind_front(&Implementation::handle_datagram, this)),
-        emulator_(std::random_device()()),
-        release_timer_(io_context),
+        associations_(io_context, options_, statistics_,
+                      {std::bind_front(&Implementation::handle_association_change, this),
+                       std::bind_front(&Implementation::handle_packet, this),
+                       std::bind_front(&Implementation::report_warning, this)}),
+        wake_timer_(io_context),
         sweep_timer_(io_context) {}
 
   void update_peer(const pb::NodeInfo& node) {
@@ -79,11 +68,12 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                                                          node.id(), node.host(), node.peer_port()));
       return;
     }
-    const auto [entry, is_new] = peers_.try_emplace(node.id());
-    Peer& peer = entry->second;
-    if (std::exchange(peer.is_learned, false) && !is_new) --learned_peer_count_;
-    peer.set_endpoint({address, static_cast<std::uint16_t>(node.peer_port())});
-    if (!node.cabinet().empty()) peer.cabinet = node.cabinet();
+    const Endpoint endpoint(address, static_cast<std::uint16_t>(node.peer_port()));
+    Peer& peer = find_or_add_peer(node.id(), endpoint);
+    const bool was_learned = std::exchange(peer.is_learned, false);
+    if (std::exchange(peer.endpoint, endpoint) == endpoint || was_learned) return;
+    associations_.remove_peer(peer.id);
+    handle_association_change(peer.id, endpoint, /*has_lost_packets=*/true);
   }
 
   void send(const NodeId& destination, Lane lane, const pb::Message& message) {
@@ -92,38 +82,55 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return;
     }
     if (is_revoked(destination)) return;
-    const std::size_t size = message.ByteSizeLong();
-    if (lane == Lane::kDatagram && size > kMaxDatagramMessageSize) lane = Lane::kStream;
-    const std::size_t max_size = lane == Lane::kBulk ? kMaxBulkMessageSize : kMaxStreamMessageSize;
+    std::string bytes = encode_message(message);
+    if (lane == Lane::kDatagram && bytes.size() > kMaxDatagramMessageSize) lane = Lane::kStream;
+    const std::size_t max_size = link::get_max_message_size(lane);
     const auto entry = peers_.find(destination);
-    if (entry == peers_.end() || size > max_size) {
+    if (entry == peers_.end() || bytes.size() > max_size) {
       ++statistics_.dropped_message_count;
-      report_warning(size > max_size ? "peer_message_too_large" : "peer_unknown",
-                     fmt::format("peer={}, size={}, max_size={}", destination, size, max_size));
+      report_warning(
+          bytes.size() > max_size ? "peer_message_too_large" : "peer_unknown",
+          fmt::format("peer={}, size={}, max_size={}", destination, bytes.size(), max_size));
       return;
     }
-    Packet packet{destination, lane, encode_message(message)};
+    Peer& peer = entry->second;
     // Status queries concern no lease.
-    entry->second.is_urgent |= message.has_log() && !message.log().has_status_request() &&
-                               !message.log().has_status_reply();
-    const bool is_in_own_cabinet = entry->second.cabinet == options_.self.cabinet();
+    peer.is_urgent |= message.has_log() && !message.log().has_status_request() &&
+                      !message.log().has_status_reply();
     const MonotonicTime now = MonotonicClock::now();
-    const auto release_time = emulator_.get_next_release_time();
-    if (auto due_packet = emulator_.submit_packet(std::move(packet), is_in_own_cabinet, now)) {
-      transmit_packet(entry->second, std::move(*due_packet), now);
-    } else if (emulator_.get_next_release_time() != release_time) {
-      schedule_release();
+    if (!use_link(peer, now).queue_message(lane, {message.channel_id(), message.log_number()},
+                                           std::move(bytes), now) &&
+        lane != Lane::kDatagram) {
+      report_warning("peer_queue_full", fmt::format("peer={}, queued_bytes={}", destination,
+                                                    peer.link->get_queued_bytes()));
     }
   }
 
-  void set_faults(const EmulatedFaults& faults) { emulator_.set_faults(faults); }
-  [[nodiscard]] std::uint16_t get_port() const { return port_; }
+  void set_faults(const EmulatedFaults& faults) { associations_.set_faults(faults); }
+  [[nodiscard]] std::uint16_t get_port() const { return associations_.get_port(); }
   [[nodiscard]] const PeerTransportOptions& get_options() const { return options_; }
 
   [[nodiscard]] PeerStatistics get_statistics() const {
     PeerStatistics statistics = statistics_;
-    statistics.connection_count += inbound_streams_.get_connection_count();
+    statistics.sent_packet_count = link_group_.statistics.sent_packet_count;
+    statistics.lost_packet_count = link_group_.statistics.lost_packet_count;
+    statistics.dropped_message_count += link_group_.statistics.dropped_message_count;
+    statistics.connection_count = associations_.get_association_count();
     return statistics;
+  }
+
+  [[nodiscard]] LinkEstimate get_link(const NodeId& id) const {
+    const auto entry = peers_.find(id);
+    if (entry == peers_.end() || !entry->second.link) return {};
+    return entry->second.link->get_estimate(MonotonicClock::now());
+  }
+
+  [[nodiscard]] std::vector<LinkStatus> list_links() const {
+    std::vector<LinkStatus> links;
+    for (const auto& [id, peer] : peers_) {
+      if (peer.link) links.push_back({id, get_link(id), peer.link->get_send_rate()});
+    }
+    return links;
   }
 
   void schedule_sweep() {
@@ -138,16 +145,129 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     return options_.revocations->contains(id);
   }
 
+  Peer& find_or_add_peer(const NodeId& id, const Endpoint& endpoint) {
+    const auto [entry, is_new] = peers_.try_emplace(id);
+    if (is_new) entry->second = {.id = id, .endpoint = endpoint};
+    return entry->second;
+  }
+
+  // Returns the peer's link, which will be flushed after the current handler.
+  link::Link& use_link(Peer& peer, MonotonicTime now) {
+    if (!peer.link) {
+      peer.link =
+          std::make_unique<link::Link>(static_cast<link::LinkId>(generate_seed()), link_group_);
+    }
+    peer.last_use_time = now;
+    if (flush_queue_.empty()) post_action([this] { flush_links(); });
+    queue_flush(peer);
+    return *peer.link;
+  }
+
+  void queue_flush(Peer& peer) {
+    if (!std::exchange(peer.needs_flush, true)) flush_queue_.push_back(&peer);
+  }
+
+  void flush_links() {
+    for (Peer* peer : flush_queue_) flush_link(*peer);
+    flush_queue_.clear();
+    associations_.flush_datagrams();
+    // The timer only moves forward when it fires, because setting it is a system call.
+    if (wake_times_.empty() || wake_times_.begin()->first >= timer_time_) return;
+    timer_time_ = wake_times_.begin()->first;
+    wake_timer_.expires_at(timer_time_);
+    wake_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
+      if (const auto self = weak_self.lock(); self && !error) self->wake_links();
+    });
+  }
+
+  void flush_link(Peer& peer) {
+    peer.needs_flush = false;
+    link::Link& link = *peer.link;
+    const MonotonicTime now = MonotonicClock::now();
+    MonotonicTime wake_time = MonotonicTime::max();
+    if (is_revoked(peer.id)) return;
+    if (associations_.send_packets(
+            peer.id, [&](std::string& packet) { return link.write_packet(packet, now); })) {
+      wake_time = link.get_deadline();
+    } else if (link.expire_messages(now); link.has_messages()) {
+      associations_.dial_peer(peer.id, peer.endpoint, peer.is_urgent);
+      wake_time = now + kDialInterval;
+    }
+    set_queued_bytes(peer, link.get_queued_bytes());
+    set_wake_time(peer, wake_time);
+  }
+
+  void set_queued_bytes(Peer& peer, std::size_t size) {
+    statistics_.queued_bytes += size - std::exchange(peer.queued_bytes, size);
+  }
+
+  void set_wake_time(Peer& peer, MonotonicTime time) {
+    if (time == peer.wake_time) return;
+    wake_times_.erase({std::exchange(peer.wake_time, time), &peer});
+    if (time != MonotonicTime::max()) wake_times_.emplace(time, &peer);
+  }
+
+  void wake_links() {
+    timer_time_ = MonotonicTime::max();
+    const MonotonicTime now = MonotonicClock::now();
+    while (!wake_times_.empty() && wake_times_.begin()->first <= now) {
+      Peer& peer = *wake_times_.begin()->second;
+      set_wake_time(peer, MonotonicTime::max());
+      queue_flush(peer);
+    }
+    flush_links();
+  }
+
+  void handle_association_change(const NodeId& id, const Endpoint& endpoint,
+                                 bool has_lost_packets) {
+    Peer& peer = find_or_add_peer(id, endpoint);
+    if (peer.is_learned) peer.endpoint = endpoint;
+    link::Link& link = use_link(peer, MonotonicClock::now());
+    if (has_lost_packets) link.abandon_packets();
+  }
+
+  void handle_packet(const security::Identity& source, std::string_view packet,
+                     MonotonicTime arrival_time) {
+    if (is_revoked(source.id)) return;
+    Peer& peer = peers_.at(source.id);
+    std::vector<std::string> messages;
+    try {
+      use_link(peer, arrival_time).handle_packet(packet, arrival_time, messages);
+    } catch (const Error& error) {
+      reject_input("peer_datagram_rejected", source, error.what());
+    }
+    for (const std::string& bytes : messages) handle_message(peer, source, bytes);
+  }
+
+  void handle_message(Peer& peer, const security::Identity& source, const std::string& bytes) {
+    pb::Message message;
+    // The library would block on standard error to report each invalid string field.
+    if (const google::protobuf::LogSilencer silencer; !message.ParseFromString(bytes)) {
+      return reject_input("peer_datagram_rejected", source,
+                          fmt::format("bad_message: {} bytes are not a Message", bytes.size()));
+    }
+    if (!is_authorized(source.role, message)) {
+      return reject_input("peer_message_unauthorized", source,
+                          fmt::format("control_field={} needs a controller's certificate",
+                                      static_cast<int>(message.control().body_case())));
+    }
+    if (message.has_revocations()) return merge_revocations(message.revocations());
+    if (message.has_control()) send_missing_revocations(peer, message.revocation_digest());
+    on_message_(source.id, std::move(message));
+  }
+
   [[nodiscard]] std::string encode_message(const pb::Message& message) const {
-    const std::uint64_t digest = options_.revocations->get_digest();
-    if (digest == 0 || !message.has_control()) return encode_frame(message);
-    pb::Message stamped_message = message;
-    stamped_message.set_revocation_digest(digest);
-    return encode_frame(stamped_message);
+    std::string bytes = message.SerializeAsString();
+    if (message.has_control()) {
+      pb::Message stamp;  // A parser merges concatenated messages.
+      stamp.set_revocation_digest(options_.revocations->get_digest());
+      stamp.AppendToString(&bytes);
+    }
+    return bytes;
   }
 
   // Nodes report and controllers exchange summaries every second, so a lost list is sent again.
-  void send_missing_revocations(const NodeId& destination, Peer& peer, std::uint64_t peer_digest) {
+  void send_missing_revocations(Peer& peer, std::uint64_t peer_digest) {
     const security::RevocationList& revocations = *options_.revocations;
     if (peer_digest == revocations.get_digest() || revocations.get_ids().empty() ||
         options_.credentials->get_identity().role != security::Role::kController ||
@@ -156,7 +276,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
     pb::Message message;
     for (const std::string& id : revocations.get_ids()) message.mutable_revocations()->add_ids(id);
-    send(destination, Lane::kStream, message);
+    send(peer.id, Lane::kStream, message);
   }
 
   void merge_revocations(const pb::Revocations& revocations) {
@@ -167,210 +287,59 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
   }
 
-  void transmit_packet(Peer& peer, Packet packet, MonotonicTime now) {
-    if (emulator_.get_faults().drops_outbound && !is_exempt(peer)) return;
-    peer.last_use_time = now;
-    OutboundStream& stream = get_stream(packet.destination, peer, packet.lane);
-    if (peer.is_urgent && packet.lane != Lane::kBulk) stream.mark_urgent();
-    DatagramSealer* sealer = stream.find_datagram_sealer();
-    if (packet.lane != Lane::kDatagram || sealer == nullptr) {
-      return stream.send_frame(std::move(packet.bytes), now);
-    }
-    send_datagram(
-        sealer->seal_datagram(cipher_, std::string_view(packet.bytes).substr(kFrameHeaderSize)),
-        {peer.endpoint.address(), peer.endpoint.port()});
-    stream.keep_connected(now);
-  }
-
-  void send_datagram(std::string_view datagram, const DatagramSocket::Endpoint& destination) {
-    if (datagram_socket_.send_datagram(datagram, destination)) {
-      statistics_.sent_bytes += datagram.size();
-    } else {
-      ++statistics_.dropped_message_count;
-    }
-  }
-
-  // Datagrams belong to the stream lane, whose connections announce their key.
-  OutboundStream& get_stream(const NodeId& destination, Peer& peer, Lane lane) {
-    auto& stream = peer.streams.at(lane == Lane::kBulk ? 1 : 0);
-    if (stream) return *stream;
-    pb::PeerHandshake handshake;
-    handshake.set_version(kPeerProtocolVersion);
-    handshake.set_source_id(options_.self.id());
-    handshake.set_source_cabinet(options_.self.cabinet());
-    handshake.set_source_host(options_.self.host());
-    handshake.set_source_port(port_);
-    handshake.set_destination_id(destination);
-    handshake.set_bulk(lane == Lane::kBulk);
-    stream = std::make_shared<OutboundStream>(environment_, peer.endpoint, std::move(handshake));
-    return *stream;
-  }
-
-  void schedule_release() {
-    const auto release_time = emulator_.get_next_release_time();
-    if (!release_time) return;
-    release_timer_.expires_at(*release_time);
-    release_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
-      if (const auto self = weak_self.lock(); self && !error) self->release_packets();
-    });
-  }
-
-  void release_packets() {
-    const MonotonicTime now = MonotonicClock::now();
-    while (auto packet = emulator_.take_due_packet(now)) {
-      const auto entry = peers_.find(packet->destination);
-      if (entry != peers_.end()) transmit_packet(entry->second, std::move(*packet), now);
-    }
-    schedule_release();
-  }
-
-  // Returns null if the peer is new and the table is full.
-  Peer* find_or_learn_peer(const NodeId& id, const tcp::endpoint& endpoint) {
-    if (const auto entry = peers_.find(id); entry != peers_.end()) return &entry->second;
-    if (learned_peer_count_ >= kMaxLearnedPeerCount) return nullptr;
-    ++learned_peer_count_;
-    return &peers_.emplace(id, Peer{.endpoint = endpoint, .last_use_time = MonotonicClock::now()})
-                .first->second;
-  }
-
-  void handle_handshake(const pb::PeerHandshake& handshake, security::Role role) {
-    const tcp::endpoint endpoint(asio::ip::make_address(handshake.source_host()),
-                                 static_cast<std::uint16_t>(handshake.source_port()));
-    Peer* peer = find_or_learn_peer(handshake.source_id(), endpoint);
-    if (peer == nullptr) return;
-    if (peer->is_learned) peer->set_endpoint(endpoint);
-    if (peer->cabinet.empty()) peer->cabinet = handshake.source_cabinet();
-    peer->role = role;
-    if (!handshake.has_datagram_key()) return;
-    if (!peer->opener) peer->opener = std::make_unique<DatagramOpener>();
-    peer->opener->set_key(handshake.datagram_key());
-  }
-
-  void handle_datagram(std::string_view bytes, const DatagramSocket::Endpoint& source) {
-    statistics_.received_bytes += bytes.size();
-    std::optional<PeerMessage> input;
-    try {
-      input = open_datagram(parse_datagram(bytes), source);
-    } catch (const Error& error) {
-      ++statistics_.rejected_input_count;
-      report_warning("peer_datagram_rejected",
-                     fmt::format("host={}, port={}: {}", source.address().to_string(),
-                                 source.port(), error.what()));
-    }
-    if (!input || is_revoked(input->source)) return;
-    get_stream(input->source, peers_.at(input->source), Lane::kStream)
-        .keep_connected(MonotonicClock::now());
-    handle_message(input->source, std::move(input->message));
-  }
-
-  // Returns nothing for a notice, and for a datagram that it answers with one. Throws Error.
-  std::optional<PeerMessage> open_datagram(const Datagram& datagram,
-                                           const DatagramSocket::Endpoint& source) {
-    if (datagram.is_unknown_key_notice) {
-      const auto entry = peers_.find(datagram.destination);
-      if (entry != peers_.end() && entry->second.streams[0]) {
-        entry->second.streams[0]->handle_unknown_key(datagram.key_id, MonotonicClock::now());
-      }
-      return std::nullopt;
-    }
-    if (datagram.destination != options_.self.id()) {
-      throw Error("wrong_destination", "destination_id={}, expected {}", datagram.destination,
-                  options_.self.id());
-    }
-    const auto entry = peers_.find(datagram.source);
-    DatagramOpener* opener = entry == peers_.end() ? nullptr : entry->second.opener.get();
-    if (opener != nullptr && opener->has_key(datagram.key_id)) {
-      return PeerMessage{entry->first, opener->open_datagram(cipher_, datagram)};
-    }
-    // This is normal after a restart. The notice is no longer than the datagram that causes it.
-    ++statistics_.rejected_input_count;
-    send_datagram(encode_unknown_key_notice(datagram), source);
-    return std::nullopt;
-  }
-
-  void handle_message(const NodeId& source, pb::Message message) {
-    const auto entry = peers_.find(source);
-    if (entry == peers_.end() || is_revoked(source)) return;
-    Peer& peer = entry->second;
-    if (emulator_.get_faults().drops_inbound && !is_exempt(peer)) return;
-    if (!is_authorized(peer.role, message)) {
-      ++statistics_.rejected_input_count;
-      return report_warning(
-          "peer_message_unauthorized",
-          fmt::format("peer={}, control_field={}: expected a controller's certificate", source,
-                      static_cast<int>(message.control().body_case())));
-    }
-    peer.last_use_time = MonotonicClock::now();
-    for (const auto& stream : peer.streams) {
-      if (stream && options_.redials_stalled_streams) {
-        stream->handle_peer_activity(peer.last_use_time);
-      }
-    }
-    if (message.has_revocations()) return merge_revocations(message.revocations());
-    if (message.has_control()) send_missing_revocations(source, peer, message.revocation_digest());
-    on_message_(source, std::move(message));
-  }
-
-  [[nodiscard]] bool is_exempt(const Peer& peer) const {
-    return emulator_.get_faults().except_hosts.contains(peer.endpoint.address().to_string());
-  }
-
   void remove_idle_state() {
+    flush_links();  // Empties flush_queue_, which refers to peers.
     const MonotonicTime now = MonotonicClock::now();
-    inbound_streams_.close_idle_connections(now, [&](const NodeId& id) {
-      const auto entry = peers_.find(id);
-      return entry != peers_.end() && now - entry->second.last_use_time < 2 * options_.idle_timeout;
-    });
+    associations_.remove_expired_associations(now);
     for (auto& [id, peer] : peers_) {
-      for (auto& stream : peer.streams) {
-        if (stream && (stream->is_idle(now, options_.idle_timeout) || is_revoked(id))) {
-          stream.reset();
-        }
+      if (!peer.link) continue;
+      if (is_revoked(id) ||
+          (now - peer.last_use_time > options_.idle_timeout && !peer.link->has_messages())) {
+        associations_.remove_peer(id);
+        set_queued_bytes(peer, 0);
+        set_wake_time(peer, MonotonicTime::max());
+        peer.link.reset();
       }
     }
-    learned_peer_count_ -= std::erase_if(peers_, [&](const auto& entry) {
-      return entry.second.is_learned &&
-             now - entry.second.last_use_time > 2 * options_.idle_timeout &&
-             !inbound_streams_.has_connection(entry.first);
-    });
+    std::erase_if(peers_,
+                  [](const auto& entry) { return entry.second.is_learned && !entry.second.link; });
     schedule_sweep();
   }
 
   void post_action(std::function<void()> action) {
-    asio::post(environment_.io_context, [weak_self = weak_from_this(), action = std::move(action)] {
+    asio::post(io_context_, [weak_self = weak_from_this(), action = std::move(action)] {
       if (const auto self = weak_self.lock()) action();
     });
   }
 
-  void report_event(Event event) {
-    post_action([this, event = std::move(event)] { on_event_(event); });
-  }
-
-  void report_handshake(const NodeId& peer) {
-    if (options_.on_handshake_started)
-      post_action([this, peer] { options_.on_handshake_started(peer); });
+  void reject_input(std::string_view event_name, const security::Identity& source,
+                    std::string_view cause) {
+    ++statistics_.rejected_input_count;
+    report_warning(event_name, fmt::format("peer={}: {}", source.id, cause));
   }
 
   // For failures that can repeat with every message.
   void report_warning(std::string_view name, std::string detail) {
     if (!warning_throttles_[name].try_acquire(MonotonicClock::now(), kWarningInterval)) return;
-    report_event({.severity = Severity::kWarning, .name = name, .detail = std::move(detail)});
+    post_action([this, name, detail = std::move(detail)] {
+      on_event_({.severity = Severity::kWarning, .name = name, .detail = detail});
+    });
   }
 
+  asio::io_context& io_context_;
   security::RevocationList default_revocations_;
   const PeerTransportOptions options_;
   const MessageHandler on_message_;
   const EventHandler on_event_;
   PeerStatistics statistics_;
-  InboundStreams inbound_streams_;
-  const std::uint16_t port_;
-  StreamEnvironment environment_;
-  security::DatagramCipher cipher_;
-  DatagramSocket datagram_socket_;
-  std::map<NodeId, Peer, std::less<>> peers_;
-  std::size_t learned_peer_count_ = 0;
-  LinkEmulator emulator_;
-  asio::steady_timer release_timer_;
+  link::LinkGroup link_group_;
+  // Learned peers are bounded by AssociationTable::kMaxAssociationCount.
+  std::unordered_map<NodeId, Peer> peers_;
+  AssociationTable associations_;
+  std::vector<Peer*> flush_queue_;
+  std::set<std::pair<MonotonicTime, Peer*>> wake_times_;
+  MonotonicTime timer_time_ = MonotonicTime::max();
+  asio::steady_timer wake_timer_;
   asio::steady_timer sweep_timer_;
   std::map<std::string_view, Throttle> warning_throttles_;
 };
@@ -401,5 +370,11 @@ const security::MutualTlsContext& PeerTransport::get_credentials() const {
 }
 
 PeerStatistics PeerTransport::get_statistics() const { return implementation_->get_statistics(); }
+
+LinkEstimate PeerTransport::get_link(const NodeId& peer) const {
+  return implementation_->get_link(peer);
+}
+
+std::vector<LinkStatus> PeerTransport::list_links() const { return implementation_->list_links(); }
 
 }  // namespace vmesh::net

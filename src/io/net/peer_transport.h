@@ -5,8 +5,10 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "runtime/effects.h"
+#include "runtime/link_estimate.h"
 #include "security/mutual_tls_context.h"
 #include "security/revocation_list.h"
 #include "system/faults.h"
@@ -14,62 +16,71 @@
 namespace vmesh::net {
 
 struct PeerTransportOptions {
-  // Peers learn id, cabinet, host and peer_port from the handshake. Port 0 selects a free port.
-  pb::NodeInfo self;
-  std::string bind_host;  // The address to listen on and connect from. Empty selects self.host.
+  pb::NodeInfo self;      // Only id, host and peer_port are used. Port 0 selects a free port.
+  std::string bind_host;  // The address to send and receive on. Empty selects self.host.
   security::MutualTlsPointer credentials;  // Required. Of a node or a controller with self.id.
   // No traffic is exchanged with these ids. The transport adds those that controllers send it, and
   // on a controller sends them to each peer that has others. Outlives the transport. May be null.
   security::RevocationList* revocations = nullptr;
   Duration idle_timeout = 60s;
-  // Replaces a connection in retransmission backoff as soon as its peer is heard again. Turned off
-  // only to measure its effect: see journal/stream-redial.md.
-  bool redials_stalled_streams = true;
-  // Called when a peer's host accepts the first connection of a lane. May be empty.
+  // A new handshake then replaces the keys. AES-GCM is safe for 2^24.5 records of 16 KiB.
+  std::uint64_t max_packets_per_key = std::uint64_t{1} << 23;
+  // Called when a peer's process first answers a handshake. May be empty.
   std::function<void(const NodeId& peer)> on_handshake_started;
 };
 
 struct PeerStatistics {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t lost_packet_count = 0;
   std::uint64_t dropped_message_count = 0;  // Unknown peer, oversized, full queue or stale.
   std::uint64_t rejected_input_count = 0;   // Malformed, unauthenticated or unauthorized.
-  std::uint64_t redial_count = 0;
-  std::uint64_t connection_count = 0;  // Open now, in both directions.
-  std::uint64_t queued_bytes = 0;      // Waiting now.
+  std::uint64_t handshake_count = 0;        // Completed.
+  std::uint64_t connection_count = 0;       // DTLS associations now.
+  std::uint64_t queued_bytes = 0;           // Waiting or unacknowledged now.
+};
+
+struct LinkStatus {
+  NodeId peer;
+  LinkEstimate estimate;
+  double send_bytes_per_second = 0;  // The pacing rate.
 };
 
 // Carries messages between nodes and controllers, encrypted and mutually authenticated: the source
 // of a message is the id in its sender's certificate, and only controllers can send the messages of
-// controllers. Any message may be lost, and none is duplicated. Never blocks. Not thread-safe:
-// every call and callback happens on the thread that runs `io_context`. No callback runs inside a
-// call of a method, or after destruction.
+// controllers. Any message may be lost, and no process receives one twice. Never blocks. Not
+// thread-safe: every call and callback happens on the thread that runs `io_context`. No callback
+// runs inside a call of a method, or after destruction. See docs/transport.md.
 class PeerTransport {
  public:
   using MessageHandler = std::function<void(const NodeId& source, pb::Message message)>;
   using EventHandler = std::function<void(const Event& event)>;
 
-  // Binds the TCP and UDP port. Throws Error if that fails.
+  // Binds the UDP port. Throws Error if that fails.
   PeerTransport(boost::asio::io_context& io_context, PeerTransportOptions options,
                 MessageHandler on_message, EventHandler on_event);
   ~PeerTransport();
   PeerTransport(const PeerTransport&) = delete;
   PeerTransport& operator=(const PeerTransport&) = delete;
 
-  // Sets the address of node.id from host, peer_port and cabinet. A peer that sent a message
-  // recently is reachable without this.
+  // Sets the address of node.id from host and peer_port. A peer that sent a message recently is
+  // reachable without this.
   void update_peer(const pb::NodeInfo& node);
 
   // Connects on demand. `destination` may be this process. A datagram uses kStream if it is too
-  // large, or until the peer has its key. The limits of the stream lanes are in peer_framing.h.
+  // large. The messages of one handler of the event loop share packets.
   void send(const NodeId& destination, Lane lane, const pb::Message& message);
 
-  // Replaces the emulated isolation, delay and loss.
+  // Replaces the emulated isolation.
   void set_faults(const EmulatedFaults& faults);
 
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] const security::MutualTlsContext& get_credentials() const;
   [[nodiscard]] PeerStatistics get_statistics() const;
+  [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
+  // Of the peers that have exchanged messages with this process within idle_timeout.
+  [[nodiscard]] std::vector<LinkStatus> list_links() const;
 
  private:
   class Implementation;

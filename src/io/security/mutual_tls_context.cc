@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "security/aes_gcm_provider.h"
+#include "security/dtls_session.h"
 
 namespace vmesh::security {
 namespace {
@@ -28,15 +29,16 @@ int ignore_start_of_validity(int is_valid, X509_STORE_CTX* context) {
   return 1;
 }
 
-OpenSslPointer<SSL_CTX> create_context() {
-  const CryptoLibrary library = get_accelerated_library();
-  OpenSslPointer<SSL_CTX> context(
-      SSL_CTX_new_ex(library.context, library.properties, TLS_method()));
+OpenSslPointer<SSL_CTX> create_context(const CryptoLibrary& library, const SSL_METHOD* method,
+                                       int min_version) {
+  OpenSslPointer<SSL_CTX> context(SSL_CTX_new_ex(library.context, library.properties, method));
   SSL_CTX* value = context.get();
-  if (!context || SSL_CTX_set_min_proto_version(value, TLS1_3_VERSION) != 1 ||
+  if (!context || SSL_CTX_set_min_proto_version(value, min_version) != 1 ||
       SSL_CTX_set_ciphersuites(value, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set_cipher_list(value, "ECDHE-ECDSA-AES128-GCM-SHA256:ECDHE-RSA-AES128-GCM-SHA256") !=
+          1 ||
       SSL_CTX_set1_groups_list(value, kKeyExchangeGroups) != 1) {
-    throw Error("bad_credentials", "cannot configure TLS 1.3: {}", take_openssl_error());
+    throw Error("bad_credentials", "cannot configure TLS: {}", take_openssl_error());
   }
   SSL_CTX_set_verify(value, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                      ignore_start_of_validity);
@@ -60,8 +62,13 @@ std::optional<Identity> read_identity(const X509* certificate) {
 }
 
 MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustDomain domain)
-    : files_(get_credential_files(credentials_directory, domain)), context_(create_context()) {
-  load_files();
+    : files_(get_credential_files(credentials_directory, domain)),
+      context_(create_context(get_accelerated_library(), TLS_method(), TLS1_3_VERSION)),
+      // The accelerated library lacks the cipher interface of DTLS 1.2.
+      datagram_context_(create_context({}, DTLS_method(), DTLS1_2_VERSION)) {
+  DtlsSession::configure_context(datagram_context_.get());
+  load_files(context_.get());
+  load_files(datagram_context_.get());
   verify_certificate();
   const auto identity = read_identity(SSL_CTX_get0_certificate(context_.get()));
   if (!identity) {
@@ -71,11 +78,11 @@ MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustD
   identity_ = *identity;
 }
 
-void MutualTlsContext::load_files() {
+void MutualTlsContext::load_files(SSL_CTX* context) const {
   const char* identity_file = files_.identity_file.c_str();
-  if (SSL_CTX_use_certificate_chain_file(context_.get(), identity_file) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context_.get(), identity_file, SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context_.get()) != 1) {
+  if (SSL_CTX_use_certificate_chain_file(context, identity_file) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context, identity_file, SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
     throw Error("bad_credentials", "cannot load {}: {}; `vmesh credentials issue` creates it",
                 identity_file, take_openssl_error());
   }
@@ -83,7 +90,7 @@ void MutualTlsContext::load_files() {
     throw Error("bad_credentials", "every user can access the key in {}, expected mode 0600",
                 identity_file);
   }
-  if (SSL_CTX_load_verify_file(context_.get(), files_.authority_file.c_str()) != 1) {
+  if (SSL_CTX_load_verify_file(context, files_.authority_file.c_str()) != 1) {
     throw Error("bad_credentials", "cannot load {}: {}", files_.authority_file.string(),
                 take_openssl_error());
   }
@@ -117,6 +124,10 @@ std::chrono::sys_seconds MutualTlsContext::get_expiry_time() const {
 
 OpenSslPointer<SSL> MutualTlsContext::create_session() const {
   return OpenSslPointer<SSL>(SSL_new(context_.get()));
+}
+
+OpenSslPointer<SSL> MutualTlsContext::create_datagram_session() const {
+  return OpenSslPointer<SSL>(SSL_new(datagram_context_.get()));
 }
 
 }  // namespace vmesh::security

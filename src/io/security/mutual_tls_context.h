@@ -13,8 +13,8 @@ namespace vmesh::security {
 // Returns nothing if the subject of `certificate` lacks a valid role or id.
 [[nodiscard]] std::optional<Identity> read_identity(const X509* certificate);
 
-// One holder's credentials, as the configuration of TLS 1.3 clients and servers that require a
-// certificate of a trusted authority from each other. Thread-safe.
+// One holder's credentials, as the configuration of TLS 1.3 and DTLS 1.2 clients and servers that
+// require a certificate of a trusted authority from each other. Thread-safe.
 class MutualTlsContext {
  public:
   // Throws Error("bad_credentials") if a file is missing or invalid, if other users can read the
@@ -28,13 +28,15 @@ class MutualTlsContext {
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
   [[nodiscard]] OpenSslPointer<SSL> create_session() const;
+  [[nodiscard]] OpenSslPointer<SSL> create_datagram_session() const;
 
  private:
-  void load_files();
+  void load_files(SSL_CTX* context) const;
   void verify_certificate() const;
 
   CredentialFiles files_;
   OpenSslPointer<SSL_CTX> context_;
+  OpenSslPointer<SSL_CTX> datagram_context_;
   Identity identity_;
 };
 

@@ -1,7 +1,5 @@
 #include "security/mutual_tls_session.h"
 
-#include <openssl/err.h>
-
 #include <utility>
 
 namespace vmesh::security {
@@ -60,16 +58,8 @@ std::size_t MutualTlsSession::read_records(std::span<char> buffer) {
   return size;
 }
 
-// Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
 void MutualTlsSession::handle_failure(int result) {
-  const int cause = SSL_get_error(session_.get(), result);
-  if (cause == SSL_ERROR_WANT_READ) return;
-  error_ = cause == SSL_ERROR_ZERO_RETURN ? "the peer closed the session" : take_openssl_error();
-  ERR_clear_error();
-  if (const long verify_result = SSL_get_verify_result(session_.get());
-      verify_result != X509_V_OK) {
-    error_ += std::string(": ") + X509_verify_cert_error_string(verify_result);
-  }
+  if (auto error = take_session_error(session_.get(), result)) error_ = std::move(*error);
 }
 
 }  // namespace vmesh::security

@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace vmesh::security {
@@ -34,6 +35,10 @@ using OpenSslPointer = std::unique_ptr<Type, OpenSslDeleter>;
 
 // Returns the reason of the calling thread's oldest OpenSSL error, and empties its error queue.
 [[nodiscard]] std::string take_openssl_error();
+
+// Returns why the call of `session` that returned `result` failed, or nothing if it only needs more
+// input. Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
+[[nodiscard]] std::optional<std::string> take_session_error(const SSL* session, int result);
 
 // Requires that `context` has a certificate.
 [[nodiscard]] std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context);

@@ -14,7 +14,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxBodySize = std::size_t{64} << 10;
-constexpr double kMaxDelayMilliseconds = 10'000;
 
 void check_fields(const Json& object, std::string_view name,
                   std::initializer_list<std::string_view> fields) {
@@ -71,9 +70,7 @@ EmulatedFaults parse_faults(std::string_view json) {
     throw Error("bad_request", "body_size={}, expected at most {}", json.size(), kMaxBodySize);
   }
   const Json root = Json::parse(json, nullptr, /*allow_exceptions=*/false);
-  check_fields(
-      root, "the body",
-      {"isolated", "delay_ms", "jitter_ms", "loss_pct", "delay_scope", "disk", "hang_encoders"});
+  check_fields(root, "the body", {"isolated", "disk", "hang_encoders"});
   EmulatedFaults faults;
   if (root.contains("isolated")) {
     const Json& isolated = root["isolated"];
@@ -86,10 +83,6 @@ EmulatedFaults parse_faults(std::string_view json) {
       faults.except_hosts = parse_hosts(isolated["except_hosts"]);
     }
   }
-  faults.delay = from_seconds(get_number(root, "delay_ms", kMaxDelayMilliseconds) / 1000);
-  faults.jitter = from_seconds(get_number(root, "jitter_ms", kMaxDelayMilliseconds) / 1000);
-  faults.loss_probability = get_number(root, "loss_pct", 100) / 100;
-  faults.delays_own_cabinet = get_choice(root, "delay_scope", {"other_cabinets", "all"}) == "all";
   if (root.contains("disk")) {
     const Json& disk = root["disk"];
     check_fields(disk, "disk", {"full", "iops", "fail_sync", "fail_read"});

@@ -16,12 +16,6 @@ struct EmulatedFaults {
   std::set<std::string> except_hosts;  // Peers that the two flags above do not affect.
   bool freezes_clients = false;        // Viewer and ingest traffic stops silently.
 
-  // Applied to what the process sends to peers.
-  Duration delay{};
-  Duration jitter{};  // Upper bound of a uniform random addition to `delay`.
-  double loss_probability = 0;
-  bool delays_own_cabinet = false;  // Otherwise the three values above affect only other cabinets.
-
   bool disk_full = false;
   bool disk_fails_sync = false;
   bool disk_fails_read = false;

@@ -19,14 +19,14 @@ namespace vmesh {
 
 using SegmentPointer = std::shared_ptr<const pb::Segment>;
 
-// Every lane may lose a message. A stream lane otherwise preserves order; the protocols need that
-// only for speed.
+// In descending priority. Every lane may lose a message. kStream and kBulk otherwise preserve the
+// order within each log; the protocols need that only for speed.
 enum class Lane : std::uint8_t {
-  kDatagram,  // UDP, at most kMaxDatagramMessageSize.
-  kStream,    // TCP: log records and small messages.
-  kBulk,      // A second TCP connection, so that whole segments delay nothing on kStream.
+  kDatagram,  // Sent once and at once. At most kMaxDatagramMessageSize.
+  kStream,    // Log records and small messages.
+  kBulk,      // Segments and checkpoints.
 };
-inline constexpr std::size_t kMaxDatagramMessageSize = 1200;
+inline constexpr std::size_t kMaxDatagramMessageSize = 1150;
 
 struct SendMessage {
   NodeId destination;

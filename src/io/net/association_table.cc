@@ -1,0 +1,409 @@
+#include "net/association_table.h"
+
+#include <openssl/hmac.h>
+
+#include <array>
+#include <boost/asio/steady_timer.hpp>
+
+#include "core/error.h"
+#include "core/little_endian.h"
+#include "link/packet.h"
+#include "net/handshake_thread.h"
+#include "net/peer_authorization.h"
+#include "security/dtls_session.h"
+#include "security/secret.h"
+
+namespace vmesh::net {
+namespace {
+
+using security::DtlsSession;
+
+static_assert(kDatagramPrefixSize + DtlsSession::kRecordOverhead + link::kMaxPacketSize <=
+              kMaxPeerDatagramSize);
+
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kReplacedLifetime = 5s;
+constexpr Duration kRefusalInterval = 250ms;
+constexpr int kMaxRefusalExponent = 3;
+constexpr std::size_t kMaxAssociationsPerPeer = 3;
+constexpr std::size_t kMaxQueuedInputCount = 64;
+// Of the bytes sent to an address that has not completed a handshake, to those from it.
+constexpr std::size_t kMaxAmplification = 3;
+// A key whose replacement fails is used for this many times max_packets_per_key.
+constexpr std::uint64_t kKeyLimitFactor = 4;
+
+std::string format_endpoint(const DatagramSocket::Endpoint& endpoint) {
+  return fmt::format("host={}, port={}", endpoint.address().to_string(), endpoint.port());
+}
+
+}  // namespace
+
+struct AssociationTable::Association {
+  Association(boost::asio::io_context& io_context, const security::MutualTlsContext& credentials,
+              DtlsSession::Side side, AssociationId association_id, Endpoint peer_endpoint)
+      : id(association_id),
+        is_client(side == DtlsSession::Side::kClient),
+        endpoint(std::move(peer_endpoint)),
+        session(credentials, side, kMaxHelloSize),
+        timer(io_context) {}
+
+  const AssociationId id;
+  const bool is_client;
+  Endpoint endpoint;
+  NodeId peer_id;  // Empty for a server until it is established.
+  bool is_established = false;
+  bool is_confirmed = false;  // A client has received a packet, so the server has accepted it.
+  bool is_removed = false;
+  std::uint64_t sent_packet_count = 0;
+  MonotonicTime last_receive_time = MonotonicClock::now();
+
+  // The handshake thread owns `session` and `step_input` while is_computing.
+  DtlsSession session;
+  std::vector<std::string> step_input;
+  bool is_computing = false;
+  std::vector<std::string> input;
+  HandshakePriority priority = HandshakePriority::kNew;
+  bool is_answered = false;
+  std::size_t send_budget = 0;  // Of a server, in bytes.
+  boost::asio::steady_timer timer;
+};
+
+AssociationTable::AssociationTable(boost::asio::io_context& io_context,
+                                   const PeerTransportOptions& options, PeerStatistics& statistics,
+                                   Handlers handlers)
+    : io_context_(io_context),
+      options_(options),
+      statistics_(statistics),
+      handlers_(std::move(handlers)),
+      cookie_key_(security::generate_secret()),
+      socket_(io_context,
+              {boost::asio::ip::make_address(options.bind_host),
+               static_cast<std::uint16_t>(options.self.peer_port())},
+              std::bind_front(&AssociationTable::handle_datagram, this)) {}
+
+AssociationTable::~AssociationTable() {
+  for (const auto& [id, association] : associations_) association->is_removed = true;
+}
+
+void AssociationTable::dial_peer(const NodeId& id, const Endpoint& endpoint, bool is_urgent) {
+  Peer& peer = peers_[id];
+  const bool is_new = !peer.dial;
+  if (is_new) {
+    if (MonotonicClock::now() < peer.next_dial_time) return;
+    peer.dial = std::make_shared<Association>(
+        io_context_, *options_.credentials, DtlsSession::Side::kClient,
+        load_little_endian<AssociationId>(security::generate_random_bytes(sizeof(AssociationId)),
+                                          0),
+        endpoint);
+    peer.dial->peer_id = id;
+    associations_.emplace(peer.dial->id, peer.dial);
+  }
+  if (is_urgent) peer.dial->priority = HandshakePriority::kUrgent;
+  if (is_new) start_step(peer.dial);
+}
+
+bool AssociationTable::send_packets(const NodeId& id,
+                                    const std::function<bool(std::string&)>& write_packet) {
+  const auto peer = peers_.find(id);
+  if (peer == peers_.end() || peer->second.associations.empty()) return false;
+  const AssociationPointer association = peer->second.associations.back();
+  while (write_packet(packet_)) {
+    encode_datagram({DatagramType::kRecords, association->id}, output_);
+    association->session.encrypt_packet(packet_, output_);
+    queue_output(association->endpoint);
+    ++association->sent_packet_count;
+  }
+  if (association->sent_packet_count >= options_.max_packets_per_key) {
+    dial_peer(id, association->endpoint, /*is_urgent=*/false);
+  }
+  if (association->sent_packet_count >= kKeyLimitFactor * options_.max_packets_per_key ||
+      !association->session.get_error().empty()) {
+    remove_association(association);
+  }
+  return true;
+}
+
+void AssociationTable::remove_peer(const NodeId& id) {
+  const auto entry = peers_.extract(id);
+  if (!entry) return;
+  for (const auto& association : entry.mapped().associations) remove_association(association);
+  if (entry.mapped().dial) remove_association(entry.mapped().dial);
+}
+
+void AssociationTable::remove_expired_associations(MonotonicTime now) {
+  std::vector<AssociationPointer> expired;
+  for (const auto& [id, association] : associations_) {
+    const MonotonicTime time = association->last_receive_time;
+    if (association->is_established
+            ? peers_.at(association->peer_id).associations.back()->last_receive_time - time >
+                  kReplacedLifetime
+            : !association->is_computing && now - time > kHandshakeTimeout) {
+      expired.push_back(association);
+    }
+  }
+  for (const AssociationPointer& association : expired) remove_association(association);
+}
+
+void AssociationTable::handle_datagram(std::string_view bytes, const Endpoint& source,
+                                       MonotonicTime arrival_time) {
+  statistics_.received_bytes += bytes.size();
+  if (faults_.drops_inbound && is_isolated_from(source)) return;
+  PeerDatagram datagram;
+  try {
+    datagram = parse_datagram(bytes);
+  } catch (const Error& error) {
+    return reject_input("peer_datagram_rejected", source, error.what());
+  }
+  const auto entry = associations_.find(datagram.association_id);
+  if (entry == associations_.end()) {
+    if (datagram.type == DatagramType::kHello) return accept_hello(datagram, source);
+    if (datagram.type == DatagramType::kReset) return;
+    // This is normal after a restart. The reply is no longer than the datagram that causes it.
+    ++statistics_.rejected_input_count;
+    return send_datagram({DatagramType::kReset, datagram.association_id}, source);
+  }
+  const AssociationPointer association = entry->second;
+  if (datagram.type == DatagramType::kReset) return fail_association(association, {});
+  if (association->is_established) {
+    return decrypt_records(association, datagram.records, source, arrival_time);
+  }
+  association->send_budget += kMaxAmplification * bytes.size();
+  handle_handshake_input(association, datagram.records);
+}
+
+void AssociationTable::accept_hello(const PeerDatagram& hello, const Endpoint& source) {
+  const auto sequence = DtlsSession::find_hello_sequence(hello.records);
+  if (!sequence) return reject_input("peer_datagram_rejected", source, "expected a ClientHello");
+  if (associations_.size() >= kMaxAssociationCount || pending_ids_.size() >= kMaxPendingCount ||
+      pending_ids_.count(source.address()) >= kMaxPendingCountPerHost) {
+    return reject_input(
+        "peer_connection_rejected", source,
+        fmt::format("too_many_connections: the limits are {} in all, {} in a "
+                    "handshake, and {} in a handshake per host",
+                    kMaxAssociationCount, kMaxPendingCount, kMaxPendingCountPerHost));
+  }
+  const auto association = std::make_shared<Association>(
+      io_context_, *options_.credentials, DtlsSession::Side::kServer, hello.association_id, source);
+  association->send_budget = kMaxAmplification * kMaxPeerDatagramSize;
+  // A cookie costs a round trip, so it is required only when handshakes accumulate.
+  if (*sequence == 0 && pending_ids_.size() < kMaxPendingCountWithoutCookie) {
+    association->input.emplace_back(hello.records);
+  } else if (!association->session.verify_cookie(hello.records,
+                                                 compute_cookie(association->id, source))) {
+    return send_handshake_output(*association);
+  }
+  associations_.emplace(association->id, association);
+  pending_ids_.emplace(source.address(), association->id);
+  send_datagram({DatagramType::kRecords, association->id}, source);
+  start_step(association);
+}
+
+std::string AssociationTable::compute_cookie(AssociationId id, const Endpoint& source) const {
+  const std::string text = fmt::format("{}, id={}", format_endpoint(source), id);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  if (HMAC(EVP_sha256(), cookie_key_.data(), static_cast<int>(cookie_key_.size()),
+           reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
+           nullptr) == nullptr) {
+    throw std::bad_alloc();
+  }
+  return {digest.begin(), digest.end()};
+}
+
+void AssociationTable::handle_handshake_input(const AssociationPointer& association,
+                                              std::string_view records) {
+  if (association->is_client && !std::exchange(association->is_answered, true) &&
+      // A later handshake follows a restart or an outage, which is no reason to wait longer.
+      !std::exchange(peers_.at(association->peer_id).has_answered, true) &&
+      options_.on_handshake_started) {
+    options_.on_handshake_started(association->peer_id);
+  }
+  if (records.empty() || association->is_removed ||
+      association->input.size() >= kMaxQueuedInputCount) {
+    return;
+  }
+  association->input.emplace_back(records);
+  association->priority = std::min(association->priority, HandshakePriority::kStarted);
+  start_step(association);
+}
+
+void AssociationTable::start_step(const AssociationPointer& association) {
+  if (std::exchange(association->is_computing, true)) return;
+  association->step_input = std::exchange(association->input, {});
+  const auto compute = [association] {
+    DtlsSession& session = association->session;
+    std::vector<std::string>& input = association->step_input;
+    if (input.empty()) session.continue_handshake({});
+    while (!input.empty() && !session.is_established() && session.get_error().empty()) {
+      session.continue_handshake(input.front());
+      input.erase(input.begin());
+    }
+  };
+  queue_handshake_step(io_context_.get_executor(), association->priority, compute,
+                       [this, association] {
+                         if (!association->is_removed) finish_step(association);
+                       });
+}
+
+void AssociationTable::finish_step(const AssociationPointer& association) {
+  association->is_computing = false;
+  DtlsSession& session = association->session;
+  if (association->is_client && !association->is_answered && session.has_timed_out()) {
+    handlers_.on_warning("peer_unreachable",
+                         fmt::format("peer={}, {}: no answer to a handshake", association->peer_id,
+                                     format_endpoint(association->endpoint)));
+    return remove_association(association);
+  }
+  send_handshake_output(*association);
+  if (!session.get_error().empty()) {
+    return fail_association(association, "tls_failed: " + session.get_error());
+  }
+  if (session.is_established()) return establish_association(association);
+  if (!association->input.empty()) return start_step(association);
+  if (!association->is_client) return;
+  association->timer.expires_after(session.get_retransmission_timeout());
+  association->timer.async_wait(
+      [this, weak_association = std::weak_ptr(association)](boost::system::error_code error) {
+        const AssociationPointer live = weak_association.lock();
+        if (!error && live && !live->is_removed && !live->is_established) start_step(live);
+      });
+}
+
+void AssociationTable::establish_association(const AssociationPointer& association) {
+  const security::Identity& identity = association->session.get_peer_identity();
+  if (association->is_client && identity.id != association->peer_id) {
+    return fail_association(association,
+                            "wrong_identity: the certificate has " + format_identity(identity));
+  }
+  if (!is_peer_role(identity.role)) {
+    return fail_association(
+        association,
+        fmt::format("wrong_role: {}, expected a node or a controller", format_identity(identity)));
+  }
+  if (options_.revocations->contains(identity.id)) {
+    return fail_association(association, "revoked: " + format_identity(identity));
+  }
+  end_handshake(*association);
+  association->is_established = true;
+  association->peer_id = identity.id;
+  association->last_receive_time = MonotonicClock::now();
+  ++statistics_.handshake_count;
+  Peer& peer = peers_[identity.id];
+  peer.associations.push_back(association);
+  if (peer.associations.size() > kMaxAssociationsPerPeer) {
+    remove_association(peer.associations.front());
+  }
+  handlers_.on_change(identity.id, association->endpoint, /*has_lost_packets=*/false);
+  for (auto* input : {&association->step_input, &association->input}) {
+    for (const std::string& records : std::exchange(*input, {})) {
+      decrypt_records(association, records, association->endpoint, MonotonicClock::now());
+    }
+  }
+}
+
+void AssociationTable::decrypt_records(const AssociationPointer& association,
+                                       std::string_view records, const Endpoint& source,
+                                       MonotonicTime arrival_time) {
+  DtlsSession& session = association->session;
+  std::array<char, kMaxPeerDatagramSize> buffer;  // NOLINT(*-member-init)
+  bool is_authentic = false;
+  while (!association->is_removed) {
+    const auto packet = session.decrypt_packet(records, buffer);
+    if (!packet) break;
+    is_authentic = true;
+    association->last_receive_time = arrival_time;
+    if (association->is_client) {
+      if (!std::exchange(association->is_confirmed, true)) {
+        peers_.at(association->peer_id).refusal_count = 0;
+      }
+    } else {
+      association->endpoint = source;  // A NAT may have changed the client's address.
+    }
+    handlers_.on_packet(session.get_peer_identity(), *packet, arrival_time);
+  }
+  if (is_authentic || association->is_removed) return;
+  ++statistics_.rejected_input_count;
+  send_handshake_output(*association);
+  if (!session.get_error().empty()) {
+    fail_association(association, "tls_failed: " + session.get_error());
+  }
+}
+
+// An empty `cause` stands for a reset.
+void AssociationTable::fail_association(const AssociationPointer& association,
+                                        std::string_view cause) {
+  const NodeId& id = association->peer_id;
+  if (!association->is_client && !cause.empty()) {
+    reject_input("peer_connection_rejected", association->endpoint, cause);
+  }
+  if (id.empty()) return remove_association(association);
+  Peer& peer = peers_.at(id);
+  const bool was_in_use = !peer.associations.empty() && peer.associations.back() == association;
+  // One failure may be a restart. More are probably a refusal, and each costs both sides CPU time.
+  if (association->is_client && !association->is_confirmed && peer.refusal_count++ > 0) {
+    peer.next_dial_time =
+        MonotonicClock::now() +
+        kRefusalInterval * (1 << std::min(peer.refusal_count - 2, kMaxRefusalExponent));
+    handlers_.on_warning(
+        "peer_handshake_failed",
+        fmt::format("peer={}: {}", id, cause.empty() ? "the peer refused this process" : cause));
+  }
+  remove_association(association);
+  handlers_.on_change(id, association->endpoint, was_in_use);
+}
+
+void AssociationTable::remove_association(const AssociationPointer& entry) {
+  // `entry` may be the pointer that this erases.
+  const AssociationPointer association = entry;  // NOLINT(performance-unnecessary-copy-*)
+  if (!association->is_established) end_handshake(*association);
+  association->is_removed = true;
+  associations_.erase(association->id);
+  const auto peer = peers_.find(association->peer_id);
+  if (peer != peers_.end()) std::erase(peer->second.associations, association);
+}
+
+void AssociationTable::end_handshake(const Association& association) {
+  if (!association.is_client) {
+    const auto [first, last] = pending_ids_.equal_range(association.endpoint.address());
+    pending_ids_.erase(std::find_if(
+        first, last, [&](const auto& entry) { return entry.second == association.id; }));
+  } else if (const auto peer = peers_.find(association.peer_id); peer != peers_.end()) {
+    peer->second.dial.reset();
+  }
+}
+
+void AssociationTable::send_handshake_output(Association& association) {
+  for (const std::string& records : association.session.take_datagrams()) {
+    if (!association.is_client && !association.session.is_established()) {
+      if (kDatagramPrefixSize + records.size() > association.send_budget) return;
+      association.send_budget -= kDatagramPrefixSize + records.size();
+    }
+    const bool is_hello = DtlsSession::find_hello_sequence(records).has_value();
+    send_datagram(
+        {is_hello ? DatagramType::kHello : DatagramType::kRecords, association.id, records},
+        association.endpoint);
+  }
+}
+
+void AssociationTable::send_datagram(const PeerDatagram& datagram, const Endpoint& destination) {
+  encode_datagram(datagram, output_);
+  queue_output(destination);
+  socket_.flush_datagrams();
+}
+
+void AssociationTable::queue_output(const Endpoint& destination) {
+  if (faults_.drops_outbound && is_isolated_from(destination)) return;
+  statistics_.sent_bytes += output_.size();
+  socket_.queue_datagram(output_, destination);
+}
+
+void AssociationTable::reject_input(std::string_view event_name, const Endpoint& source,
+                                    std::string_view cause) {
+  ++statistics_.rejected_input_count;
+  handlers_.on_warning(event_name, fmt::format("{}: {}", format_endpoint(source), cause));
+}
+
+bool AssociationTable::is_isolated_from(const Endpoint& endpoint) const {
+  return !faults_.except_hosts.contains(endpoint.address().to_string());
+}
+
+}  // namespace vmesh::net

@@ -1,0 +1,176 @@
+#include "link/link.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vmesh::link {
+namespace {
+
+// A datagram waits only for a handshake.
+constexpr std::size_t kMaxDatagramCount = 256;
+constexpr Duration kMaxDatagramAge = 1s;
+// A message that has not begun by then is dropped: its sender has repeated or abandoned it.
+constexpr Duration kMaxStreamAge = 3s;
+constexpr Duration kMaxBulkAge = 10s;
+constexpr Duration kMinProbeInterval = 30ms;
+constexpr Duration kMaxProbeInterval = 250ms;
+
+std::size_t get_lane_index(Lane lane) { return lane == Lane::kBulk ? 1 : 0; }
+
+}  // namespace
+
+bool Link::queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now) {
+  bool is_queued = false;
+  if (lane != Lane::kDatagram) {
+    is_queued = senders_[get_lane_index(lane)].queue_message(log_id, std::move(bytes), now);
+  } else if (datagrams_.size() < kMaxDatagramCount) {
+    datagrams_.push_back({std::move(bytes), now});
+    is_queued = true;
+  }
+  if (!is_queued) ++group_.statistics.dropped_message_count;
+  return is_queued;
+}
+
+void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                         std::vector<std::string>& messages) {
+  Packet& packet = group_.parsed_packet;
+  parse_packet(bytes, packet);
+  if (peer_id_ && peer_id_ != packet.header.link_id) reset_peer_state();
+  peer_id_ = packet.header.link_id;
+  estimator_.record_arrival(arrival_time);
+  if (packet.ack && packet.ack->link_id == id_) handle_ack(*packet.ack, arrival_time);
+  messages.insert(messages.end(), packet.datagrams.begin(), packet.datagrams.end());
+  bool is_stored = true;
+  for (const ShardFrame& shard : packet.shards) {
+    is_stored &= receivers_[get_lane_index(shard.lane)].handle_shard(shard, messages);
+  }
+  if (is_stored) ack_tracker_.record_packet(packet.header, arrival_time);
+}
+
+void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
+  const auto stall_time = loss_detector_.get_stall_time();
+  const auto round_trip = loss_detector_.handle_ack(ack, arrival_time);
+  if (loss_detector_.get_stall_time()) return;
+  is_circuit_open_ = false;
+  if (stall_time && arrival_time - *stall_time > 4 * estimator_.get_round_trip()) {
+    rate_controller_.discard_round(arrival_time);
+  }
+  if (round_trip) rate_controller_.record_round_trip(*round_trip, arrival_time);
+}
+
+// The peer has restarted, or has discarded its link.
+void Link::reset_peer_state() {
+  receivers_ = {};
+  ack_tracker_ = {};
+  loss_detector_.abandon_packets();
+  for (LaneSender& sender : senders_) sender.restart_messages();
+}
+
+void Link::handle_delivery(const SentPacket& packet) {
+  if (packet.shards.empty()) return;
+  rate_controller_.record_delivery(packet.size, packet.shards.front().lane == Lane::kStream);
+  for (const ShardId& shard : packet.shards) senders_[get_lane_index(shard.lane)].handle_ack(shard);
+}
+
+void Link::handle_loss(const SentPacket& packet) {
+  if (packet.state == SentPacket::State::kOvertaken) {
+    ++group_.statistics.lost_packet_count;
+    rate_controller_.record_loss(packet.send_time);
+  }
+  for (const ShardId& shard : packet.shards)
+    senders_[get_lane_index(shard.lane)].handle_loss(shard);
+}
+
+bool Link::write_packet(std::string& packet, MonotonicTime now) {
+  loss_detector_.detect_losses(now);
+  expire_messages(now);
+  packet.assign(kPacketHeaderSize, '\0');
+  while (!datagrams_.empty() && try_append_datagram(packet, datagrams_.front().bytes)) {
+    datagrams_.pop_front();
+  }
+  SentPacket sent{.send_time = now};
+  if (rate_controller_.can_send(now) && can_send_shards()) write_shards(packet, sent.shards);
+  if (get_probe_time() <= now) {
+    last_probe_time_ = now;
+    sent.urgency = AckUrgency::kImmediate;
+  } else if (!sent.shards.empty()) {
+    // On a clean link, most acknowledgements can wait for a message to ride on.
+    sent.urgency =
+        estimator_.get_isolated_loss_ratio() > 0 ? AckUrgency::kPrompt : AckUrgency::kDelayed;
+  } else if (packet.size() == kPacketHeaderSize && ack_tracker_.get_deadline() > now) {
+    return false;
+  }
+  ack_tracker_.write_ack(packet, now);
+  store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency});
+  sent.size = static_cast<std::uint16_t>(packet.size());
+  if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
+  loss_detector_.record_packet(std::move(sent));
+  ++group_.statistics.sent_packet_count;
+  return true;
+}
+
+void Link::write_shards(std::string& packet, ShardIds& shards) {
+  // Parity would add to a queue, and a backlog leaves time for retransmissions.
+  const auto backlog =
+      static_cast<double>(senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes());
+  const bool has_backlog = backlog > get_send_rate() * to_seconds(estimator_.get_round_trip());
+  const double loss_ratio =
+      rate_controller_.is_congested() ? 0 : estimator_.get_isolated_loss_ratio();
+  const PacketNumber number = loss_detector_.get_next_number();
+  senders_[0].write_shards(packet, number, loss_ratio, shards);
+  if (senders_[0].has_shards() && !shards.empty()) return;
+  senders_[1].write_shards(packet, number, has_backlog ? 0 : loss_ratio, shards);
+}
+
+void Link::expire_messages(MonotonicTime now) {
+  std::uint64_t& dropped_count = group_.statistics.dropped_message_count;
+  for (; !datagrams_.empty() && now - datagrams_.front().queue_time > kMaxDatagramAge;
+       ++dropped_count) {
+    datagrams_.pop_front();
+  }
+  const auto stall_time = loss_detector_.get_stall_time();
+  if (stall_time && now - *stall_time >= kStallTimeout && !std::exchange(is_circuit_open_, true)) {
+    loss_detector_.abandon_packets();
+    for (LaneSender& sender : senders_) dropped_count += sender.drop_started_messages();
+  }
+  dropped_count += senders_[0].drop_waiting_messages(now - kMaxStreamAge);
+  dropped_count +=
+      senders_[1].drop_waiting_messages(now - (is_circuit_open_ ? kMaxStreamAge : kMaxBulkAge));
+}
+
+bool Link::can_send_shards() const {
+  return !is_circuit_open_ && std::ranges::any_of(senders_, &LaneSender::has_shards) &&
+         loss_detector_.get_bytes_in_flight() < rate_controller_.get_window();
+}
+
+// A stalled link probes, so that it resumes as soon as the path does.
+MonotonicTime Link::get_probe_time() const {
+  const auto stall_time = loss_detector_.get_stall_time();
+  if (!stall_time || std::ranges::all_of(senders_, &LaneSender::is_empty)) {
+    return MonotonicTime::max();
+  }
+  return last_probe_time_ +
+         std::clamp((last_probe_time_ - *stall_time) / 16, kMinProbeInterval, kMaxProbeInterval);
+}
+
+MonotonicTime Link::get_deadline() const {
+  return std::min({ack_tracker_.get_deadline(), loss_detector_.get_deadline(), get_probe_time(),
+                   can_send_shards() ? rate_controller_.get_resume_time() : MonotonicTime::max()});
+}
+
+bool Link::has_messages() const {
+  return !datagrams_.empty() || !std::ranges::all_of(senders_, &LaneSender::is_empty);
+}
+
+std::size_t Link::get_queued_bytes() const {
+  return senders_[0].get_queued_bytes() + senders_[1].get_queued_bytes();
+}
+
+LinkEstimate Link::get_estimate(MonotonicTime now) const {
+  LinkEstimate estimate = estimator_.get_estimate(now);
+  estimate.queue_delay = rate_controller_.get_queue_delay() +
+                         (now - senders_[0].find_oldest_queue_time().value_or(now));
+  return estimate;
+}
+
+}  // namespace vmesh::link

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "link/ack_tracker.h"
+#include "link/lane_receiver.h"
+#include "link/lane_sender.h"
+#include "link/link_estimator.h"
+#include "link/loss_detector.h"
+#include "link/rate_controller.h"
+
+namespace vmesh::link {
+
+struct LinkStatistics {
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t lost_packet_count = 0;      // Of those with shards.
+  std::uint64_t dropped_message_count = 0;  // For a full queue, their age or a silent peer.
+};
+
+// What the links of one process share. Outlives them.
+struct LinkGroup {
+  LossHistory loss;
+  LinkStatistics statistics;
+  Packet parsed_packet;  // Scratch space.
+};
+
+// One end of the exchange of messages with one peer, over a network that loses, delays and reorders
+// authenticated packets. It survives a change of keys and a restart of the peer. An idle link sends
+// nothing. Performs no I/O and reads no clock. See docs/transport.md.
+//
+// After queue_message or handle_packet, and at get_deadline, call write_packet until it is false.
+class Link final : private LossDetector::Listener {
+ public:
+  // The circuit breaker: after this long without an acknowledgement, the link drops the messages
+  // that have begun, and sends only probes and datagrams until the peer answers.
+  static constexpr Duration kStallTimeout = LossDetector::kMaxPacketAge;
+
+  Link(LinkId id, LinkGroup& group) : id_(id), group_(group), estimator_(group.loss) {}
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+
+  // Requires bytes.size() <= get_max_message_size(lane). Returns false if the queue is full.
+  bool queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now);
+  // Appends the messages that the packet makes deliverable. Throws Error("bad_message").
+  void handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                     std::vector<std::string>& messages);
+  // Replaces `packet` with the next one that is due. Returns false if there is none.
+  [[nodiscard]] bool write_packet(std::string& packet, MonotonicTime now);
+  // Drops stale messages. Call it instead of write_packet while no packet can be sent.
+  void expire_messages(MonotonicTime now);
+  // The peer cannot decrypt the packets in flight.
+  void abandon_packets() { loss_detector_.abandon_packets(); }
+
+  [[nodiscard]] MonotonicTime get_deadline() const;
+  [[nodiscard]] bool has_messages() const;
+  [[nodiscard]] std::size_t get_queued_bytes() const;
+  [[nodiscard]] double get_send_rate() const { return rate_controller_.get_rate(); }
+  [[nodiscard]] LinkEstimate get_estimate(MonotonicTime now) const;
+
+ private:
+  struct Datagram {
+    std::string bytes;
+    MonotonicTime queue_time;
+  };
+
+  void handle_delivery(const SentPacket& packet) override;
+  void handle_loss(const SentPacket& packet) override;
+  void handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
+  void reset_peer_state();
+  void write_shards(std::string& packet, ShardIds& shards);
+  [[nodiscard]] bool can_send_shards() const;
+  [[nodiscard]] MonotonicTime get_probe_time() const;
+
+  const LinkId id_;
+  LinkGroup& group_;
+  std::optional<LinkId> peer_id_;
+  LinkEstimator estimator_;
+  LossDetector loss_detector_{estimator_, *this};
+  RateController rate_controller_;
+  std::deque<Datagram> datagrams_;
+  std::array<LaneSender, 2> senders_{LaneSender(Lane::kStream), LaneSender(Lane::kBulk)};
+  std::array<LaneReceiver, 2> receivers_;
+  AckTracker ack_tracker_;
+  MonotonicTime last_probe_time_ = kDistantPast;
+  bool is_circuit_open_ = false;
+};
+
+}  // namespace vmesh::link

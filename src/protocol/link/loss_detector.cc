@@ -1,0 +1,126 @@
+#include "link/loss_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/error.h"
+
+namespace vmesh::link {
+namespace {
+
+using State = SentPacket::State;
+
+constexpr Duration kTimerGranularity = 2ms;
+// Enough to replace a burst of losses at the tail, without repeating a window to a paused peer.
+constexpr std::size_t kMaxTimeoutCount = 48;
+
+}  // namespace
+
+void LossDetector::record_packet(SentPacket packet) {
+  if (!packet.shards.empty()) bytes_in_flight_ += packet.size;
+  packets_.push_back(std::move(packet));
+  skip_resolved_packets();
+}
+
+std::optional<Duration> LossDetector::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
+  const PacketNumber highest = ack.ranges.front().last;
+  if (highest >= get_next_number()) {
+    throw Error("bad_message", "acknowledged packet_number={}, expected less than {}", highest,
+                get_next_number());
+  }
+  std::optional<Duration> round_trip;
+  if (highest >= std::max(acked_limit_, first_number_)) {
+    acked_limit_ = highest + 1;
+    acked_send_time_ = packets_[highest - first_number_].send_time;
+    timeout_count_ = 0;
+    stall_time_.reset();
+    // The two clocks may differ in rate, so a long delay makes the sample useless.
+    if (ack.delay <= 2 * get_max_ack_delay(AckUrgency::kDelayed)) {
+      round_trip = std::max(arrival_time - acked_send_time_ - ack.delay, Duration::zero());
+      estimator_.record_round_trip(*round_trip);
+    }
+    reordering_delay_ -= reordering_delay_ / 256;
+  }
+  for (const PacketRange& range : ack.ranges) {
+    for (PacketNumber number = std::max(range.first, first_number_); number <= range.last;
+         ++number) {
+      SentPacket& packet = packets_[number - first_number_];
+      if (packet.state == State::kAcked) continue;
+      if (packet.state == State::kOvertaken) {
+        const Duration base = estimator_.get_round_trip();
+        reordering_delay_ =
+            std::max(reordering_delay_, std::min(arrival_time - packet.send_time - base, base));
+      }
+      resolve_packet(packet, State::kAcked);
+    }
+  }
+  skip_resolved_packets();
+  return round_trip;
+}
+
+void LossDetector::detect_losses(MonotonicTime now) {
+  while (get_deadline() <= now) {
+    SentPacket& packet = packets_[oldest_number_ - first_number_];
+    const bool is_overtaken = oldest_number_ < acked_limit_;
+    if (!is_overtaken) {
+      ++timeout_count_;
+      stall_time_ = stall_time_.value_or(packet.send_time);
+    }
+    resolve_packet(packet, is_overtaken ? State::kOvertaken : State::kTimedOut);
+    skip_resolved_packets();
+  }
+  retire_packets(now);
+}
+
+void LossDetector::abandon_packets() {
+  for (SentPacket& packet : packets_) {
+    if (packet.state == State::kInFlight) resolve_packet(packet, State::kTimedOut);
+    packet.shards.clear();
+  }
+  skip_resolved_packets();
+}
+
+MonotonicTime LossDetector::get_deadline() const {
+  return oldest_number_ == get_next_number() ? MonotonicTime::max() : get_loss_time(oldest_number_);
+}
+
+MonotonicTime LossDetector::get_loss_time(PacketNumber number) const {
+  const SentPacket& packet = packets_[number - first_number_];
+  const MonotonicTime time =
+      packet.send_time + estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
+  if (number < acked_limit_) return time;
+  if (timeout_count_ >= kMaxTimeoutCount) return packet.send_time + kMaxPacketAge;
+  return time + 4 * estimator_.get_round_trip_variation() + get_max_ack_delay(packet.urgency);
+}
+
+void LossDetector::resolve_packet(SentPacket& packet, State state) {
+  if (std::exchange(packet.state, state) == State::kInFlight && !packet.shards.empty()) {
+    bytes_in_flight_ -= packet.size;
+  }
+  state == State::kAcked ? listener_.handle_delivery(packet) : listener_.handle_loss(packet);
+}
+
+void LossDetector::skip_resolved_packets() {
+  for (; oldest_number_ < get_next_number(); ++oldest_number_) {
+    const SentPacket& packet = packets_[oldest_number_ - first_number_];
+    if (packet.state == State::kInFlight && !packet.shards.empty()) return;
+  }
+}
+
+// A packet counts as lost once packets that were sent a round trip later have been acknowledged.
+void LossDetector::retire_packets(MonotonicTime now) {
+  const MonotonicTime limit = std::max(
+      acked_send_time_ - estimator_.get_round_trip() - kTimerGranularity, now - kMaxPacketAge);
+  for (; first_number_ < oldest_number_; ++first_number_) {
+    const SentPacket& packet = packets_.front();
+    const bool is_lost = packet.state != State::kAcked;
+    if (is_lost && packet.send_time >= limit) return;
+    // The peer acknowledges an acknowledgement only if it has something to send.
+    if (!is_lost || first_number_ < acked_limit_) {
+      estimator_.record_outcome(packet.send_time, packet.size, is_lost);
+    }
+    packets_.pop_front();
+  }
+}
+
+}  // namespace vmesh::link

@@ -1,0 +1,162 @@
+#include "link/packet.h"
+
+#include <algorithm>
+
+#include "core/big_endian.h"
+
+namespace vmesh::link {
+namespace {
+
+enum FrameType : std::uint8_t { kAck = 1, kDatagram, kStreamShard, kBulkShard };
+
+constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
+constexpr std::size_t kNumberSize = 6;
+constexpr std::size_t kAckHeaderSize = 16;
+constexpr std::size_t kAckRangeSize = 4;
+constexpr std::uint64_t kMaxRangeField = UINT16_MAX;
+
+std::uint64_t read_number(ByteReader& reader) {
+  const std::uint64_t high = reader.read_integer(kNumberSize - 4);
+  return high << 32U | reader.read_integer(4);
+}
+
+// Reads a distance, and returns the number that far below `number`.
+std::uint64_t read_earlier_number(ByteReader& reader, std::uint64_t number) {
+  const std::uint64_t distance = reader.read_integer(2);
+  if (distance > number) {
+    throw Error("bad_message", "distance={}, expected at most {}", distance, number);
+  }
+  return number - distance;
+}
+
+AckFrame read_ack(ByteReader& reader) {
+  AckFrame ack;
+  ack.link_id = reader.read_integer(4);
+  ack.delay = std::chrono::microseconds(reader.read_integer(4));
+  PacketNumber number = read_number(reader);
+  const std::size_t range_count = reader.read_integer(1);
+  if (range_count == 0 || range_count > kMaxAckRangeCount) {
+    throw Error("bad_message", "range_count={}, expected 1 to {}", range_count, kMaxAckRangeCount);
+  }
+  while (ack.ranges.size() < range_count) {
+    const PacketNumber last = read_earlier_number(reader, number);
+    number = read_earlier_number(reader, last);
+    ack.ranges.push_back({number, last});
+  }
+  return ack;
+}
+
+ShardFrame read_shard(ByteReader& reader, Lane lane) {
+  ShardFrame shard{.lane = lane, .number = read_number(reader)};
+  shard.floor = read_earlier_number(reader, shard.number);
+  shard.predecessor = read_earlier_number(reader, shard.number);
+  shard.message_size = reader.read_integer(4);
+  shard.block_index = reader.read_integer(2);
+  shard.shard_index = reader.read_integer(1);
+  if (shard.number - shard.floor >= kMessageWindow ||
+      shard.message_size > get_max_message_size(lane) ||
+      shard.block_index >= BlockLayout::count_blocks(shard.message_size) ||
+      shard.shard_index >= kMaxShardCount) {
+    throw Error("bad_message",
+                "invalid shard (number={}, floor={}, message_size={}, block_index={}, "
+                "shard_index={})",
+                shard.number, shard.floor, shard.message_size, shard.block_index,
+                shard.shard_index);
+  }
+  shard.bytes = reader.read_bytes(
+      BlockLayout(shard.message_size, shard.block_index).get_shard_size(shard.shard_index));
+  return shard;
+}
+
+}  // namespace
+
+BlockLayout::BlockLayout(std::size_t message_size, std::size_t block_index)
+    : offset(block_index * kBlockSize),
+      size(std::min(kBlockSize, message_size - offset)),
+      shard_size(std::min(kShardSize, size)),
+      data_count(std::max<std::size_t>(1, (size + kShardSize - 1) / kShardSize)) {}
+
+std::size_t BlockLayout::count_blocks(std::size_t message_size) {
+  return std::max<std::size_t>(1, (message_size + kBlockSize - 1) / kBlockSize);
+}
+
+std::size_t BlockLayout::get_shard_size(std::size_t shard_index) const {
+  return shard_index + 1 == data_count ? size - shard_index * kShardSize : shard_size;
+}
+
+void parse_packet(std::string_view bytes, Packet& packet) {
+  ByteReader reader(bytes, "a peer's packet");
+  packet.header.link_id = reader.read_integer(4);
+  packet.header.number = read_number(reader);
+  packet.header.urgency = static_cast<AckUrgency>(reader.read_integer(1) & 3U);
+  packet.ack.reset();
+  packet.datagrams.clear();
+  packet.shards.clear();
+  while (!reader.get_rest().empty()) {
+    switch (const std::uint32_t type = reader.read_integer(1)) {
+      case kAck:
+        packet.ack = read_ack(reader);
+        break;
+      case kDatagram:
+        packet.datagrams.push_back(reader.read_bytes(reader.read_integer(2)));
+        break;
+      case kStreamShard:
+      case kBulkShard:
+        packet.shards.push_back(
+            read_shard(reader, type == kBulkShard ? Lane::kBulk : Lane::kStream));
+        break;
+      default:
+        throw Error("bad_message", "frame_type={}, expected 1 to 4", type);
+    }
+  }
+}
+
+void store_header(std::string& packet, const PacketHeader& header) {
+  std::string bytes;
+  append_big_endian(bytes, header.link_id, 4);
+  append_big_endian(bytes, header.number, kNumberSize);
+  append_big_endian(bytes, static_cast<std::uint8_t>(header.urgency), 1);
+  bytes.copy(packet.data(), kPacketHeaderSize);
+}
+
+bool try_append_ack(std::string& packet, const AckFrame& ack) {
+  if (packet.size() + kAckHeaderSize + ack.ranges.size() * kAckRangeSize > kMaxPacketSize) {
+    return false;
+  }
+  packet.push_back(kAck);
+  append_big_endian(packet, ack.link_id, 4);
+  append_big_endian(packet, std::clamp<std::int64_t>(ack.delay / 1us, 0, UINT32_MAX), 4);
+  PacketNumber number = ack.ranges.front().last;
+  append_big_endian(packet, number, kNumberSize);
+  const std::size_t count_offset = packet.size();
+  packet.push_back(0);
+  for (const PacketRange& range : ack.ranges) {
+    if (number - range.last > kMaxRangeField) break;  // The sender has forgotten such packets.
+    append_big_endian(packet, number - range.last, 2);
+    number = range.last - std::min(range.last - range.first, kMaxRangeField);
+    append_big_endian(packet, range.last - number, 2);
+    ++packet[count_offset];
+  }
+  return true;
+}
+
+bool try_append_datagram(std::string& packet, std::string_view message) {
+  if (packet.size() + kDatagramHeaderSize + message.size() > kMaxPacketSize) return false;
+  packet.push_back(kDatagram);
+  append_big_endian(packet, message.size(), 2);
+  packet += message;
+  return true;
+}
+
+void append_shard(std::string& packet, const ShardFrame& shard) {
+  packet.push_back(shard.lane == Lane::kBulk ? kBulkShard : kStreamShard);
+  append_big_endian(packet, shard.number, kNumberSize);
+  append_big_endian(packet, shard.number - shard.floor, 2);
+  append_big_endian(packet, shard.number - shard.predecessor, 2);
+  append_big_endian(packet, shard.message_size, 4);
+  append_big_endian(packet, shard.block_index, 2);
+  append_big_endian(packet, shard.shard_index, 1);
+  packet += shard.bytes;
+}
+
+}  // namespace vmesh::link

@@ -1,0 +1,112 @@
+#pragma once
+
+// The plaintext of the packets between two peers. See docs/formats.md.
+
+#include <boost/container/static_vector.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/time.h"
+#include "runtime/effects.h"
+
+namespace vmesh::link {
+
+using LinkId = std::uint32_t;  // Random. Distinguishes a link from its predecessors.
+using PacketNumber = std::uint64_t;
+using MessageNumber = std::uint64_t;  // Consecutive within a lane.
+
+// With the association's prefix, DTLS, UDP and IPv6, a packet fits into an MTU of 1,280.
+inline constexpr std::size_t kMaxPacketSize = 1185;
+inline constexpr std::size_t kPacketHeaderSize = 11;
+inline constexpr std::size_t kDatagramHeaderSize = 3;
+inline constexpr std::size_t kShardHeaderSize = 18;
+inline constexpr std::size_t kShardSize = 1152;
+inline constexpr std::size_t kMaxDataShardCount = 32;  // Per block.
+inline constexpr std::size_t kMaxShardCount = 64;      // Per block, with parity.
+inline constexpr std::size_t kMaxAckRangeCount = 16;
+inline constexpr MessageNumber kMessageWindow =
+    4096;  // Bounds a message's distance from the floor.
+static_assert(kPacketHeaderSize + kDatagramHeaderSize + kMaxDatagramMessageSize <= kMaxPacketSize);
+static_assert(kPacketHeaderSize + kShardHeaderSize + kShardSize <= kMaxPacketSize);
+
+[[nodiscard]] constexpr std::size_t get_max_message_size(Lane lane) {
+  if (lane == Lane::kDatagram) return kMaxDatagramMessageSize;
+  return std::size_t{lane == Lane::kBulk ? 257U : 64U} << 20;  // A segment has up to 256 MiB.
+}
+
+// A message is cut into shards, and the shards are grouped into blocks. Any data_count of a block's
+// data and parity shards restore it.
+struct BlockLayout {
+  BlockLayout(std::size_t message_size, std::size_t block_index);
+  [[nodiscard]] static std::size_t count_blocks(std::size_t message_size);
+  // Only the last data shard of a message is shorter than shard_size.
+  [[nodiscard]] std::size_t get_shard_size(std::size_t shard_index) const;
+
+  std::size_t offset;
+  std::size_t size;
+  std::size_t shard_size;
+  std::size_t data_count;
+};
+
+// When the receiver must acknowledge a packet. With kNone, it waits for a packet of its own.
+enum class AckUrgency : std::uint8_t { kNone, kDelayed, kPrompt, kImmediate };
+
+[[nodiscard]] constexpr Duration get_max_ack_delay(AckUrgency urgency) {
+  if (urgency == AckUrgency::kImmediate) return {};
+  return urgency == AckUrgency::kPrompt ? Duration(5ms) : Duration(50ms);
+}
+
+struct PacketRange {
+  PacketNumber first = 0;
+  PacketNumber last = 0;
+};
+using AckRanges = boost::container::static_vector<PacketRange, kMaxAckRangeCount>;  // Descending.
+
+struct AckFrame {
+  LinkId link_id = 0;  // Of the link that sent the acknowledged packets.
+  Duration delay{};    // Since the arrival of the highest one.
+  AckRanges ranges;
+};
+
+struct ShardFrame {
+  Lane lane = Lane::kStream;
+  MessageNumber number = 0;
+  MessageNumber floor = 0;  // The sender has finished with every earlier message.
+  // The message that must be delivered first. Equal to `number` if there is none.
+  MessageNumber predecessor = 0;
+  std::size_t message_size = 0;
+  std::size_t block_index = 0;
+  std::size_t shard_index = 0;
+  std::string_view bytes;
+};
+
+struct PacketHeader {
+  LinkId link_id = 0;
+  PacketNumber number = 0;
+  AckUrgency urgency = AckUrgency::kNone;
+};
+
+// Refers to the parsed bytes.
+struct Packet {
+  PacketHeader header;
+  std::optional<AckFrame> ack;
+  std::vector<std::string_view> datagrams;
+  std::vector<ShardFrame> shards;
+};
+
+// Replaces `packet`, and reuses its capacity. Throws Error("bad_message").
+void parse_packet(std::string_view bytes, Packet& packet);
+
+// Overwrites the first kPacketHeaderSize bytes of `packet`.
+void store_header(std::string& packet, const PacketHeader& header);
+// Each returns false, and appends nothing, if the frame would exceed kMaxPacketSize.
+[[nodiscard]] bool try_append_ack(std::string& packet, const AckFrame& ack);
+[[nodiscard]] bool try_append_datagram(std::string& packet, std::string_view message);
+// Requires room for kShardHeaderSize and shard.bytes.
+void append_shard(std::string& packet, const ShardFrame& shard);
+
+}  // namespace vmesh::link

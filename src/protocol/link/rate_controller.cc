@@ -1,0 +1,123 @@
+#include "link/rate_controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vmesh::link {
+namespace {
+
+constexpr double kMegabit = 1e6 / 8;
+constexpr double kMinRate = 0.5 * kMegabit;
+constexpr double kMinInitialRate = 200 * kMegabit;
+constexpr double kMaxInitialRate = 2000 * kMegabit;
+constexpr double kMaxRate = 10'000 * kMegabit;
+// Fits into the receive buffer that Linux grants with the default net.core.rmem_max.
+constexpr double kMinWindow = 192 << 10;
+constexpr Duration kBurstDuration = 2ms;
+constexpr Duration kMinRoundDuration = 10ms;
+
+constexpr Duration kMaxQueueDelay = 20ms;
+// A longer queue takes the live lane's reservation away.
+constexpr Duration kOverloadQueueDelay = 100ms;
+// A delay that outlasts this many seconds of slowing down belongs to the path or to other traffic.
+constexpr Duration kBaseLifetime = 2s;
+constexpr double kMaxLossRatio = 0.1;
+constexpr double kMinLostCount = 5;
+constexpr double kDecreaseFactor = 0.85;
+constexpr double kReservationFactor = 2;
+constexpr double kIncreaseStep = 0.03;
+constexpr double kMaxIncrease = 0.25;
+// An unused rate doubles in this time, up to the initial rate.
+constexpr Duration kRecoveryTime = 500ms;
+
+}  // namespace
+
+void RateController::record_delivery(std::size_t size, bool is_live) {
+  ++round_.delivered_count;
+  round_.delivered_bytes += static_cast<double>(size);
+  if (is_live) round_.live_bytes += static_cast<double>(size);
+}
+
+void RateController::record_loss(MonotonicTime send_time) {
+  if (send_time >= decrease_time_) ++round_.lost_count;
+}
+
+void RateController::record_round_trip(Duration round_trip, MonotonicTime now) {
+  if (!base_round_trip_) {
+    base_round_trip_ = round_trip;
+    base_time_ = now;
+    rate_ = get_initial_rate();
+    round_ = {.start_time = now - round_trip};
+  }
+  round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
+  if (now - round_.start_time >= std::max(*base_round_trip_, kMinRoundDuration)) {
+    const bool follows_decrease = now - round_trip < decrease_time_;
+    if (!follows_decrease) finish_round(now);
+    round_ = {.start_time = now};
+  }
+}
+
+void RateController::discard_round(MonotonicTime now) {
+  decrease_time_ = now;
+  round_ = {.start_time = now};
+}
+
+void RateController::finish_round(MonotonicTime now) {
+  update_base_round_trip(now);
+  const double seconds = to_seconds(now - round_.start_time);
+  delivery_rate_ = std::max(round_.delivered_bytes / seconds, delivery_rate_ * kDecreaseFactor);
+  live_rate_ = std::lerp(live_rate_, round_.live_bytes / seconds, std::min(seconds, 1.0));
+  const bool has_heavy_loss =
+      round_.lost_count >=
+      std::max(kMinLostCount, kMaxLossRatio * (round_.lost_count + round_.delivered_count));
+  if (has_heavy_loss || queue_delay_ > kMaxQueueDelay) {
+    limited_round_count_ = 0;
+    if (++congested_round_count_ < 2) return;
+    const bool is_overloaded = has_heavy_loss || queue_delay_ > kOverloadQueueDelay;
+    const double reserved_rate = is_overloaded ? 0 : kReservationFactor * live_rate_;
+    rate_ = std::max({kDecreaseFactor * std::min(rate_, delivery_rate_),
+                      std::min(rate_ * (1 + kMaxIncrease), reserved_rate), kMinRate});
+    decrease_time_ = now;
+    return;
+  }
+  congested_round_count_ = 0;
+  if (round_.is_rate_limited && delivery_rate_ > rate_ / 2) {
+    const double increase = std::min(kIncreaseStep * ++limited_round_count_, kMaxIncrease);
+    rate_ = std::min(rate_ * (1 + increase), kMaxRate);
+  } else if (rate_ < get_initial_rate()) {
+    rate_ = std::min(rate_ * std::exp2(seconds / to_seconds(kRecoveryTime)), get_initial_rate());
+  }
+}
+
+void RateController::update_base_round_trip(MonotonicTime now) {
+  Duration base = std::min(base_round_trip_.value_or(Duration::max()), round_.min_round_trip);
+  if (now - base_time_ >= kBaseLifetime && congested_round_count_ >= 2)
+    base = round_.min_round_trip;
+  base_round_trip_ = base;
+  queue_delay_ = round_.min_round_trip - base;
+  if (queue_delay_ <= kMaxQueueDelay) base_time_ = now;
+}
+
+void RateController::record_transmission(std::size_t size, MonotonicTime now) {
+  next_send_time_ = std::max(next_send_time_, now - kBurstDuration) +
+                    from_seconds(static_cast<double>(size) / rate_);
+  round_.is_rate_limited |= next_send_time_ > now;
+}
+
+MonotonicTime RateController::get_resume_time() const {
+  return next_send_time_ + kBurstDuration / 2;
+}
+
+std::size_t RateController::get_window() const {
+  const Duration round_trip = base_round_trip_.value_or(kMinRoundDuration);
+  return static_cast<std::size_t>(std::max(kMinWindow, 2 * rate_ * to_seconds(round_trip)));
+}
+
+// On a short path, the window limits the rate instead.
+double RateController::get_initial_rate() const {
+  if (!base_round_trip_) return kMinInitialRate;
+  return std::clamp(kMinWindow / to_seconds(*base_round_trip_ + 1us), kMinInitialRate,
+                    kMaxInitialRate);
+}
+
+}  // namespace vmesh::link

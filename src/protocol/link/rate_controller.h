@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "core/time.h"
+
+namespace vmesh::link {
+
+// Paces the packets to one peer. It starts at a rate that sends a takeover's backlog in about one
+// round trip, and slows down for a standing queue and for a policer's heavy loss, but not for
+// random loss, a burst or an outage. It decides once per round, which lasts about one round trip.
+// Rates are in bytes per second. See journal/link-rate-control.md.
+class RateController {
+ public:
+  // `is_live` marks Lane::kStream, whose rate a queue of other traffic must not take away.
+  void record_delivery(std::size_t size, bool is_live);
+  void record_loss(MonotonicTime send_time);
+  void record_round_trip(Duration round_trip, MonotonicTime now);
+  // Disregards the fate of the packets sent so far, as after an outage.
+  void discard_round(MonotonicTime now);
+  void record_transmission(std::size_t size, MonotonicTime now);
+
+  [[nodiscard]] bool can_send(MonotonicTime now) const { return next_send_time_ <= now; }
+  // When to continue after can_send was false. Several packets are due by then.
+  [[nodiscard]] MonotonicTime get_resume_time() const;
+  [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] std::size_t get_window() const;  // The most bytes in flight.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
+  [[nodiscard]] bool is_congested() const { return congested_round_count_ > 0; }
+
+ private:
+  struct Round {
+    MonotonicTime start_time = kDistantPast;
+    Duration min_round_trip = Duration::max();
+    double delivered_bytes = 0;
+    double live_bytes = 0;
+    double delivered_count = 0;
+    double lost_count = 0;
+    bool is_rate_limited = false;
+  };
+
+  void finish_round(MonotonicTime now);
+  void update_base_round_trip(MonotonicTime now);
+  [[nodiscard]] double get_initial_rate() const;
+
+  std::optional<Duration> base_round_trip_;  // Without a queue.
+  MonotonicTime base_time_;                  // When a round last confirmed it.
+  double rate_ = get_initial_rate();
+  MonotonicTime next_send_time_ = kDistantPast;
+  Round round_;
+  MonotonicTime decrease_time_ = kDistantPast;  // Earlier packets say nothing about rate_.
+  Duration queue_delay_{};
+  double delivery_rate_ = 0;       // A decaying maximum.
+  double live_rate_ = 0;           // An average.
+  int congested_round_count_ = 0;  // Consecutive, like limited_round_count_.
+  int limited_round_count_ = 0;
+};
+
+}  // namespace vmesh::link
