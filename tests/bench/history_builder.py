@@ -55,13 +55,13 @@ class HistoryBuilder:
         removed = set(map(id, self.find_records(record_type, **fields)))
         self.records = [record for record in self.records if id(record) not in removed]
 
-    def add_fault(self, onset_s, for_s, kind="partition", liveness="bounded", times=1):
-        fault = {"id": "f", "kind": kind, "for_s": for_s, "liveness": liveness}
+    def add_fault(self, onset_s, for_s, kind="partition", liveness="bounded", times=1, node="n1"):
+        fault = {"id": f"fault-{node}", "kind": kind, "for_s": for_s, "liveness": liveness}
         repeat = {"times": times, "every_s": 5}
         self.document["faults"].append(
             fault | {"at_s": onset_s, "target": {"role": "each"}, "repeat": repeat}
         )
-        fault |= {"args": {}, "targets": ["n1"], "channel": None, "client_role": None}
+        fault |= {"args": {}, "targets": [node], "channel": None, "client_role": None}
         for index in range(times):
             time_s = onset_s + 5 * index
             end_s = None if for_s is None else time_s + for_s
@@ -70,14 +70,23 @@ class HistoryBuilder:
                 "fault", time_s, repeat_index=index, is_external=False, **fault, **times_s
             )
 
-    def add_lease(self, time_s, node, epoch, channel="a", rendition="720p"):
+    def add_lease(self, time_s, node, epoch, channel="a", rendition="720p", cause="lease_expired"):
         fields = {"channel": channel, "rendition": rendition, "node": node, "epoch": epoch}
-        self.add_record("lease_acquired", time_s, **fields)
+        self.add_record("lease_acquired", time_s, detail=cause, **fields)
 
-    def add_failure(self, request, status, **fields):
+    def add_audience(self, viewer_counts, playing_counts):
+        """Both map a second to a count, which holds until the next key."""
+        totals = dict.fromkeys(("playlist_count", "segment_count", "segment_bytes"), 0)
+        experience = {}
+        for second in range(1, self.document["duration_s"]):
+            for key, counts in (("viewer_count", viewer_counts), ("played_s", playing_counts)):
+                experience[key] = counts.get(second, experience.get(key))
+            self.add_record("interval", second, groups={"fan": dict(experience)}, **totals)
+
+    def add_failure(self, request, status, time_s=20, **fields):
         defaults = {"channel": "a", "rendition": "720p", "sequence": 2, "host": "h7", "code": ""}
         defaults |= {"has_retry_after": False, "count": 1, "duration_s": 0.01, "client": "fan"}
-        self.add_record("failure", 20, request=request, status=status, **defaults | fields)
+        self.add_record("failure", time_s, request=request, status=status, **defaults | fields)
 
     def delay_arrivals(self, start_s, end_s, rendition="720p"):
         """Make the segments of channel a that arrive between the two times arrive at `end_s`."""

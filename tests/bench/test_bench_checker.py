@@ -63,7 +63,67 @@ def move_during_surge(history):
     history.add_lease(11, "n7", 2)
 
 
+def kill_replica_before_its_sync(kill_s):
+    """The log of n2 ends before its sync of segment 5, which is due at 11.97 s."""
+
+    def modify_history(history):
+        history.add_record("kill", kill_s, targets=["n2"])
+        for record in history.find_records("segment_synced", node="n2"):
+            if record["time_s"] > 11:
+                record["node"] = "n1"
+        history.records.remove(history.find_record("segment_synced"))
+
+    return modify_history
+
+
+def refuse_join(history, time_s):
+    history.add_failure("join", 503, time_s, code="overloaded", has_retry_after=True)
+
+
+def move_bystander_beside_refusal(history):
+    add_moves(2, ["n5"], channel="b")(history)
+    refuse_join(history, 11)
+
+
+def overload_successor(history):
+    add_moves(2, ["n2"])(history)
+    history.add_lease(13, "n3", 3, cause="cpu_overload")
+
+
+def move_under_shared_loss(history):
+    history.document["topology"]["loss_pct"] = 1
+    history.add_lease(11, "n7", 2)
+
+
+def move_under_viewer_overload(history):
+    history.add_lease(11, "n7", 2)
+    refuse_join(history, 11)
+
+
+def lose_audience(history):
+    history.add_audience({1: 1000}, {1: 500, 20: 440})
+    refuse_join(history, 20)
+
+
+def expire_segment_that_no_playlist_showed(history):
+    history.remove_records("entry", channel="a", rendition="720p", sequence=2)
+    history.add_failure("segment", 404)
+
+
+def lose_frames_in_untimed_fault(history):
+    history.add_fault(10, None, liveness="after_heal")
+    remove_segment("source", 5)(history)
+
+
+def stall_after_restart_beside_lost_replica(history):
+    history.add_fault(4, None, kind="power_loss", liveness="after_heal")
+    history.add_fault(10, 1, kind="restart", liveness="after_heal", node="n2")
+    history.delay_arrivals(10, 16, "360p")
+
+
 DAMAGES = {
+    "P1 copy on a replica killed earlier": kill_replica_before_its_sync(11.5),
+    "P1 copies of two versions": update_record("segment_synced", epoch=2),
     "P1 listed before the second copy": update_record("segment_synced", time_s=13),
     "P1 two copies on one node": update_record("segment_synced", node="n3"),
     "P2 served before saved": update_record("body", time_s=11),
@@ -71,6 +131,7 @@ DAMAGES = {
         "bad_input", mode="future_segment", node="n1", request="x", outcome="200", is_refused=False
     ),
     "P3 early expiry": add_failure("segment", 410),
+    "P3 expiry before a later number": expire_segment_that_no_playlist_showed,
     "P3 unavailable for 4 s": add_record("unavailable", sequence=1, status=503, **STREAM),
     "P4 missing number": remove_segment("720p", 5),
     "P4 skipped frames": update_record("segment", first_frame_index=360),
@@ -82,6 +143,7 @@ DAMAGES = {
     "P6 unframed body": add_failure("segment", -2),
     "P7 repeated frames": update_record("segment", first_frame_index=0),
     "P7 acknowledged frames missing": remove_segment("source", 19),
+    "P7 frames lost in an untimed fault": lose_frames_in_untimed_fault,
     "P7 last GOP cut short": lambda h: h.find_record("segment", 19, "source").update(frame_count=9),
     "P7 acknowledgement regresses": add_record(
         "ingest", event="acknowledgement_out_of_range", minimum=9, maximum=9, **INGEST
@@ -106,8 +168,11 @@ DAMAGES = {
     "P15 withdrawal when idle": add_record("offer", channel="a", renditions=["source", "360p"]),
     "P16 surge moves a lease": move_during_surge,
     "P17 bystander moves": add_moves(2, ["n5"], channel="b"),
+    "P17 bystander moves beside a refused join": move_bystander_beside_refusal,
+    "P17 takeover overloads a node": overload_successor,
     "P17 storm": add_moves(2, ["n2"], renditions=("source", "720p", "480p")),
     "P18 short outage moves a lease": add_moves(0.5, ["n2"]),
+    "P18 shared loss moves a lease": move_under_shared_loss,
     "P18 churn": add_moves(2, ["n2", "n1", "n2"], times=3),
     "P20 unaligned renditions": update_record("segment", frame_count=30),
     "P20 discontinuity within a session": update_record("entry", discontinuity=1),
@@ -116,6 +181,9 @@ DAMAGES = {
         "ingest", event="ready", next_frame_index=60, **INGEST
     ),
     "P21 first publisher not fenced": update_session(ending="fenced", outcome="vanished"),
+    "P23 stall after a restart": stall_after_restart_beside_lost_replica,
+    "P24 viewers move a lease": move_under_viewer_overload,
+    "P24 audience collapses": lose_audience,
     "crash of a node": add_record("unexpected_exit", process="n1"),
 }
 
@@ -141,15 +209,64 @@ def test_damaged_history_violates_promise(history, name):
     assert report["valid"] and not report["passed"]
 
 
+def test_replica_killed_after_segment_was_due_may_have_synced_it(history):
+    kill_replica_before_its_sync(11.98)(history)
+    assert history.create_report()["passed"]
+
+    fields = {"channel": "a", "rendition": "720p", "epoch": 1, "sequence": 5}
+    history.add_record("segment_appended", 11.981, node="n1", **fields)
+    assert history.create_report()["violation_counts"] == {"P1": 1, "P2": 1}
+
+
+def test_request_before_listing_may_get_404(history):
+    history.add_failure("segment", 404, sequence=15)
+    assert history.create_report()["passed"]
+
+
+def test_overloaded_encoders_excuse_second_move(history):
+    overload_successor(history)
+    history.document["topology"]["node_cores"] = 1
+    history.find_records("run")[0]["channels"][0]["encode_cores"] = [3, 1, 1]
+    assert "P17" not in history.create_report()["violation_counts"]
+
+
+def test_viewers_that_leave_are_no_lost_audience(history):
+    history.add_audience({1: 1000, 20: 500}, {1: 500, 20: 250})
+    refuse_join(history, 20)
+    assert "P24" not in history.create_report()["violation_counts"]
+
+
+@pytest.mark.parametrize(("lost_nodes", "violates"), [(["n1"], True), (["n1", "n3"], False)])
+def test_channel_with_two_intact_replicas_resumes_after_power_loss(lost_nodes, violates):
+    history = HistoryBuilder(duration_s=140)
+    for node in lost_nodes:
+        history.add_fault(4, None, kind="power_loss", liveness="after_heal", node=node)
+    history.add_fault(10, 1, kind="power_loss", liveness="after_heal", node="n2")
+    history.delay_arrivals(10, 135, "360p")
+    assert ("P23" in history.create_report()["violation_counts"]) == violates
+
+
 @pytest.mark.parametrize("is_segment_lost", [False, True])
-def test_withdrawn_source_without_logs_violates_only_if_frames_are_lost(history, is_segment_lost):
+def test_late_withdrawn_source_without_logs_never_passes(history, is_segment_lost):
     history.remove_records("logs_collected")
     history.remove_records("segment_synced")
     history.add_record("offer", 10, channel="a", renditions=["720p", "480p", "360p"])
     history.find_record("entry", rendition="source")["time_s"] = 30
     if is_segment_lost:
         remove_segment("source", 5)(history)
-    assert ("P7" in history.create_report()["violation_counts"]) == is_segment_lost
+    report = history.create_report()
+    assert ("P7" in report["violation_counts"]) == is_segment_lost
+    assert any("P7 is unchecked" in item for item in report["invalid_reasons"]) != is_segment_lost
+    assert report["unchecked_promises"] == ["P1", "P2"]
+
+
+def test_late_or_overflowing_link_emulator_invalidates_run(history):
+    counters = {"packet_count": 9, "byte_count": 9, "lost_count": 0, "max_packet_bytes": 1}
+    history.add_record("link_emulator", 60, overflow_count=2, lateness_us=[[6000, 7]], **counters)
+    assert history.create_report()["invalid_reasons"] == [
+        "vmesh-link ran 6.0 ms late at p99, limit 5 ms",
+        "vmesh-link's queues overflowed by 2 packets",
+    ]
 
 
 def test_unrepaired_loss_violates_repair_promise():

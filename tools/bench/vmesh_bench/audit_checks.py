@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from .common import FAULT_WINDOW_S, SEGMENT_S, Json
+from .common import SEGMENT_S, Json
 from .history import SegmentKey, get_base_name, get_segment_key
 from .timeline import Fault, IntervalSet, Move, Timeline
 from .violations import Violation, Violations, format_segment
@@ -12,6 +12,7 @@ OUTAGE_KINDS = ("partition", "pause")
 TOLERATED_OUTAGE_S = 0.5
 MAX_MOVES_PER_FLAP = 2
 REPAIR_LIMIT_S = 120
+OVERLOAD_MOVE_CAUSE = "cpu_overload"
 
 
 def index_events(timeline: Timeline, event: str) -> dict[SegmentKey, dict[str, float]]:
@@ -22,39 +23,67 @@ def index_events(timeline: Timeline, event: str) -> dict[SegmentKey, dict[str, f
     return events
 
 
-def find_log_gaps(timeline: Timeline) -> dict[str, IntervalSet]:
-    """Return when each node may have logged events that SIGKILL then discarded."""
-    history = timeline.history
-    gaps: dict[str, list[tuple[float, float]]] = defaultdict(list)
+def list_unlogged_copies(
+    timeline: Timeline, key: SegmentKey, created_s: float, seen_s: float
+) -> set[str]:
+    """Return the replicas that may have synced `key` just before SIGKILL discarded that event.
+
+    Such a sync follows `created_s` and the node's last logged sync, and precedes the kill and
+    `seen_s`, when a client saw the segment.
+    """
+    history, nodes = timeline.history, set()
     for kill in history["kill"]:
-        last_times = dict.fromkeys(kill["targets"], -math.inf)
-        for item in history["segment_synced"]:
-            if item["node"] in last_times and item["time_s"] <= kill["time_s"]:
-                last_times[item["node"]] = item["time_s"]
-        for node, time_s in last_times.items():
-            gaps[node].append((time_s, kill["time_s"] + FAULT_WINDOW_S))
-    return {node: IntervalSet(intervals) for node, intervals in gaps.items()}
+        roles = timeline.get_roles(key[0], kill["time_s"]) or {"replicas": []}
+        end_s = min(kill["time_s"], seen_s)
+        for node in set(kill["targets"]).intersection(roles["replicas"]):
+            logged_s = [
+                item["time_s"]
+                for item in history["segment_synced"]
+                if item["node"] == node and item["time_s"] <= kill["time_s"]
+            ]
+            if max([created_s, *logged_s]) <= end_s:
+                nodes.add(node)
+    return nodes
 
 
 def check_saved_before_served(timeline: Timeline) -> Violations:
-    """P1 and P2: two cabinets have synced a segment before any client sees it."""
+    """P1 and P2: two cabinets have synced one version of a segment before any client sees it."""
     history = timeline.history
     if not history["logs_collected"]:
         return
-    saves, gaps = index_events(timeline, "segment_synced"), find_log_gaps(timeline)
     skew_s = history["logs_collected"][0].get("skew_s", 0)
+    syncs: dict[SegmentKey, list[Json]] = defaultdict(list)
+    for item in history["segment_synced"]:
+        syncs[get_segment_key(item)].append(item)
+    append_times = {
+        (get_segment_key(item), item["epoch"]): item["time_s"]
+        for item in history["segment_appended"]
+    }
+    due_times = {
+        (*rendition, item.sequence): item.due_s
+        for rendition, items in timeline.segments.items()
+        for item in items
+    }
+
+    def spans_two_cabinets(nodes: set[str]) -> bool:
+        return len(set(map(history.get_cabinet, nodes))) >= 2
+
     for promise, record_type, verb in (("P1", "entry", "listed"), ("P2", "body", "served")):
-        for key, time_s in history.get_first_times(record_type).items():
-            times = saves.get((key[0], get_base_name(key[1]), key[2]), {})
-            nodes = {node for node, saved_s in times.items() if saved_s <= time_s + skew_s}
-            if len(set(map(history.get_cabinet, nodes))) >= 2:
+        for seen_key, time_s in history.get_first_times(record_type).items():
+            key = seen_key[0], get_base_name(seen_key[1]), seen_key[2]
+            copies: dict[int, set[str]] = defaultdict(set)  # By the epoch that wrote the version.
+            for item in syncs[key]:
+                if item["time_s"] <= time_s + skew_s:
+                    copies[item["epoch"]].add(item["node"])
+            if any(map(spans_two_cabinets, copies.values())):
                 continue
-            replicas = {node for roles in timeline.roles[key[0]] for node in roles["replicas"]}
-            nodes |= {node for node in replicas & gaps.keys() if time_s in gaps[node]}
-            if len(set(map(history.get_cabinet, nodes))) < 2:
-                message = (
-                    f"{format_segment(key)} was {verb} when only {sorted(nodes)} had synced it"
-                )
+            # A kill can discard the event of the append too, or those of both syncs.
+            for epoch in list(copies) or [0]:
+                created_s = append_times.get((key, epoch), due_times.get(key, time_s)) - skew_s
+                copies[epoch] |= list_unlogged_copies(timeline, key, created_s, time_s + skew_s)
+            if not any(map(spans_two_cabinets, copies.values())):
+                nodes = max((sorted(item) for item in copies.values()), key=len)
+                message = f"{format_segment(seen_key)} was {verb} when only {nodes} had synced it"
                 yield Violation(promise, time_s, message)
 
 
@@ -79,7 +108,6 @@ def check_standbys(timeline: Timeline) -> Violations:
     history = timeline.history
     # The sequence of a checkpoint is that of the segment that follows it.
     checkpoints = index_events(timeline, "checkpoint_received")
-    gaps = find_log_gaps(timeline)
     for key, time_s in history.get_first_times("arrival").items():
         rendition = key[0], get_base_name(key[1])
         span = time_s - SEGMENT_S, time_s + SEGMENT_S
@@ -88,8 +116,7 @@ def check_standbys(timeline: Timeline) -> Violations:
             continue
         standbys = set(roles["renditions"][rendition[1]]["standbys"])
         if history["logs_collected"]:
-            unlogged = {node for node in standbys & gaps.keys() if time_s in gaps[node]}
-            standbys = checkpoints.get((*rendition, key[2] + 1), {}).keys() | unlogged
+            standbys = set(checkpoints.get((*rendition, key[2] + 1), {}))
         # A planned move may fall between the checkpoint and the arrival.
         primaries = {timeline.get_primary(rendition, item) or "" for item in (span[0], time_s)}
         cabinets = set(map(history.get_cabinet, standbys))
@@ -130,6 +157,22 @@ def list_bystander_moves(timeline: Timeline, fault: Fault) -> list[Move]:
     ]
 
 
+def list_second_moves(timeline: Timeline, fault: Fault) -> list[Move]:
+    """Return the moves for overload from healthy nodes that had taken over from the targets."""
+    moves = list_moves_during(timeline, *fault.window)
+    takeovers = [move for move in moves if move.source in fault.targets]
+    return [
+        move
+        for move in moves
+        if move.cause == OVERLOAD_MOVE_CAUSE
+        and any(item.destination == move.source and item.time_s < move.time_s for item in takeovers)
+        and not any(
+            move.source in item.targets and item.window[0] <= move.time_s <= item.window[1]
+            for item in timeline.faults
+        )
+    ]
+
+
 def count_takeovers(timeline: Timeline, fault: Fault) -> Counter[str]:
     """Count by cabinet the takeovers from the whole cabinets that `fault` hits."""
     history = timeline.history
@@ -145,7 +188,7 @@ def count_takeovers(timeline: Timeline, fault: Fault) -> Counter[str]:
 
 
 def check_failover_spread(timeline: Timeline) -> Violations:
-    """P17: takeovers spread over the cabinets, and uninvolved channels stay in place."""
+    """P17: takeovers spread over the cabinets, overload no node, and move no other channel."""
     history = timeline.history
     for fault in timeline.faults:
         takeovers = count_takeovers(timeline, fault)
@@ -158,8 +201,13 @@ def check_failover_spread(timeline: Timeline) -> Violations:
                 message = f"{fault.get_name()}: {cabinet} took {count} transcoders, limit {limit}"
                 yield Violation("P17", fault.onset_s, message)
         for move in list_bystander_moves(timeline, fault):
-            if move.time_s not in timeline.overload:
+            if not timeline.are_encoders_overloaded(move.time_s):
                 message = f"{fault.get_name()} moved {'/'.join(move.rendition)}, which had no role"
+                yield Violation("P17", move.time_s, message)
+        for move in list_second_moves(timeline, fault):
+            if not timeline.are_encoders_overloaded(move.time_s):
+                name = "/".join(move.rendition)
+                message = f"{fault.get_name()}: takeovers overloaded {move.source}, so {name} moved"
                 yield Violation("P17", move.time_s, message)
 
 
@@ -185,16 +233,25 @@ def check_lease_churn(timeline: Timeline) -> Violations:
                 yield Violation("P18", faults[0].onset_s, message)
 
 
-def check_surge_isolation(timeline: Timeline) -> Violations:
-    """P16: a surge within capacity moves no lease."""
+def get_fall_time(surge: Json) -> float:
+    hold_s = math.inf if surge["hold_s"] is None else surge["hold_s"]
+    return float(surge["at_s"] + surge["ramp_s"] + hold_s)
+
+
+def check_moves_without_fault(timeline: Timeline) -> Violations:
+    """P16, P18 and P24: no surge, loss that all uplinks share, or viewers' load moves a lease."""
     scenario = timeline.history.scenario
-    for surge in scenario["surges"]:
-        hold_s = math.inf if surge["hold_s"] is None else surge["hold_s"]
-        end_s = surge["at_s"] + surge["ramp_s"] + hold_s
-        for move in list_moves_during(timeline, surge["at_s"], end_s):
-            if move.time_s not in timeline.disturbances and move.time_s not in timeline.overload:
-                message = f"{'/'.join(move.rendition)} moved from {move.source} during a surge"
-                yield Violation("P16", move.time_s, message)
+    surges = IntervalSet([(item["at_s"], get_fall_time(item)) for item in scenario["surges"]])
+    for move in timeline.moves:
+        if move.time_s in timeline.disturbances or timeline.are_encoders_overloaded(move.time_s):
+            continue
+        message = f"{'/'.join(move.rendition)} moved from {move.source} (cause={move.cause})"
+        if move.time_s in timeline.overload:
+            yield Violation("P24", move.time_s, f"{message} under the viewers' load")
+        elif move.time_s in surges:
+            yield Violation("P16", move.time_s, f"{message} during a surge")
+        elif scenario["topology"]["loss_pct"]:
+            yield Violation("P18", move.time_s, f"{message} under loss that all uplinks share")
 
 
 def list_role_holders(roles: Json) -> set[str]:
@@ -232,6 +289,6 @@ CHECKS = (
     check_standbys,
     check_failover_spread,
     check_lease_churn,
-    check_surge_isolation,
+    check_moves_without_fault,
     check_repair,
 )

@@ -1,13 +1,13 @@
 """Checks of when clients were served."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from .audit_checks import index_events
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
 from .history import get_base_name, get_segment_key
 from .plan import get_mean_bitrate_bps
-from .timeline import OVERLOAD_CODES, IntervalSet, Timeline
+from .timeline import OVERLOAD_CODES, OVERLOAD_THRESHOLD, IntervalSet, Timeline
 from .violations import Violation, Violations, format_segment
 
 LISTING_LIMIT_S, ENDED_LISTING_LIMIT_S, ABANDONED_LISTING_LIMIT_S = 6, 4, 15
@@ -16,8 +16,9 @@ JOIN_LIMIT_S = 2
 CATCH_UP_S = 10
 # After catch-up, a delay is normal up to this, or up to the scenario's steady limit.
 NORMAL_DELAY_S = 1
-SHEDDING_THRESHOLD = 0.7
 OVERLOAD_RETURN_S = 15
+MIN_AUDIENCE_FRACTION = 0.9
+RESUME_LIMIT_S = 120
 MAX_INITIAL_BUFFER_S = 3 * SEGMENT_S
 STATUS_TIMEOUT, STATUS_CLOSED = -1, 0
 
@@ -42,10 +43,11 @@ def check_source_frames(timeline: Timeline) -> Violations:
     sources = {
         (item["session_id"], item["first_frame_index"]): item
         for item in history["segment"]
-        if item["rendition"] == "source" and item["verdict"] == "correct"
+        if get_base_name(item["rendition"]) == "source" and item["verdict"] == "correct"
     }
     for name, channel in history.channels.items():
         gop_frames = round(channel["fps"] * SEGMENT_S)
+        arrivals = [item for item in timeline.segments[name, "source"] if item.arrival_s < math.inf]
         for item in timeline.segments[name, "source"]:
             session, first = item.session, item.first_frame_index
             count = min(gop_frames, session["acknowledged_count"] - first)
@@ -55,12 +57,11 @@ def check_source_frames(timeline: Timeline) -> Violations:
             listed_s = (
                 list_times.get(get_segment_key(segment), item.arrival_s) if segment else math.inf
             )
-            if segment and timeline.is_withdrawn((name, "source"), item):
+            is_withdrawn = bool(segment) and timeline.is_withdrawn((name, "source"), item)
+            if segment and is_withdrawn:
                 # Nodes refused the playlist, so the time of the second copy stands for the listing.
-                copies_s = sorted(sync_times.get(get_segment_key(segment), {}).values())
+                copies_s = sorted(sync_times[name, "source", segment["sequence"]].values())
                 listed_s = copies_s[1] if len(copies_s) > 1 else listed_s
-                # Without logs nothing shows that time, and only the segment's frames are checked.
-                listed_s = listed_s if history["logs_collected"] else item.due_s
             limit_s = LISTING_LIMIT_S
             start_s = item.due_s + session["acknowledgement_delays_ms"][first // gop_frames] / 1e3
             if count < gop_frames:
@@ -72,8 +73,11 @@ def check_source_frames(timeline: Timeline) -> Violations:
                 yield Violation(
                     "P7", listed_s, f"{frames}: only {segment['frame_count']} are saved"
                 )
+            elif not segment and arrivals and item.due_s < arrivals[-1].due_s:
+                yield Violation("P7", start_s, f"{frames}: lost, since later frames are saved")
             elif timeline.measure_wait(name, start_s, min(listed_s, history.end_s)) > limit_s:
-                yield Violation("P7", start_s, f"{frames}: not listed within {limit_s} s")
+                is_proven = not is_withdrawn or bool(history["logs_collected"])
+                yield Violation("P7", start_s, f"{frames}: not listed in {limit_s} s", is_proven)
 
 
 def check_acknowledgements(timeline: Timeline) -> Violations:
@@ -174,22 +178,16 @@ def check_catch_up(timeline: Timeline) -> Violations:
                 break
 
 
-def estimate_utilization(timeline: Timeline, second: int, viewer_bps: float) -> float:
-    """Return demand over surviving capacity, for the scarcer of encoder CPU and uplink."""
+def is_over_capacity(timeline: Timeline, second: int, viewer_bps: float) -> bool:
+    """Estimate whether the encoders or the uplinks are overloaded."""
     history, topology = timeline.history, timeline.history.scenario["topology"]
-    lost = {item for f in timeline.faults if f.onset_s <= second <= f.end_s for item in f.targets}
-    nodes = [key for key, item in history.processes.items() if item["role"] == "node"]
-    node_count = len(set(nodes) - lost)
-    if node_count == 0:
-        return math.inf
-    channels = history.channels.values()
-    cores = sum(sum(channel["encode_cores"]) for channel in channels)
     # Each rendition leaves its producer for three replicas, and then reaches each cabinet.
     copy_count = 3 + len(topology["cabinets"])
-    media_bps = copy_count * 1e3 * sum(sum(channel["ladder_kbps"]) for channel in channels)
-    capacity_bps = (topology["node_uplink_mbps"] or math.inf) * 1e6
-    cpu_demand: float = cores / (topology["node_cores"] or math.inf)
-    return max(cpu_demand, (viewer_bps + media_bps) / capacity_bps) / node_count
+    ladder_kbps = sum(sum(channel["ladder_kbps"]) for channel in history.channels.values())
+    uplink_bps = (topology["node_uplink_mbps"] or math.inf) * 1e6
+    uplink_count: float = (viewer_bps + copy_count * 1e3 * ladder_kbps) / uplink_bps
+    max_count = OVERLOAD_THRESHOLD * timeline.count_surviving_nodes(second)
+    return uplink_count >= max_count or timeline.are_encoders_overloaded(second)
 
 
 def get_initial_buffer_s(group: Json) -> float:
@@ -216,7 +214,7 @@ def check_shedding(timeline: Timeline) -> Violations:
     busy += [
         (second - 1, second + 1)
         for second in range(math.ceil(history.end_s) + 1)
-        if estimate_utilization(timeline, second, demand_bps[second]) >= SHEDDING_THRESHOLD
+        if is_over_capacity(timeline, second, demand_bps[second])
     ]
     excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
@@ -236,6 +234,58 @@ def check_shedding(timeline: Timeline) -> Violations:
                 yield Violation("P15", times_s[0], message)
 
 
+def check_resumption(timeline: Timeline) -> Violations:
+    """P23: with two intact replicas, a channel resumes by itself, whatever a fault's `liveness`."""
+    for fault in timeline.faults:
+        if fault.record["kind"] not in ("crash", "restart", "power_loss"):
+            continue
+        is_restart = fault.record["kind"] != "power_loss" and fault.end_s < math.inf
+        limit_s = MAX_RECOVERY_S if is_restart else RESUME_LIMIT_S
+        start_s = fault.end_s if fault.end_s < math.inf else fault.onset_s
+        end_s = start_s + limit_s
+        impaired = {
+            node
+            for item in timeline.faults
+            if item.onset_s <= end_s and (item.end_s > start_s or item.record["kind"] == "disk")
+            for node in item.targets
+        }
+        for session in timeline.history["session"]:
+            channel = session["channel"]
+            on_air_s = session["frame_count"] / timeline.history.channels[channel]["fps"]
+            is_on_air = session["start_s"] <= start_s and end_s <= session["start_s"] + on_air_s
+            roles = timeline.get_roles(channel, fault.onset_s)
+            replicas = set(roles["replicas"] if roles else [])
+            if not is_on_air or not replicas & fault.targets or len(replicas - impaired) < 2:
+                continue
+            # The lowest rendition is never withdrawn.
+            lowest = timeline.segments[channel, timeline.get_lowest_name(channel)]
+            if not any(start_s < item.arrival_s <= end_s for item in lowest):
+                message = f"{channel} did not resume within {limit_s} s of {fault.get_name()}"
+                yield Violation("P23", start_s, message)
+
+
+def check_audience(timeline: Timeline) -> Violations:
+    """P24: under overload without a fault, 90% of the most viewers that played still play."""
+    history = timeline.history
+    scored = {group["group"] for group in history.scenario["viewers"] if group["scored"]}
+    totals: dict[int, Counter[str]] = defaultdict(Counter)
+    for record in history["interval"]:
+        for group in scored & record["groups"].keys():
+            totals[round(record["time_s"])].update(record["groups"][group])
+    peak_count = 0.0
+    for second in range(1, math.floor(history.scenario["duration_s"])):
+        # Viewers that leave take their share of the peak with them.
+        present_count, previous_count = (totals[t]["viewer_count"] for t in (second, second - 1))
+        peak_count *= min(1, present_count / max(previous_count, 1))
+        # A second's played time is the mean number of viewers that play.
+        playing_count = totals[second]["played_s"]
+        peak_count = 0 if second in timeline.disturbances else max(peak_count, playing_count)
+        if second in timeline.overload and playing_count < MIN_AUDIENCE_FRACTION * peak_count - 1:
+            message = f"{playing_count:.0f} viewers play under overload, after {peak_count:.0f}"
+            yield Violation("P24", second, message)
+            peak_count = 0
+
+
 CHECKS = (
     check_live_edge,
     check_source_frames,
@@ -245,4 +295,6 @@ CHECKS = (
     check_joins,
     check_catch_up,
     check_shedding,
+    check_resumption,
+    check_audience,
 )

@@ -203,5 +203,6 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "moves_without_fault": sum(
             move.time_s not in timeline.disturbances for move in timeline.moves
         ),
+        "move_causes": dict(Counter(move.cause for move in timeline.moves)),
         "viewer_groups": by_group,
     }

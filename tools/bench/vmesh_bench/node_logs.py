@@ -28,7 +28,7 @@ def read_log_records(directory: Path, get_time_s: Callable[[Json], float]) -> It
             with contextlib.suppress(ValueError):  # SIGKILL can truncate a line.
                 event = json.loads(line)
                 if event["event"] in AUDITED_EVENTS and "channel" in event:
-                    fields = ("channel", "rendition", "epoch", "sequence")
+                    fields = ("channel", "rendition", "epoch", "sequence", "detail")
                     yield {
                         "type": ("" if "rendition" in event else "frame_") + event["event"],
                         "time_s": get_time_s(event),

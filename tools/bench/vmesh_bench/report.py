@@ -24,6 +24,7 @@ from .violations import Violation
 # JSON has no infinity, and a number keeps comparisons against limits working.
 INFINITE = 1e9
 MAX_EXAMPLES_PER_PROMISE = 50
+REPORTED_FIELDS = ("promise", "time_s", "message")
 MAX_LINK_LATENESS_MS = 5
 
 
@@ -106,7 +107,6 @@ def list_notes(history: History) -> list[str]:
     notes = [item["description"] for item in history["emulation"]]
     if not history["logs_collected"]:
         notes.append("no node logs: P1 is not checked, and P11 and P12 use polled roles")
-        notes.append("no node logs: P7 is not timed while the source is withdrawn")
     elif skew_s := history["logs_collected"][0].get("skew_s"):
         notes.append(f"logs of other hosts: P1 and P2 allow {skew_s * 1e3:.0f} ms of clock skew")
     if history.scenario["duration_s"] <= RETENTION_S:
@@ -147,19 +147,22 @@ def round_numbers(value: Any) -> Any:
 
 def create_report(timeline: Timeline) -> Json:
     history, limits = timeline.history, timeline.history.scenario["pass"]
-    violations = find_violations(timeline)
+    findings = find_violations(timeline)
+    violations = [item for item in findings if item.is_proven]
     counts: Counter[str] = Counter()
     examples = []
     for violation in violations:
         counts[violation.promise] += 1
         if counts[violation.promise] <= MAX_EXAMPLES_PER_PROMISE:
-            examples.append(violation._asdict())
+            examples.append({key: getattr(violation, key) for key in REPORTED_FIELDS})
     faults = [describe_fault(timeline, fault) for fault in timeline.faults]
     measures, details = measure_run(timeline, faults)
     measures = {"max_violations": len(violations), **measures}
-    invalid_reasons, failed_limits = list_invalid_reasons(history), list_failed_limits(
-        limits, measures
-    )
+    invalid_reasons = list_invalid_reasons(history) + [
+        f"{promise} is unchecked: the source was withdrawn, so it needs the nodes' logs"
+        for promise in sorted({item.promise for item in findings if not item.is_proven})
+    ]
+    failed_limits = list_failed_limits(limits, measures)
     report: Json = round_numbers(
         {
             "name": history.scenario["name"],
@@ -170,6 +173,7 @@ def create_report(timeline: Timeline) -> Json:
             "unmeasured_limits": [
                 key for key, limit in limits.items() if limit is not None and measures[key] is None
             ],
+            "unchecked_promises": [] if history["logs_collected"] else ["P1", "P2"],
             "measured": measures,
             "limits": limits,
             "violation_counts": dict(counts),
@@ -217,6 +221,7 @@ def format_summary(report: Json) -> str:
     lines += format_stages(report)
     for item in report["violations"][:10]:
         lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
+    lines += [f"unchecked without the nodes' logs: {item}" for item in report["unchecked_promises"]]
     lines += [f"invalid: {reason}" for reason in report["invalid_reasons"]]
     lines += [f"failed: {failure}" for failure in report["failed_limits"]]
     lines.append("PASSED" if report["passed"] else "FAILED" if report["valid"] else "INVALID")

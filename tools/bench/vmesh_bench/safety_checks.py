@@ -139,6 +139,9 @@ def check_failed_requests(history: History) -> Violations:
     """P3: no 404 or 410 for a listed segment. P6 and P20: well-formed responses."""
     list_times = history.get_first_times("entry")
     first_list_times = {key[:2]: time_s for key, time_s in sorted(list_times.items())[::-1]}
+    streams: dict[tuple[str, str], dict[int, float]] = defaultdict(dict)
+    for key, time_s in list_times.items():
+        streams[key[:2]][key[2]] = time_s
     for failure in history["failure"]:
         key, time_s, status = get_segment_key(failure), failure["time_s"], failure["status"]
         message = f"{failure['request']} {format_segment(key)} at host {failure['host']}"
@@ -148,8 +151,9 @@ def check_failed_requests(history: History) -> Violations:
         if status not in (404, 410):
             continue
         if failure["request"] == "segment":
-            # The client itself saw this or a later number listed before it asked.
-            if key in list_times and time_s < list_times[key] + RETENTION_S:
+            # A segment exists once it or a later one is listed. A probe may ask before that.
+            times_s = [item for number, item in streams[key[:2]].items() if number >= key[2]]
+            if times_s and min(times_s) <= time_s < min(times_s) + RETENTION_S:
                 yield Violation("P3", time_s, f"{message}: status={status} while retained")
         elif time_s > first_list_times.get(key[:2], time_s) + CLOCK_TOLERANCE_S:
             yield Violation("P8", time_s, f"{message}: status={status} after a segment was listed")

@@ -15,6 +15,8 @@ RenditionKey = tuple[str, str]  # (channel, rendition name without its generatio
 OVERLOAD_CODES = ("overloaded", "rendition_shed")
 # Offers are sampled once a second, and the segment in progress is withdrawn too.
 WITHDRAWAL_MARGIN_S = 1 + SEGMENT_S
+# Demand below this fraction of the surviving capacity is no overload.
+OVERLOAD_THRESHOLD = 0.7
 
 
 class IntervalSet:
@@ -60,6 +62,7 @@ class Move:
     time_s: float
     source: str
     destination: str
+    cause: str  # As the new holder logged it; empty without logs.
 
 
 @dataclass
@@ -111,6 +114,17 @@ class Timeline:
         epochs = self.epoch_holders[rendition]
         started = [epoch for epoch in epochs if min(epochs[epoch].values()) <= time_s]
         return next(iter(epochs[max(started)])) if started else None
+
+    def count_surviving_nodes(self, time_s: float) -> int:
+        active = [item for item in self.faults if item.onset_s <= time_s <= item.end_s]
+        nodes = {key for key, item in self.history.processes.items() if item["role"] == "node"}
+        return len(nodes.difference(*(item.targets for item in active)))
+
+    def are_encoders_overloaded(self, time_s: float) -> bool:
+        """Estimate it from the scenario, whatever the cluster declares."""
+        cores = sum(sum(channel["encode_cores"]) for channel in self.history.channels.values())
+        node_cores = self.history.scenario["topology"]["node_cores"] or math.inf
+        return bool(cores / node_cores >= OVERLOAD_THRESHOLD * self.count_surviving_nodes(time_s))
 
     def get_liveness_start(self, channel: str, start_s: float, end_s: float) -> float:
         """Return when a wait from `start_s` to `end_s` starts to count.
@@ -178,12 +192,12 @@ class Timeline:
             if item["request"] != "playlist" or item["code"] not in OVERLOAD_CODES:
                 continue
             # The lowest rendition is never withdrawn, so a refusal does not excuse its delay.
-            if get_base_name(item["rendition"]) != self._get_lowest_name(item["channel"]):
+            if get_base_name(item["rendition"]) != self.get_lowest_name(item["channel"]):
                 margins = item["time_s"] - WITHDRAWAL_MARGIN_S, item["time_s"] + WITHDRAWAL_MARGIN_S
                 intervals[item["channel"], get_base_name(item["rendition"])].append(margins)
         return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
 
-    def _get_lowest_name(self, channel: str) -> str:
+    def get_lowest_name(self, channel: str) -> str:
         return str(self.history.channels[channel]["renditions"][-1])
 
     def _find_overload(self) -> IntervalSet:
@@ -245,12 +259,17 @@ class Timeline:
         for item in self.history["session"]:
             duration_s = item["sent_count"] / self.history.channels[item["channel"]]["fps"]
             on_air[item["channel"]].append((item["start_s"], item["start_s"] + duration_s))
+        causes = {
+            (item["node"], item["time_s"]): item.get("detail") or ""
+            for item in self.history["lease_acquired"]
+        }
         moves = []
         for rendition, epochs in self.epoch_holders.items():
             holders = [next(iter(epochs[epoch].items())) for epoch in sorted(epochs)]
             for (source, _), (destination, time_s) in zip(holders, holders[1:]):
                 if source != destination and time_s in IntervalSet(on_air[rendition[0]]):
-                    moves.append(Move(rendition, time_s, source, destination))
+                    cause = causes.get((destination, time_s), "")
+                    moves.append(Move(rendition, time_s, source, destination, cause))
         return moves
 
     def _create_fault(self, record: Json) -> Fault:

@@ -10,6 +10,7 @@ class Violation(NamedTuple):
     promise: str  # "P1" to "P22", as in docs/scenarios.md, or "crash".
     time_s: float
     message: str
+    is_proven: bool = True  # False if only the missing logs of the nodes could tell.
 
 
 Violations = Iterator[Violation]
