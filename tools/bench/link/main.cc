@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cmath>
 #include <cstring>
 #include <iostream>
 #include <map>
@@ -27,7 +28,9 @@ constexpr std::size_t kIpOffset = kEthernetOffset + sizeof(ether_header);
 constexpr std::array<char, ETH_ALEN> kTapAddress = {2, 0, 0, 0, 0, 1};
 // While frames are in flight, the tap is polled at this interval instead of waking the process.
 constexpr timespec kPollInterval{0, 200'000};
-constexpr int kMaxReadsPerBatch = 256;
+// Reading comes first, because a frame's delay starts only then.
+constexpr int kMaxReadsPerBatch = 1024;
+constexpr int kMaxWritesPerBatch = 64;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 30;
 
 Seconds get_time() {
@@ -53,17 +56,17 @@ class Emulator {
 
   void run() {
     std::array<pollfd, 2> inputs{{{STDIN_FILENO, POLLIN, 0}, {tap_, POLLIN, 0}}};
-    for (bool is_drained = true;;) {
-      if (is_drained && frames_.empty()) {
+    for (bool is_idle = true;;) {
+      if (is_idle && frames_.empty()) {
         ppoll(inputs.data(), 2, nullptr, nullptr);
         drain_time_ = get_time();
       } else {
-        const timespec timeout = is_drained ? kPollInterval : timespec{};
+        const timespec timeout = is_idle ? kPollInterval : timespec{};
         ppoll(inputs.data(), 1, &timeout, nullptr);
       }
       if (inputs[0].revents != 0 && !read_settings()) return;
-      is_drained = read_frames();
-      write_due_frames();
+      const bool has_read_all = read_frames();
+      is_idle = write_due_frames() && has_read_all;
     }
   }
 
@@ -128,15 +131,19 @@ class Emulator {
     }
   }
 
-  void write_due_frames() {
-    const Seconds batch_time = get_time();
-    while (!frames_.empty() && frames_.begin()->first <= batch_time) {
+  // Returns true if no more frames are due.
+  bool write_due_frames() {
+    for (int index = 0; index < kMaxWritesPerBatch; ++index) {
+      const Seconds now = get_time();
+      if (frames_.empty() || frames_.begin()->first > now) return true;
       const auto& [arrival, frame] = *frames_.begin();
-      lateness_.add_sample(get_time() - arrival + frame.max_read_delay);
+      lateness_.add_sample(now - arrival + frame.max_read_delay,
+                           std::llround((now - std::exchange(write_time_, now)) * 1e6));
       if (write(tap_, frame.bytes.data(), frame.bytes.size()) < 0) ++overflow_count_;
       queued_bytes_ -= frame.bytes.size();
       frames_.erase(frames_.begin());
     }
+    return false;
   }
 
   int tap_;
@@ -150,6 +157,9 @@ class Emulator {
   std::uint64_t lost_count_ = 0;      // By the model.
   std::uint64_t overflow_count_ = 0;  // Dropped against the model.
   std::size_t max_packet_bytes_ = 0;
+  Seconds write_time_ = get_time();
+  // Weighted by the microseconds since the previous frame, so it is what a packet sent at a random
+  // time gets. By packets, a few bulk transfers at memory speed would outweigh the whole run.
   Histogram lateness_;
 };
 

@@ -21,11 +21,11 @@ std::chrono::steady_clock::time_point convert_to_monotonic(double unix_s) {
 
 }  // namespace
 
-void Histogram::add_sample(Seconds value) {
+void Histogram::add_sample(Seconds value, std::uint64_t weight) {
   constexpr double kBucketRatio = 1.02;
   const double exponent =
       std::ceil(std::log(std::max(value * 1e6, 100.0)) / std::log(kBucketRatio));
-  ++buckets_[std::llround(std::pow(kBucketRatio, exponent))];
+  buckets_[std::llround(std::pow(kBucketRatio, exponent))] += weight;
 }
 
 void Timer::schedule_at(Seconds deadline) {

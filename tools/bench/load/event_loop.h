@@ -19,7 +19,7 @@ inline constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
 // Counts durations in buckets that are 2% wide, keyed by their upper bound in microseconds.
 class Histogram {
  public:
-  void add_sample(Seconds value);
+  void add_sample(Seconds value, std::uint64_t weight = 1);
   [[nodiscard]] const std::map<std::int64_t, std::uint64_t>& get_buckets() const {
     return buckets_;
   }
