@@ -262,9 +262,10 @@ def test_late_withdrawn_source_without_logs_never_passes(history, is_segment_los
 
 def test_late_or_overflowing_link_emulator_invalidates_run(history):
     counters = {"packet_count": 9, "byte_count": 9, "lost_count": 0, "max_packet_bytes": 1}
+    history.document["pass"]["steady_delay_p99_ms"] = 50
     history.add_record("link_emulator", 60, overflow_count=2, lateness_us=[[6000, 7]], **counters)
     assert history.create_report()["invalid_reasons"] == [
-        "vmesh-link ran 6.0 ms late at p99, limit 5 ms",
+        "vmesh-link ran 6.0 ms late at p99, limit 5.0 ms",
         "vmesh-link's queues overflowed by 2 packets",
     ]
 

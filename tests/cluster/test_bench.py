@@ -48,3 +48,17 @@ def test_sigterm_stops_cluster_and_marks_run_invalid(vmesh, tmp_path):
     assert "interrupted by SIGTERM" in report["invalid_reasons"]
     assert list((tmp_path / "temporary").iterdir()) == []
     assert not any(os.path.exists(f"/proc/{item['pid']}/exe") for item in manifest["processes"])
+
+
+def test_topology_delays_and_drops_real_packets(vmesh, tmp_path):
+    output = tmp_path / "output"
+    settings = ["duration_s=6", "faults=[]", "topology.mtu=1280", "topology.rtt_ms=80"]
+    arguments = [f"--set={item}" for item in (*settings, "topology.loss_pct=1")]
+    # The verdict depends on the machine's speed; the assertions do not.
+    start_bench(vmesh, tmp_path, "run", SMOKE_SCENARIO, "--out", output, *arguments).communicate()
+    report = json.loads((output / "report.json").read_text())
+    links = report["links"]
+    assert 1200 <= links["max_packet_bytes"] <= 1280
+    assert 0 < links["lost_count"] < 0.03 * links["packet_count"]
+    # A commit needs a round trip between cabinets.
+    assert report["steady_delay"]["p50_ms"] >= 80

@@ -25,7 +25,6 @@ from .violations import Violation
 INFINITE = 1e9
 MAX_EXAMPLES_PER_PROMISE = 50
 REPORTED_FIELDS = ("promise", "time_s", "message")
-MAX_LINK_LATENESS_MS = 5
 
 
 def find_violations(timeline: Timeline) -> list[Violation]:
@@ -81,10 +80,9 @@ def list_invalid_reasons(history: History) -> list[str]:
     if limit_ms is not None and (lateness_ms := measure_lateness_ms(history)) > limit_ms / 10:
         reasons.append(f"the generator ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
     if links := summarize_links(history):
-        if (lateness_ms := links["lateness_p99_ms"]) > MAX_LINK_LATENESS_MS:
-            reasons.append(
-                f"vmesh-link ran {lateness_ms} ms late at p99, limit {MAX_LINK_LATENESS_MS} ms"
-            )
+        limit_ms = limit_ms or 1e3 * liveness_checks.NORMAL_DELAY_S
+        if (lateness_ms := links["lateness_p99_ms"]) > limit_ms / 10:
+            reasons.append(f"vmesh-link ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
         if links["overflow_count"]:
             reasons.append(f"vmesh-link's queues overflowed by {links['overflow_count']} packets")
     return reasons
