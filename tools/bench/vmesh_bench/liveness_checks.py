@@ -274,12 +274,14 @@ def check_audience(timeline: Timeline) -> Violations:
             totals[round(record["time_s"])].update(record["groups"][group])
     peak_count = 0.0
     for second in range(1, math.floor(history.scenario["duration_s"])):
-        # Viewers that leave take their share of the peak with them.
+        # Viewers that leave take their share of the peak with them. If many do, it is unknown.
         present_count, previous_count = (totals[t]["viewer_count"] for t in (second, second - 1))
-        peak_count *= min(1, present_count / max(previous_count, 1))
+        staying_fraction = min(1, present_count / max(previous_count, 1))
         # A second's played time is the mean number of viewers that play.
         playing_count = totals[second]["played_s"]
-        peak_count = 0 if second in timeline.disturbances else max(peak_count, playing_count)
+        peak_count = max(peak_count * staying_fraction, playing_count)
+        if second in timeline.disturbances or staying_fraction < MIN_AUDIENCE_FRACTION:
+            peak_count = 0
         if second in timeline.overload and playing_count < MIN_AUDIENCE_FRACTION * peak_count - 1:
             message = f"{playing_count:.0f} viewers play under overload, after {peak_count:.0f}"
             yield Violation("P24", second, message)
