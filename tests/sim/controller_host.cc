@@ -59,12 +59,13 @@ void ControllerHost::call_store(Request request, Result timeout_result) {
                              bind_answer(std::make_shared<Result>(std::move(timeout_result))));
   const auto result = std::make_shared<Result>();
   Network& network = get_context().network;
-  network.send_to_peer(
-      get_address(), kStoreAddress, Lane::kDatagram,
-      [this, &network, request = std::move(request), result, answer = bind_answer(result)] {
-        *result = store_.execute(request);
-        network.send_packet(kStoreAddress, get_address(), answer);
-      });
+  Task call = [this, &network, request = std::move(request), result, answer = bind_answer(result)] {
+    *result = store_.execute(request);
+    network.send_packet(kStoreAddress, get_address(), answer);
+  };
+  if (network.apply_noise(get_address(), kStoreAddress, call)) {
+    network.send_packet(get_address(), kStoreAddress, std::move(call));
+  }
 }
 
 void ControllerHost::handle_input(control::ControllerInput input) {

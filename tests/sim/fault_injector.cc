@@ -142,13 +142,13 @@ void FaultInjector::degrade_link(const Target& target, Duration duration) {
                       .loss_probability = random_.draw_real(0.05, 0.99)};
   if (random_.draw_bool(0.3)) {
     partition.loss_probability = 0;
-    partition.message_interval = random_.draw_duration(10ms, 300ms);
+    partition.bytes_per_second = random_.draw_real(1000, 30'000);
   }
   const std::string description = fmt::format(
-      "degraded link of {} (loss_probability={:.2f}, message_interval={:.3f} s, inbound={}, "
+      "degraded link of {} (loss_probability={:.2f}, bytes_per_second={:.0f}, inbound={}, "
       "outbound={})",
-      target.name, partition.loss_probability, to_seconds(partition.message_interval),
-      partition.blocks_inbound, partition.blocks_outbound);
+      target.name, partition.loss_probability, partition.bytes_per_second, partition.blocks_inbound,
+      partition.blocks_outbound);
   add_partition(description, std::move(partition), duration);
 }
 

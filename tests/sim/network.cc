@@ -6,9 +6,9 @@ namespace vmesh::sim {
 namespace {
 
 constexpr Duration kRetransmissionInterval = 50ms;
-constexpr Duration kPeerRetransmissionTimeout = 3s;
-constexpr Duration kInitialBackoff = 200ms;  // Linux's minimum retransmission timeout.
-constexpr int kMaxBackoffExponent = 3;
+constexpr Duration kMaxQueueDelay = 500ms;
+constexpr Duration kMeanBurstDuration = 10ms;
+constexpr std::size_t kPacketOverhead = 75;  // The headers of DTLS, UDP and IPv4.
 
 bool is_separated(const Partition& partition, Address inner, Address outer) {
   return partition.inside.contains(inner) && !partition.inside.contains(outer) &&
@@ -30,26 +30,32 @@ Value Network::get_maximum(Address source, Address destination, Value Partition:
   return maximum;
 }
 
-void Network::send_to_peer(Address source, Address destination, Lane lane, Task deliver) {
+bool Network::apply_noise(Address source, Address destination, const Task& deliver) {
   Random& random = environment_.get_random();
-  const auto send_late = [&](Task task) {
+  const auto send_late = [&] {
     if (is_blocked(source, destination)) return;
-    environment_.schedule(random.draw_duration(0s, noise_.max_delay), std::move(task));
+    environment_.schedule(random.draw_duration(0s, noise_.max_delay), deliver);
   };
-  if (random.draw_bool(noise_.duplication_probability)) send_late(deliver);
-  if (random.draw_bool(noise_.loss_probability)) return;
-  if (random.draw_bool(noise_.delay_probability)) return send_late(std::move(deliver));
-  if (lane == Lane::kDatagram) return send_packet(source, destination, std::move(deliver));
+  if (random.draw_bool(noise_.duplication_probability)) send_late();
+  if (random.draw_bool(noise_.loss_probability)) return false;
+  if (!random.draw_bool(noise_.delay_probability)) return true;
+  send_late();
+  return false;
+}
 
-  std::shared_ptr<Stream>& stream = peer_streams_[{source, destination, lane}];
-  if (!stream) {
-    stream = std::make_shared<Stream>(Stream{
-        .source = source,
-        .destination = destination,
-        .retransmission_timeout = scenario_.streams_retransmit ? kPeerRetransmissionTimeout : 0s,
-        .reconnects = true});
+void Network::send_link_packet(Address source, Address destination, std::size_t size,
+                               Task deliver) {
+  const MonotonicTime now = environment_.get_time();
+  Path& path = paths_[{source, destination}];
+  Duration queue_delay = std::max(path.drain_time - now, Duration::zero());
+  if (const double rate = get_maximum(source, destination, &Partition::bytes_per_second);
+      rate > 0) {
+    if (queue_delay > kMaxQueueDelay) return;
+    queue_delay += from_seconds(static_cast<double>(size + kPacketOverhead) / rate);
+    path.drain_time = now + queue_delay;
   }
-  send_on_stream(stream, std::move(deliver));
+  if (draw_uplink_loss(path) || draw_loss(source, destination)) return;
+  environment_.schedule(queue_delay + draw_delay(), std::move(deliver));
 }
 
 void Network::send_packet(Address source, Address destination, Task deliver) {
@@ -58,7 +64,7 @@ void Network::send_packet(Address source, Address destination, Task deliver) {
 
 void Network::send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver) {
   if (stream->is_broken) return;
-  if (!stream->reconnects) client_streams_.insert(stream);
+  client_streams_.insert(stream);
   const Duration delay = draw_delay() + std::exchange(stream->initial_delay, {});
   stream->queue.emplace_back(environment_.get_time() + delay, std::move(deliver));
   if (stream->queue.size() == 1) {
@@ -71,20 +77,15 @@ void Network::drain_stream(const std::shared_ptr<Stream>& stream) {
   Duration delay = kRetransmissionInterval;
   if (is_blocked(stream->source, stream->destination)) {
     if (now - stream->queue.front().first >= stream->retransmission_timeout) {
-      stream->is_broken = !stream->reconnects;
+      stream->is_broken = true;
       return stream->queue.clear();
     }
-  } else if (draw_loss(stream->source, stream->destination)) {
-    delay = kInitialBackoff * (1 << std::min(stream->backoff_count++, kMaxBackoffExponent));
   } else if (!stream->is_paused) {
-    stream->backoff_count = 0;
     // The message stays queued while it runs, so that a nested send schedules no second drain.
     std::exchange(stream->queue.front().second, {})();
     stream->queue.pop_front();
     if (stream->queue.empty()) return;
-    delay =
-        std::max(stream->queue.front().first - now,
-                 get_maximum(stream->source, stream->destination, &Partition::message_interval));
+    delay = stream->queue.front().first - now;
   }
   environment_.schedule(delay, [this, stream] { drain_stream(stream); });
 }
@@ -101,6 +102,20 @@ bool Network::is_blocked(Address source, Address destination) const {
 bool Network::draw_loss(Address source, Address destination) {
   const double probability = get_maximum(source, destination, &Partition::loss_probability);
   return probability >= 1 || (probability > 0 && environment_.get_random().draw_bool(probability));
+}
+
+bool Network::draw_uplink_loss(Path& path) {
+  const UplinkLoss& loss = scenario_.uplink_loss;
+  Random& random = environment_.get_random();
+  if (!loss.comes_in_bursts) return loss.probability > 0 && random.draw_bool(loss.probability);
+  while (path.burst_end_time <= environment_.get_time()) {
+    path.burst_start_time =
+        path.burst_end_time +
+        random.draw_duration(0s,
+                             from_seconds(to_seconds(2 * kMeanBurstDuration) / loss.probability));
+    path.burst_end_time = path.burst_start_time + random.draw_duration(0s, 2 * kMeanBurstDuration);
+  }
+  return environment_.get_time() >= path.burst_start_time;
 }
 
 Duration Network::draw_delay() {

@@ -5,9 +5,8 @@
 #include <map>
 #include <memory>
 #include <set>
-#include <tuple>
+#include <utility>
 
-#include "runtime/effects.h"
 #include "sim/environment.h"
 #include "sim/scenario.h"
 
@@ -25,12 +24,11 @@ struct Partition {
   bool blocks_inbound = true;
   bool blocks_outbound = true;
   bool blocks_clients = true;
-  // Below 1, each packet is dropped independently, and streams back off after each loss.
-  double loss_probability = 1;
-  Duration message_interval{};  // Limits the rate of each stream, but not that of datagrams.
+  double loss_probability = 1;  // Of each packet.
+  double bytes_per_second = 0;  // If set, limits each path between two peers, after a queue.
 };
 
-// Applies to each peer message on every lane. A delayed message is reordered.
+// Applies to whole peer messages, which then bypass their link. A delayed message is reordered.
 struct NetworkNoise {
   double loss_probability = 0;
   double duplication_probability = 0;
@@ -38,21 +36,19 @@ struct NetworkNoise {
   Duration max_delay{};
 };
 
-// One direction of a TCP connection.
+// One direction of a client's TCP connection.
 struct Stream {
   Address source = 0;
   Address destination = 0;
-  // A connection whose oldest message is blocked for longer drops its queue.
+  // A connection whose oldest message is blocked for longer breaks.
   Duration retransmission_timeout{};
-  bool reconnects = false;  // Otherwise it also drops every later message.
   bool is_broken = false;
   bool is_paused = false;  // The receiver does not read.
   Duration initial_delay{};
-  int backoff_count = 0;                             // Consecutive losses of the oldest message.
   std::deque<std::pair<MonotonicTime, Task>> queue;  // With each message's earliest arrival.
 };
 
-// Decides whether and when a message arrives. A message is the task that delivers it.
+// Decides whether and when a packet or a message arrives. Each is the task that delivers it.
 class Network {
  public:
   Network(Environment& environment, const Scenario& scenario)
@@ -64,8 +60,14 @@ class Network {
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
 
-  virtual void send_to_peer(Address source, Address destination, Lane lane, Task deliver);
-  // Delivers at most once, without noise.
+  // Otherwise peers have no links, and send each message with send_packet.
+  [[nodiscard]] virtual bool carries_links() const { return true; }
+  // May deliver late copies of a message. Returns false if the message must not also be sent.
+  [[nodiscard]] bool apply_noise(Address source, Address destination, const Task& deliver);
+  [[nodiscard]] bool has_noise() const { return noise_.max_delay > Duration::zero(); }
+  // Adds the scenario's loss and the rate limits to send_packet.
+  void send_link_packet(Address source, Address destination, std::size_t size, Task deliver);
+  // Delivers at most once. Jitter may reorder packets.
   virtual void send_packet(Address source, Address destination, Task deliver);
   void send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver);
 
@@ -75,12 +77,19 @@ class Network {
   void set_noise(const NetworkNoise& noise) { noise_ = noise; }
 
  private:
+  struct Path {
+    MonotonicTime drain_time;  // Of the queue of a rate limit.
+    MonotonicTime burst_start_time;
+    MonotonicTime burst_end_time;
+  };
+
   // Returns the largest `field` of the partitions between the addresses, or 0.
   template <typename Value>
   [[nodiscard]] Value get_maximum(Address source, Address destination,
                                   Value Partition::*field) const;
   [[nodiscard]] bool is_blocked(Address source, Address destination) const;
   [[nodiscard]] bool draw_loss(Address source, Address destination);
+  [[nodiscard]] bool draw_uplink_loss(Path& path);
   [[nodiscard]] Duration draw_delay();
   void drain_stream(const std::shared_ptr<Stream>& stream);
 
@@ -89,7 +98,7 @@ class Network {
   NetworkNoise noise_;
   std::map<std::uint64_t, Partition> partitions_;
   std::uint64_t partition_count_ = 0;
-  std::map<std::tuple<Address, Address, Lane>, std::shared_ptr<Stream>> peer_streams_;
+  std::map<std::pair<Address, Address>, Path> paths_;
   std::set<std::shared_ptr<Stream>> client_streams_;
 };
 

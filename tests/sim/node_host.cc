@@ -71,6 +71,7 @@ pb::NodeReport NodeHost::create_report() const {
 void NodeHost::handle_start() {
   core_.emplace(settings_, disk_.recover_state(), get_environment().get_random().draw_bits(),
                 get_local_time());
+  core_->set_link_source([this](const NodeId& peer) { return get_link(peer); });
   schedule_tick();
   get_environment().schedule(0s, bind_to_run([this] { sample_resources(); }));
 }

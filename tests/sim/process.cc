@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include "runtime/context.h"
+
 namespace vmesh::sim {
 
 Process::Process(ProcessContext& context, pb::NodeInfo info)
@@ -17,6 +19,7 @@ void Process::start() {
   Random& random = get_environment().get_random();
   real_origin_ = get_environment().get_time();
   local_origin_ = MonotonicTime(random.draw_duration(0s, random.draw_bool(0.5) ? 30s : 1000h));
+  links_.emplace(random);
   handle_start();
 }
 
@@ -24,12 +27,16 @@ void Process::stop() {
   if (stop_count_++ > 0) return;
   ++run_number_;
   deferred_tasks_.clear();
+  links_.reset();
+  flush_time_ = MonotonicTime::max();
+  receive_times_.clear();
   handle_stop();
 }
 
 void Process::resume() {
   if (--pause_count_ > 0) return;
   for (const Task& task : std::exchange(deferred_tasks_, {})) task();
+  flush_links();
 }
 
 void Process::set_clock_rate(double clock_rate) {
@@ -57,6 +64,17 @@ void Process::deliver(Task task) {
   if (!is_running()) return;
   if (pause_count_ > 0) return deferred_tasks_.push_back(std::move(task));
   task();
+  flush_links();
+}
+
+LinkEstimate Process::get_link(const NodeId& peer) const {
+  const auto process = context_.processes.find(peer);
+  if (!links_ || process == context_.processes.end()) return {};
+  if (context_.network.carries_links()) {
+    return links_->get_estimate(process->second->address_, get_local_time());
+  }
+  const auto time = receive_times_.find(peer);
+  return {.last_receive_time = time == receive_times_.end() ? kDistantPast : time->second};
 }
 
 void Process::execute(SendMessage& effect) {
@@ -76,12 +94,72 @@ void Process::execute(SendMessage& effect) {
   if (context_.dropped_message_kinds.contains(get_message_kind(effect.message))) return;
   Process* peer = destination->second;
   if (context_.observe_message) context_.observe_message(*this, *peer, effect.message, size);
-  Task receive = [this, peer, message = std::move(effect.message)]() mutable {
-    peer->handle_peer_message({get_id(), std::move(message)});
+  Network& network = context_.network;
+  if (!network.carries_links()) {
+    return network.send_packet(address_, peer->address_,
+                               create_delivery(*peer, std::move(effect.message)));
+  }
+  if (!links_ ||
+      (network.has_noise() &&
+       !network.apply_noise(address_, peer->address_, create_delivery(*peer, effect.message)))) {
+    return;
+  }
+  peers_[peer->address_] = peer;
+  links_->use_link(peer->address_)
+      .queue_message(effect.lane, get_log_id(effect.message), effect.message.SerializeAsString(),
+                     get_local_time());
+}
+
+Task Process::create_delivery(Process& peer, pb::Message message) {
+  Task receive = [this, &peer, message = std::move(message)]() mutable {
+    peer.receive_times_[get_id()] = peer.get_local_time();
+    peer.handle_peer_message({get_id(), std::move(message)});
   };
-  context_.network.send_to_peer(
-      address_, peer->address_, effect.lane,
-      [peer, receive = std::move(receive)]() mutable { peer->deliver(std::move(receive)); });
+  return [&peer, receive = std::move(receive)]() mutable { peer.deliver(std::move(receive)); };
+}
+
+void Process::receive_packet(Process& source, const std::string& packet) {
+  if (pause_count_ > 0) {
+    return deliver([this, &source, packet, arrival_time = get_local_time()] {
+      handle_packet(source, packet, arrival_time);
+    });
+  }
+  handle_packet(source, packet, get_local_time());
+  flush_links();
+}
+
+void Process::handle_packet(Process& source, const std::string& packet,
+                            MonotonicTime arrival_time) {
+  if (!links_) return;
+  std::vector<std::string> messages;
+  peers_[source.address_] = &source;
+  links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
+  for (const std::string& bytes : messages) {
+    PeerMessage input{source.get_id()};
+    require(input.message.ParseFromString(bytes), "interface",
+            "node={} received a corrupt message from {}", get_id(), source.get_id());
+    if (is_running()) handle_peer_message(std::move(input));
+  }
+}
+
+void Process::flush_links() {
+  if (!links_) return;
+  const MonotonicTime now = get_local_time();
+  const MonotonicTime time =
+      links_->flush_links(now, [this](Address address, const std::string& packet) {
+        Process& peer = *peers_.at(address);
+        // Another run of the peer would lack the keys.
+        context_.network.send_link_packet(address_, address, packet.size(),
+                                          [this, &peer, packet, run_number = peer.run_number_] {
+                                            if (run_number == peer.run_number_)
+                                              peer.receive_packet(*this, packet);
+                                          });
+      });
+  if (time >= flush_time_) return;
+  flush_time_ = time;
+  get_environment().schedule(to_real_duration(time - now), bind_to_run([this, time] {
+                               if (flush_time_ == time) flush_time_ = MonotonicTime::max();
+                             }));
 }
 
 void Process::execute(const Event& event) {

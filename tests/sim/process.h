@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "runtime/inputs.h"
 #include "sim/environment.h"
 #include "sim/network.h"
+#include "sim/peer_links.h"
 
 namespace vmesh::sim {
 
@@ -67,6 +69,8 @@ class Process {
   // Runs `task` once the process is not paused. Drops it if the process is stopped.
   void deliver(Task task);
 
+  [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
+
   void execute(SendMessage& effect);
   void execute(const Event& event);
 
@@ -75,6 +79,11 @@ class Process {
   virtual void handle_stop() = 0;
   virtual void handle_peer_message(PeerMessage message) = 0;
 
+  [[nodiscard]] Task create_delivery(Process& peer, pb::Message message);
+  void receive_packet(Process& source, const std::string& packet);
+  void handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time);
+  void flush_links();
+
   ProcessContext& context_;
   pb::NodeInfo info_;
   Address address_;
@@ -82,6 +91,11 @@ class Process {
   int pause_count_ = 0;
   std::uint64_t run_number_ = 0;
   std::vector<Task> deferred_tasks_;
+  std::optional<PeerLinks> links_;  // Empty while stopped.
+  std::map<Address, Process*> peers_;
+  MonotonicTime flush_time_ = MonotonicTime::max();  // Of the scheduled flush_links.
+  // Replaces the links' estimates on a network that carries none.
+  std::map<NodeId, MonotonicTime> receive_times_;
   double clock_rate_ = 1;
   MonotonicTime real_origin_;
   MonotonicTime local_origin_;  // The local time at real_origin_.

@@ -72,7 +72,7 @@ Scenario draw_scenario(Random& random, Topology topology) {
 
   scenario.network_delay = random.draw_element({50us, 500us, 2000us, 5000us});
   scenario.disk_latency = random.draw_element({200us, 2000us, 10000us});
-  scenario.streams_retransmit = random.draw_bool(0.5);
+  scenario.uplink_loss = random.draw_element<UplinkLoss>({{}, {}, {0.01}, {0.03}, {0.01, true}});
   scenario.max_clock_rate =
       is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
   // Simulated segments are a few hundred bytes long.
@@ -94,7 +94,7 @@ std::string format_scenario(const Scenario& scenario) {
       "profile={}, cabinet_count={}, nodes_per_cabinet={}, channel_count={}, rendition_count={}, "
       "fps={}, frame_padding_bytes={}, retention={}s, wal_file_bytes={}, cache_bytes={}, "
       "max_backfill_lag={}s, min_chunk_push_bytes={}, "
-      "replica_timeout={}s, network_delay={}s, disk_latency={}s, streams_retransmit={}, "
+      "replica_timeout={}s, network_delay={}s, disk_latency={}s, uplink_loss={}{}, "
       "max_clock_rate={}",
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
@@ -102,7 +102,8 @@ std::string format_scenario(const Scenario& scenario) {
       to_seconds(settings.retention), settings.wal_file_bytes, settings.cache_bytes,
       to_seconds(settings.max_backfill_lag), settings.min_chunk_push_bytes,
       to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
-      to_seconds(scenario.disk_latency), scenario.streams_retransmit, scenario.max_clock_rate);
+      to_seconds(scenario.disk_latency), scenario.uplink_loss.probability,
+      scenario.uplink_loss.comes_in_bursts ? " in bursts" : "", scenario.max_clock_rate);
 }
 
 }  // namespace vmesh::sim

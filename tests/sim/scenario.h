@@ -37,6 +37,12 @@ struct Topology {
   std::size_t channel_count = 0;
 };
 
+// Of the packets between any two peers, throughout the run.
+struct UplinkLoss {
+  double probability = 0;
+  bool comes_in_bursts = false;
+};
+
 // The constant parameters of one run.
 struct Scenario {
   Profile profile = Profile::kChaos;
@@ -48,8 +54,7 @@ struct Scenario {
   control::ControllerSettings controller_settings;
   Duration network_delay{};  // One way. Jitter adds up to half as much.
   Duration disk_latency{};
-  // A peer stream delivers its queue after an outage, instead of dropping it.
-  bool streams_retransmit = false;
+  UplinkLoss uplink_loss;
   double max_clock_rate = 1;  // Clocks run at between its inverse and this multiple of real time.
 };
 

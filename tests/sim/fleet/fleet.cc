@@ -20,10 +20,6 @@ Shard::Shard(Fleet& fleet, const Scenario& scenario, std::unique_ptr<Environment
       environment_(std::move(environment)),
       context_{*environment_, scenario, *this} {}
 
-void Shard::send_to_peer(Address source, Address destination, Lane /*lane*/, Task deliver) {
-  send_packet(source, destination, std::move(deliver));
-}
-
 void Shard::send_packet(Address source, Address destination, Task deliver) {
   if (source == kClientAddress || destination == kClientAddress) {
     return Network::send_packet(source, destination, std::move(deliver));

@@ -23,7 +23,7 @@ class Shard : public Network, public NodeObserver {
   Shard(Fleet& fleet, const Scenario& scenario, std::unique_ptr<Environment> environment);
 
   // Delays are constant, so every lane keeps its order.
-  void send_to_peer(Address source, Address destination, Lane lane, Task deliver) override;
+  [[nodiscard]] bool carries_links() const override { return false; }
   void send_packet(Address source, Address destination, Task deliver) override;
   void observe_effect(NodeHost& /*node*/, const Effect& /*effect*/) override {}
   void observe_durable_entry(NodeHost& /*node*/, const std::string& /*entry*/) override {}
