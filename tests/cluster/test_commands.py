@@ -173,3 +173,10 @@ def test_video_demo_prints_a_player_url_and_publishes_until_interrupted(vmesh, d
     wait_until(lambda: fetch_url(segment_url).status == 200, "the first segment")
     demo.send_signal(signal.SIGINT)
     vmesh.wait_for_command(demo)
+
+
+def test_cluster_runs_in_a_directory_with_special_characters(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.directory = cluster.directory.with_name("a,b=c#d?e%zz:f'\"\\$é\n[g]")
+    cluster.start(cabinet_sizes="1,1,1").create_channel("final")
+    assert set(cluster.get_process_states().values()) == {"running"}

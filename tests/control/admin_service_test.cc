@@ -156,6 +156,52 @@ TEST_F(AdminServiceTest, GivesKeyToExactlyOneOfConcurrentCreations) {
   EXPECT_EQ(cluster.create_channel("final").body["code"], "channel_exists");
 }
 
+TEST_F(AdminServiceTest, ReturnsOneKeyToEveryAttemptOfCreation) {
+  const std::string body = R"({"channel": "final", "idempotency_key": "0123456789abcdef"})";
+  const auto start_attempt = [&](const NodeId& controller_id, const std::string& attempt_body) {
+    return cluster.start_request(controller_id,
+                                 {.kind = Kind::kCreateChannel, .body = attempt_body});
+  };
+  const RequestId first_id = start_attempt("c1-controller", body);
+  const RequestId second_id = start_attempt("c2-controller", body);
+  const std::string key = cluster.wait_for_reply(first_id).body.at("stream_key");
+  EXPECT_EQ(cluster.wait_for_reply(second_id).body["stream_key"], key);
+  cluster.restart_controllers();
+  EXPECT_EQ(cluster.wait_for_reply(start_attempt("c3-controller", body)).body["stream_key"], key);
+  EXPECT_EQ(cluster.get_stored_config("final").stream_key_hash(), hash_stream_key(key));
+  const std::string& record = cluster.get_store().get_entries().at("channels/final").value;
+  EXPECT_THAT(record, testing::Not(testing::AnyOf(HasSubstr(key), HasSubstr("0123456789abcdef"))));
+
+  for (const auto& [other, status] : std::map<std::string, int>{
+           {R"({"channel": "final", "idempotency_key": "another-16-bytes"})", 409},
+           {R"({"channel": "final", "idempotency_key": "0123456789abcdef", "divergent": true})",
+            409},
+           {R"({"channel": "final", "idempotency_key": "short"})", 400}}) {
+    EXPECT_EQ(cluster.wait_for_reply(start_attempt("c1-controller", other)).status, status)
+        << other;
+  }
+  ASSERT_EQ(send_request(Kind::kDeleteChannel).status, 200);
+  EXPECT_NE(cluster.wait_for_reply(start_attempt("c1-controller", body)).body.at("stream_key"),
+            key);
+}
+
+TEST_F(AdminServiceTest, RepeatsRotationWithItsKeyButRevivesNoReplacedKey) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const auto rotate_key = [&](const NodeId& controller_id, char letter) -> std::string {
+    const nlohmann::json body = {{"idempotency_key", std::string(16, letter)}};
+    return cluster
+        .wait_for_reply(cluster.start_request(
+            controller_id, {.kind = Kind::kRotateKey, .channel = "final", .body = body.dump()}))
+        .body.at("stream_key");
+  };
+  const std::string first_key = rotate_key("c1-controller", 'a');
+  EXPECT_EQ(rotate_key("c2-controller", 'a'), first_key);
+  EXPECT_NE(rotate_key("c2-controller", 'b'), first_key);
+  const std::string last_key = rotate_key("c3-controller", 'a');
+  EXPECT_NE(last_key, first_key);
+  EXPECT_EQ(cluster.get_stored_config("final").stream_key_hash(), hash_stream_key(last_key));
+}
+
 TEST_F(AdminServiceTest, CompletesRequestsWhenWriteResultsAreLost) {
   cluster.set_write_results_lost(true);
   EXPECT_EQ(cluster.create_channel("final").status, 200);

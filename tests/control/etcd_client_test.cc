@@ -114,9 +114,16 @@ class EtcdClientTest : public testing::Test {
 TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
   MemoryStore expected_store;
   std::mt19937_64 random(1);
-  for (int step = 0; step < 60; ++step) {
+  for (int step = 0; step < 100; ++step) {
     StoreWrite write{.key = fmt::format("channels/{}", random() % 5),
                      .value = std::string(random() % 5, static_cast<char>(random()))};
+    if (random() % 6 == 0) write.key = kEraKey;
+    const auto era = expected_store.get_entries().find(std::string(kEraKey));
+    if (era != expected_store.get_entries().end() && random() % 8 != 0) {
+      write.era_revision = era->second.revision;
+    }
+    write.newest_key = fmt::format("channels/{}", random() % 5);
+    if (random() % 3 == 0) write.newest_revision = random() % expected_store.get_revision();
     const auto entry = expected_store.get_entries().find(write.key);
     if (entry != expected_store.get_entries().end())
       write.expected_revision = entry->second.revision;

@@ -50,6 +50,10 @@ void TestCluster::start_controller(const NodeId& controller_id) {
   controllers_[controller_id] = std::make_unique<ControllerCore>(settings, next_seed_++, now_);
 }
 
+void TestCluster::restart_controllers() {
+  for (const auto& [id, controller] : controllers_) start_controller(id);
+}
+
 void TestCluster::set_isolated(const NodeId& id, bool isolated) {
   isolated_ids_.erase(id);
   if (isolated) isolated_ids_.insert(id);
@@ -101,6 +105,7 @@ void TestCluster::deliver_input(const NodeId& destination, ControllerInput input
     node->second.agent->handle_message(peer.source, peer.message);
     return execute_node_effects(node->second);
   }
+  if (!controllers_.contains(destination)) return;  // A node that only a backup lists.
   for (ControllerEffect& effect : controllers_.at(destination)->handle(std::move(input), now_)) {
     execute_effect(destination, std::move(effect));
   }
@@ -215,7 +220,12 @@ TestCluster::Reply TestCluster::wait_for_reply(RequestId request_id) {
 pb::ChannelConfig TestCluster::get_stored_config(const std::string& name) const {
   pb::ChannelRecord record;
   const auto entry = store_.get_entries().find("channels/" + name);
-  if (entry != store_.get_entries().end()) record.ParseFromString(entry->second.value);
+  if (entry == store_.get_entries().end()) return {};
+  record.ParseFromString(entry->second.value);
+  const Version version = record.config().version();
+  if (get_version_revision(version) == 0) {
+    record.mutable_config()->set_version(version | entry->second.revision);
+  }
   return record.config();
 }
 

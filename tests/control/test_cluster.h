@@ -55,6 +55,8 @@ class TestCluster {
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
+  void set_store(MemoryStore store) { store_ = std::move(store); }
+  void restart_controllers();
   // Writes commit, but their results report an error.
   void set_write_results_lost(bool lost) { are_write_results_lost_ = lost; }
 

@@ -26,6 +26,7 @@ class Cluster {
   [[nodiscard]] const Scenario& get_scenario() const { return context_.scenario; }
   [[nodiscard]] const ProcessContext& get_context() const { return context_; }
   [[nodiscard]] ProcessContext& get_context() { return context_; }
+  [[nodiscard]] ConfigurationStore& get_store() { return store_; }
   [[nodiscard]] Network& get_network() { return network_; }
   [[nodiscard]] const std::vector<Cabinet>& get_cabinets() const { return cabinets_; }
   [[nodiscard]] const std::vector<NodeHost*>& get_nodes() const { return nodes_; }

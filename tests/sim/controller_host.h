@@ -19,7 +19,10 @@ class ConfigurationStore {
   }
   [[nodiscard]] control::StoreWriteResult execute(const control::StoreWrite& write);
 
-  // The committed configurations, by name.
+  [[nodiscard]] const control::MemoryStore& get_content() const { return store_; }
+  void set_content(control::MemoryStore content) { store_ = std::move(content); }
+
+  // The configuration that was last committed, by name.
   [[nodiscard]] const std::map<std::string, pb::ChannelConfig>& get_channels() const {
     return channels_;
   }

@@ -157,6 +157,24 @@ void FaultInjector::stop_controller(Duration duration) {
   cut_power({controller->get_id(), {}, {controller}}, duration);
 }
 
+void FaultInjector::schedule_store_restore(Duration delay) {
+  Random& random = environment_.get_random();
+  ConfigurationStore& store = cluster_.get_store();
+  const control::MemoryStore content =
+      random.draw_bool(0.7) ? store.get_content() : control::MemoryStore();
+  environment_.schedule(delay, [this, &random, &store, content] {
+    const Duration duration = random.draw_duration(0s, random.draw_element({500ms, 5000ms}));
+    add_partition(fmt::format("store outage and restore of revision={}", content.get_revision()),
+                  {{kStoreAddress}}, duration);
+    store.set_content(content);
+    if (random.draw_bool(0.5)) return;
+    for (const Cabinet& cabinet : cluster_.get_cabinets()) {
+      ControllerHost* controller = cabinet.controller;
+      if (controller->is_running()) cut_power({controller->get_id(), {}, {controller}}, duration);
+    }
+  });
+}
+
 void FaultInjector::inject_local_fault(const Target& target, Duration duration) {
   const std::size_t percentile = random_.draw_index(100);
   if (percentile < 25) return crash_or_cut_power(target, duration);

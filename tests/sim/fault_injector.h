@@ -46,6 +46,9 @@ class FaultInjector {
   // Starts a random fault of any kind. Synced data is lost on one node at a time at most.
   void inject_any_fault();
   void stop_controller(Duration duration);
+  // After `delay`, stops the store and restarts it with its present content, or empty. The
+  // controllers may restart with it.
+  void schedule_store_restore(Duration delay);
   // Until heal_all, follows each protocol transition with a fault, with the given probability.
   void react_to_events(double probability);
 

@@ -149,6 +149,9 @@ class Simulation {
                                          scenario_.controller_settings.replica_timeout;
       environment_.schedule(replacement_delay + random_.draw_duration(-1s, 2s),
                             [this] { faults_.stop_controller(random_.draw_duration(0s, 5s)); });
+      if (Random& random = environment_.get_random(); random.draw_bool(0.5)) {
+        faults_.schedule_store_restore(replacement_delay + random.draw_duration(-2s, 4s));
+      }
       environment_.run_for(kRecoveryTimeout);
       wait_for_live_edge("P14", kCatchUpTimeout);
       wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });

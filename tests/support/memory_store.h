@@ -13,17 +13,23 @@ class MemoryStore {
  public:
   [[nodiscard]] StoreReadResult execute(const StoreRead& read) const {
     StoreReadResult result{.request_id = read.request_id, .revision = revision_};
-    if (read.after_revision >= revision_) return result;
+    if (read.after_revision >= revision_) {
+      const auto era = entries_.find(std::string(kEraKey));
+      if (era != entries_.end()) result.entries.push_back(era->second);
+      return result;
+    }
     for (const auto& [key, entry] : entries_) {
-      if (entry.revision > read.after_revision) result.entries.push_back(entry);
+      if (entry.revision > read.after_revision || key == kEraKey) result.entries.push_back(entry);
     }
     return result;
   }
 
   [[nodiscard]] StoreWriteResult execute(const StoreWrite& write) {
-    const auto entry = entries_.find(write.key);
-    const Revision revision = entry == entries_.end() ? 0 : entry->second.revision;
-    if (revision != write.expected_revision) return {.request_id = write.request_id};
+    if (get_key_revision(write.key) != write.expected_revision ||
+        get_key_revision(std::string(kEraKey)) != write.era_revision ||
+        get_key_revision(write.newest_key) < write.newest_revision) {
+      return {.request_id = write.request_id};
+    }
     entries_[write.key] = {write.key, write.value, ++revision_};
     return {write.request_id, revision_};
   }
@@ -32,6 +38,11 @@ class MemoryStore {
   [[nodiscard]] const std::map<std::string, StoreEntry>& get_entries() const { return entries_; }
 
  private:
+  [[nodiscard]] Revision get_key_revision(const std::string& key) const {
+    const auto entry = entries_.find(key);
+    return entry == entries_.end() ? 0 : entry->second.revision;
+  }
+
   std::map<std::string, StoreEntry> entries_;
   Revision revision_ = 1;  // As in a new etcd cluster.
 };

@@ -20,6 +20,7 @@ struct ChannelOptions : ClusterOptions {
   std::optional<std::string> ladder;
   std::string codec = "synthetic";
   bool divergent = false;
+  std::string idempotency_key;
 };
 
 void print_urls(const ChannelOptions& options, const Json& credentials) {
@@ -54,7 +55,8 @@ void run_create(const ChannelOptions& options) {
   const Json result = options.create_client().create_channel({{"channel", options.name},
                                                               {"ladder", ladder},
                                                               {"codec", options.codec},
-                                                              {"divergent", options.divergent}});
+                                                              {"divergent", options.divergent}},
+                                                             options.idempotency_key);
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
@@ -142,7 +144,8 @@ void run_delete(const ChannelOptions& options) {
 }
 
 void run_rotate_key(const ChannelOptions& options) {
-  const Json result = options.create_client().rotate_stream_key(options.name);
+  const Json result =
+      options.create_client().rotate_stream_key(options.name, options.idempotency_key);
   if (options.prints_json) return print_json(result);
   fmt::print("The new stream key of channel {} is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
@@ -181,8 +184,13 @@ void add_channel_command(CLI::App& app) {
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
   add_action("list", "List the channels", run_list);
   add_action("delete", "Delete a channel and its segments", run_delete);
-  add_action("rotate-key", "Replace the stream key, and disconnect the current publisher",
-             run_rotate_key);
+  CLI::App* rotate = add_action(
+      "rotate-key", "Replace the stream key, and disconnect the current publisher", run_rotate_key);
+  for (CLI::App* command : {create, rotate}) {
+    command->add_option(
+        "--idempotency-key", options->idempotency_key,
+        "16 to 128 random characters. Repeating the command with them prints the same key");
+  }
   add_action("recover",
              "Continue a channel that lost two replicas for good, under new segment numbers",
              run_recover);

@@ -178,6 +178,10 @@ void print_status(const Json& status) {
   print_table(rows);
   if (status.contains("error")) {
     fmt::print("HEALTH is unknown: {}\n", format_value(status["error"]["message"]));
+  } else if (status.at("store_available") != true) {
+    fmt::print("etcd does not answer: live channels continue, but nothing can be changed.\n");
+  } else if (status.at("store_verified") != true) {
+    fmt::print("etcd is not yet verified against the nodes' state, which needs most cabinets.\n");
   }
 }
 
@@ -192,12 +196,13 @@ void add_status_command(CLI::App& parent) {
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("cluster", "Start, stop or inspect a cluster");
+  CLI::App& command = *app.add_subcommand("cluster", "Start, stop, inspect or back up a cluster");
   command.require_subcommand(1);
   add_up_command(command);
   add_extend_command(command);
   add_down_command(command);
   add_status_command(command);
+  add_backup_commands(command);
 }
 
 }  // namespace vmesh::cli

@@ -13,6 +13,7 @@ void add_node_command(CLI::App& app);
 void add_lifecycle_commands(CLI::App& node_command);  // Adds drain, undrain and remove.
 void add_controller_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
+void add_backup_commands(CLI::App& cluster_command);  // Adds backup, restore and accept-store.
 void add_channel_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_watch_command(CLI::App& app);

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <thread>
 #include <utility>
 
 #include "core/error.h"
+#include "security/secret.h"
 
 namespace vmesh::client {
 namespace {
@@ -15,7 +17,16 @@ using cluster::Process;
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kMutationTimeout = 30s;
 constexpr Duration kStoreReadTimeout = 7s;  // A controller reports an unavailable etcd after 5 s.
+constexpr Duration kRetryTimeout = 60s;
+constexpr Duration kRetryInterval = 500ms;
 constexpr std::size_t kMaxQueriedNodeCount = 8;
+constexpr std::ptrdiff_t kRestorePageSize = 64;  // The largest entries fit in a request of 1 MiB.
+
+bool is_transient(const Error& error) {
+  const std::string& code = error.get_code();
+  return code == "unavailable" || code == "overloaded" || code == "unknown_outcome" ||
+         code == "timeout";
+}
 
 bool is_ok(const net::ClientResponse& response) { return response.status == 200; }
 
@@ -68,8 +79,8 @@ AdminClient::AdminClient(std::vector<net::HttpAddress> addresses,
   for (net::HttpAddress& address : controllers_) address.credentials = credentials_;
 }
 
-Json AdminClient::create_channel(const Json& request) const {
-  return send_mutation({.method = "POST", .target = "/v1/channels", .body = request.dump()});
+Json AdminClient::create_channel(const Json& request, const std::string& idempotency_key) const {
+  return request_stream_key("/v1/channels", request, idempotency_key);
 }
 
 Json AdminClient::get_channel(const std::string& name) const {
@@ -115,9 +126,36 @@ std::vector<net::HttpAddress> AdminClient::revoke_credentials(const std::string&
   return stored_addresses;
 }
 
-Json AdminClient::rotate_stream_key(const std::string& name) const {
-  return send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/rotate-key"});
+Json AdminClient::rotate_stream_key(const std::string& name,
+                                    const std::string& idempotency_key) const {
+  return request_stream_key("/v1/channels/" + name + "/rotate-key", Json::object(),
+                            idempotency_key);
 }
+
+Json AdminClient::get_backup() const {
+  return fetch_from_controllers({.target = "/v1/backup",
+                                 .timeout = kMutationTimeout,
+                                 .server_role = security::Role::kController});
+}
+
+Json AdminClient::restore_backup(const Json& backup) const {
+  Json result = Json::object();
+  // A channel is refused until the store has its nodes.
+  for (const std::string kind : {"nodes", "channels"}) {
+    const Json entries = backup.value(kind, Json::array());
+    Json& restored = result["restored_" + kind] = Json::array();
+    for (auto first = entries.begin(); first != entries.end();) {
+      const auto last = first + std::min(kRestorePageSize, entries.end() - first);
+      const Json page = {{kind, Json::array_t(std::exchange(first, last), last)}};
+      const Json names =
+          send_idempotent_mutation({"POST", "/v1/restore", page.dump()}).at("restored_" + kind);
+      restored.insert(restored.end(), names.begin(), names.end());
+    }
+  }
+  return result;
+}
+
+void AdminClient::accept_store() const { send_idempotent_mutation({"POST", "/v1/accept-store"}); }
 
 void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
                                 const std::string& lifecycle) const {
@@ -170,6 +208,7 @@ std::vector<net::HttpAddress> AdminClient::list_viewer_addresses(
 
 Json AdminClient::fetch_from_controllers(const net::ClientRequest& request) const {
   const net::ClientResponse response = net::send_hedged_request(controllers_, request);
+  if (response.status == 0) throw Error("unavailable", "no controller answers: {}", response.error);
   if (response.status == 404) {
     throw Error("bad_address",
                 "address={} has no route {}, expected the admin_port of a controller",
@@ -178,14 +217,45 @@ Json AdminClient::fetch_from_controllers(const net::ClientRequest& request) cons
   return parse_response(response);
 }
 
-// A mutation is not idempotent, so only the search for a ready controller is hedged.
-Json AdminClient::send_mutation(net::ClientRequest request) const {
+Json AdminClient::request_stream_key(const std::string& target, Json body,
+                                     std::string idempotency_key) const {
+  if (idempotency_key.empty()) idempotency_key = security::generate_secret();
+  body["idempotency_key"] = idempotency_key;
+  std::ignore = find_ready_controller();  // Without one, the command fails at once.
+  try {
+    return send_idempotent_mutation({"POST", target, body.dump()});
+  } catch (const Error& error) {
+    if (!is_transient(error)) throw;
+    throw Error(error.get_code(),
+                "{}. To get the stream key, repeat the command with --idempotency-key {}",
+                error.get_message(), idempotency_key);
+  }
+}
+
+Json AdminClient::send_idempotent_mutation(const net::ClientRequest& request) const {
+  const MonotonicTime deadline = MonotonicClock::now() + kRetryTimeout;
+  while (true) {
+    try {
+      return send_mutation(request);
+    } catch (const Error& error) {
+      if (!is_transient(error) || MonotonicClock::now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+// A mutation may not be idempotent, so only the search for a ready controller is hedged.
+net::HttpAddress AdminClient::find_ready_controller() const {
   const net::ClientResponse probe =
       net::send_hedged_request(controllers_, {.target = "/readyz"}, kHedgeDelay, is_ok);
-  if (probe.status == 0) throw Error("unavailable", "no controller answered: {}", probe.error);
+  if (probe.status == 0) throw Error("unavailable", "no controller answers: {}", probe.error);
+  return probe.address;
+}
+
+Json AdminClient::send_mutation(net::ClientRequest request) const {
   request.timeout = kMutationTimeout;
   request.server_role = security::Role::kController;  // A stolen node must not answer in its place.
-  const net::ClientResponse response = net::send_request(probe.address, request);
+  const net::ClientResponse response = net::send_request(find_ready_controller(), request);
   if (response.status == 0) {
     throw Error("unknown_outcome", "{} {} may or may not have taken effect: {}", request.method,
                 request.target, response.error);

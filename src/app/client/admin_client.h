@@ -29,8 +29,10 @@ class AdminClient {
   AdminClient(std::vector<net::HttpAddress> addresses,
               const std::filesystem::path& credentials_directory);
 
-  // `request` is the body of POST /v1/channels. Returns {"channel", "stream_key"}.
-  [[nodiscard]] Json create_channel(const Json& request) const;
+  // `request` is the body of POST /v1/channels. Returns {"channel", "stream_key"}. An empty
+  // `idempotency_key` selects a random one.
+  [[nodiscard]] Json create_channel(const Json& request,
+                                    const std::string& idempotency_key = {}) const;
   [[nodiscard]] Json get_channel(const std::string& name) const;
   // Asks `nodes`, which are admin addresses.
   [[nodiscard]] Json get_channel(const std::string& name,
@@ -38,8 +40,14 @@ class AdminClient {
   [[nodiscard]] Json list_channels() const;
   void delete_channel(const std::string& name) const;
   void recover_channel(const std::string& name) const;
-  // Returns {"channel", "stream_key"}.
-  [[nodiscard]] Json rotate_stream_key(const std::string& name) const;
+  // As create_channel.
+  [[nodiscard]] Json rotate_stream_key(const std::string& name,
+                                       const std::string& idempotency_key = {}) const;
+  // Returns {"nodes", "channels"}.
+  [[nodiscard]] Json get_backup() const;
+  // Returns {"restored_nodes", "restored_channels"}.
+  [[nodiscard]] Json restore_backup(const Json& backup) const;
+  void accept_store() const;
   // `lifecycle` is "active", "drained" or "removing". Does not wait for the nodes.
   void set_lifecycle(const std::vector<std::string>& node_ids, const std::string& lifecycle) const;
 
@@ -64,7 +72,12 @@ class AdminClient {
 
  private:
   [[nodiscard]] Json fetch_from_controllers(const net::ClientRequest& request) const;
+  [[nodiscard]] net::HttpAddress find_ready_controller() const;
   Json send_mutation(net::ClientRequest request) const;
+  // Repeats `request`, for up to a minute, while the cluster is unavailable.
+  Json send_idempotent_mutation(const net::ClientRequest& request) const;
+  [[nodiscard]] Json request_stream_key(const std::string& target, Json body,
+                                        std::string idempotency_key) const;
   [[nodiscard]] std::vector<net::HttpAddress> list_node_addresses() const;
 
   std::vector<cluster::Process> local_processes_;  // Empty for a remote cluster.

@@ -198,6 +198,30 @@ void restart_processes(const fs::path& directory, const std::vector<Process>& pr
   spawn_stopped_processes(directory, manifest, is_selected, started);
 }
 
+void replace_etcd(const fs::path& directory) {
+  const DirectoryLock lock(directory);
+  Manifest manifest = read_own_manifest(directory);
+  std::vector<Process> control_plane = manifest.processes;
+  std::erase_if(control_plane, [](const Process& process) { return process.role == kNodeRole; });
+  stop_processes(control_plane, 0s);
+  // A controller's directory holds the member that it runs as a replacement.
+  for (const Process& process : control_plane) {
+    if (!fs::exists(process.data_directory)) continue;
+    for (const fs::path& path :
+         std::vector<fs::path>(fs::directory_iterator(process.data_directory), {})) {
+      const std::string name = path.filename();
+      if (name != "member" && !name.starts_with("etcd-member-")) continue;
+      fs::remove_all(process.get_directory() / "lost-etcd");
+      fs::rename(path, process.get_directory() / "lost-etcd");
+    }
+  }
+  const bool starts_nodes = find_running(manifest.processes).empty();
+  std::vector<Process> started;
+  spawn_stopped_processes(
+      directory, manifest,
+      [&](const Process& process) { return starts_nodes || process.role != kNodeRole; }, started);
+}
+
 std::vector<std::string> add_nodes(const fs::path& directory, const std::string& cabinet,
                                    int node_count) {
   const DirectoryLock lock(directory);

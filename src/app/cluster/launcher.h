@@ -27,6 +27,10 @@ Manifest start_cluster(const std::filesystem::path& directory,
 void restart_processes(const std::filesystem::path& directory,
                        const std::vector<Process>& processes);
 
+// Stops etcd and the controllers, renames each member's data to `lost-etcd` beside it, and starts
+// them with an empty store. Also starts the nodes if none is running. Does not wait for them.
+void replace_etcd(const std::filesystem::path& directory);
+
 // Adds nodes to `cabinet` of a running cluster or, if it is empty, to a new cabinet with its own
 // controller. Returns the ids of the new processes once they are ready. Never reuses an id.
 std::vector<std::string> add_nodes(const std::filesystem::path& directory,

@@ -94,7 +94,7 @@ std::vector<std::string> create_etcd_argv(const Process& member,
       "--pre-vote",
       "--auto-compaction-retention=1h",
       "--logger=zap",
-      "--log-outputs=" + (member.get_directory() / "log.jsonl").string()};
+      "--log-outputs=stderr"};  // etcd would parse a path as a list of URLs.
   std::ranges::copy(security::create_etcd_tls_flags(member.get_credentials_directory()),
                     std::back_inserter(argv));
   return argv;

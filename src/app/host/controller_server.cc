@@ -63,7 +63,9 @@ void ControllerServer::add_routes() {
       admin_server_, process_, config_.process,
       [this]() -> std::optional<Error> {
         if (core_.is_ready() && etcd_members_.has_members()) return std::nullopt;
-        return Error("not_ready", "etcd does not answer, or fewer than three cabinets are up");
+        return Error(
+            "not_ready",
+            "etcd does not answer or is not verified, or fewer than three cabinets are up");
       },
       [this](const net::EmulatedFaults& faults) {
         transport_.set_faults(faults);
@@ -77,6 +79,9 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
+  add_control_route("GET", "/v1/backup", Kind::kGetBackup);
+  add_control_route("POST", "/v1/restore", Kind::kRestoreBackup);
+  add_control_route("POST", "/v1/accept-store", Kind::kAcceptStore);
 }
 
 void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
@@ -103,6 +108,9 @@ void ControllerServer::add_metrics() {
   node::Metrics& metrics = process_.get_metrics();
   metrics.add_gauge("vmesh_controller_store_available", "1 if the last read of etcd succeeded.",
                     [this] { return is_store_available_ ? 1 : 0; });
+  metrics.add_gauge("vmesh_controller_store_verified",
+                    "1 if etcd answers, and no node knows newer state.",
+                    [this] { return core_.is_store_verified() ? 1 : 0; });
   metrics.add_gauge("vmesh_controller_repair_enabled",
                     "1 if this controller hears enough of the fleet to declare failures.",
                     [this] { return core_.can_declare_failures() ? 1 : 0; });

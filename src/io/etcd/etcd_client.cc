@@ -43,12 +43,20 @@ std::string encode_key(std::string_view key) {
   return encode_base64(std::string(kEtcdKeyPrefix).append(key));
 }
 
+Json create_comparison(std::string_view key, std::string_view result, Revision revision) {
+  return {{"key", encode_key(key)},
+          {"target", "MOD"},
+          {"result", result},
+          {"mod_revision", std::to_string(revision)}};
+}
+
 Revision get_revision(const Json& body) {
   return body.contains("header") ? get_etcd_integer(body["header"], "revision") : 0;
 }
 
 StoreReadResult parse_range(RequestId request_id, const EtcdClient::Response& response) {
   StoreReadResult result{request_id, response.error, get_revision(response.body)};
+  if (result.error.empty() && result.revision == 0) result.error = "etcd returned no revision";
   if (!result.error.empty() || !response.body.contains("kvs")) return result;
   try {
     for (const Json& entry : response.body["kvs"]) {
@@ -118,19 +126,8 @@ void EtcdClient::call_method(const net::HttpAddress& endpoint, std::string_view 
 }
 
 void EtcdClient::read_revision_at(const net::HttpAddress& endpoint, Callback callback) {
-  call_method(endpoint, "kv/range", {{"key", encode_key("")}}, kProbeTimeout,
-              [this, min_revision = std::max<Revision>(highest_revision_, 1),
-               callback = std::move(callback)](Response response) {
-                const Revision revision = get_revision(response.body);
-                // Only a member of another cluster, or one that lost data, can be behind.
-                if (response.error.empty() && revision < min_revision) {
-                  response.error = fmt::format("{}: revision={}, expected at least {}",
-                                               net::format_http_address(response.endpoint),
-                                               revision, min_revision);
-                }
-                highest_revision_ = std::max(highest_revision_, revision);
-                callback(response);
-              });
+  call_method(endpoint, "kv/range", {{"key", encode_key(kEraKey)}}, kProbeTimeout,
+              std::move(callback));
 }
 
 void EtcdClient::read_revision(Callback callback) {
@@ -159,10 +156,10 @@ void EtcdClient::read_entries(const StoreRead& read,
                               std::function<void(StoreReadResult)> callback) {
   // etcd loads every key of a range before it filters by revision, so check the revision first.
   read_revision([this, read, callback = std::move(callback)](const Response& probe) {
-    const Revision revision = get_revision(probe.body);
-    if (!probe.error.empty() || revision <= read.after_revision) {
-      return callback({read.request_id, probe.error, revision});
-    }
+    StoreReadResult era = parse_range(read.request_id, probe);
+    if (!era.error.empty() || era.revision <= read.after_revision) return callback(std::move(era));
+    std::erase_if(era.entries,
+                  [&](const StoreEntry& entry) { return entry.revision > read.after_revision; });
     std::string range_end(kEtcdKeyPrefix);
     ++range_end.back();
     call_method(probe.endpoint, "kv/range",
@@ -170,36 +167,40 @@ void EtcdClient::read_entries(const StoreRead& read,
                  {"range_end", encode_base64(range_end)},
                  {"min_mod_revision", std::to_string(read.after_revision + 1)}},
                 read.after_revision == 0 ? kRangeTimeout : kWriteTimeout,
-                [read, callback](const Response& response) {
-                  callback(parse_range(read.request_id, response));
+                [read, callback, entries = std::move(era.entries)](const Response& response) {
+                  StoreReadResult result = parse_range(read.request_id, response);
+                  result.entries.insert(result.entries.end(), entries.begin(), entries.end());
+                  callback(std::move(result));
                 });
   });
 }
 
 void EtcdClient::write_entry(const StoreWrite& write,
                              std::function<void(StoreWriteResult)> callback) {
-  const std::string key = encode_key(write.key);
-  const Json comparison = {{"key", key},
-                           {"target", "MOD"},
-                           {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(write.expected_revision)}};
-  const Json put = {{"request_put", {{"key", key}, {"value", encode_base64(write.value)}}}};
-  call_method(
-      selected_endpoint_, "kv/txn",
-      {{"compare", Json::array({comparison})}, {"success", Json::array({put})}}, kWriteTimeout,
-      [this, request_id = write.request_id,
-       callback = std::move(callback)](const Response& response) {
-        const bool succeeded = response.error.empty() && response.body.contains("succeeded") &&
-                               response.body["succeeded"] == true;
-        const Revision revision = succeeded ? get_revision(response.body) : 0;
-        // Each revision has one writer, so controllers need no agreement on who compacts.
-        if (revision > kCompactionInterval && revision % kCompactionInterval == 0) {
-          call_method(response.endpoint, "kv/compaction",
-                      {{"revision", std::to_string(revision - kCompactionInterval)}}, kRangeTimeout,
-                      [](const Response&) {});
-        }
-        callback({request_id, revision});
-      });
+  Json comparisons = Json::array({create_comparison(write.key, "EQUAL", write.expected_revision),
+                                  create_comparison(kEraKey, "EQUAL", write.era_revision)});
+  if (write.newest_revision != 0) {
+    comparisons.push_back(
+        create_comparison(write.newest_key, "GREATER", write.newest_revision - 1));
+  }
+  const Json put = {
+      {"request_put", {{"key", encode_key(write.key)}, {"value", encode_base64(write.value)}}}};
+  call_method(selected_endpoint_, "kv/txn",
+              {{"compare", comparisons}, {"success", Json::array({put})}}, kWriteTimeout,
+              [this, request_id = write.request_id,
+               callback = std::move(callback)](const Response& response) {
+                const bool succeeded = response.error.empty() &&
+                                       response.body.contains("succeeded") &&
+                                       response.body["succeeded"] == true;
+                const Revision revision = succeeded ? get_revision(response.body) : 0;
+                // Each revision has one writer, so controllers need no agreement on who compacts.
+                if (revision > kCompactionInterval && revision % kCompactionInterval == 0) {
+                  call_method(response.endpoint, "kv/compaction",
+                              {{"revision", std::to_string(revision - kCompactionInterval)}},
+                              kRangeTimeout, [](const Response&) {});
+                }
+                callback({request_id, revision});
+              });
 }
 
 }  // namespace vmesh::control

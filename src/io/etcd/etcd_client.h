@@ -43,7 +43,7 @@ class EtcdClient {
   // Also compacts etcd's history every few thousand revisions.
   void write_entry(const StoreWrite& write, std::function<void(StoreWriteResult)> callback);
 
-  // A linearizable read of no data. On success, Response::endpoint has applied every earlier
+  // A linearizable read of kEraKey. On success, Response::endpoint has applied every earlier
   // change.
   void read_revision(Callback callback);
   // Posts `body` to /v3/`method` at `endpoint`.
@@ -65,7 +65,6 @@ class EtcdClient {
   net::HttpAddress selected_endpoint_;
   std::size_t probe_count_ = 0;  // Unanswered probes of select_endpoint.
   bool is_selecting_ = false;
-  Revision highest_revision_ = 0;
   net::EmulatedFaults faults_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -16,7 +16,8 @@ namespace vmesh::net {
   if (source_role == security::Role::kController) return true;
   if (!message.has_control()) return !message.has_revocations();
   const pb::ControlMessage& control = message.control();
-  return control.has_report_request() || control.has_probe() || control.has_lookup_request();
+  return control.has_report_request() || control.has_probe() || control.has_lookup_request() ||
+         control.has_upload_request();
 }
 
 }  // namespace vmesh::net

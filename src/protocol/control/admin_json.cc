@@ -109,6 +109,8 @@ std::string format_cluster(const ClusterState& state) {
   return dump_json({{"nodes", std::move(nodes)},
                     {"controllers", std::move(controllers)},
                     {"store_available", state.get_mirror().is_fresh()},
+                    {"store_verified", state.get_mirror().is_verified()},
+                    {"store_era", state.get_mirror().get_era()},
                     {"store_revision", state.get_mirror().get_revision()}});
 }
 

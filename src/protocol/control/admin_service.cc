@@ -20,7 +20,6 @@ namespace {
 using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxOperationCount = 2048;
-constexpr std::size_t kMaxChannelNameCount = 100'000;  // Includes tombstones.
 constexpr Duration kOperationTimeout = 19s;
 constexpr Duration kBarrierTimeout = 5s;
 constexpr Duration kStatusBarrierTimeout = 300ms;
@@ -114,11 +113,17 @@ void AdminService::handle_request(ControlRequest request) {
     if (kind == Kind::kCreateChannel) {
       pb::ChannelConfig& config = *operation.target.emplace().mutable_config();
       config = parse_channel_request(operation.request.body);
-      set_stream_key(config, operation.request.stream_key);
+      operation.key = {operation.request.stream_key, operation.request.body};
+      operation.key.set_key(*operation.target);
       operation.request.channel = config.name();
-    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
-               kind == Kind::kRotateKey) {
+    } else if (kind == Kind::kRotateKey) {
       check_name("channel", operation.request.channel);
+      check_rotation_request(operation.request.body);
+      operation.key = {operation.request.stream_key, operation.request.body};
+    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel) {
+      check_name("channel", operation.request.channel);
+    } else if (kind == Kind::kRestoreBackup) {
+      operation.restoration.emplace(operation.request.body);
     } else if (kind == Kind::kSetLifecycle) {
       operation.lifecycle_change = parse_lifecycle_request(operation.request.body);
     }
@@ -157,6 +162,15 @@ void AdminService::advance_operations() {
   }
 }
 
+void AdminService::abort_operations() {
+  const std::string json = format_error(
+      Error("unavailable", "etcd was restored or emptied; the request may still take effect"));
+  for (const Operation& operation : std::exchange(operations_, {})) {
+    const RequestId request_id = operation.request.request_id;
+    if (request_id != 0) context_.emit(AdminResponse{request_id, 503, json});
+  }
+}
+
 std::optional<AdminService::Reply> AdminService::advance_operation(Operation& operation) {
   const StoreMirror& mirror = state_.get_mirror();
   const ControlRequest& request = operation.request;
@@ -174,14 +188,26 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",
                                          to_seconds(kBarrierTimeout)))};
   }
+  if (!mirror.is_verified()) {
+    if (request.kind == Kind::kAcceptStore) verifier_.waive_majority();
+    if (age < kBarrierTimeout) return std::nullopt;
+    return Reply{503, format_error(Error("unavailable",
+                                         "etcd is not yet verified against the nodes' state, which "
+                                         "needs most cabinets; if they are lost for good, run "
+                                         "`vmesh cluster accept-store`"))};
+  }
+  if (request.kind == Kind::kAcceptStore) return Reply{200, R"({"store_verified":true})"};
+  if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror)};
   if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
   if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
   if (age >= kOperationTimeout) {
-    return Reply{503, format_error(Error("unavailable",
-                                         "etcd or the replicas of channel={} did not answer within "
-                                         "{} s; the request may still take effect",
-                                         request.channel, to_seconds(kOperationTimeout)))};
+    return Reply{503,
+                 format_error(Error("unavailable",
+                                    "etcd or the channel's replicas did not answer within {} s; "
+                                    "the request may still take effect",
+                                    to_seconds(kOperationTimeout)))};
   }
+  if (operation.restoration) return advance_restoration(*operation.restoration);
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
@@ -195,10 +221,11 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
   const std::string& name = operation.request.channel;
   pb::ChannelRecord& target =
       operation.target.value();  // NOLINT(bugprone-unchecked-optional-access)
+  if (operation.key.adopt_key(stored)) operation.key.set_key(target);
   if (is_same_channel(stored, target)) {
-    operation.was_stored = true;
+    if (!std::exchange(operation.was_stored, true)) operation.placement_time = context_.get_time();
     if (!stored->config().initialized()) return await_replicas(operation, *stored);
-    return Reply{200, format_stream_key(stored->config(), operation.request.stream_key)};
+    return Reply{200, format_stream_key(stored->config(), operation.key.get_key())};
   }
   if (is_established(stored)) {
     return Reply{409, format_error(Error("channel_exists", "channel={} already exists", name))};
@@ -233,6 +260,7 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
   if (generation < operation.target->config().generation()) {
     // A concurrent request may have rotated the key.
     operation.target->set_first_stream_key_hash(stored->first_stream_key_hash());
+    operation.target->set_stream_key_salt(stored->stream_key_salt());
     copy_stream_key(stored->config(), *operation.target->mutable_config());
     return write_placement(operation, *operation.target);
   }
@@ -315,12 +343,12 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
   const ControlRequest& request = operation.request;
   if (!is_established(stored)) return Reply{404, format_unknown_channel(request.channel)};
   if (!operation.target) operation.target = *stored;
-  const std::string hash = hash_stream_key(request.stream_key);
-  if (stored->config().stream_key_hash() == hash) {
+  operation.key.adopt_key(stored);
+  if (operation.key.is_key_of(*stored)) {
     const MonotonicTime now = context_.get_time();
     if (!operation.rotation_time) operation.rotation_time = now;
     if (now - *operation.rotation_time < kKeyPropagationDelay) return std::nullopt;
-    return Reply{200, format_stream_key(stored->config(), request.stream_key)};
+    return Reply{200, format_stream_key(stored->config(), operation.key.get_key())};
   }
   if (stored->config().stream_key_hash() != operation.target->config().stream_key_hash()) {
     return Reply{
@@ -329,7 +357,7 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
   }
   pb::ChannelRecord record = *stored;
   record.set_first_stream_key_hash(get_first_key_hash(*stored));
-  set_stream_key(*record.mutable_config(), request.stream_key);
+  operation.key.set_key(record);
   state_.write_channel(record, {"stream_key_rotated"});
   return std::nullopt;
 }
@@ -355,6 +383,16 @@ std::optional<AdminService::Reply> AdminService::advance_lifecycle_change(
                format_error(Error("unavailable",
                                   "etcd did not answer within {} s; some nodes may have changed",
                                   to_seconds(kOperationTimeout)))};
+}
+
+std::optional<AdminService::Reply> AdminService::advance_restoration(Restoration& restoration) {
+  try {
+    std::optional<std::string> json = restoration.advance_writes(state_);
+    if (!json) return std::nullopt;
+    return Reply{200, *std::move(json)};
+  } catch (const Error& error) {
+    return Reply{400, format_error(error)};
+  }
 }
 
 std::optional<AdminService::Reply> AdminService::await_replicas(Operation& operation,

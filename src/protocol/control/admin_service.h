@@ -6,23 +6,29 @@
 #include <set>
 #include <string>
 
+#include "control/backup.h"
 #include "control/cluster_state.h"
+#include "control/key_request.h"
 #include "control/lifecycle.h"
+#include "control/store_verifier.h"
 
 namespace vmesh::control {
 
-// Executes admin requests. A request first waits for a read barrier. Each later step is derived
-// from the mirror, so a write with an unknown outcome needs no special handling.
+// Executes admin requests. A request first waits for a read barrier and a verified store. Each
+// later step is derived from the mirror, so a write with an unknown outcome needs no special
+// handling.
 class AdminService {
  public:
-  AdminService(ControllerContext& context, ClusterState& state)
-      : context_(context), state_(state) {}
+  AdminService(ControllerContext& context, ClusterState& state, StoreVerifier& verifier)
+      : context_(context), state_(state), verifier_(verifier) {}
 
   void handle_request(ControlRequest request);
   // Continues the recovery of `name` for a controller that died, unless one is in progress here.
   void resume_recovery(const std::string& name);
   // Runs the next step of every request that can proceed.
   void advance_operations();
+  // Answers every request with 503, because the mirror is being discarded.
+  void abort_operations();
   [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
 
  private:
@@ -45,6 +51,8 @@ class AdminService {
     int spread_count = 0;
     int correction_count = 0;
     LifecycleChange lifecycle_change;
+    KeyRequest key;
+    std::optional<Restoration> restoration;
   };
   struct Reply {
     int status = 0;
@@ -60,11 +68,13 @@ class AdminService {
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_lifecycle_change(const Operation& operation);
+  std::optional<Reply> advance_restoration(Restoration& restoration);
   std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);
 
   ControllerContext& context_;
   ClusterState& state_;
+  StoreVerifier& verifier_;
   std::list<Operation> operations_;
 };
 

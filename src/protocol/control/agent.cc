@@ -44,7 +44,8 @@ Agent::Agent(Context& context, const std::string& directory_snapshot,
     : context_(context),
       create_report_(std::move(create_report)),
       controllers_(context),
-      lookup_(context, controllers_) {
+      lookup_(context, controllers_),
+      uploader_(context, controllers_) {
   if (!directory_snapshot.empty()) load_snapshot(directory_snapshot);
 }
 
@@ -67,6 +68,11 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
     apply_entries(control.push());
   } else if (control.has_replica_query()) {
     context_.send(source, create_report_message(kNoChangesNeeded));
+  } else if (control.has_upload_response() &&
+             uploader_.handle_response(control.upload_response())) {
+    era_ = control.upload_response().store_era();
+    revision_ = 0;
+    request_report();
   }
 }
 
@@ -115,6 +121,9 @@ pb::Message Agent::create_report_message(Revision revision) const {
   pb::ReportRequest* request = message.mutable_control()->mutable_report_request();
   *request->mutable_node() = context_.get_settings().self;
   *request->mutable_report() = create_report_();
+  request->mutable_report()->set_store_era(era_);
+  request->mutable_report()->set_highest_version(
+      std::max(context_.get_directory().get_highest_version(), create_version(era_, revision_)));
   request->set_revision(revision);
   return message;
 }
@@ -134,7 +143,8 @@ void Agent::send_report() {
 void Agent::handle_report_response(const NodeId& source, const pb::ReportResponse& response) {
   slow_controllers_.erase(source);
   apply_entries(response.entries());
-  const bool advances = response.from_revision() <= revision_ && response.to_revision() > revision_;
+  const bool advances = response.store_era() == era_ && response.from_revision() <= revision_ &&
+                        response.to_revision() > revision_;
   if (advances) revision_ = response.to_revision();
 
   if (!response.degraded()) {
@@ -142,6 +152,7 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
     controllers_.select_if_preferred(source);
   }
   if (!controllers_.is_selected(source)) return;
+  if (response.store_era() > era_) uploader_.continue_upload(response.store_era());
   unanswered_since_.reset();
   slow_controllers_.clear();
   if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.
@@ -180,6 +191,7 @@ void Agent::load_snapshot(const std::string& directory_snapshot) {
                                            snapshot.format_version(), kSnapshotFormatVersion)});
     return;
   }
+  era_ = snapshot.store_era();
   revision_ = snapshot.revision();
   saved_version_sum_ = sum_versions();
 }
@@ -201,7 +213,7 @@ bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
 }
 
 std::uint64_t Agent::sum_versions() const {
-  std::uint64_t sum = context_.get_directory().get_change_count();
+  std::uint64_t sum = context_.get_directory().get_change_count() + era_;
   for (const auto& [id, controller] : controllers_.get_learned()) sum += controller.version();
   return sum;
 }
@@ -213,6 +225,7 @@ void Agent::save_snapshot_if_changed() {
 
   pb::DirectorySnapshot snapshot;
   snapshot.set_format_version(kSnapshotFormatVersion);
+  snapshot.set_store_era(era_);
   snapshot.set_revision(revision_);
   pb::DirectorySnapshot::Entries* entries = snapshot.mutable_entries();
   const Directory& directory = context_.get_directory();

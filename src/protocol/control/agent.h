@@ -8,6 +8,7 @@
 
 #include "control/channel_lookup.h"
 #include "control/controller_selector.h"
+#include "control/directory_uploader.h"
 #include "control/store.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"
@@ -52,8 +53,10 @@ class Agent : public ChannelResolver {
   std::function<pb::NodeReport()> create_report_;
   ControllerSelector controllers_;
   ChannelLookup lookup_;
+  DirectoryUploader uploader_;
 
-  Revision revision_ = 0;  // The directory has every change up to this store revision.
+  StoreEra era_ = 0;       // The store of this era has every entry of the directory.
+  Revision revision_ = 0;  // The directory has every change up to this revision of that store.
   MonotonicTime next_report_time_ = kDistantPast;
   std::optional<MonotonicTime> unanswered_since_;  // Of a report to the selected controller.
   std::size_t failover_count_ = 0;                 // Since the last response.

@@ -126,16 +126,26 @@ void set_picture_size(pb::RenditionConfig& rendition) {
   }
 }
 
-}  // namespace
-
-pb::ChannelConfig parse_channel_request(std::string_view body) {
+Json parse_body(std::string_view body, std::initializer_list<std::string_view> keys) {
   if (body.size() > kMaxBodyBytes) {
     throw Error("bad_request", "body has {} bytes, expected at most {}", body.size(),
                 kMaxBodyBytes);
   }
-  const Json request = Json::parse(body, nullptr, false);
+  Json request = Json::parse(body, nullptr, false);
   if (request.is_discarded()) throw Error("bad_request", "body is not valid JSON");
-  check_object(request, "bad_request", "body", {"channel", "ladder", "divergent", "codec"});
+  check_object(request, "bad_request", "body", keys);
+  return request;
+}
+
+}  // namespace
+
+void check_rotation_request(std::string_view body) {
+  if (!body.empty()) parse_body(body, {"idempotency_key"});
+}
+
+pb::ChannelConfig parse_channel_request(std::string_view body) {
+  const Json request =
+      parse_body(body, {"channel", "ladder", "divergent", "codec", "idempotency_key"});
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {

@@ -10,5 +10,7 @@ namespace vmesh::control {
 // then the ladder in descending order of bitrate. A missing or empty ladder selects the default.
 // Throws Error with the code bad_request, bad_name or bad_ladder.
 [[nodiscard]] pb::ChannelConfig parse_channel_request(std::string_view body);
+// Throws Error("bad_request") unless `body` is valid for POST /v1/channels/NAME/rotate-key.
+void check_rotation_request(std::string_view body);
 
 }  // namespace vmesh::control

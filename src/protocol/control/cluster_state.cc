@@ -6,7 +6,6 @@
 #include "core/channel.h"
 
 namespace vmesh::control {
-namespace {
 
 std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
   const pb::Membership& membership = config.membership();
@@ -22,8 +21,6 @@ std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
   }
   return node_ids;
 }
-
-}  // namespace
 
 LoadModel& ClusterState::get_load_model() {
   if (health_throttle_.try_acquire(context_.get_time(), kControllerTickInterval)) {

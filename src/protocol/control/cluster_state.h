@@ -13,6 +13,9 @@
 
 namespace vmesh::control {
 
+// Returns the replicas, former replicas and candidates of `config`.
+[[nodiscard]] std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config);
+
 // Everything that one controller knows about the cluster, and the way to change a channel.
 class ClusterState {
  public:

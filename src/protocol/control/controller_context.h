@@ -24,6 +24,8 @@ class ControllerContext {
   // Returns a non-zero random number.
   [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
 
+  [[nodiscard]] RequestId allocate_request_id() { return ++last_request_id_; }
+
   void send(const NodeId& destination, pb::ControlMessage control) {
     pb::Message message;
     *message.mutable_control() = std::move(control);
@@ -36,6 +38,7 @@ class ControllerContext {
   ControllerSettings settings_;
   std::mt19937_64 random_;
   MonotonicTime now_;
+  RequestId last_request_id_ = 0;
   std::vector<ControllerEffect> effects_;
 };
 

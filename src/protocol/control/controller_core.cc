@@ -8,6 +8,7 @@
 #include "control/node_service.h"
 #include "control/placement.h"
 #include "control/repair_service.h"
+#include "control/store_verifier.h"
 #include "core/channel.h"
 #include "core/overloaded.h"
 
@@ -21,15 +22,23 @@ constexpr Duration kRegistrationInterval = 1s;
 
 class ControllerCore::Services {
  public:
-  Services(ControllerSettings settings, std::uint64_t seed, MonotonicTime now)
-      : context_(std::move(settings), seed, now),
+  explicit Services(ControllerContext& context)
+      : context_(context),
         state_(context_),
+        verifier_(context_, state_),
         nodes_(context_, state_),
-        admin_(context_, state_),
+        admin_(context_, state_, verifier_),
         repair_(context_, state_, admin_) {}
 
-  std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now) {
-    context_.set_time(now);
+  // Returns services with an empty mirror, which know the highest version that these did.
+  std::unique_ptr<Services> create_successor() {
+    admin_.abort_operations();
+    auto successor = std::make_unique<Services>(context_);
+    successor->state_.get_monitor().record_version(state_.get_monitor().get_highest_version());
+    return successor;
+  }
+
+  void handle(ControllerInput input) {
     state_.get_monitor().detect_pause();
     std::visit(Overloaded{
                    [&](Tick&) { handle_tick(); },
@@ -45,11 +54,9 @@ class ControllerCore::Services {
                    [&](ControlRequest& request) { admin_.handle_request(std::move(request)); },
                },
                input);
-    return context_.take_effects();
   }
 
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
-  [[nodiscard]] const NodeId& get_id() const { return context_.get_id(); }
 
  private:
   void handle_tick() {
@@ -68,6 +75,8 @@ class ControllerCore::Services {
       case pb::ControlMessage::kForwardedReports:
         nodes_.handle_forwarded_reports(message.forwarded_reports());
         return advance_creations();
+      case pb::ControlMessage::kUploadRequest:
+        return nodes_.handle_upload(source, message.upload_request());
       case pb::ControlMessage::kProbe:
         return nodes_.handle_probe(source);
       case pb::ControlMessage::kLookupRequest:
@@ -85,7 +94,9 @@ class ControllerCore::Services {
   }
 
   void handle_store_change() {
+    if (state_.get_mirror().has_diverged()) return;
     state_.apply_store_changes();
+    verifier_.update_verification();
     register_controller();
     nodes_.answer_lookups();
     admin_.advance_operations();
@@ -100,7 +111,7 @@ class ControllerCore::Services {
     pb::NodeInfo self = context_.get_settings().self;
     const auto stored = mirror.get_controllers().find(self.id());
     if (stored != mirror.get_controllers().end()) {
-      self.set_version(stored->second.revision);
+      self.set_version(stored->second.record.version());
       if (self.SerializeAsString() == stored->second.record.SerializeAsString()) return;
     }
     mirror.write_controller(context_.get_settings().self);
@@ -108,8 +119,9 @@ class ControllerCore::Services {
 
   static constexpr std::size_t kMaxEagerOperationCount = 32;
 
-  ControllerContext context_;
+  ControllerContext& context_;
   ClusterState state_;
+  StoreVerifier verifier_;
   NodeService nodes_;
   AdminService admin_;
   RepairService repair_;
@@ -117,18 +129,26 @@ class ControllerCore::Services {
 };
 
 ControllerCore::ControllerCore(ControllerSettings settings, std::uint64_t seed, MonotonicTime now)
-    : services_(std::make_unique<Services>(std::move(settings), seed, now)) {}
+    : context_(std::make_unique<ControllerContext>(std::move(settings), seed, now)),
+      services_(std::make_unique<Services>(*context_)) {}
 
 ControllerCore::~ControllerCore() = default;
 
 std::vector<ControllerEffect> ControllerCore::handle(ControllerInput input, MonotonicTime now) {
-  return services_->handle(std::move(input), now);
+  context_->set_time(now);
+  services_->handle(std::move(input));
+  if (services_->get_state().get_mirror().has_diverged()) services_ = services_->create_successor();
+  return context_->take_effects();
 }
 
 bool ControllerCore::is_ready() const {
-  const ClusterState& state = services_->get_state();
-  return state.get_mirror().is_fresh() &&
-         state.get_monitor().get_up_cabinet_count() >= kReplicaCount;
+  return is_store_verified() &&
+         services_->get_state().get_monitor().get_up_cabinet_count() >= kReplicaCount;
+}
+
+bool ControllerCore::is_store_verified() const {
+  const StoreMirror& mirror = services_->get_state().get_mirror();
+  return mirror.is_fresh() && mirror.is_verified();
 }
 
 HealthCounts ControllerCore::count_health() const {
@@ -145,7 +165,7 @@ HealthCounts ControllerCore::count_health() const {
   for (const auto& [name, entry] : state.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
     if (config.deleted() || !config.initialized() ||
-        monitor.get_channel_owner(config.id()) != services_->get_id()) {
+        monitor.get_channel_owner(config.id()) != context_->get_id()) {
       continue;
     }
     const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {

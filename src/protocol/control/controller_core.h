@@ -37,14 +37,17 @@ struct ControlRequest {
     kGetCluster,
     kListPrimaries,
     kSetLifecycle,
+    kGetBackup,
+    kRestoreBackup,
+    kAcceptStore,
   };
 
   RequestId request_id = 0;  // Not 0.
   Kind kind = Kind::kGetCluster;
   std::string channel;  // kDeleteChannel, kRecoverChannel and kRotateKey.
-  // kSetLifecycle: JSON {"nodes", "lifecycle"}.
-  std::string body;        // kCreateChannel: JSON {"channel", "ladder", "divergent"}.
-  std::string stream_key;  // kCreateChannel and kRotateKey: a new random key.
+  std::string body;     // JSON. See docs/admin-api.md.
+  // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
+  std::string stream_key;
 };
 
 // Each channel counts at its owner only, so that sums over the controllers are the fleet's.
@@ -62,6 +65,8 @@ using ControllerInput =
 using ControllerEffect =
     std::variant<SendMessage, UpdatePeer, StoreRead, StoreWrite, AdminResponse, Event>;
 
+class ControllerContext;
+
 // All logic of one controller: registration, directory distribution, placement and repair. It has
 // no durable state outside the store. Performs no I/O and reads no clock; equal seeds and inputs
 // give equal effects. Not thread-safe.
@@ -77,14 +82,17 @@ class ControllerCore {
   // effects in order. No message is addressed to this controller itself.
   [[nodiscard]] std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now);
 
-  // True if the store answers and nodes in three cabinets are up, so channels can be created.
+  // True if the store answers and is verified, and nodes in three cabinets are up, so channels can
+  // be created.
   [[nodiscard]] bool is_ready() const;
   // True if this controller has heard most of the fleet for long enough to declare failures.
   [[nodiscard]] bool can_declare_failures() const;
+  [[nodiscard]] bool is_store_verified() const;
   [[nodiscard]] HealthCounts count_health() const;
 
  private:
   class Services;
+  std::unique_ptr<ControllerContext> context_;
   std::unique_ptr<Services> services_;
 };
 

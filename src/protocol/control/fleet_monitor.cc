@@ -46,7 +46,12 @@ void FleetMonitor::handle_tick() {
 }
 
 void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& report) {
-  if (mirror_.find_node(node_id) == nullptr) return;
+  has_heard_node_ = true;
+  record_version(report.highest_version());
+  if (mirror_.find_node(node_id) == nullptr) {
+    if (report.store_era() != mirror_.get_era()) other_era_time_ = context_.get_time();
+    return;
+  }
   pb::NodeSummary summary;
   summary.set_id(node_id);
   for (const pb::PrimaryReport& primary : report.primaries()) {
@@ -60,6 +65,7 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_cpu_overloaded(report.cpu_overloaded());
   summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());
+  summary.set_store_era(report.store_era());
   update_node(std::move(summary), context_.get_time());
   nodes_[node_id].direct_report_time = context_.get_time();
 }
@@ -67,7 +73,10 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
 void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary) {
   if (!mirror_.get_controllers().contains(controller_id)) return;
   const MonotonicTime now = context_.get_time();
-  controllers_[controller_id] = {now, summary.accepts_ownership()};
+  controllers_[controller_id] = {
+      now, summary.accepts_ownership(),
+      summary.has_verified_era() && summary.verified_era() == mirror_.get_era()};
+  record_version(summary.highest_version());
   if (!std::ranges::all_of(summary.heard_controller_ids(),
                            [&](const NodeId& id) { return is_controller_up(id); })) {
     partial_view_time_ = now;
@@ -79,7 +88,8 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
 }
 
 void FleetMonitor::handle_registration(const NodeId& node_id) {
-  if (nodes_.contains(node_id)) return;
+  // An unverified store may be receiving the records of nodes that are down.
+  if (nodes_.contains(node_id) || !mirror_.is_verified()) return;
   pb::NodeSummary summary;
   summary.set_id(node_id);
   update_node(std::move(summary), context_.get_time());
@@ -138,9 +148,36 @@ void FleetMonitor::count_cabinets() {
   hears_majority_ = 2 * heard_cabinets.size() + tie_breaker > expected_cabinets.size();
 }
 
-bool FleetMonitor::accepts_ownership() const {
-  return !is_degraded() && context_.get_time() - partial_view_time_ >= kControllerTimeout &&
+bool FleetMonitor::has_observed_majority() const {
+  return hears_majority_ &&
          context_.get_time() - observation_start_time_ >= context_.get_settings().node_timeout;
+}
+
+bool FleetMonitor::hears_all_nodes() const {
+  return hears_majority_ && std::ranges::all_of(mirror_.get_nodes(), [&](const auto& entry) {
+           return entry.second.record.down() || get_report_age(entry.first) < kReportTimeout;
+         });
+}
+
+bool FleetMonitor::hears_other_era() const {
+  const MonotonicTime now = context_.get_time();
+  return now - other_era_time_ < kReportTimeout ||
+         std::ranges::any_of(nodes_, [&](const auto& entry) {
+           return now - entry.second.report_time < kReportTimeout &&
+                  entry.second.summary.store_era() != mirror_.get_era();
+         });
+}
+
+bool FleetMonitor::hears_verified_controller() const {
+  return std::ranges::any_of(controllers_, [&](const auto& entry) {
+    return entry.second.has_verified_store &&
+           context_.get_time() - entry.second.summary_time < kRecentSummaryAge;
+  });
+}
+
+bool FleetMonitor::accepts_ownership() const {
+  return mirror_.is_fresh() && has_observed_majority() &&
+         context_.get_time() - partial_view_time_ >= kControllerTimeout;
 }
 
 bool FleetMonitor::can_declare_failures() const {
@@ -180,6 +217,8 @@ void FleetMonitor::send_summary() {
   pb::ControlMessage message;
   pb::FleetSummary* summary = message.mutable_fleet_summary();
   summary->set_accepts_ownership(accepts_ownership());
+  summary->set_highest_version(get_highest_version());
+  if (mirror_.is_fresh() && mirror_.is_verified()) summary->set_verified_era(mirror_.get_era());
   for (const auto& [controller_id, state] : controllers_) {
     if (now - state.summary_time < kRecentSummaryAge)
       summary->add_heard_controller_ids(controller_id);

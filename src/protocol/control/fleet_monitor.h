@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -42,6 +43,20 @@ class FleetMonitor {
 
   // True if this controller cannot reach the store or most cabinets.
   [[nodiscard]] bool is_degraded() const { return !mirror_.is_fresh() || !hears_majority_; }
+  // True if this controller has heard most cabinets for node_timeout, without being paused.
+  [[nodiscard]] bool has_observed_majority() const;
+  // True if it hears most cabinets, and every node that is not marked down.
+  [[nodiscard]] bool hears_all_nodes() const;
+  [[nodiscard]] bool has_heard_node() const { return has_heard_node_; }
+  // True if it hears a node that has not uploaded its directory in the store's era.
+  [[nodiscard]] bool hears_other_era() const;
+  // True if it hears a controller that has verified the store.
+  [[nodiscard]] bool hears_verified_controller() const;
+  // The highest version that any process has reported, or that the mirror holds.
+  [[nodiscard]] Version get_highest_version() const {
+    return std::max(highest_version_, mirror_.get_version());
+  }
+  void record_version(Version version) { highest_version_ = std::max(highest_version_, version); }
   // True if a missing report proves something about the node, and not about this controller.
   [[nodiscard]] bool can_declare_failures() const;
 
@@ -55,6 +70,7 @@ class FleetMonitor {
   struct ControllerState {
     MonotonicTime summary_time = kDistantPast;
     bool accepts_ownership = false;
+    bool has_verified_store = false;
   };
 
   void update_node(pb::NodeSummary summary, MonotonicTime report_time);
@@ -72,6 +88,9 @@ class FleetMonitor {
   std::map<NodeId, ControllerState> controllers_;
   std::size_t up_cabinet_count_ = 0;
   bool hears_majority_ = false;
+  bool has_heard_node_ = false;
+  Version highest_version_ = 0;
+  MonotonicTime other_era_time_ = kDistantPast;  // Of such a report from an unregistered node.
 
   MonotonicTime input_time_;
   MonotonicTime observation_start_time_;  // Last start, pause or loss of the majority.

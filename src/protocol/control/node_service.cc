@@ -4,16 +4,14 @@
 
 #include <utility>
 
+#include "control/store_import.h"
 #include "core/channel.h"
-#include "core/host.h"
 
 namespace vmesh::control {
 namespace {
 
-constexpr std::size_t kMaxNodeCount = 20'000;
 constexpr std::size_t kMaxPendingLookupCount = 16384;
 constexpr Duration kLookupTimeout = 1s;
-constexpr double kMaxCores = 1e6;
 // Bounds the writes that two processes with one id can cause.
 constexpr Duration kMinRegistrationInterval = 2s;
 
@@ -23,9 +21,7 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   const pb::NodeInfo& node = request.node();
   const StoreMirror& mirror = state_.get_mirror();
   const bool is_known = mirror.find_node(source) != nullptr;
-  if (node.id() != source || !is_valid_name(source) || !is_valid_name(node.cabinet()) ||
-      !(node.public_host().empty() || is_valid_host(node.public_host())) ||
-      !(node.cores() >= 0 && node.cores() <= kMaxCores) ||
+  if (node.id() != source || find_entry_error(node) ||
       (!is_known && mirror.get_nodes().size() >= kMaxNodeCount)) {
     if (rejection_throttle_.try_acquire(context_.get_time(), 1s)) {
       context_.emit(Event{.severity = Severity::kWarning,
@@ -37,16 +33,36 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
     return;
   }
   if (!is_known) context_.emit(UpdatePeer{node});
-  register_node(node);
+  // A node that is ahead of the store may hold a newer record of itself.
+  if (request.report().highest_version() <= mirror.get_version()) register_node(node);
   state_.get_monitor().handle_report(source, request.report());
   if (is_known) route_channel_reports(source, request.report());
 
   pb::ControlMessage message;
-  *message.mutable_report_response() = mirror.create_delta(request.revision());
+  pb::ReportResponse& response = *message.mutable_report_response();
+  if (mirror.is_verified() && request.report().store_era() == mirror.get_era()) {
+    response = mirror.create_delta(request.revision());
+  }
+  response.set_store_era(mirror.get_era());
   // Before its registration commits, a node stays with any controller that can write it.
-  message.mutable_report_response()->set_degraded(is_known ? state_.get_monitor().is_degraded()
-                                                           : !mirror.is_fresh());
+  response.set_degraded(is_known ? state_.get_monitor().is_degraded() : !mirror.is_fresh());
   context_.send(source, std::move(message));
+}
+
+void NodeService::handle_upload(const NodeId& source, const pb::DirectoryUpload& upload) {
+  const StoreMirror& mirror = state_.get_mirror();
+  if (upload.store_era() == 0 || upload.store_era() != mirror.get_era()) return;
+  uploads_.erase(source);
+  if (!advance_upload(source, upload)) uploads_[source] = upload;
+}
+
+bool NodeService::advance_upload(const NodeId& source, const pb::DirectoryUpload& upload) {
+  if (!import_entries(upload.entries(), state_.get_mirror())) return false;
+  pb::ControlMessage message;
+  message.mutable_upload_response()->set_store_era(upload.store_era());
+  message.mutable_upload_response()->set_token(upload.token());
+  context_.send(source, std::move(message));
+  return true;
 }
 
 void NodeService::register_node(const pb::NodeInfo& node) {
@@ -56,7 +72,7 @@ void NodeService::register_node(const pb::NodeInfo& node) {
   if (const auto* stored = mirror.find_node(node.id())) {
     info.set_suppressed(stored->record.info().suppressed());
     info.set_lifecycle(stored->record.info().lifecycle());
-    info.set_version(stored->revision);
+    info.set_version(stored->record.info().version());
     if (info.SerializeAsString() == stored->record.info().SerializeAsString() ||
         context_.get_time() - stored->update_time < kMinRegistrationInterval) {
       return;
@@ -137,6 +153,7 @@ void NodeService::handle_lookup(const NodeId& source, const pb::LookupRequest& r
 
 void NodeService::answer_lookups() {
   const StoreMirror& mirror = state_.get_mirror();
+  if (!mirror.is_verified()) return;
   for (; !lookups_.empty() && mirror.has_passed(lookups_.front().barrier); lookups_.pop_front()) {
     const PendingLookup& lookup = lookups_.front();
     pb::ControlMessage message;
@@ -152,6 +169,8 @@ void NodeService::answer_lookups() {
 
 void NodeService::handle_tick() {
   send_forwarded_reports();
+  std::erase_if(uploads_,
+                [&](const auto& entry) { return advance_upload(entry.first, entry.second); });
   while (!lookups_.empty() && lookups_.front().deadline <= context_.get_time()) {
     lookups_.pop_front();
   }

@@ -15,6 +15,7 @@ class NodeService {
   NodeService(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
 
   void handle_report(const NodeId& source, const pb::ReportRequest& request);
+  void handle_upload(const NodeId& source, const pb::DirectoryUpload& upload);
   void handle_probe(const NodeId& source);
   void handle_lookup(const NodeId& source, const pb::LookupRequest& request);
   void handle_forwarded_reports(const pb::ForwardedReports& forwarded);
@@ -31,6 +32,8 @@ class NodeService {
   };
 
   void register_node(const pb::NodeInfo& node);
+  // Returns true, after answering it, once the store has every entry of `upload`.
+  bool advance_upload(const NodeId& source, const pb::DirectoryUpload& upload);
   void route_channel_reports(const NodeId& source, const pb::NodeReport& report);
   pb::ForwardedReports::Entry& get_forwarded_entry(const NodeId& controller_id,
                                                    const NodeId& node_id);
@@ -39,6 +42,7 @@ class NodeService {
   ControllerContext& context_;
   ClusterState& state_;
   std::deque<PendingLookup> lookups_;
+  std::map<NodeId, pb::DirectoryUpload> uploads_;           // The unanswered page of each node.
   std::map<NodeId, pb::ControlMessage> forwarded_reports_;  // By controller, until the next tick.
   Throttle rejection_throttle_;
 };

@@ -3,9 +3,13 @@
 // The configuration store as a controller sees it: a linearizable map with one revision counter.
 // Each committed write has its own revision. Keys are never deleted. The host answers each request
 // with one result, in any order.
+//
+// A store that was restored or emptied repeats revisions. Controllers then start a new era, and a
+// version is an era and a revision, so no version is issued twice. See StoreVerifier.
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "core/ids.h"
@@ -13,6 +17,22 @@
 namespace vmesh::control {
 
 using Revision = std::uint64_t;
+using StoreEra = std::uint32_t;
+using Version = std::uint64_t;
+
+inline constexpr int kRevisionBitCount = 36;
+// Its value is the era in decimal. A store without it is in era 0.
+inline constexpr std::string_view kEraKey = "era";
+
+[[nodiscard]] constexpr Version create_version(StoreEra era, Revision revision) {
+  return (Version{era} << kRevisionBitCount) | revision;
+}
+[[nodiscard]] constexpr StoreEra get_version_era(Version version) {
+  return static_cast<StoreEra>(version >> kRevisionBitCount);
+}
+[[nodiscard]] constexpr Revision get_version_revision(Version version) {
+  return version & (create_version(1, 0) - 1);
+}
 
 struct StoreEntry {
   std::string key;
@@ -21,7 +41,7 @@ struct StoreEntry {
   bool operator==(const StoreEntry&) const = default;
 };
 
-// Reads every entry whose revision exceeds `after_revision`.
+// Reads every entry whose revision exceeds `after_revision`, and that of kEraKey.
 struct StoreRead {
   RequestId request_id = 0;
   Revision after_revision = 0;
@@ -40,6 +60,10 @@ struct StoreWrite {
   std::string key;
   Revision expected_revision = 0;
   std::string value;
+  // Two more conditions, which fail at a store that was restored after the writer's last read.
+  Revision era_revision = 0;  // Equals the revision of kEraKey.
+  std::string newest_key{kEraKey};
+  Revision newest_revision = 0;  // Is at most the revision of `newest_key`.
 };
 struct StoreWriteResult {
   RequestId request_id = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 #include <utility>
 
@@ -23,6 +24,22 @@ std::string create_key(std::string_view prefix, std::string_view name) {
 std::optional<std::string> remove_prefix(const std::string& key, std::string_view prefix) {
   if (!key.starts_with(prefix)) return std::nullopt;
   return key.substr(prefix.size());
+}
+
+StoreEra find_era(const std::vector<StoreEntry>& entries) {
+  StoreEra era = 0;
+  const auto entry = std::ranges::find(entries, kEraKey, &StoreEntry::key);
+  if (entry != entries.end()) {
+    std::from_chars(entry->value.data(), entry->value.data() + entry->value.size(), era);
+  }
+  return era;
+}
+
+// A writer cannot know its revision, so it stores a version with only the era.
+template <typename Message>
+void complete_version(Message& message, Revision revision) {
+  if (get_version_revision(message.version()) == 0)
+    message.set_version(message.version() | revision);
 }
 
 }  // namespace
@@ -46,24 +63,32 @@ void StoreMirror::handle_tick() {
 void StoreMirror::start_read() {
   if (std::exchange(is_reading_, true)) return;
   read_start_time_ = context_.get_time();
-  context_.emit(StoreRead{++last_read_id_, revision_});
+  min_read_revision_ = std::max(revision_, newest_revision_);
+  ++read_count_;
+  read_id_ = context_.allocate_request_id();
+  context_.emit(StoreRead{read_id_, revision_});
 }
 
 void StoreMirror::handle_read_result(const StoreReadResult& result) {
-  if (result.request_id != last_read_id_) return;
+  if (result.request_id != read_id_) return;
   is_reading_ = false;
-  if (!result.error.empty() || result.revision < revision_) return;  // The next tick retries.
+  if (!result.error.empty()) return;  // The next tick retries.
+  const StoreEra era = find_era(result.entries);
+  has_diverged_ |= result.revision < min_read_revision_ || (revision_ != 0 && era != era_);
+  if (has_diverged_) return;
 
+  if (!is_fresh()) is_verified_ = false;
+  era_ = era;
   for (const StoreEntry& entry : result.entries) apply_entry(entry);
   revision_ = result.revision;
   fresh_time_ = read_start_time_;
-  passed_barrier_ = result.request_id;
+  passed_barrier_ = read_count_;
   std::erase_if(busy_keys_, [&](const auto& entry) { return has_passed(entry.second); });
   if (!has_passed(requested_barrier_)) start_read();
 }
 
 std::uint64_t StoreMirror::request_barrier() {
-  requested_barrier_ = last_read_id_ + 1;
+  requested_barrier_ = get_next_barrier();
   start_read();
   return requested_barrier_;
 }
@@ -74,6 +99,10 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
   Revision& revision = revisions_by_key_[entry.key];
   if (entry.revision <= revision) return;
   const Revision previous_revision = std::exchange(revision, entry.revision);
+  if (entry.revision > newest_revision_ && !entry.key.starts_with(kControllerKeyPrefix)) {
+    newest_key_ = entry.key;
+    newest_revision_ = entry.revision;
+  }
 
   // Returns the new record, or null after reporting a malformed value.
   const auto update = [&](auto& table, const std::string& name, std::set<std::string>& changes) {
@@ -91,13 +120,14 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     return &table[name].record;
   };
   if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
-    update(channels_, *name, changes_.channels);
+    pb::ChannelRecord* record = update(channels_, *name, changes_.channels);
+    if (record != nullptr) complete_version(*record->mutable_config(), entry.revision);
   } else if (const auto node_id = remove_prefix(entry.key, kNodeKeyPrefix)) {
     pb::NodeRecord* record = update(nodes_, *node_id, changes_.nodes);
-    if (record != nullptr) record->mutable_info()->set_version(entry.revision);
+    if (record != nullptr) complete_version(*record->mutable_info(), entry.revision);
   } else if (const auto controller_id = remove_prefix(entry.key, kControllerKeyPrefix)) {
     pb::NodeInfo* controller = update(controllers_, *controller_id, changes_.controllers);
-    if (controller != nullptr) controller->set_version(entry.revision);
+    if (controller != nullptr) controller->set_version(create_version(era_, entry.revision));
   }
 }
 
@@ -116,38 +146,63 @@ bool StoreMirror::can_write(const std::string& key) const {
 }
 
 bool StoreMirror::can_write_node(const NodeId& node_id) const {
-  return can_write(create_key(kNodeKeyPrefix, node_id));
+  return is_verified_ && can_write(create_key(kNodeKeyPrefix, node_id));
 }
 
 bool StoreMirror::can_write_channel(const std::string& name) const {
-  return can_write(create_key(kChannelKeyPrefix, name));
+  return is_verified_ && can_write(create_key(kChannelKeyPrefix, name));
 }
 
 void StoreMirror::write_node(pb::NodeRecord record, std::function<void()> on_commit) {
-  record.mutable_info()->clear_version();
+  record.mutable_info()->set_version(create_version(era_, 0));
   enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString(),
                 std::move(on_commit));
 }
 
 void StoreMirror::write_channel(pb::ChannelRecord record, std::function<void()> on_commit) {
-  const pb::ChannelRecord* previous = find_channel(record.config().name());
-  record.mutable_config()->set_version(previous == nullptr ? 1 : previous->config().version() + 1);
+  pb::ChannelConfig& config = *record.mutable_config();
+  config.set_version(create_version(era_, 0));
+  // A lost write may have given the next number to other replicas.
+  const pb::ChannelRecord* previous = find_channel(config.name());
+  const std::uint64_t number = config.membership().number();
+  if (previous != nullptr && previous->config().id() == config.id() &&
+      number > previous->config().membership().number()) {
+    config.mutable_membership()->set_number(std::max(number, config.version()));
+  }
   enqueue_write(create_key(kChannelKeyPrefix, record.config().name()), record.SerializeAsString(),
                 std::move(on_commit));
 }
 
+void StoreMirror::import_node(const pb::NodeRecord& record) {
+  enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString());
+}
+
+void StoreMirror::import_channel(const pb::ChannelRecord& record) {
+  enqueue_write(create_key(kChannelKeyPrefix, record.config().name()), record.SerializeAsString());
+}
+
 void StoreMirror::write_controller(const pb::NodeInfo& controller) {
-  std::string key = create_key(kControllerKeyPrefix, controller.id());
-  if (can_write(key)) enqueue_write(std::move(key), controller.SerializeAsString(), [] {});
+  enqueue_write(create_key(kControllerKeyPrefix, controller.id()), controller.SerializeAsString());
+}
+
+void StoreMirror::write_era(StoreEra era) {
+  enqueue_write(std::string(kEraKey), std::to_string(era), [this] { has_diverged_ = true; });
+}
+
+Revision StoreMirror::get_key_revision(std::string_view key) const {
+  const auto revision = revisions_by_key_.find(key);
+  return revision == revisions_by_key_.end() ? 0 : revision->second;
 }
 
 void StoreMirror::enqueue_write(std::string key, std::string value,
                                 std::function<void()> on_commit) {
-  const auto revision = revisions_by_key_.find(key);
-  const Revision expected_revision = revision == revisions_by_key_.end() ? 0 : revision->second;
+  if (!can_write(key)) return;
   busy_keys_[key] = kUnreachableBarrier;
-  queued_writes_.push_back({{++last_write_id_, std::move(key), expected_revision, std::move(value)},
-                            std::move(on_commit)});
+  const Revision expected_revision = get_key_revision(key);
+  queued_writes_.push_back(
+      {{context_.allocate_request_id(), std::move(key), expected_revision, std::move(value),
+        get_key_revision(kEraKey), newest_key_, newest_revision_},
+       std::move(on_commit)});
   start_writes();
 }
 
@@ -155,6 +210,10 @@ void StoreMirror::start_writes() {
   while (!queued_writes_.empty() && running_writes_.size() < kMaxRunningWriteCount && is_fresh()) {
     PendingWrite pending = std::move(queued_writes_.front());
     queued_writes_.pop_front();
+    if (pending.write.expected_revision != get_key_revision(pending.write.key)) {
+      fail_write(pending.write.key);
+      continue;
+    }
     context_.emit(pending.write);
     const RequestId request_id = pending.write.request_id;
     running_writes_[request_id] = {std::move(pending), context_.get_time()};
@@ -170,7 +229,7 @@ void StoreMirror::handle_write_result(const StoreWriteResult& result) {
   } else {
     busy_keys_.erase(pending.write.key);
     apply_entry({pending.write.key, pending.write.value, result.revision});
-    pending.on_commit();
+    if (pending.on_commit) pending.on_commit();
   }
   start_writes();
 }
@@ -183,14 +242,14 @@ void StoreMirror::fail_write(const std::string& key) {
 pb::ReportResponse StoreMirror::create_delta(Revision from_revision) const {
   pb::ReportResponse delta;
   delta.set_from_revision(from_revision);
-  delta.set_to_revision(revision_);
+  delta.set_to_revision(std::min(revision_, newest_revision_));
   int entry_count = 0;
   for (auto change = keys_by_revision_.upper_bound(from_revision);
        change != keys_by_revision_.end(); ++change) {
     const auto& [revision, key] = *change;
     if (entry_count++ == kMaxDeltaEntryCount) {
       // This controller's own writes may be ahead of revision_, with gaps between them.
-      delta.set_to_revision(std::min(revision - 1, revision_));
+      delta.set_to_revision(std::min(revision - 1, delta.to_revision()));
       delta.set_has_more(revision <= revision_);
       break;
     }

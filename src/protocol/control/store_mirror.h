@@ -17,6 +17,8 @@ namespace vmesh::control {
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kChannelKeyPrefix = "channels/";
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
+inline constexpr std::size_t kMaxNodeCount = 20'000;
+inline constexpr std::size_t kMaxChannelNameCount = 100'000;  // Includes tombstones.
 
 // A controller's copy of the store, kept current by polling. Each write is a compare-and-swap on
 // the revision of the copy, so a decision made from a stale copy never commits.
@@ -53,23 +55,39 @@ class StoreMirror {
 
   // The mirror holds every change up to this revision. 0 before the first read.
   [[nodiscard]] Revision get_revision() const { return revision_; }
+  [[nodiscard]] StoreEra get_era() const { return era_; }
+  // Of the newest write. Controllers' registrations do not count, since they precede verification.
+  [[nodiscard]] Version get_version() const { return create_version(era_, newest_revision_); }
+  // True once the store has lost a write that the mirror holds, or has started another era. The
+  // mirror must then be discarded.
+  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
+  // True if the fleet knows nothing newer than the store. An interruption of the reads clears it
+  // when it ends, since the store may have been restored meanwhile.
+  [[nodiscard]] bool is_verified() const { return is_verified_; }
+  void set_verified(bool is_verified) { is_verified_ = is_verified; }
   // True if a read succeeded recently.
   [[nodiscard]] bool is_fresh() const;
 
   // Once has_passed(barrier), the mirror holds every write that committed before this call.
   [[nodiscard]] std::uint64_t request_barrier();
+  // The same, but waits for the next regular read.
+  [[nodiscard]] std::uint64_t get_next_barrier() const { return read_count_ + 1; }
   [[nodiscard]] bool has_passed(std::uint64_t barrier) const { return passed_barrier_ >= barrier; }
 
-  // True if the mirror is fresh and knows the outcome of its last write of this key.
+  // True if the mirror is fresh and verified, and knows the outcome of its last write of this key.
   [[nodiscard]] bool can_write_node(const NodeId& node_id) const;
   [[nodiscard]] bool can_write_channel(const std::string& name) const;
 
-  // Each requires can_write_*. `on_commit` runs if the store confirms the write.
+  // Each requires can_write_*, and gives the record a new version. `on_commit` runs if the store
+  // confirms the write.
   void write_node(pb::NodeRecord record, std::function<void()> on_commit);
-  // Sets config.version.
   void write_channel(pb::ChannelRecord record, std::function<void()> on_commit);
-  // Does nothing unless the key can be written.
+  // These need no verification, and do nothing while the outcome of the key's last write is
+  // unknown. An imported record keeps its version.
+  void import_node(const pb::NodeRecord& record);
+  void import_channel(const pb::ChannelRecord& record);
   void write_controller(const pb::NodeInfo& controller);
+  void write_era(StoreEra era);
 
   // Returns one page of the changes after `from_revision`.
   [[nodiscard]] pb::ReportResponse create_delta(Revision from_revision) const;
@@ -82,7 +100,9 @@ class StoreMirror {
 
   [[nodiscard]] bool can_write(const std::string& key) const;
   void start_read();
-  void enqueue_write(std::string key, std::string value, std::function<void()> on_commit);
+  // Does nothing unless can_write(key).
+  void enqueue_write(std::string key, std::string value, std::function<void()> on_commit = {});
+  [[nodiscard]] Revision get_key_revision(std::string_view key) const;
   void start_writes();
   void fail_write(const std::string& key);
   void apply_entry(const StoreEntry& entry);
@@ -91,20 +111,25 @@ class StoreMirror {
   Table<pb::NodeRecord> nodes_;
   Table<pb::ChannelRecord> channels_;
   Table<pb::NodeInfo> controllers_;
-  std::map<std::string, Revision> revisions_by_key_;
+  std::map<std::string, Revision, std::less<>> revisions_by_key_;
   std::map<Revision, std::string> keys_by_revision_;
   Changes changes_;
   Revision revision_ = 0;
+  StoreEra era_ = 0;
+  std::string newest_key_{kEraKey};
+  Revision newest_revision_ = 0;
+  Revision min_read_revision_ = 0;  // The store had reached it when the last read started.
+  bool has_diverged_ = false;
+  bool is_verified_ = false;
 
-  // A barrier is the request_id of a read.
-  std::uint64_t last_read_id_ = 0;
+  RequestId read_id_ = 0;
+  std::uint64_t read_count_ = 0;  // A barrier is a value of this.
   std::uint64_t requested_barrier_ = 0;
   std::uint64_t passed_barrier_ = 0;
   bool is_reading_ = false;
   MonotonicTime read_start_time_ = kDistantPast;
   MonotonicTime fresh_time_ = kDistantPast;  // Start of the last successful read.
 
-  RequestId last_write_id_ = 0;
   std::deque<PendingWrite> queued_writes_;
   std::map<RequestId, std::pair<PendingWrite, MonotonicTime>> running_writes_;
   // Keys that cannot be written until their barrier passes.

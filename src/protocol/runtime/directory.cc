@@ -1,5 +1,7 @@
 #include "runtime/directory.h"
 
+#include <algorithm>
+
 #include "core/channel.h"
 
 namespace vmesh {
@@ -74,6 +76,7 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
   entry->second.set_message(config);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
   ++channel_change_count_;
+  highest_version_ = std::max(highest_version_, config.version());
   changed_channels_.insert(config.id());
   return true;
 }
@@ -85,6 +88,7 @@ bool Directory::update_node(const pb::NodeInfo& node) {
   nodes_[node.id()].set_message(node);
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
   changed_nodes_.insert(node.id());
+  highest_version_ = std::max(highest_version_, node.version());
   ++node_change_count_;
   return true;
 }

@@ -62,6 +62,9 @@ class Directory {
     return node_change_count_ + channel_change_count_;
   }
 
+  // Of all nodes and channels.
+  [[nodiscard]] std::uint64_t get_highest_version() const { return highest_version_; }
+
   // Each returns the entries that were added, changed or deleted since its last call.
   [[nodiscard]] std::vector<ChannelId> take_changed_channels();
   [[nodiscard]] std::vector<NodeId> take_changed_nodes();
@@ -77,6 +80,7 @@ class Directory {
   CabinetMap cabinets_;
   std::uint64_t node_change_count_ = 0;
   std::uint64_t channel_change_count_ = 0;
+  std::uint64_t highest_version_ = 0;
   std::set<ChannelId> changed_channels_;
   std::set<NodeId> changed_nodes_;
 };

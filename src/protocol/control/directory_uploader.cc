@@ -1,0 +1,59 @@
+#include "control/directory_uploader.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr int kMaxPageEntryCount = 256;
+
+}  // namespace
+
+void DirectoryUploader::continue_upload(StoreEra era) {
+  if (pages_.empty() || pages_.front().store_era() < era) create_pages(era);
+  send_page();
+}
+
+void DirectoryUploader::create_pages(StoreEra era) {
+  pages_.clear();
+  const auto add_page = [&] {
+    pb::DirectoryUpload& page = pages_.emplace_back();
+    page.set_store_era(era);
+    page.set_token(context_.generate_token());
+    return page.mutable_entries();
+  };
+  // The store refuses a channel until it has the channel's nodes.
+  pb::DirectoryEntries* entries = add_page();
+  for (const auto& [node_id, node] : context_.get_directory().get_nodes()) {
+    if (entries->nodes_size() == kMaxPageEntryCount) entries = add_page();
+    entries->add_nodes()->ParseFromString(node.get_bytes());
+  }
+  const std::ptrdiff_t node_page_count = std::ssize(pages_);
+  entries = add_page();
+  for (const auto& [name, config] : context_.get_directory().get_channels()) {
+    if (!is_valid_name(name)) continue;  // An archive, which its channel's entry lists.
+    if (entries->channels_size() == kMaxPageEntryCount) entries = add_page();
+    entries->add_channels()->ParseFromString(config.get_bytes());
+  }
+  // In different orders, the nodes make the controllers write different keys.
+  const auto channel_pages = pages_.begin() + node_page_count;
+  std::ranges::sort(pages_.begin(), channel_pages, {}, &pb::DirectoryUpload::token);
+  std::ranges::sort(channel_pages, pages_.end(), {}, &pb::DirectoryUpload::token);
+}
+
+void DirectoryUploader::send_page() {
+  pb::Message message;
+  *message.mutable_control()->mutable_upload_request() = pages_.front();
+  controllers_.send(message);
+}
+
+bool DirectoryUploader::handle_response(const pb::DirectoryUpload& response) {
+  if (pages_.empty() || pages_.front().token() != response.token()) return false;
+  pages_.pop_front();
+  if (!pages_.empty()) send_page();
+  return pages_.empty();
+}
+
+}  // namespace vmesh::control

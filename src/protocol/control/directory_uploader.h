@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "control/controller_selector.h"
+#include "control/store.h"
+#include "runtime/context.h"
+
+namespace vmesh::control {
+
+// Sends a node's directory, one page at a time, to a store that has started a new era.
+class DirectoryUploader {
+ public:
+  DirectoryUploader(Context& context, ControllerSelector& controllers)
+      : context_(context), controllers_(controllers) {}
+
+  // Starts the upload for `era`, or repeats its unanswered page.
+  void continue_upload(StoreEra era);
+  // Returns true if `response` completes the upload.
+  [[nodiscard]] bool handle_response(const pb::DirectoryUpload& response);
+
+ private:
+  void create_pages(StoreEra era);
+  void send_page();
+
+  Context& context_;
+  ControllerSelector& controllers_;
+  std::deque<pb::DirectoryUpload> pages_;  // Not yet in the store.
+};
+
+}  // namespace vmesh::control

@@ -1,0 +1,25 @@
+#pragma once
+
+// Rebuilds the store's records from the entries of a node's directory or of a backup.
+
+#include <optional>
+
+#include "control/store_mirror.h"
+#include "core/error.h"
+
+namespace vmesh::control {
+
+// Each returns why no controller can have written the entry, or nothing if it is valid. The mirror
+// must already hold the nodes of a channel.
+[[nodiscard]] std::optional<Error> find_entry_error(const pb::NodeInfo& node);
+[[nodiscard]] std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
+                                                    const StoreMirror& mirror);
+
+// Each derives the fields that only the store has.
+[[nodiscard]] pb::NodeRecord create_record(const pb::NodeInfo& node);
+[[nodiscard]] pb::ChannelRecord create_record(const pb::ChannelConfig& config);
+
+// Starts writing each valid entry that is newer than the stored one. Returns true if none is.
+[[nodiscard]] bool import_entries(const pb::DirectoryEntries& entries, StoreMirror& mirror);
+
+}  // namespace vmesh::control

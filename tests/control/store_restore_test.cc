@@ -1,0 +1,239 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "control/test_cluster.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TestCluster::Reply send_request(TestCluster& cluster, ControlRequest request) {
+  return cluster.wait_for_reply(cluster.start_request("c2-controller", std::move(request)));
+}
+
+// Repeats the request after each 503, as a client does.
+TestCluster::Reply send_with_retries(TestCluster& cluster, const ControlRequest& request) {
+  TestCluster::Reply reply = send_request(cluster, request);
+  for (int retry_count = 0; reply.status == 503 && retry_count < 5; ++retry_count) {
+    reply = send_request(cluster, request);
+  }
+  return reply;
+}
+
+ControlRequest create_creation(const std::string& name) {
+  return {.kind = Kind::kCreateChannel, .body = json{{"channel", name}}.dump()};
+}
+
+void expect_key_at_every_node(TestCluster& cluster, const std::string& name,
+                              const std::string& key) {
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    const pb::ChannelConfig* config = node.context->get_directory().find_channel(name);
+    ASSERT_NE(config, nullptr) << id;
+    EXPECT_EQ(config->stream_key_hash(), hash_stream_key(key)) << id;
+  }
+}
+
+// The parameters are: the store is emptied; the controllers restart; a cabinet is down.
+class StoreRollbackTest : public testing::TestWithParam<std::tuple<bool, bool, bool>> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster.create_channel("rotated").status, 200);
+    ASSERT_EQ(cluster.create_channel("deleted").status, 200);
+    if (!std::get<0>(GetParam())) old_store = cluster.get_store();
+  }
+  void roll_back_store() {
+    cluster.set_cabinet_isolated("c3", std::get<2>(GetParam()));
+    cluster.set_store(old_store);
+    if (std::get<1>(GetParam())) cluster.restart_controllers();
+  }
+  int rotate_key(const std::string& key) {
+    return send_with_retries(cluster,
+                             {.kind = Kind::kRotateKey, .channel = "rotated", .stream_key = key})
+        .status;
+  }
+  void heal_cabinet() {
+    cluster.set_cabinet_isolated("c3", false);
+    cluster.run_for(8s);
+  }
+
+  TestCluster cluster{6, 2, 3};
+  MemoryStore old_store;
+};
+
+TEST_P(StoreRollbackTest, LearnsEveryLaterChangeBeforeItAnswers) {
+  ASSERT_EQ(rotate_key("second"), 200);
+  ASSERT_EQ(send_request(cluster, {.kind = Kind::kDeleteChannel, .channel = "deleted"}).status,
+            200);
+  ASSERT_EQ(send_request(cluster, {.kind = Kind::kSetLifecycle,
+                                   .body = R"({"nodes": ["c5-n1"], "lifecycle": "drained"})"})
+                .status,
+            200);
+  ASSERT_EQ(cluster.create_channel("added").status, 200);  // Only its roles know it yet.
+  const pb::ChannelConfig added = cluster.get_stored_config("added");
+  roll_back_store();
+
+  EXPECT_EQ(send_with_retries(cluster, create_creation("added")).body["code"], "channel_exists");
+  EXPECT_EQ(cluster.get_stored_config("added").id(), added.id());
+  EXPECT_EQ(cluster.get_stored_config("rotated").stream_key_hash(), hash_stream_key("second"));
+  EXPECT_EQ(cluster.get_stored_node("c5-n1").info().lifecycle(), pb::LIFECYCLE_DRAINED);
+  EXPECT_EQ(send_with_retries(cluster, create_creation("deleted")).status, 200);
+  EXPECT_EQ(cluster.get_stored_config("deleted").generation(), 1);
+  ASSERT_EQ(rotate_key("third"), 200);
+  heal_cabinet();
+  expect_key_at_every_node(cluster, "rotated", "third");
+}
+
+TEST_P(StoreRollbackTest, KeepsEachRotationWhenOneCopyIsRestoredRepeatedly) {
+  for (const char* key : {"second", "third", "fourth"}) {
+    ASSERT_EQ(rotate_key(key), 200);
+    roll_back_store();
+    cluster.get_node("c1-n1").snapshot.clear();
+    cluster.start_node("c1-n1");
+    // A node with an empty disk must never receive the older key.
+    ASSERT_TRUE(cluster.wait_until(
+        [&] {
+          return cluster.get_node("c1-n1").context->get_directory().find_channel("rotated") !=
+                 nullptr;
+        },
+        15s));
+    EXPECT_EQ(cluster.get_node("c1-n1")
+                  .context->get_directory()
+                  .find_channel("rotated")
+                  ->stream_key_hash(),
+              hash_stream_key(key));
+  }
+  heal_cabinet();
+  expect_key_at_every_node(cluster, "rotated", "fourth");
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, StoreRollbackTest,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
+TEST(StoreVerifierTest, StartsNoEraWhenControllersOrAnIntactStoreRestart) {
+  TestCluster cluster(6, 2, 3);
+  cluster.set_cabinet_isolated("c6", true);
+  cluster.restart_controllers();
+  EXPECT_EQ(cluster.create_channel("first").status, 200);
+  cluster.set_store_available(false);
+  cluster.run_for(10s);
+  cluster.set_store_available(true);
+  EXPECT_EQ(cluster.create_channel("second").status, 200);
+  EXPECT_EQ(send_request(cluster, {.kind = Kind::kGetCluster}).body["store_era"], 0);
+}
+
+TEST(StoreVerifierTest, RebuildsStoreOfSeveralPages) {
+  constexpr std::size_t kChannelCount = 600;
+  TestCluster cluster(3, 1, 2);
+  RequestId request_id = 0;
+  for (std::size_t index = 0; index < kChannelCount; ++index) {
+    request_id = cluster.start_creation(std::to_string(index));
+  }
+  ASSERT_EQ(cluster.wait_for_reply(request_id).status, 200);
+  cluster.run_for(2s);
+  cluster.set_store({});
+  cluster.restart_controllers();
+  EXPECT_EQ(send_with_retries(cluster, {.kind = Kind::kListChannels}).body["channels"].size(),
+            kChannelCount);
+}
+
+TEST(StoreVerifierTest, WaitsForMostCabinetsUnlessOperatorAcceptsStore) {
+  TestCluster cluster(7, 1, 3);
+  for (const char* cabinet : {"c4", "c5", "c6", "c7"}) cluster.set_cabinet_isolated(cabinet, true);
+  cluster.restart_controllers();
+  cluster.run_for(60s);
+  EXPECT_THAT(cluster.create_channel("final").body["message"], HasSubstr("accept-store"));
+  EXPECT_EQ(send_request(cluster, {.kind = Kind::kAcceptStore}).status, 200);
+  EXPECT_EQ(cluster.create_channel("final").status, 200);
+}
+
+TEST(StoreVerifierTest, ReplacesChangeThatOnlyTheLostCabinetKnew) {
+  TestCluster cluster(6, 1, 3);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(2s);
+  cluster.set_cabinet_isolated("c6", true);
+  pb::ChannelConfig lost = cluster.get_stored_config("final");
+  lost.set_version(lost.version() + 1000);
+  lost.set_stream_key_hash(hash_stream_key("unconfirmed"));
+  cluster.get_node("c6-n1").context->get_directory().update_channel(lost);
+  cluster.set_store({});
+  ASSERT_EQ(send_with_retries(cluster,
+                              {.kind = Kind::kRotateKey, .channel = "final", .stream_key = "new"})
+                .status,
+            200);
+  cluster.set_cabinet_isolated("c6", false);
+  cluster.run_for(8s);
+  expect_key_at_every_node(cluster, "final", "new");
+}
+
+class BackupTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster.create_channel("kept").status, 200);
+    ASSERT_EQ(cluster.create_channel("deleted").status, 200);
+    backup = send_request(cluster, {.kind = Kind::kGetBackup}).body;
+  }
+  TestCluster::Reply restore_backup(TestCluster& target) const {
+    return send_request(target, {.kind = Kind::kRestoreBackup, .body = backup.dump()});
+  }
+
+  TestCluster cluster{6, 2, 3};
+  json backup;
+};
+
+TEST_F(BackupTest, UndoesNoLaterChange) {
+  ASSERT_EQ(send_request(cluster, {.kind = Kind::kDeleteChannel, .channel = "deleted"}).status,
+            200);
+  ASSERT_EQ(
+      send_request(cluster, {.kind = Kind::kRotateKey, .channel = "kept", .stream_key = "new"})
+          .status,
+      200);
+  cluster.set_store({});
+  cluster.restart_controllers();
+  const ControlRequest request{.kind = Kind::kRestoreBackup, .body = backup.dump()};
+  const TestCluster::Reply reply = send_with_retries(cluster, request);
+  ASSERT_EQ(reply.status, 200);
+  EXPECT_THAT(reply.body["restored_channels"], IsEmpty());
+  EXPECT_TRUE(cluster.get_stored_config("deleted").deleted());
+  expect_key_at_every_node(cluster, "kept", "new");
+}
+
+TEST_F(BackupTest, GivesKeysAndGenerationsToRebuiltCluster) {
+  TestCluster rebuilt(4, 1, 2);
+  EXPECT_THAT(restore_backup(rebuilt).body["restored_channels"], ElementsAre("deleted", "kept"));
+  const pb::ChannelConfig config = cluster.get_stored_config("kept");
+  for (const auto& [id, node] : rebuilt.get_nodes())
+    rebuilt.get_node(id).lost_channels = {config.id()};
+  rebuilt.run_for(5s);
+  EXPECT_EQ(
+      send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).body["generation"],
+      1);
+  EXPECT_EQ(rebuilt.get_stored_config("kept").stream_key_hash(), config.stream_key_hash());
+}
+
+TEST_F(BackupTest, NamesInvalidEntry) {
+  const json valid = backup;
+  for (const auto& [pointer, value, expected_text] :
+       std::vector<std::tuple<std::string, json, std::string>>{
+           {"/nodes/0/id", "C1", R"(id="C1")"},
+           {"/channels/0/name", "kept", "twice"},
+           {"/channels/0/renditions", json::array(), "renditions"},
+           {"/channels/0/membership/replicas/0", "c9-n9", "c9-n9"},
+           {"/channels/0/colour", 1, "colour"}}) {
+    backup = valid;
+    backup[json::json_pointer(pointer)] = value;
+    const TestCluster::Reply reply = restore_backup(cluster);
+    EXPECT_EQ(reply.body["code"], "bad_backup");
+    EXPECT_THAT(reply.body["message"], HasSubstr(expected_text));
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::control
