@@ -84,6 +84,10 @@ TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t
   }
   for (auto& [node_id, node] : nodes_) {
     node->replica.active = is_member(config.membership(), node_id);
+    node->context.set_link_source([this, cabinet = get_cabinet(node_id)](const NodeId& peer) {
+      return LinkEstimate{.round_trip =
+                              (get_cabinet(peer) == cabinet ? 2ms : 10ms) + added_delays[peer]};
+    });
     for (const auto& [peer_id, peer] : nodes_) {
       node->context.get_directory().update_node(peer->context.get_settings().self);
     }

@@ -26,8 +26,6 @@ constexpr Duration kLagTolerance = 50ms;
 constexpr Duration kDemotionDuration = 6s;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
-// The first request to a feeder usually waits for two connections to be established.
-constexpr Duration kInitialFeederRoundTripTime = 200ms;
 
 // Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
 // relay would overload it.
@@ -77,12 +75,7 @@ void Upstream::handle_notice(const pb::Notice& notice) {
     backoff_.record_reply(MonotonicTime(Duration(notice.request_time_ns())));
   }
   if (!link.subscribed) return;
-  if (notice.is_reply() && link.unanswered_since) {
-    // The estimate at most doubles per sample, so one outage does not slow the next detection.
-    const Duration sample = context_.get_time() - *link.unanswered_since;
-    link.round_trip_time = std::min(sample, 2 * link.round_trip_time + kLagTolerance);
-    link.unanswered_since.reset();
-  }
+  if (notice.is_reply()) link.unanswered_since.reset();
   if (!notice.is_reply()) link.announcement_time = context_.get_time();
   link.connected = notice.connected();
   link.feeder_id = notice.feeder_id();
@@ -157,7 +150,7 @@ bool Upstream::is_healthy(const Link& link) const {
   if (!link.lagging_since) return true;
   Duration round_trip_time{};
   for (const Link& other : links_) {
-    if (other.subscribed) round_trip_time = std::max(round_trip_time, other.round_trip_time);
+    if (other.subscribed) round_trip_time = std::max(round_trip_time, get_round_trip_time(other));
   }
   return context_.get_time() - *link.lagging_since < kLagTolerance + round_trip_time;
 }
@@ -172,9 +165,14 @@ bool Upstream::is_connected() const {
                      [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
 }
 
+Duration Upstream::get_round_trip_time(const Link& link) const {
+  return context_.get_link(link.source.node_id).round_trip;
+}
+
 bool Upstream::is_responsive(const Link& link) const {
   // Leaving a source for a slow handshake would start more handshakes.
-  const Duration timeout = std::clamp(3 * link.round_trip_time, kMinReplyTimeout, kMaxReplyTimeout);
+  const Duration timeout =
+      std::clamp(3 * get_round_trip_time(link), kMinReplyTimeout, kMaxReplyTimeout);
   return link.connected &&
          (!link.unanswered_since || context_.get_time() - *link.unanswered_since < timeout ||
           context_.is_connecting(link.source.node_id));
@@ -247,9 +245,7 @@ void Upstream::update_feeder(bool push) {
   }
   if (feeder_id.empty()) return;
   Source source{.node_id = std::move(feeder_id), .role = Source::Role::kFeeder, .is_local = true};
-  links_.insert(links_.begin(), {.source = std::move(source),
-                                 .token = context_.generate_token(),
-                                 .round_trip_time = kInitialFeederRoundTripTime});
+  links_.insert(links_.begin(), {.source = std::move(source), .token = context_.generate_token()});
 }
 
 void Upstream::send_subscribe(Link& link, bool push) {

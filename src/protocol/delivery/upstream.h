@@ -30,7 +30,6 @@ class Upstream {
     bool connected = true;
     std::optional<Sequence> first_push_sequence;
     LogIndex next_log_index = 0;
-    Duration round_trip_time{};
     MonotonicTime request_time = kDistantPast;
     std::uint32_t audience = 0;                      // As of request_time.
     MonotonicTime announcement_time = kDistantPast;  // Of the last notice that was no reply.
@@ -76,6 +75,7 @@ class Upstream {
   [[nodiscard]] int get_backoff_factor() const { return backoff_.get_factor(); }
 
  private:
+  [[nodiscard]] Duration get_round_trip_time(const Link& link) const;
   [[nodiscard]] bool is_responsive(const Link& link) const;
   [[nodiscard]] bool is_enabled(const Link& link) const;
   [[nodiscard]] int compute_penalty(const Link& link) const;
