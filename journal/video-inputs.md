@@ -30,6 +30,11 @@ Things that only the comparison of pictures showed:
 - After 1 fps, the first frame at 30 fps was "970 ms early", which counted as a jump and shifted the video against the audio. A
   backward step is now measured from the last frame, not from the prediction.
 - A forward step of up to 10 s is a pause, not a jump. Multiplexers interleave by time, so a real step in one track always arrives as a gap.
+- libavformat holds the last two pictures of MPEG-TS: a video PES packet has no length, and the parser waits for the next access unit.
+  They arrived after the pause, so a slideshow over SRT was 10 s behind its audio, or timed out before its first frame. `NOPARSE` would
+  release one of the two and lose the reassembly of ADTS frames. An injected delimiter would take the next picture's timestamp.
+  `StreamInput` instead signals an end of input, which flushes both, once every PES packet has ended in padding and either the
+  input is idle for 100 ms or the audio has advanced by 250 ms. One picture in 184 fills its last packet exactly, and is still late.
 
 ## A constant set of tracks
 
@@ -50,3 +55,9 @@ outputs them.
 yadif and bwdif need the next picture, which would add a frame of delay at each segment's end and more state to a takeover, and
 libavfilter to each worker's start. Scaling from one field has neither. It halves the vertical resolution of still areas: 540 lines
 for 1080i, which only the 720p rendition notices.
+
+## Variable frame rates and the VBV
+
+x264 refills its VBV by a fixed amount per picture. 0.2.0 took that amount from the previous segment's mean frame duration, so a segment
+at 30 fps after one at 2 fps had 3.86 Mbit against a cap of 0.54. The encoder is now reconfigured whenever the interval differs from the
+nominal one by over an eighth: 0.56 Mbit, of which 0.09 is credit for the interval before the segment's first picture.

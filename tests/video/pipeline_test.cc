@@ -7,8 +7,10 @@
 
 #include <cmath>
 
+#include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
 #include "core/big_endian.h"
+#include "source/normalizer.h"
 
 namespace vmesh::test {
 namespace {
@@ -107,7 +109,8 @@ class PipelineTest : public ::testing::Test, protected Pipeline {
       EXPECT_TRUE(segment.media.independent());
       EXPECT_LT(segment.duration_s, 2.5);
       EXPECT_TRUE(segment.media.config().has_video() && segment.media.config().has_audio());
-      EXPECT_GT(segment.media.audio_byte_count(), 0);
+      // The audio of a session's last pictures may follow them, and is then dropped.
+      EXPECT_TRUE(segment.media.audio_byte_count() > 0 || segment.duration_s < 0.5);
     }
   }
 };
@@ -148,6 +151,11 @@ const std::string kAudioGap = "-af \"aselect='not(between(t,3,5.99))'\" ";
 INSTANTIATE_TEST_SUITE_P(
     , TimingTest,
     ::testing::ValuesIn(std::vector<TimingCase>{
+        {"VideoGapInMpegTs", kBothTracks + kVideoGap + "-g 300 -bf 0", 1, "in.ts"},
+        {"OneFramePerSecondInMpegTs", create_video_input(8, "1") + create_audio_input(8) + "-bf 0",
+         0, "in.ts"},
+        {"AudioGapInMpegTs", kBothTracks + kAudioGap + "-g 30 -pes_payload_size 0", 0, "in.ts"},
+        {"GapInBothTracksOfMpegTs", kBothTracks + kVideoGap + kAudioGap + "-bf 0", 0, "in.ts"},
         {"VideoGap", kBothTracks + kVideoGap + "-g 300 -bf 0", 1},
         {"VideoGapWithBFrames", kBothTracks + kVideoGap + "-g 300 -sc_threshold 0", 1},
         {"VideoGapBeforeAKeyframe", kBothTracks + kVideoGap + "-g 15", 2},
@@ -261,7 +269,7 @@ std::string insert_messages(std::string stream, CreateMessage create_message) {
   for (std::size_t offset = 0; (offset = stream.find(start_code, offset)) != std::string::npos;) {
     const int type = stream[offset + 3] & 31;
     const std::string message = type == 1 || type == 5 ? create_message(index++) : "";
-    const std::string unit = message.empty() ? "" : start_code + '\6' + message + '\x80';
+    const std::string unit = message.empty() ? "" : fmt::format("{}\6{}\x80", start_code, message);
     stream.insert(offset, unit);
     offset += unit.size() + start_code.size();
   }
@@ -286,6 +294,60 @@ TEST_F(PipelineTest, OrientationMessageFlipsAndThenRotates) {
     const Pictures expected = decode_pictures("upright.flv", fmt::format("{},{}", filter, kFit));
     expect_pictures(decode_pictures(write_segments({encode_rendition(kTranscoded).back()})),
                     expected);
+  }
+}
+
+// Returns a NAL unit. In `bits`, spaces are ignored, and "P" pads to a byte and inserts `samples`.
+std::string create_unit(char header, std::string_view bits, const std::string& samples = "") {
+  std::string unit = std::string("\0\0\0\1", 4) + header;
+  int bit_count = 0;
+  for (const char bit : std::string(bits) + '1') {
+    if (bit == ' ') continue;
+    if (bit == 'P') {
+      unit += samples;
+      bit_count = 0;
+      continue;
+    }
+    if (bit_count % 8 == 0) unit.push_back(0);
+    unit.back() = static_cast<char>(unit.back() | (bit - '0') << (7 - bit_count++ % 8));
+  }
+  return unit;
+}
+
+// x264 cannot code field pictures. Each field here is one macroblock of uncompressed samples.
+TEST_F(PipelineTest, TwoFieldPicturesBecomeOneFrame) {
+  const std::string parameter_sets =
+      create_unit('\x67', "01001101 00000000 00011110 1 1 011 010 0 1 1 0 0 1 0 0") +
+      create_unit('\x68', "1 1 0 0 1 1 1 0 00 1 1 1 0 0 0");
+  const auto create_samples = [](int luma) {
+    return std::string(256, static_cast<char>(luma)) + std::string(128, '\x80');
+  };
+  source::Normalizer normalizer(source::kMpegTsWrapPeriod);
+  constexpr int kFrameCount = 4;
+  for (int index = 0; index < kFrameCount; ++index) {
+    const std::string idr_id = index % 2 == 0 ? "1" : "010";
+    normalizer.add_video(
+        parameter_sets +
+            create_unit('\x65', fmt::format("1 0001000 1 0000 1 0 {} 00 1 000011010 P", idr_id),
+                        create_samples(40 + 20 * index)),
+        3600L * index, 0);
+    normalizer.add_video(
+        create_unit('\x61', "1 0001000 1 0000 1 1 0 1 000011010 P", create_samples(200)),
+        3600L * index + 1800, 0);
+  }
+  normalizer.finish();
+  std::vector<pb::MediaFrame> frames;
+  while (auto frame = normalizer.pop_frame()) frames.push_back(std::move(*frame));
+  publish_session(frames);
+  const Pictures source = decode_pictures(write_segments(encode_rendition(kSource)));
+  const Pictures pictures =
+      decode_pictures(write_segments(encode_rendition(kTranscoded, 1)), "crop=16:16");
+  ASSERT_EQ(source.size(), kFrameCount);
+  ASSERT_EQ(pictures.size(), kFrameCount);
+  for (int index = 0; index < kFrameCount; ++index) {
+    EXPECT_EQ(source[index].pixels.at(16), static_cast<char>(200));
+    EXPECT_DOUBLE_EQ(pictures[index].time_s, index / 25.0);
+    EXPECT_GE(compute_psnr(pictures[index], {0, create_samples(40 + 20 * index)}), kMinPsnr);
   }
 }
 
@@ -359,6 +421,26 @@ TEST_F(PipelineTest, SilenceDecodesInEachChannelLayout) {
     expect_contiguous_audio(write_segments({encode_rendition(kSource).back()}));
     expect_sound("out.mp4", "in.flv");
   }
+}
+
+TEST_F(PipelineTest, BitrateStaysWithinItsCapWhenTheFrameRateRises) {
+  publish_input(create_video_input(8, "30", "128x72") +
+                    "-bf 0 -vf \"select='gte(t,4)+not(mod(n,15))',noise=alls=30:allf=t\"",
+                "in.flv");
+  constexpr double kBitrate = 200'000;
+  codec::EncoderParameters parameters = kTranscoded;
+  parameters.bitrate_bps = kBitrate;
+  const Segments segments = encode_rendition(parameters);
+  for (const Segment& segment : segments) {
+    const auto video_size =
+        static_cast<double>(segment.body.size() - segment.media.audio_byte_count());
+    constexpr double kHeaderSize = 2000;
+    constexpr double kCreditSeconds = 0.4;  // For the interval before the segment's first picture.
+    EXPECT_LT(8 * (video_size - kHeaderSize),
+              kBitrate * (codec::kMaxRateRatio * (segment.duration_s + kCreditSeconds) +
+                          codec::kRateBufferSeconds));
+  }
+  EXPECT_GT(8 * segments.at(3).body.size(), 1.5 * kBitrate);
 }
 
 TEST_F(PipelineTest, RenditionIsUpscaledOnlyIfBothSidesOfTheShownInputAreSmaller) {

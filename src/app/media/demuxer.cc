@@ -4,6 +4,8 @@ extern "C" {
 #include <libavformat/avformat.h>
 }
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 #include <csignal>
@@ -19,10 +21,11 @@ extern "C" {
 #include "encoding/confinement.h"
 #include "media/edit_filter.h"
 #include "media/libav.h"
-#include "media/lossy_input.h"
+#include "media/stream_input.h"
 #include "media/stream_selection.h"
 #include "net/ingest_framing.h"
 #include "source/normalizer.h"
+#include "system/file_descriptor.h"
 
 namespace vmesh::media {
 namespace {
@@ -35,6 +38,8 @@ constexpr std::uint64_t kMaxTableWaitCount = 200;
 struct InputDeleter {
   void operator()(AVFormatContext* context) const { avformat_close_input(&context); }
 };
+
+using Container = std::unique_ptr<AVFormatContext, InputDeleter>;
 
 void check_status(int status, std::string_view action, std::string_view path) {
   if (status >= 0) return;
@@ -85,7 +90,7 @@ class Demuxer {
                   options_.path);
     }
     do {
-      options_.is_srt ? read_srt_input() : read_input(nullptr);
+      read_input();
       if (!options_.loops || !start_time_) normalizer_.finish();
       write_frames();
       if (!start_time_) {
@@ -97,43 +102,57 @@ class Demuxer {
   }
 
  private:
-  // With `srt_input`, reads that instead of the path.
-  [[nodiscard]] std::unique_ptr<AVFormatContext, InputDeleter> open_input(
-      const LossyInput* srt_input) const {
+  // With `input`, reads that instead of the path.
+  [[nodiscard]] Container open_container(const StreamInput* input, const char* format) const {
     const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
     AVDictionary* settings = nullptr;
     av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
     AVFormatContext* opened = avformat_alloc_context();
-    if (srt_input != nullptr) opened->pb = srt_input->get_context();
-    const int status = avformat_open_input(
-        &opened, url.c_str(), srt_input != nullptr ? av_find_input_format("mpegts") : nullptr,
-        &settings);
+    if (input != nullptr) opened->pb = input->get_context();
+    const int status =
+        avformat_open_input(&opened, url.c_str(), av_find_input_format(format), &settings);
     av_dict_free(&settings);
     check_status(status, "open", options_.path);
-    std::unique_ptr<AVFormatContext, InputDeleter> context(opened);
-    // Analysis would delay a live input by seconds. Some file formats need it to derive a DTS.
-    if (is_paced_) avformat_find_stream_info(opened, nullptr);
-    return context;
+    return Container(opened);
   }
 
   // A new demultiplexer after each loss joins no packet across it.
-  void read_srt_input() {
+  void read_stream(int descriptor, const char* format) {
     while (true) {
-      const LossyInput input;
-      read_input(&input);
+      StreamInput input(descriptor, options_.is_srt);
+      read_container(open_container(&input, format), &input);
       if (!input.has_reached_loss()) return;
       awaits_keyframe_ = true;
     }
   }
 
-  void read_input(const LossyInput* srt_input) {
-    const auto context = open_input(srt_input);
+  void read_input() {
+    const bool is_standard_input = options_.path == "-";
+    const http::FileDescriptor file(
+        is_standard_input ? -1 : ::open(options_.path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!is_standard_input && file.get_value() < 0)
+      check_status(AVERROR(errno), "open", options_.path);
+    const int descriptor = is_standard_input ? STDIN_FILENO : file.get_value();
+    if (!is_paced_) return read_stream(descriptor, options_.is_srt ? "mpegts" : "");
+    const Container context = open_container(nullptr, "");
+    if (context->iformat == av_find_input_format("mpegts")) {
+      ::lseek(descriptor, 0, SEEK_SET);
+      return read_stream(descriptor, "mpegts");
+    }
+    // Analysis would delay a live input by seconds. Some file formats need it to derive a DTS.
+    avformat_find_stream_info(context.get(), nullptr);
+    read_container(context, nullptr);
+  }
+
+  void read_container(const Container& context, StreamInput* input) {
     EditFilter edit_filter;
     stream_indexes_ = {-1, -1};
     for (std::uint64_t packet_count = 0;; ++packet_count) {
       Packet packet = take_ownership(av_packet_alloc());
       const int status = av_read_frame(context.get(), packet.get());
-      if (status == AVERROR_EOF || (srt_input != nullptr && srt_input->has_reached_loss())) return;
+      if (input != nullptr && input->has_reached_loss()) return;
+      if (status == AVERROR_EOF && input != nullptr && input->resume_reading()) continue;
+      if (status == AVERROR_EOF) return;
       if (status == AVERROR(EAGAIN)) continue;
       check_status(status, "read", options_.path);
       const AVStream& stream = *context->streams[packet->stream_index];

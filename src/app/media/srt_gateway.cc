@@ -19,8 +19,8 @@
 #include "client/media_input.h"
 #include "core/channel.h"
 #include "encoding/confinement.h"
-#include "media/lossy_input.h"
 #include "media/node_link.h"
+#include "media/stream_input.h"
 #include "source/publish_address.h"
 #include "system/file_descriptor.h"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 // x264.h needs <cstdint> first.
@@ -26,14 +27,17 @@ constexpr double kRateGain = 3;
 constexpr double kPixelRatePerThread = 1280 * 720 * 32;
 constexpr double kAcceleration = 3;
 constexpr double kMaxThreadCount = 8;
+// x264 would enlarge a VBV buffer that one frame overfills.
+constexpr std::int64_t kMaxRefillInterval = 2 * kTicksPerSecond / 5;
 constexpr int kRegisteredUserDataType = 4;  // Of an SEI message.
 
-double get_frame_seconds(const pb::TranscodeState& state) {
-  const std::uint32_t mean = state.mean_frame_duration();
-  return static_cast<double>(mean != 0 ? mean : state.format().frame_duration()) / kTicksPerSecond;
+// The VBV's rate in x264's terms, which assume the nominal frame rate.
+int get_max_kbps(double refill_bits, const pb::PictureFormat& format) {
+  return std::max(1,
+                  static_cast<int>(refill_bits * kTicksPerSecond / format.frame_duration() / 1000));
 }
 
-// x264 would derive the level from the VBV rate, which follows the measured frame rate.
+// x264 would derive the level from the VBV rate, which follows the frame intervals.
 int select_level(const x264_param_t& parameters, double fps, double max_kbps) {
   const int macroblock_count = ((parameters.i_width + 15) / 16) * ((parameters.i_height + 15) / 16);
   const x264_level_t* level = x264_levels;
@@ -79,8 +83,9 @@ std::vector<std::string> create_caption_payloads(std::string_view captions) {
 VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, bool accelerated,
                            pb::TranscodeState& state)
     : accelerated_(accelerated),
-      refill_bits_(codec::kMaxRateRatio * static_cast<double>(bitrate_bps) *
-                   get_frame_seconds(state)) {
+      refill_bits_per_tick_(codec::kMaxRateRatio * static_cast<double>(bitrate_bps) /
+                            kTicksPerSecond),
+      frame_interval_(state.format().frame_duration()) {
   if (state.rate_factor() == 0) state.set_rate_factor(kInitialRateFactor);
   const double fps = static_cast<double>(kTicksPerSecond) / state.format().frame_duration();
   const double buffer_bits = codec::kRateBufferSeconds * static_cast<double>(bitrate_bps);
@@ -102,7 +107,7 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, boo
   parameters.b_stitchable = 1;
   parameters.rc.i_rc_method = X264_RC_CRF;
   parameters.rc.f_rf_constant = static_cast<float>(state.rate_factor());
-  parameters.rc.i_vbv_max_bitrate = std::max(1, static_cast<int>(refill_bits_ * fps / 1000));
+  parameters.rc.i_vbv_max_bitrate = get_max_kbps(get_refill_bits(), state.format());
   parameters.rc.i_vbv_buffer_size = std::max(1, static_cast<int>(buffer_bits / 1000));
   parameters.rc.f_vbv_buffer_init =
       static_cast<float>(std::clamp(1 - state.buffer_deficit_bits() / buffer_bits, 0.25, 1.0));
@@ -114,6 +119,21 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, boo
 }
 
 VideoEncoder::~VideoEncoder() { x264_encoder_close(encoder_); }
+
+double VideoEncoder::get_refill_bits() const {
+  return refill_bits_per_tick_ * static_cast<double>(std::min(frame_interval_, kMaxRefillInterval));
+}
+
+// With a variable frame rate, each picture refills the VBV for the time since the previous one.
+void VideoEncoder::set_frame_interval(std::int64_t interval, const pb::PictureFormat& format) {
+  const std::int64_t nominal = format.frame_duration();
+  if (std::abs(interval - nominal) <= nominal / 8) interval = nominal;  // Rounded timestamps.
+  if (std::exchange(frame_interval_, interval) == interval) return;
+  x264_param_t parameters;
+  x264_encoder_parameters(encoder_, &parameters);
+  parameters.rc.i_vbv_max_bitrate = get_max_kbps(get_refill_bits(), format);
+  x264_encoder_reconfig(encoder_, &parameters);
+}
 
 std::string VideoEncoder::create_configuration() {
   x264_nal_t* units = nullptr;
@@ -130,6 +150,7 @@ std::string VideoEncoder::create_configuration() {
 
 pb::VideoPacket VideoEncoder::encode(const AVFrame& picture, std::int64_t time,
                                      std::string_view captions, pb::TranscodeState& state) {
+  set_frame_interval(time - state.last_time(), state.format());
   x264_picture_t input;
   x264_picture_init(&input);
   input.i_pts = time;
@@ -158,7 +179,7 @@ pb::VideoPacket VideoEncoder::encode(const AVFrame& picture, std::int64_t time,
   state.set_segment_frame_count(state.segment_frame_count() + 1);
   state.set_segment_byte_count(state.segment_byte_count() + size);
   state.set_buffer_deficit_bits(
-      std::max(0.0, state.buffer_deficit_bits() + 8.0 * size - refill_bits_));
+      std::max(0.0, state.buffer_deficit_bits() + 8.0 * size - get_refill_bits()));
   pb::VideoPacket packet;
   packet.set_data(units[0].p_payload, size);  // x264 stores the units of a picture contiguously.
   packet.set_dts(time);
@@ -180,7 +201,6 @@ void VideoEncoder::finish_segment(std::uint64_t bitrate_bps, std::uint32_t frame
     state.set_rate_factor(
         std::clamp(effective_rate_factor + correction, kMinRateFactor, kMaxRateFactor));
     state.set_rate_factor_settled(true);
-    state.set_mean_frame_duration(duration / state.segment_frame_count());
   }
   state.set_buffer_deficit_bits(std::min(
       state.buffer_deficit_bits(), codec::kRateBufferSeconds * static_cast<double>(bitrate_bps)));

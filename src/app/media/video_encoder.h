@@ -36,9 +36,13 @@ class VideoEncoder {
                              pb::TranscodeState& state);
 
  private:
+  [[nodiscard]] double get_refill_bits() const;  // What a frame adds to the VBV buffer.
+  void set_frame_interval(std::int64_t interval, const pb::PictureFormat& format);
+
   x264_t* encoder_ = nullptr;
   bool accelerated_;
-  double refill_bits_;  // What each frame adds to the VBV buffer.
+  double refill_bits_per_tick_;
+  std::int64_t frame_interval_;
 };
 
 }  // namespace vmesh::media

@@ -29,7 +29,7 @@ constexpr int kMaxDelayedCount = 16 + kMaxDecoderThreadCount;
 // Returns the frame duration of the nearest whole frame rate, or of its NTSC variant.
 std::uint32_t round_frame_duration(std::uint32_t duration) {
   constexpr double kTicks = codec::kTicksPerSecond;
-  const double fps = std::clamp(std::round(kTicks / duration), 1.0, 240.0);
+  const double fps = std::clamp(std::round(kTicks / duration), 2.0, 240.0);
   const bool is_ntsc = std::abs(duration * fps - 1.001 * kTicks) < 0.0005 * kTicks;
   return std::lround((is_ntsc ? 1.001 : 1) * kTicks / fps);
 }

@@ -34,7 +34,7 @@ constexpr rlim_t kMaxDataSize = rlim_t{4} << 30;
 constexpr std::array kAllowedCalls = {
     // Existing descriptors. UBSan tests addresses by writing from them to a pipe.
     SCMP_SYS(read), SCMP_SYS(write), SCMP_SYS(writev), SCMP_SYS(recvfrom), SCMP_SYS(sendto),
-    SCMP_SYS(lseek), SCMP_SYS(close), SCMP_SYS(pipe2),
+    SCMP_SYS(lseek), SCMP_SYS(close), SCMP_SYS(pipe2), SCMP_SYS(poll), SCMP_SYS(ppoll),
     // Memory.
     SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(mprotect),
     SCMP_SYS(madvise),

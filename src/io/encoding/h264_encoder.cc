@@ -81,7 +81,6 @@ class H264Encoder final : public Encoder {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
       state_.set_discontinuity_sequence(job.frame->discontinuity_sequence);
       state_.mutable_transcode()->clear_format();
-      state_.mutable_transcode()->clear_mean_frame_duration();
       state_.clear_audio_end_time();
       state_.set_audio_arrival_time(job.media.frame_time());
     }

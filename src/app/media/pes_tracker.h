@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string_view>
+
+namespace vmesh::media {
+
+// Follows the packets of an MPEG transport stream, to tell when its last picture is complete. A
+// video PES packet has no length, but its last transport packet is padded.
+class PesTracker {
+ public:
+  static constexpr std::size_t kPacketSize = 188;
+  static constexpr char kSyncByte = 0x47;
+
+  // Each `packet` has kPacketSize bytes.
+  void add_packet(std::string_view packet);
+  // True if video has arrived since the last flush, and no PES packet is incomplete.
+  [[nodiscard]] bool can_flush() const { return has_video_ && incomplete_pids_.empty(); }
+  // True if `packet` shows that the audio continues without the video.
+  [[nodiscard]] bool shows_video_pause(std::string_view packet) const;
+  void flush() { has_video_ = false; }
+
+ private:
+  std::set<unsigned> media_pids_;
+  std::set<unsigned> video_pids_;
+  std::set<unsigned> incomplete_pids_;
+  bool has_video_ = false;
+  std::optional<std::int64_t> audio_time_;  // Of the first audio after the last video.
+};
+
+}  // namespace vmesh::media

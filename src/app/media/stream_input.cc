@@ -1,0 +1,120 @@
+#include "media/stream_input.h"
+
+extern "C" {
+#include <libavutil/error.h>
+#include <libavutil/mem.h>
+}
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <new>
+#include <utility>
+
+namespace vmesh::media {
+namespace {
+
+constexpr int kBufferSize = 32 << 10;
+constexpr int kIdleTimeoutMs = 100;
+constexpr std::size_t kPacketSize = PesTracker::kPacketSize;
+// libavformat reads this much of MPEG-TS before it returns a packet.
+constexpr std::size_t kProbeSize = 8192;
+
+// Returns fewer than `min_size` bytes only at the end of the input.
+std::string read_bytes(int descriptor, std::size_t min_size, std::size_t max_size) {
+  std::string bytes(max_size, '\0');
+  std::size_t size = 0;
+  while (size < min_size) {
+    const ssize_t count = ::read(descriptor, &bytes[size], max_size - size);
+    if (count <= 0) break;
+    size += count;
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+bool is_idle(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return ::poll(&request, 1, kIdleTimeoutMs) == 0;
+}
+
+}  // namespace
+
+StreamInput::StreamInput(int descriptor, bool is_srt) : descriptor_(descriptor), is_srt_(is_srt) {
+  const auto read = [](void* self, std::uint8_t* data, int size) {
+    return static_cast<StreamInput*>(self)->read_data({data, static_cast<std::size_t>(size)});
+  };
+  auto* buffer = static_cast<unsigned char*>(av_malloc(kBufferSize));
+  context_ = avio_alloc_context(buffer, kBufferSize, 0, this, read, nullptr, nullptr);
+  if (buffer == nullptr || context_ == nullptr) throw std::bad_alloc();
+}
+
+StreamInput::~StreamInput() {
+  av_free(context_->buffer);
+  avio_context_free(&context_);
+}
+
+bool StreamInput::resume_reading() {
+  context_->eof_reached = 0;
+  return std::exchange(is_paused_, false);
+}
+
+int StreamInput::read_data(std::span<std::uint8_t> output) {
+  while (ready_.empty() && !is_paused_) {
+    scan_packets();
+    if (!ready_.empty() || is_paused_) break;
+    if (is_transport_stream_ && tracker_.can_flush() && is_idle(descriptor_)) {
+      begin_pause();
+    } else if (!receive_data()) {
+      break;
+    }
+  }
+  const std::size_t size = std::min(output.size(), ready_.size());
+  std::copy_n(ready_.begin(), size, output.begin());
+  ready_.erase(0, size);
+  total_size_ += size;
+  return size == 0 ? AVERROR_EOF : static_cast<int>(size);
+}
+
+bool StreamInput::receive_data() {
+  PayloadSize size = 0;
+  if (is_srt_) {
+    if (has_reached_loss_) return false;
+    const std::string header = read_bytes(descriptor_, sizeof(size), sizeof(size));
+    if (header.size() < sizeof(size)) return false;
+    header.copy(reinterpret_cast<char*>(&size), sizeof(size));
+    has_reached_loss_ = size == 0;
+  }
+  const std::string bytes =
+      is_srt_ ? read_bytes(descriptor_, size, size) : read_bytes(descriptor_, 1, kBufferSize);
+  received_ += bytes;
+  return !bytes.empty();
+}
+
+void StreamInput::scan_packets() {
+  std::string_view rest = received_;
+  bool is_video_paused = false;
+  for (; is_transport_stream_ && !rest.empty(); rest.remove_prefix(kPacketSize)) {
+    is_transport_stream_ = rest.front() == PesTracker::kSyncByte;
+    if (!is_transport_stream_ || rest.size() < kPacketSize) break;
+    const std::string_view packet = rest.substr(0, kPacketSize);
+    is_video_paused = tracker_.can_flush() && tracker_.shows_video_pause(packet);
+    if (is_video_paused) break;
+    tracker_.add_packet(packet);
+  }
+  const std::size_t size = received_.size() - (is_transport_stream_ ? rest.size() : 0);
+  ready_.append(received_, 0, size);
+  received_.erase(0, size);
+  if (is_video_paused) begin_pause();
+}
+
+void StreamInput::begin_pause() {
+  is_paused_ = true;
+  tracker_.flush();
+  while (total_size_ + ready_.size() < kProbeSize) {
+    ready_ += "\x47\x1f\xff\x10" + std::string(kPacketSize - 4, '\xff');  // A null packet.
+  }
+}
+
+}  // namespace vmesh::media

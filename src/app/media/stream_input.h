@@ -1,0 +1,55 @@
+#pragma once
+
+extern "C" {
+#include <libavformat/avio.h>
+}
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "media/pes_tracker.h"
+
+namespace vmesh::media {
+
+// The length before each payload from the SRT gateway, in host order. 0 stands for lost payloads.
+using PayloadSize = std::uint16_t;
+
+// A descriptor as a sequential input of libavformat. libavformat keeps the last two pictures of
+// MPEG-TS until it sees further ones, or the end of the input. This input therefore also signals
+// an end when the video pauses.
+class StreamInput {
+ public:
+  // With `is_srt`, `descriptor` has the gateway's payloads, and the input ends at the next loss.
+  StreamInput(int descriptor, bool is_srt);
+  ~StreamInput();
+  StreamInput(const StreamInput&) = delete;
+  StreamInput& operator=(const StreamInput&) = delete;
+
+  [[nodiscard]] AVIOContext* get_context() const { return context_; }
+  // True once the reader has reached the loss. What it has buffered is then incomplete.
+  [[nodiscard]] bool has_reached_loss() const { return has_reached_loss_; }
+  // Call after AVERROR_EOF. Returns true if that was only a pause.
+  [[nodiscard]] bool resume_reading();
+
+ private:
+  int read_data(std::span<std::uint8_t> output);
+  // Returns false at the end of the input, or at a loss.
+  [[nodiscard]] bool receive_data();
+  // Moves complete packets from received_ to ready_, up to a pause of the video.
+  void scan_packets();
+  void begin_pause();
+
+  int descriptor_;
+  bool is_srt_;
+  AVIOContext* context_;
+  std::string received_;
+  std::string ready_;
+  std::size_t total_size_ = 0;  // That libavformat has read.
+  PesTracker tracker_;
+  bool is_transport_stream_ = true;  // Until a packet lacks its sync byte.
+  bool is_paused_ = false;
+  bool has_reached_loss_ = false;
+};
+
+}  // namespace vmesh::media
