@@ -145,8 +145,9 @@ class TestPath {
 struct LiveResult {
   std::vector<Duration> frame_delays;  // Sorted, like heartbeat_delays.
   std::vector<Duration> heartbeat_delays;
-  std::size_t frame_count = 0;  // Sent.
-  double overhead_ratio = 0;    // Of the bytes in both directions.
+  std::vector<double> send_rates;  // At each frame, sorted.
+  std::size_t frame_count = 0;     // Sent.
+  double overhead_ratio = 0;       // Of the bytes in both directions.
 };
 
 inline Duration get_percentile(const std::vector<Duration>& sorted, double percent) {
@@ -170,12 +171,14 @@ inline LiveResult run_live_stream(TestPath& path, Duration duration) {
     path.send_message(Lane::kDatagram, std::to_string(index));
     path.send_message(Lane::kDatagram, "0", 0, 1);
     path.run_for(kInterval);
+    result.send_rates.push_back(path.ends[0].link->get_send_rate());
   }
   path.run_for(1s);
   for (const auto& [bytes, time] : std::exchange(path.ends[1].deliveries, {})) {
     (bytes.size() < 100 ? result.heartbeat_delays : result.frame_delays)
         .push_back(time - start_time - std::stoi(bytes) * kInterval);
   }
+  std::ranges::sort(result.send_rates);
   std::ranges::sort(result.frame_delays);
   std::ranges::sort(result.heartbeat_delays);
   const std::size_t bytes = path.ends[0].sent_bytes + path.ends[1].sent_bytes - start_bytes;

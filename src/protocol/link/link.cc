@@ -55,7 +55,10 @@ void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
   if (stall_time && arrival_time - *stall_time > 4 * estimator_.get_round_trip()) {
     rate_controller_.discard_round(arrival_time);
   }
-  if (round_trip) rate_controller_.record_round_trip(*round_trip, arrival_time);
+  if (!round_trip) return;
+  rate_controller_.record_round_trip(*round_trip, estimator_.get_isolated_loss_ratio(),
+                                     arrival_time);
+  if (rate_controller_.is_congested()) estimator_.record_congestion(arrival_time);
 }
 
 // The peer has restarted, or has discarded its link.
@@ -75,7 +78,7 @@ void Link::handle_delivery(const SentPacket& packet) {
 void Link::handle_loss(const SentPacket& packet) {
   if (packet.state == SentPacket::State::kOvertaken) {
     ++group_.statistics.lost_packet_count;
-    rate_controller_.record_loss(packet.send_time);
+    rate_controller_.record_loss(packet.send_time, packet.follows_delivery);
   }
   for (const ShardId& shard : packet.shards)
     senders_[get_lane_index(shard.lane)].handle_loss(shard);
@@ -95,8 +98,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     sent.urgency = AckUrgency::kImmediate;
   } else if (!sent.shards.empty()) {
     // On a clean link, most acknowledgements can wait for a message to ride on.
-    sent.urgency =
-        estimator_.get_isolated_loss_ratio() > 0 ? AckUrgency::kPrompt : AckUrgency::kDelayed;
+    sent.urgency = estimator_.has_recent_loss() ? AckUrgency::kPrompt : AckUrgency::kDelayed;
   } else if (packet.size() == kPacketHeaderSize && ack_tracker_.get_deadline() > now) {
     return false;
   }

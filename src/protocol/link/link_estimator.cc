@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kHistoryPacketCount = 2000;
 constexpr double kMinIsolatedLossRatio = 0.0006;  // Just above one loss per history.
+constexpr double kMinRecentLossRatio = 0.00001;   // Four histories after one loss.
 constexpr Duration kDecayTime = 1s;
 constexpr Duration kMinOutageDuration = 80ms;
 // Added to the sample, so that one loss among few packets is no high ratio.
@@ -59,6 +60,7 @@ void LinkEstimator::record_outcome(MonotonicTime send_time, std::size_t size, bo
   const std::size_t run_length = std::exchange(run_length_, 0);
   const bool is_outage = run_length > 2 && run_end_time_ - run_start_time_ >= kMinOutageDuration;
   lost_count_ += is_outage ? 1 : static_cast<double>(run_length);
+  if (send_time <= congestion_time_) return;
   loss_.record_packet(run_length > 0);
   process_loss_->record_packet(run_length > 0);
 }
@@ -80,6 +82,10 @@ Duration LinkEstimator::get_round_trip() const {
 double LinkEstimator::get_isolated_loss_ratio() const {
   const double ratio = loss_.estimate_ratio(*process_loss_);
   return ratio < kMinIsolatedLossRatio ? 0 : ratio;
+}
+
+bool LinkEstimator::has_recent_loss() const {
+  return loss_.estimate_ratio(*process_loss_) >= kMinRecentLossRatio;
 }
 
 double LinkEstimator::compute_decay(MonotonicTime now) const {

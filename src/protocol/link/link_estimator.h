@@ -29,6 +29,8 @@ class LinkEstimator {
 
   void record_arrival(MonotonicTime time);
   void record_round_trip(Duration round_trip);
+  // Parity would not help against the losses up to `now`.
+  void record_congestion(MonotonicTime now) { congestion_time_ = now; }
   // Call once for each packet, in the order of sending.
   void record_outcome(MonotonicTime send_time, std::size_t size, bool is_lost);
 
@@ -39,6 +41,8 @@ class LinkEstimator {
   [[nodiscard]] Duration get_round_trip_variation() const { return estimate_.round_trip_variation; }
   // The ratio for which to size parity. 0 on a clean link.
   [[nodiscard]] double get_isolated_loss_ratio() const;
+  // True after even rare bursts, which get no parity.
+  [[nodiscard]] bool has_recent_loss() const;
 
  private:
   [[nodiscard]] double compute_decay(MonotonicTime now) const;
@@ -48,6 +52,7 @@ class LinkEstimator {
   LinkEstimate estimate_;
   bool has_round_trip_ = false;
   Duration latest_round_trip_{};
+  MonotonicTime congestion_time_ = kDistantPast;
   // The current run of lost packets.
   std::size_t run_length_ = 0;
   MonotonicTime run_start_time_;

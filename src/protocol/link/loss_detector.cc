@@ -62,6 +62,8 @@ void LossDetector::detect_losses(MonotonicTime now) {
   while (get_deadline() <= now) {
     SentPacket& packet = packets_[oldest_number_ - first_number_];
     const bool is_overtaken = oldest_number_ < acked_limit_;
+    packet.follows_delivery = oldest_number_ == first_number_ ||
+                              packets_[oldest_number_ - first_number_ - 1].state == State::kAcked;
     if (!is_overtaken) {
       ++timeout_count_;
       stall_time_ = stall_time_.value_or(packet.send_time);

@@ -17,6 +17,7 @@ struct SentPacket {
   std::uint16_t size = 0;
   AckUrgency urgency = AckUrgency::kNone;
   State state = State::kInFlight;
+  bool follows_delivery = false;  // Set when it is declared lost.
   ShardIds shards;
 };
 

@@ -19,16 +19,18 @@ constexpr Duration kMinRoundDuration = 10ms;
 constexpr Duration kMaxQueueDelay = 20ms;
 // A longer queue takes the live lane's reservation away.
 constexpr Duration kOverloadQueueDelay = 100ms;
-// A delay that outlasts this many seconds of slowing down belongs to the path or to other traffic.
+// A delay that outlasts this much slowing down belongs to the path or to other traffic.
 constexpr Duration kBaseLifetime = 2s;
 constexpr double kMaxLossRatio = 0.1;
-constexpr double kMinLostCount = 5;
+constexpr double kMaxRandomLossRatio = 0.15;  // The most that random loss adds to it.
+constexpr int kMinLossRunCount = 3;
 constexpr double kDecreaseFactor = 0.85;
 constexpr double kReservationFactor = 2;
-constexpr double kIncreaseStep = 0.03;
-constexpr double kMaxIncrease = 0.25;
+constexpr double kReservedIncreaseFactor = 1.05;
+constexpr double kIncreaseStep = 0.02;
+constexpr double kMaxIncreaseFactor = 1.4;
 // An unused rate doubles in this time, up to the initial rate.
-constexpr Duration kRecoveryTime = 500ms;
+constexpr Duration kRecoveryTime = 2s;
 
 }  // namespace
 
@@ -38,11 +40,14 @@ void RateController::record_delivery(std::size_t size, bool is_live) {
   if (is_live) round_.live_bytes += static_cast<double>(size);
 }
 
-void RateController::record_loss(MonotonicTime send_time) {
-  if (send_time >= decrease_time_) ++round_.lost_count;
+void RateController::record_loss(MonotonicTime send_time, bool begins_run) {
+  if (send_time < decrease_time_) return;
+  ++round_.lost_count;
+  if (begins_run) ++round_.loss_run_count;
 }
 
-void RateController::record_round_trip(Duration round_trip, MonotonicTime now) {
+void RateController::record_round_trip(Duration round_trip, double random_loss_ratio,
+                                       MonotonicTime now) {
   if (!base_round_trip_) {
     base_round_trip_ = round_trip;
     base_time_ = now;
@@ -52,7 +57,7 @@ void RateController::record_round_trip(Duration round_trip, MonotonicTime now) {
   round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
   if (now - round_.start_time >= std::max(*base_round_trip_, kMinRoundDuration)) {
     const bool follows_decrease = now - round_trip < decrease_time_;
-    if (!follows_decrease) finish_round(now);
+    if (!follows_decrease) finish_round(random_loss_ratio, now);
     round_ = {.start_time = now};
   }
 }
@@ -62,31 +67,34 @@ void RateController::discard_round(MonotonicTime now) {
   round_ = {.start_time = now};
 }
 
-void RateController::finish_round(MonotonicTime now) {
+void RateController::finish_round(double random_loss_ratio, MonotonicTime now) {
   update_base_round_trip(now);
   const double seconds = to_seconds(now - round_.start_time);
   delivery_rate_ = std::max(round_.delivered_bytes / seconds, delivery_rate_ * kDecreaseFactor);
   live_rate_ = std::lerp(live_rate_, round_.live_bytes / seconds, std::min(seconds, 1.0));
   const bool has_heavy_loss =
-      round_.lost_count >=
-      std::max(kMinLostCount, kMaxLossRatio * (round_.lost_count + round_.delivered_count));
-  if (has_heavy_loss || queue_delay_ > kMaxQueueDelay) {
-    limited_round_count_ = 0;
-    if (++congested_round_count_ < 2) return;
+      round_.lost_count > (kMaxLossRatio + std::min(2 * random_loss_ratio, kMaxRandomLossRatio)) *
+                              (round_.lost_count + round_.delivered_count);
+  // A full queue or a policer passes some packets between those that it drops. A burst does not.
+  if ((has_heavy_loss && round_.loss_run_count >= kMinLossRunCount) ||
+      queue_delay_ > kMaxQueueDelay) {
+    clear_round_count_ = 0;
+    // Traffic that the pacer has not held back is too light to be the cause.
+    if (++congested_round_count_ < 2 || now - limit_time_ > 3 * round_.min_round_trip) return;
     const bool is_overloaded = has_heavy_loss || queue_delay_ > kOverloadQueueDelay;
     const double reserved_rate = is_overloaded ? 0 : kReservationFactor * live_rate_;
     rate_ = std::max({kDecreaseFactor * std::min(rate_, delivery_rate_),
-                      std::min(rate_ * (1 + kMaxIncrease), reserved_rate), kMinRate});
+                      std::min(rate_ * kReservedIncreaseFactor, reserved_rate), kMinRate});
     decrease_time_ = now;
     return;
   }
   congested_round_count_ = 0;
-  if (round_.is_rate_limited && delivery_rate_ > rate_ / 2) {
-    const double increase = std::min(kIncreaseStep * ++limited_round_count_, kMaxIncrease);
-    rate_ = std::min(rate_ * (1 + increase), kMaxRate);
-  } else if (rate_ < get_initial_rate()) {
-    rate_ = std::min(rate_ * std::exp2(seconds / to_seconds(kRecoveryTime)), get_initial_rate());
-  }
+  const double factor =
+      std::min(1 + kIncreaseStep * static_cast<double>(++clear_round_count_), kMaxIncreaseFactor);
+  const double proven_rate = std::min(rate_, delivery_rate_) * factor;
+  const double recovered_rate =
+      std::min(rate_ * std::exp2(seconds / to_seconds(kRecoveryTime)), get_initial_rate());
+  rate_ = std::min(std::max({rate_, proven_rate, recovered_rate}), kMaxRate);
 }
 
 void RateController::update_base_round_trip(MonotonicTime now) {
@@ -101,7 +109,7 @@ void RateController::update_base_round_trip(MonotonicTime now) {
 void RateController::record_transmission(std::size_t size, MonotonicTime now) {
   next_send_time_ = std::max(next_send_time_, now - kBurstDuration) +
                     from_seconds(static_cast<double>(size) / rate_);
-  round_.is_rate_limited |= next_send_time_ > now;
+  if (next_send_time_ > now) limit_time_ = now;
 }
 
 MonotonicTime RateController::get_resume_time() const {

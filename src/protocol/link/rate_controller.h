@@ -15,8 +15,10 @@ class RateController {
  public:
   // `is_live` marks Lane::kStream, whose rate a queue of other traffic must not take away.
   void record_delivery(std::size_t size, bool is_live);
-  void record_loss(MonotonicTime send_time);
-  void record_round_trip(Duration round_trip, MonotonicTime now);
+  // `begins_run` is true if the preceding packet was delivered.
+  void record_loss(MonotonicTime send_time, bool begins_run);
+  // `random_loss_ratio` is what the path loses without congestion.
+  void record_round_trip(Duration round_trip, double random_loss_ratio, MonotonicTime now);
   // Disregards the fate of the packets sent so far, as after an outage.
   void discard_round(MonotonicTime now);
   void record_transmission(std::size_t size, MonotonicTime now);
@@ -37,10 +39,10 @@ class RateController {
     double live_bytes = 0;
     double delivered_count = 0;
     double lost_count = 0;
-    bool is_rate_limited = false;
+    int loss_run_count = 0;
   };
 
-  void finish_round(MonotonicTime now);
+  void finish_round(double random_loss_ratio, MonotonicTime now);
   void update_base_round_trip(MonotonicTime now);
   [[nodiscard]] double get_initial_rate() const;
 
@@ -48,13 +50,14 @@ class RateController {
   MonotonicTime base_time_;                  // When a round last confirmed it.
   double rate_ = get_initial_rate();
   MonotonicTime next_send_time_ = kDistantPast;
+  MonotonicTime limit_time_ = kDistantPast;  // When the pacer last held a packet back.
   Round round_;
   MonotonicTime decrease_time_ = kDistantPast;  // Earlier packets say nothing about rate_.
   Duration queue_delay_{};
-  double delivery_rate_ = 0;       // A decaying maximum.
-  double live_rate_ = 0;           // An average.
-  int congested_round_count_ = 0;  // Consecutive, like limited_round_count_.
-  int limited_round_count_ = 0;
+  double delivery_rate_ = 0;                // A decaying maximum.
+  double live_rate_ = 0;                    // An average.
+  std::int64_t congested_round_count_ = 0;  // Consecutive, like clear_round_count_.
+  std::int64_t clear_round_count_ = 0;
 };
 
 }  // namespace vmesh::link

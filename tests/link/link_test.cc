@@ -1,0 +1,296 @@
+#include "link/link.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "core/error.h"
+#include "link/parity.h"
+#include "link/test_path.h"
+
+namespace vmesh::link {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::string create_random_bytes(std::mt19937_64& random, std::size_t size) {
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, std::ref(random));
+  return bytes;
+}
+
+std::vector<std::size_t> take_sizes(TestPath& path) {
+  std::vector<std::size_t> sizes;
+  for (const Delivery& delivery : std::exchange(path.ends[1].deliveries, {})) {
+    sizes.push_back(delivery.bytes.size());
+  }
+  return sizes;
+}
+
+// Returns the time until a message of `size` bytes arrives.
+Duration measure_delay(TestPath& path, Lane lane, std::size_t size) {
+  const MonotonicTime start_time = path.now;
+  path.send_message(lane, std::string(size, 'm'), 9);
+  path.run_for(2s);
+  const auto deliveries = std::exchange(path.ends[1].deliveries, {});
+  const auto delivery = std::ranges::find(deliveries, std::string(size, 'm'), &Delivery::bytes);
+  return delivery == deliveries.end() ? Duration::max() : delivery->time - start_time;
+}
+
+TEST(ParityTest, RestoresAnyMissingShardsOfABlock) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const std::string message = create_random_bytes(random, random() % (trial % 2 ? 80'000 : 3000));
+    const BlockLayout block(message.size(), random() % BlockLayout::count_blocks(message.size()));
+    std::vector<std::size_t> indexes(kMaxShardCount);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::shuffle(indexes, random);
+    std::string copy = message;
+    copy.replace(block.offset, block.size, block.size, '\0');
+    std::uint64_t received_mask = 0;
+    std::vector<ParityShard> parity;
+    for (const std::size_t index : std::span(indexes).first(block.data_count)) {
+      received_mask |= std::uint64_t{1} << index;
+      const std::size_t offset = block.offset + index * kShardSize;
+      if (index < block.data_count) {
+        message.copy(copy.data() + offset, block.get_shard_size(index), offset);
+      } else {
+        parity.push_back({index, compute_parity_shard(message, block, index)});
+      }
+    }
+    restore_data_shards(copy, block, received_mask, parity);
+    ASSERT_TRUE(copy == message) << "trial=" << trial;
+  }
+}
+
+TEST(ParityTest, GrowsWithLossUpToAQuarter) {
+  EXPECT_EQ(count_parity_shards(20, 0), 0);
+  EXPECT_EQ(count_parity_shards(1, 0.01), 1);
+  EXPECT_EQ(count_parity_shards(20, 0.01), 2);
+  EXPECT_EQ(count_parity_shards(20, 0.03), 4);
+  EXPECT_EQ(count_parity_shards(20, 0.9), 6);
+}
+
+TEST(LinkTest, DeliversEachMessageOnceAndInTheOrderOfItsLogOnAnyPath) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    std::mt19937_64 random(seed);
+    TestPath path({.delay = 1us + random() % 40 * 1ms,
+                   .jitter = random() % 30 * 1ms,
+                   .reorders = seed % 2 == 0,
+                   .loss_ratio = static_cast<double>(1 + random() % 25) / 100,
+                   .burst_duration = seed % 3 == 0 ? 10ms : 0ms,
+                   .rate = (seed % 5 == 0 ? 20 : 1000) * kMegabit},
+                  seed);
+    std::array<std::map<char, std::vector<std::string>>, 2> expected;
+    for (int index = 0; index < 200; ++index) {
+      const auto stream = static_cast<char>(random() % 6);
+      const std::size_t source = random() % 2;
+      const std::size_t size = std::array{1U, 1151U, 1152U, 36'863U, 36'864U}[random() % 5];
+      const std::string bytes =
+          stream + create_random_bytes(random, seed % 4 ? random() % size : size);
+      path.send_message(stream < 3 ? Lane::kStream : Lane::kBulk, bytes, stream % 3, source);
+      expected[1 - source][stream].push_back(bytes);
+      path.run_for(random() % 40 * 1ms);
+    }
+    path.run_for(10s);
+    for (std::size_t index = 0; index < 2; ++index) {
+      std::map<char, std::vector<std::string>> actual;
+      for (const auto& [bytes, time] : path.ends[index].deliveries)
+        actual[bytes[0]].push_back(bytes);
+      ASSERT_TRUE(actual == expected[index]) << "seed=" << seed;
+      ASSERT_EQ(path.ends[index].link->get_queued_bytes(), 0) << "seed=" << seed;
+      ASSERT_EQ(path.ends[index].link->get_deadline(), MonotonicTime::max()) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(LinkTest, KeepsOrderAndProgressThroughRestartsAndOutages) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    std::mt19937_64 random(seed);
+    TestPath path({.jitter = 10ms, .reorders = true}, seed);
+    for (int index = 0; index < 300; ++index) {
+      if (random() % 20 == 0) path.options.loss_ratio = std::array{0.0, 0.3, 1.0}[random() % 3];
+      if (random() % 30 == 0) {
+        path.restart_end(random() % 2);
+        path.ends[1].deliveries.clear();
+      }
+      std::string bytes = std::to_string(index);
+      bytes.resize(5 + random() % (index % 4 ? 100 : 50'000));
+      path.send_message(Lane::kStream, bytes);
+      path.run_for(random() % 50 == 0 ? 4s : random() % 20 * 1ms);
+      const auto& deliveries = path.ends[1].deliveries;
+      ASSERT_EQ(
+          std::ranges::adjacent_find(deliveries, std::greater_equal(),
+                                     [](const Delivery& item) { return std::stoi(item.bytes); }),
+          deliveries.end())
+          << "seed=" << seed;
+    }
+    path.options.loss_ratio = 0;
+    path.send_message(Lane::kStream, "last");
+    path.run_for(3s);
+    ASSERT_EQ(path.ends[1].deliveries.back().bytes, "last") << "seed=" << seed;
+    ASSERT_EQ(path.ends[0].link->get_queued_bytes(), 0) << "seed=" << seed;
+  }
+}
+
+TEST(LinkTest, LossDelaysOnlyItsOwnLog) {
+  TestPath path;
+  path.is_dropped = [&](const Packet& packet) { return packet.header.number == 0 && !packet.ack; };
+  for (const auto& [size, log] : {std::pair(1000, 1), {1001, 1}, {1002, 2}}) {
+    path.send_message(Lane::kStream, std::string(size, 'x'), log);
+  }
+  path.run_for(16ms);
+  EXPECT_THAT(take_sizes(path), ElementsAre(1002));
+  path.run_for(100ms);
+  EXPECT_THAT(take_sizes(path), ElementsAre(1000, 1001));
+}
+
+TEST(LinkTest, SendsDatagramsThenShortThenLongThenBulkMessages) {
+  TestPath path;
+  path.send_message(Lane::kBulk, std::string(2000, 'x'), 1);
+  path.send_message(Lane::kStream, std::string(300'000, 'x'), 1);
+  path.run_for(1ms);
+  path.send_message(Lane::kStream, std::string(20'000, 'x'), 2);
+  path.send_message(Lane::kStream, std::string(100, 'x'), 3);
+  path.send_message(Lane::kDatagram, std::string(1000, 'x'));
+  path.run_for(1s);
+  EXPECT_THAT(take_sizes(path), ElementsAre(1000, 100, 20'000, 300'000, 2000));
+}
+
+TEST(LinkTest, JoinsSmallMessagesAndThenSendsNothing) {
+  TestPath path;
+  for (LogNumber log = 0; log < 10; ++log) path.send_message(Lane::kStream, "notice", log % 2);
+  path.run_for(60s);
+  EXPECT_EQ(take_sizes(path).size(), 10);
+  EXPECT_EQ(path.ends[0].sent_count, 1);
+  EXPECT_EQ(path.ends[1].sent_count, 1);
+}
+
+TEST(LinkTest, AddsParityOnlyToALossyLink) {
+  TestPath clean_path;
+  EXPECT_LT(run_live_stream(clean_path, 10s).overhead_ratio, 0.11);
+  TestPath path({.jitter = 5ms, .loss_ratio = 0.03});
+  run_live_stream(path, 2s);
+  const LiveResult result = run_live_stream(path, 20s);
+  EXPECT_LT(get_percentile(result.frame_delays, 99), 30ms);  // No retransmission is that fast.
+  EXPECT_LT(result.overhead_ratio, 0.4);
+  EXPECT_NEAR(path.ends[0].link->get_estimate(path.now - 1s).loss_ratio, 0.03, 0.02);
+}
+
+TEST(LinkTest, NewLinkStartsWithTheLossOfTheOthersAndTheFullRate) {
+  TestPath path({.jitter = 5ms, .loss_ratio = 0.03});
+  run_live_stream(path, 4s);
+  std::vector<Duration> delays;
+  for (int trial = 0; trial < 21; ++trial) {
+    path.restart_end(0);
+    measure_delay(path, Lane::kStream, 10);
+    delays.push_back(measure_delay(path, Lane::kStream, 600'000));
+  }
+  std::ranges::sort(delays);
+  EXPECT_LT(get_percentile(delays, 50), 50ms);
+  EXPECT_LT(delays.back(), 100ms);
+}
+
+TEST(LinkTest, RepairsLostTailAfterAboutOneRoundTrip) {
+  TestPath path({.loss_ratio = 0.01});
+  run_live_stream(path, 2s);
+  path.options.loss_ratio = 0;
+  path.is_dropped = [&, end_time = path.now + 10ms](const Packet&) { return path.now < end_time; };
+  EXPECT_LT(measure_delay(path, Lane::kStream, 23'000), 60ms);
+}
+
+TEST(LinkTest, ResumesAtFullRateAfterAnOutageThatCountsAsNoLoss) {
+  TestPath path;
+  run_live_stream(path, 2s);
+  const MonotonicTime start_time = path.now + 1s;
+  path.is_dropped = [&](const Packet&) {
+    return path.now >= start_time && path.now < start_time + 500ms;
+  };
+  const LiveResult result = run_live_stream(path, 1600ms);
+  EXPECT_EQ(result.frame_delays.size(), result.frame_count);
+  // The next probe, its answer, and the first frame's trip.
+  EXPECT_LT(result.frame_delays.back(), 500ms + 30ms + 30ms + 20ms);
+  EXPECT_EQ(result.send_rates.front(), 200 * kMegabit);
+  EXPECT_LT(path.ends[0].link->get_estimate(path.now).loss_ratio, 0.01);
+}
+
+TEST(LinkTest, BreaksTheCircuitToASilentPeerAndClosesItAgain) {
+  TestPath path({.loss_ratio = 1});
+  for (int second = 0; second < 10; ++second) {
+    path.ends[0].sent_bytes = 0;
+    path.send_message(Lane::kStream, std::string(750'000, 'x'));
+    path.run_for(1s);
+  }
+  EXPECT_LT(path.ends[0].sent_bytes, 1000);
+  EXPECT_LT(path.ends[0].link->get_queued_bytes(), 4 * 750'000);
+  path.run_for(5s);
+  EXPECT_FALSE(path.ends[0].link->has_messages());
+  EXPECT_EQ(path.ends[0].link->get_deadline(), MonotonicTime::max());
+  EXPECT_EQ(path.ends[0].group.statistics.dropped_message_count, 10);
+  path.options.loss_ratio = 0;
+  EXPECT_LT(measure_delay(path, Lane::kStream, 100), 50ms);
+}
+
+TEST(LinkTest, KeepsItsRateUnderRandomLossBurstsAndALongerPath) {
+  for (const PathOptions& options : {PathOptions{.jitter = 5ms, .loss_ratio = 0.03},
+                                     {.jitter = 5ms, .loss_ratio = 0.01, .burst_duration = 10ms}}) {
+    TestPath path(options);
+    EXPECT_EQ(run_live_stream(path, 30s).send_rates.front(), 200 * kMegabit);
+    EXPECT_GT(run_bulk_transfer(path, 1s), 140 * kMegabit);
+  }
+  TestPath path({.rate = 100 * kMegabit});
+  run_bulk_transfer(path, 1s);
+  path.options.delay = 50ms;
+  run_bulk_transfer(path, 8s);
+  EXPECT_GT(run_bulk_transfer(path, 2s), 70 * kMegabit);
+}
+
+TEST(LinkTest, BulkTrafficAdaptsToAQueueOrAPolicer) {
+  for (const PathOptions& options :
+       {PathOptions{.rate = 20 * kMegabit},
+        {.rate = 20 * kMegabit, .max_queue_delay = 1s},
+        {.rate = 20 * kMegabit, .max_queue_delay = 10ms, .polices = true},
+        {.rate = 60 * kMegabit, .cross_rate = 40 * kMegabit}}) {
+    TestPath path(options);
+    run_bulk_transfer(path, 2s);
+    TestPath::End& end = path.ends[0];
+    end.sent_count = end.overflow_count = 0;
+    EXPECT_GT(run_bulk_transfer(path, 5s), 14 * kMegabit);
+    EXPECT_LT(end.overflow_count, end.sent_count / 10);
+    EXPECT_LT(measure_delay(path, Lane::kDatagram, 100), 100ms);
+  }
+}
+
+TEST(LinkTest, DoesNotFloodALinkThatCannotCarryTheStream) {
+  for (const PathOptions& options :
+       {PathOptions{.rate = 3 * kMegabit}, {.rate = 60 * kMegabit, .cross_rate = 56 * kMegabit}}) {
+    TestPath path(options);
+    run_live_stream(path, 4s);
+    TestPath::End& end = path.ends[0];
+    end.sent_count = end.overflow_count = 0;
+    run_live_stream(path, 20s);
+    EXPECT_LT(end.overflow_count, end.sent_count / 4);
+    EXPECT_GT(path.ends[0].link->get_estimate(path.now).queue_delay, 1s);
+    EXPECT_LT(path.ends[0].link->get_queued_bytes(), 3'000'000);
+  }
+}
+
+TEST(LaneReceiverTest, AdmitsOnlyTheOldestMessageBeyondItsMemoryLimit) {
+  LaneReceiver receiver;
+  std::vector<std::string> messages;
+  const std::string bytes(kShardSize, 'x');
+  const auto receive_shard = [&](MessageNumber number, std::size_t size) {
+    return receiver.handle_shard(
+        {.number = number, .predecessor = number, .message_size = size, .bytes = bytes}, messages);
+  };
+  EXPECT_TRUE(receive_shard(1, LaneReceiver::kMaxBufferedBytes));
+  EXPECT_FALSE(receive_shard(2, kShardSize));
+  EXPECT_THAT(messages, IsEmpty());
+  EXPECT_TRUE(receive_shard(0, kShardSize));
+  EXPECT_THAT(messages, ElementsAre(bytes));
+  EXPECT_THROW(receive_shard(1, kShardSize), Error);
+}
+
+}  // namespace
+}  // namespace vmesh::link
