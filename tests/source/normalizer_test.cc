@@ -216,6 +216,9 @@ TEST(PublishAddressTest, ParsesUrlsAndStreamIds) {
   EXPECT_EQ(parse_srt_stream_id("#!::r=final,m=publish,u=ab"), (PublishAddress{"final", "", "ab"}));
   EXPECT_THROW(std::ignore = parse_srt_stream_id("#!::r=final,m=publish"), Error);
   EXPECT_THROW(std::ignore = parse_rtmp_path("live/k1"), Error);
+  EXPECT_EQ(parse_rtmp_path("live/final?key=k1&role=backup").role, "backup");
+  EXPECT_EQ(parse_srt_stream_id("#!::role=backup,r=final,m=publish,s=k1").role, "backup");
+  EXPECT_THROW(std::ignore = parse_rtmp_path("live/final?key=k1&role=bakup"), Error);
   EXPECT_THROW(std::ignore = parse_srt_stream_id("#!::r=final,m=request,s=k1"), Error);
 }
 

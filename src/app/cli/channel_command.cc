@@ -92,6 +92,11 @@ std::string format_time(const Json& unix_time_ms) {
 }
 
 void print_publishers(const Json& channel) {
+  if (const Json waiting = channel.value("waiting_ingest", Json());
+      !waiting.empty() || channel.value("ingest_role", Json()) == "backup") {
+    fmt::print("on air: {} publisher at {}  waiting: {}\n", format_value(channel.at("ingest_role")),
+               format_value(channel.at("ingest")), format_value(waiting));
+  }
   if (const Json refusal = channel.value("last_refusal", Json()); !refusal.is_null()) {
     fmt::print("last refusal, at {} UTC by {}: {}: {}\n", format_time(refusal.at("unix_time_ms")),
                format_value(refusal.at("node")), format_value(refusal.at("code")),

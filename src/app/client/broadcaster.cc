@@ -57,7 +57,13 @@ class Broadcaster {
     return config_.input != nullptr ? config_.input->get_error() : std::nullopt;
   }
 
+  [[nodiscard]] bool resends_frames() const { return config_.role.empty(); }
+  [[nodiscard]] Duration get_silence_timeout() const {
+    return resends_frames() ? kSilenceTimeout : config_.progress_timeout;
+  }
+
   bool is_resumable(const Error& error) {
+    if (!resends_frames()) return false;
     if (error.get_code() != "bad_certificate") return error.get_code() == "disconnected";
     // select_next_node can skip nodes, so a repeated failure also ends the search.
     const bool is_new = unverified_indexes_.insert(node_index_).second;
@@ -82,13 +88,14 @@ class Broadcaster {
                                 config_.tls_context ? node.ingest_tls_port : node.ingest_port,
                                 config_.tls_context.get());
     const MonotonicTime ready_deadline = MonotonicClock::now() + kReadyTimeout;
-    MonotonicTime silence_deadline = MonotonicClock::now() + kSilenceTimeout;
+    MonotonicTime silence_deadline = MonotonicClock::now() + get_silence_timeout();
     while (true) {
       check_progress();
       // The demultiplexer of a client whose key is unchecked must not start.
       if (config_.input != nullptr && next_index_) read_input(connection);
       if (connection.is_writable() && !is_hello_sent_) {
-        silence_deadline = MonotonicClock::now() + kSilenceTimeout;  // The handshake was an answer.
+        silence_deadline =
+            MonotonicClock::now() + get_silence_timeout();  // The handshake was an answer.
       }
       if (connection.is_writable()) send_due_message(connection);
       MonotonicTime deadline = silence_deadline;
@@ -96,13 +103,13 @@ class Broadcaster {
         deadline = std::min(deadline, get_due_time(*next_index_));
       }
       if (const auto message = connection.receive_message(deadline)) {
-        silence_deadline = MonotonicClock::now() + kSilenceTimeout;
+        silence_deadline = MonotonicClock::now() + get_silence_timeout();
         if (handle_message(*message)) return;
       }
       if (MonotonicClock::now() >= silence_deadline) {
-        throw Error("disconnected", "no message for {} s", to_seconds(kSilenceTimeout));
+        throw Error("disconnected", "no message for {} s", to_seconds(get_silence_timeout()));
       }
-      if (!next_index_ && MonotonicClock::now() >= ready_deadline) {
+      if (resends_frames() && !next_index_ && MonotonicClock::now() >= ready_deadline) {
         throw Error("disconnected", "no READY within {} s", to_seconds(kReadyTimeout));
       }
     }
@@ -110,7 +117,7 @@ class Broadcaster {
 
   void read_input(IngestConnection& connection) {
     MediaInput& input = *config_.input;
-    input.release_frames(result_.acknowledged_count);
+    input.release_frames(resends_frames() ? result_.acknowledged_count : sent_count_);
     input.read_frames();
     if (input.has_ended()) frame_count_ = std::min(frame_count_, input.get_frame_count());
     connection.watch_descriptor(input.get_descriptor());
@@ -126,6 +133,7 @@ class Broadcaster {
         {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
+    if (!resends_frames()) hello["role"] = config_.role;
     if (const auto& credentials = config_.srt_credentials) {
       hello.update(
           {{"srt_token", credentials->token}, {"srt_passphrase", credentials->passphrase}});
@@ -143,7 +151,8 @@ class Broadcaster {
       if (sent_count_ == 0) throw Error("interrupted", "stopped before the first frame");
       frame_count_ = sent_count_;
     }
-    if (MonotonicClock::now() - progress_time_ < config_.progress_timeout) return;
+    if (!resends_frames() || MonotonicClock::now() - progress_time_ < config_.progress_timeout)
+      return;
     throw Error("unavailable", "no frame acknowledged for {} s (acknowledged_count={}, last {})",
                 to_seconds(config_.progress_timeout), result_.acknowledged_count, last_failure_);
   }
@@ -203,7 +212,8 @@ class Broadcaster {
     if (!error.contains("code")) throw Error("protocol_violation", "ERROR has body {:.200}", body);
     const std::string code = error.value("code", "");
     const std::string message = error.value("message", "");
-    if (error.value("retryable", false)) throw Error("disconnected", "{}: {}", code, message);
+    if (resends_frames() && error.value("retryable", false))
+      throw Error("disconnected", "{}: {}", code, message);
     if (error.contains("next_frame_index") && error["next_frame_index"] == frame_count_) return;
     throw Error(code, "{}", message);
   }

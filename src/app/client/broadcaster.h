@@ -24,7 +24,9 @@ struct BroadcastConfig {
   std::string channel;
   std::string stream_key;
   std::optional<SrtCredentials> srt_credentials;  // Replaces stream_key.
-  std::vector<cluster::Process> nodes;            // Tried in order. Not empty.
+  // If "main" or "backup", the first node buffers the frames, and the session is never resumed.
+  std::string role;
+  std::vector<cluster::Process> nodes;  // Tried in order. Not empty.
   // If set, connections use TLS and ingest_tls_port.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   // If set, the session carries its H.264 frames as they arrive, and not synthetic ones.

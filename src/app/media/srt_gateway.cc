@@ -265,6 +265,7 @@ class Gateway {
                                     client::BroadcastConfig{.channel = address.channel,
                                                             .stream_key = address.stream_key,
                                                             .srt_credentials = credentials,
+                                                            .role = address.role,
                                                             .nodes = {node},
                                                             .progress_timeout = 10s});
     add_publisher_count(1);

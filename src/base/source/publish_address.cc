@@ -34,6 +34,13 @@ std::string find_field(std::string_view fields, char separator, std::string_view
   return {};
 }
 
+std::string find_role(std::string_view fields, char separator) {
+  std::string role = find_field(fields, separator, "role=");
+  if (role.empty()) return "main";
+  if (role == "main" || role == "backup") return role;
+  throw Error("bad_url", "the URL has an unknown role, expected role=backup or none");
+}
+
 bool is_valid(const PublishAddress& address) {
   const std::string& key = address.stream_key.empty() ? address.srt_token : address.stream_key;
   return is_valid_name(address.channel) && !key.empty() && key.size() <= kMaxKeySize &&
@@ -48,6 +55,7 @@ PublishAddress parse_rtmp_path(std::string_view path) {
     const std::size_t channel_start = path.rfind('/', query_start) + 1;
     PublishAddress address{std::string(path.substr(channel_start, query_start - channel_start)),
                            decode_percent(find_field(path.substr(query_start + 1), '&', "key="))};
+    address.role = find_role(path.substr(query_start + 1), '&');
     if (is_valid(address)) return address;
   }
   throw Error("bad_url", "the URL does not match rtmp://HOST:PORT/live/CHANNEL?key=KEY");
@@ -62,6 +70,7 @@ PublishAddress parse_srt_stream_id(std::string_view stream_id) {
     const std::string fields = text.substr(kPrefix.size());
     PublishAddress address{find_field(fields, ',', "r="), find_field(fields, ',', "s=")};
     if (address.stream_key.empty()) address.srt_token = find_field(fields, ',', "u=");
+    address.role = find_role(fields, ',');
     if (is_valid(address) && find_field(fields, ',', "m=") == "publish") return address;
   }
   throw Error("bad_url",

@@ -11,6 +11,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxCommandSize = std::size_t{64} << 10;
+constexpr std::size_t kMaxPendingCount = 1024;
 constexpr std::uint32_t kPublishStreamId = 1;
 
 void send_control(MessageType type, std::uint64_t value, std::size_t size, std::string& output) {
@@ -117,7 +118,7 @@ void Translator::handle_publish(const json& stream_name, std::uint32_t stream_id
                       {"stream_key", address.stream_key},
                       {"session_id", session_id_},
                       {"attempt", 0},
-                      {"resumable", false},
+                      {"role", address.role},
                       {"codec", "h264"}};
   messages_.push_back({ingest::kHello, hello.dump()});
   phase_ = Phase::kAwaitingReady;
@@ -131,6 +132,8 @@ void Translator::queue_frames() {
   }
   if (frame_count_ == previous_count) return;
   pending_acknowledgements_.emplace_back(frame_count_, reader_.get_complete_byte_count());
+  // A backup's frames are not committed while it waits.
+  if (pending_acknowledgements_.size() > kMaxPendingCount) pending_acknowledgements_.pop_front();
 }
 
 void Translator::end_session() {

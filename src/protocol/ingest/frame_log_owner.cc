@@ -11,9 +11,8 @@ constexpr Duration kAcquireTimeout = 1500ms;  // A broadcaster waits 2 s for REA
 
 }  // namespace
 
-void FrameLogOwner::acquire(ChannelId channel_id, std::optional<pb::SessionClaim> claim) {
-  channel_id_ = channel_id;
-  candidate_.emplace(context_, LogId{channel_id, kFrameLog}, std::move(claim));
+void FrameLogOwner::acquire(std::optional<pb::SessionClaim> claim) {
+  candidate_.emplace(context_, LogId{channel_id_, kFrameLog}, std::move(claim));
   candidate_->probe_until(context_.get_time() + kAcquireTimeout);
 }
 
@@ -57,9 +56,15 @@ bool FrameLogOwner::try_leave_link(Duration input_lag) {
   return true;
 }
 
-void FrameLogOwner::finish() {
+void FrameLogOwner::release() {
   if (candidate_) candidate_->withdraw();
   if (writer_) writer_->release(pb::CAUSE_RELEASED);
+  candidate_.reset();
+  writer_.reset();
+}
+
+void FrameLogOwner::finish() {
+  release();
   finished_ = true;
 }
 

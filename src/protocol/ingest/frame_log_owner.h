@@ -7,12 +7,12 @@
 
 namespace vmesh::ingest {
 
-// Acquires a channel's frame log once, and then writes it. It never acquires a lost lease again.
+// Acquires a channel's frame log, and then writes it.
 class FrameLogOwner {
  public:
   virtual ~FrameLogOwner() = default;
 
-  void handle_message(const NodeId& source, const pb::Message& message);
+  virtual void handle_message(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
@@ -20,13 +20,17 @@ class FrameLogOwner {
   // Releases the lease. The owner may then be destroyed.
   void finish();
   [[nodiscard]] bool is_finished() const { return finished_; }
-  // 0 until acquire is called.
+  // 0 until the channel is known.
   [[nodiscard]] ChannelId get_channel_id() const { return channel_id_; }
 
  protected:
   explicit FrameLogOwner(Context& context) : context_(context) {}
 
-  void acquire(ChannelId channel_id, std::optional<pb::SessionClaim> claim);
+  void set_channel_id(ChannelId channel_id) { channel_id_ = channel_id; }
+  // Requires neither a candidate nor a writer.
+  void acquire(std::optional<pb::SessionClaim> claim);
+  // Returns the lease or the request for it, and destroys the writer or the candidate.
+  void release();
   [[nodiscard]] Context& get_context() const { return context_; }
   // Null except while the lease is being acquired.
   [[nodiscard]] const log::Candidate* find_candidate() const;
@@ -35,12 +39,12 @@ class FrameLogOwner {
   // Releases the lease, and returns true, if another node would commit frames measurably sooner.
   // `input_lag` is the time by which the next frame is overdue. Requires a writer.
   bool try_leave_link(Duration input_lag);
+  // Runs after each message and tick.
+  virtual void advance() = 0;
 
  private:
   // Returns the epoch-start record, whose state may differ from that of grant.tail.
   [[nodiscard]] virtual pb::Record create_first_record(const log::Grant& grant) = 0;
-  // Runs after each message and tick.
-  virtual void advance() = 0;
 
   Context& context_;
   ChannelId channel_id_ = 0;

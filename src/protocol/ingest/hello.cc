@@ -47,6 +47,15 @@ bool get_resumable(const nlohmann::json& hello) {
   throw Error("bad_message", "HELLO field resumable is {}, expected a boolean", value->type_name());
 }
 
+Role get_role(const nlohmann::json& hello, pb::Codec codec) {
+  if (!hello.contains("role")) return Role::kNone;
+  const std::string name = get_string(hello, "role");
+  if (codec == pb::CODEC_H264 && name == "main") return Role::kMain;
+  if (codec == pb::CODEC_H264 && name == "backup") return Role::kBackup;
+  throw Error("bad_message",
+              R"(HELLO field role is invalid, expected "main" or "backup" with h264)");
+}
+
 std::uint32_t get_fps(const nlohmann::json& hello) {
   const std::uint64_t fps = get_integer(hello, "fps", 1, kMaxFps);
   const std::uint64_t gop_frames = get_integer(hello, "gop_frames", 1, kMaxJsonInteger);
@@ -75,6 +84,8 @@ Hello parse_hello(std::string_view body) {
               .attempt = get_integer(json, "attempt", 0, kMaxJsonInteger),
               .codec = get_codec(json),
               .resumable = get_resumable(json)};
+  hello.role = get_role(json, hello.codec);
+  if (hello.role != Role::kNone) hello.resumable = false;
   if (json.contains("srt_token")) {
     hello.srt_credentials = {get_string(json, "srt_token"), get_string(json, "srt_passphrase")};
   }

@@ -11,6 +11,9 @@
 
 namespace vmesh::ingest {
 
+// A client with a role never resends a frame, so its node buffers for it. See BufferedSession.
+enum class Role : std::uint8_t { kNone, kMain, kBackup };
+
 struct Hello {
   std::string channel;
   std::string stream_key;
@@ -20,6 +23,7 @@ struct Hello {
   pb::Codec codec = pb::CODEC_SYNTHETIC;
   std::uint32_t fps = 0;  // Synthetic codec only.
   bool resumable = true;  // The client resumes its session at another node without losing frames.
+  Role role = Role::kNone;
 };
 
 // Maps the random `seed` to a valid session_id for a new HELLO.

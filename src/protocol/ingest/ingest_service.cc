@@ -4,6 +4,8 @@
 
 #include "core/channel.h"
 #include "ingest/authorization.h"
+#include "ingest/buffered_session.h"
+#include "ingest/native_session.h"
 
 namespace vmesh::ingest {
 namespace {
@@ -18,13 +20,34 @@ Hello create_srt_hello(const PassphraseRequest& request, const pb::ChannelConfig
 }  // namespace
 
 void IngestService::handle_client_message(IngestMessage message) {
-  const ConnectionId connection_id = message.connection_id;
-  Session& session =
-      sessions_.try_emplace(connection_id, context_, refusals_, connection_id).first->second;
-  if (!session.handle_client_message(std::move(message))) return;
-  resolve_channel(session.get_hello(), [this, connection_id](Resolution resolution) {
+  const auto entry = sessions_.find(message.connection_id);
+  if (entry == sessions_.end()) return open_session(message);
+  entry->second->handle_client_message(std::move(message));
+}
+
+void IngestService::open_session(const IngestMessage& message) {
+  ClientConnection client(context_, message.connection_id);
+  Hello hello;
+  try {
+    if (message.type != kHello) {
+      throw Error("bad_message", "message has type={} and a body of {} bytes, expected HELLO",
+                  message.type, message.body.size());
+    }
+    hello = parse_hello(message.body);
+    if (context_.is_draining()) throw create_draining_error();
+  } catch (const Error& error) {
+    return client.refuse(error, {});
+  }
+  if (hello.role == Role::kNone) {
+    sessions_[message.connection_id] =
+        std::make_unique<NativeSession>(client, context_, refusals_, hello);
+  } else {
+    sessions_[message.connection_id] =
+        std::make_unique<BufferedSession>(client, context_, refusals_, hello);
+  }
+  resolve_channel(hello, [this, connection_id = message.connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
-    if (entry != sessions_.end()) entry->second.handle_resolution(resolution);
+    if (entry != sessions_.end()) entry->second->handle_resolution(resolution);
   });
 }
 
@@ -56,24 +79,24 @@ void IngestService::resolve_channel(const Hello& hello, std::function<void(Resol
 
 void IngestService::handle_disconnect(ConnectionId connection_id) {
   const auto entry = sessions_.find(connection_id);
-  if (entry != sessions_.end()) entry->second.handle_disconnect();
+  if (entry != sessions_.end()) entry->second->handle_disconnect();
 }
 
 void IngestService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   if (config != nullptr && !config->membership().replicas().empty()) {
     for (auto& [connection_id, session] : sessions_) {
-      if (session.get_channel_id() == channel_id) session.check_stream_key(*config);
+      if (session->get_channel_id() == channel_id) session->check_stream_key(*config);
     }
     return;
   }
   finalizers_.erase(channel_id);
   for (auto& [connection_id, session] : sessions_) {
-    if (session.get_channel_id() != channel_id) continue;
-    session.refuse(config == nullptr
-                       ? Error("unknown_channel", "the channel was deleted")
-                       : Error("unavailable", "the channel continues in a new generation"));
-    session.finish();
+    if (session->get_channel_id() != channel_id) continue;
+    session->refuse(config == nullptr
+                        ? Error("unknown_channel", "the channel was deleted")
+                        : Error("unavailable", "the channel continues in a new generation"));
+    session->finish();
   }
 }
 
@@ -98,9 +121,8 @@ void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphan
   }
   visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
   refusals_.handle_tick();
-  const auto is_finished = [](const auto& entry) { return entry.second.is_finished(); };
-  std::erase_if(sessions_, is_finished);
-  std::erase_if(finalizers_, is_finished);
+  std::erase_if(sessions_, [](const auto& entry) { return entry.second->is_finished(); });
+  std::erase_if(finalizers_, [](const auto& entry) { return entry.second.is_finished(); });
 }
 
 }  // namespace vmesh::ingest

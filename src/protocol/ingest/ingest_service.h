@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "ingest/orphan_finalizer.h"
@@ -30,18 +31,19 @@ class IngestService {
   [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
 
  private:
+  void open_session(const IngestMessage& message);
   void resolve_channel(const Hello& hello, std::function<void(Resolution)> callback);
 
   template <typename Visitor>
   void visit_owners(Visitor visitor) {
-    for (auto& [connection_id, session] : sessions_) visitor(session);
+    for (auto& [connection_id, session] : sessions_) visitor(*session);
     for (auto& [channel_id, finalizer] : finalizers_) visitor(finalizer);
   }
 
   Context& context_;
   ChannelResolver& resolver_;
   RefusalReporter refusals_{context_};
-  std::map<ConnectionId, Session> sessions_;
+  std::map<ConnectionId, std::unique_ptr<Session>> sessions_;
   std::map<ChannelId, OrphanFinalizer> finalizers_;
 };
 

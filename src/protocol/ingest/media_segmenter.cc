@@ -7,6 +7,7 @@
 #include "codec/media_config.h"
 #include "core/error.h"
 #include "core/ingest_protocol.h"
+#include "ingest/stream_position.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
@@ -68,13 +69,6 @@ void check_audio(const pb::AudioPacket& packet) {
 }
 
 void check_packets(const pb::MediaFrame& frame, const pb::MediaConfig& config) {
-  if (frame.has_hold_time() && (frame.has_video() || !config.has_video() ||
-                                frame.hold_time() < -kMaxTime || frame.hold_time() > kMaxTime)) {
-    throw Error("bad_message",
-                "the frame has hold_time={}, expected a magnitude of at most {} in place of a "
-                "video packet",
-                frame.hold_time(), kMaxTime);
-  }
   if ((frame.has_video() || frame.has_hold_time()) != config.has_video() ||
       (!config.has_audio() && frame.audio_size() > 0) ||
       (!config.has_video() && frame.audio().empty()) ||
@@ -85,8 +79,6 @@ void check_packets(const pb::MediaFrame& frame, const pb::MediaConfig& config) {
                 frame.has_video(), frame.audio_size(), codec::format_codecs(config),
                 kMaxSegmentSampleCount);
   }
-  if (frame.has_video()) check_video(frame.video());
-  for (const pb::AudioPacket& packet : frame.audio()) check_audio(packet);
 }
 
 // True if a whole number of GOPs of `gop_duration` makes a segment.
@@ -99,12 +91,10 @@ bool divides_segment(std::int64_t gop_duration) {
 class FrameStep {
  public:
   FrameStep(const pb::FrameState& state, std::string_view payload)
-      : state_(state), media_(*state_.mutable_media()), byte_count_(payload.size()) {
-    if (!frame_.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-      throw Error("bad_message", "the payload is not a MediaFrame");
-    }
-    frame_.DiscardUnknownFields();
-  }
+      : state_(state),
+        media_(*state_.mutable_media()),
+        byte_count_(payload.size()),
+        frame_(parse_media_frame(payload)) {}
 
   FrameStates apply(std::int64_t unix_time_ms) {
     const bool begins_session = state_.next_frame_index() == 0;
@@ -126,6 +116,7 @@ class FrameStep {
     }
     if (config.has_video()) add_to_gop();
     add_to_segment();
+    advance_position(*state_.mutable_stream_position(), frame_);
     return {std::move(before_), std::move(state_)};
   }
 
@@ -330,6 +321,25 @@ class FrameStep {
 };
 
 }  // namespace
+
+pb::MediaFrame parse_media_frame(std::string_view payload) {
+  pb::MediaFrame frame;
+  if (!frame.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    throw Error("bad_message", "the payload is not a MediaFrame");
+  }
+  frame.DiscardUnknownFields();
+  if (frame.has_hold_time() &&
+      (frame.has_video() || frame.hold_time() < -kMaxTime || frame.hold_time() > kMaxTime)) {
+    throw Error("bad_message",
+                "the frame has hold_time={}, expected a magnitude of at most {} in place of a "
+                "video packet",
+                frame.hold_time(), kMaxTime);
+  }
+  if (frame.has_config()) codec::check_media_config(frame.config());
+  if (frame.has_video()) check_video(frame.video());
+  for (const pb::AudioPacket& packet : frame.audio()) check_audio(packet);
+  return frame;
+}
 
 FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
                             std::int64_t unix_time_ms) {

@@ -15,6 +15,9 @@ struct FrameStates {
   pb::FrameState after;
 };
 
+// Applies the checks that need no earlier frame. Throws Error("bad_message").
+[[nodiscard]] pb::MediaFrame parse_media_frame(std::string_view payload);
+
 // Validates `payload`, a serialized MediaFrame, and decides the segment boundaries around it. See
 // docs/video.md for the rules. `unix_time_ms` is used only at the first frame of a session.
 // Throws Error with code bad_message or gop_too_long.

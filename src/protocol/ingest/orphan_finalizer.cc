@@ -12,7 +12,8 @@ constexpr Duration kCommitTimeout = 2s;
 
 OrphanFinalizer::OrphanFinalizer(Context& context, const log::OrphanedFrameLog& orphan)
     : FrameLogOwner(context), orphan_(orphan) {
-  acquire(orphan.channel_id, std::nullopt);
+  set_channel_id(orphan.channel_id);
+  acquire(std::nullopt);
 }
 
 pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {

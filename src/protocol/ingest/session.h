@@ -1,10 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
+#include <string>
 
-#include "core/error.h"
-#include "core/ingest_protocol.h"
+#include "ingest/client_connection.h"
 #include "ingest/frame_log_owner.h"
 #include "ingest/hello.h"
 #include "ingest/pacer.h"
@@ -14,16 +13,17 @@
 
 namespace vmesh::ingest {
 
-// One broadcaster connection of the native ingest protocol. A frame is acknowledged when its record
-// is committed. The object outlives its connection until the received frames are committed.
+[[nodiscard]] Error create_draining_error();
+
+// One broadcaster connection after its HELLO. A frame is acknowledged when its record is committed.
+// The object outlives its connection until the received frames are committed. A subclass decides
+// when to hold the frame log.
 class Session : public FrameLogOwner {
  public:
-  Session(Context& context, RefusalReporter& refusals, ConnectionId connection_id);
-
-  // Returns true if `message` is a valid HELLO. The caller then resolves its channel.
-  [[nodiscard]] bool handle_client_message(IngestMessage message);
+  void handle_client_message(IngestMessage message);
+  // Takes the result of resolving the HELLO's channel.
   void handle_resolution(Resolution resolution);
-  void handle_disconnect() { connected_ = false; }
+  void handle_disconnect() { client_.handle_disconnect(); }
 
   [[nodiscard]] const Hello& get_hello() const { return hello_; }
   // Refuses the broadcaster unless its key is that of `config`.
@@ -32,37 +32,55 @@ class Session : public FrameLogOwner {
   // Sends ERROR and closes the connection.
   void refuse(const Error& error, std::optional<std::uint64_t> next_frame_index = {});
 
- private:
-  enum class Phase : std::uint8_t { kAwaitingHello, kStarting, kStreaming, kEnding, kTimingOut };
+ protected:
+  static constexpr Duration kCommitTimeout = 2s;
 
-  [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
-  void advance() override;
-  void advance_acquisition(const log::Candidate& candidate);
-  void advance_stream(log::Writer& writer);
+  enum class Phase : std::uint8_t { kStarting, kStreaming, kEnded, kTimedOut };
+
+  Session(const ClientConnection& client, Context& context, RefusalReporter& refusals, Hello hello)
+      : FrameLogOwner(context), client_(client), refusals_(refusals), hello_(std::move(hello)) {}
+
+  [[nodiscard]] ClientConnection& get_client() { return client_; }
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] MonotonicTime get_frame_time() const { return frame_time_; }
+
+  void send_ready(std::uint64_t next_frame_index);
+  void acknowledge_frames(std::uint64_t next_frame_index);
+  // Returns true once, when the client has sent no frame for session_timeout.
+  [[nodiscard]] bool try_time_out();
   // Disconnects the broadcaster of a draining node once its current segment is committed.
-  void advance_drain(const pb::FrameState& state);
-  void send_ready(const pb::FrameState& state);
-  void check_writer(log::Writer& writer);
-  // Time by which the next frame is overdue, relative to the frame with the lowest delay.
-  [[nodiscard]] Duration compute_input_lag(const log::Writer& writer) const;
-  void append_frame(std::string body, std::int64_t unix_time_ms);
-  void append_end(Phase phase);
+  void advance_drain(const pb::FrameState& committed);
   void refuse_closed(std::uint64_t next_frame_index);
-  void send(MessageType type, std::string body = {});
-  void close();
+  [[nodiscard]] Error create_full_error() const;
 
+  // Call before the first frame after `state`. See Pacer for `is_retry`.
+  void start_pacing(const pb::FrameState& state, bool is_retry) {
+    pacer_.emplace(get_context(), state, is_retry);
+  }
+  [[nodiscard]] Pacer& get_pacer() { return pacer_.value(); }
+
+  // These require a writer. append_frame throws Error for an invalid payload.
+  void append_frame(std::string payload, std::int64_t unix_time_ms);
+  void append_end();
+  // Null until the writer's first record is committed.
+  [[nodiscard]] const pb::FrameState* find_committed_state();
+
+ private:
+  // Runs once the client is authorized.
+  virtual void start_session(const pb::ChannelConfig& config) = 0;
+  // Takes the client's next frame. May throw Error.
+  virtual void handle_frame(std::string payload, std::int64_t unix_time_ms) = 0;
+
+  void parse_frame(IngestMessage message);
+
+  ClientConnection client_;
   RefusalReporter& refusals_;
-  ConnectionId connection_id_;
-  bool connected_ = true;
-  bool paused_ = false;
-  Phase phase_ = Phase::kAwaitingHello;
   Hello hello_;
-  std::optional<Pacer> pacer_;                // Set from READY on.
-  std::optional<std::uint64_t> session_end_;  // Set if the recovered log has ended this session.
+  Phase phase_ = Phase::kStarting;
+  std::uint64_t received_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
-  MonotonicTime send_time_;
-  MonotonicTime frame_time_;
-  Duration frame_lag_{};  // compute_input_lag at frame_time_.
+  MonotonicTime frame_time_;  // Of the last frame, or of READY.
+  std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };
 

@@ -119,7 +119,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_read_request()) {
     if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
   } else if (body.has_ingest_refusal()) {
-    last_refusal_ = body.ingest_refusal();
+    publishers_.handle_refusal(body.ingest_refusal());
   } else if (body.has_lease_release()) {
     handle_release(source, number, body.lease_release());
   } else if (message.membership_number() == config_.membership().number()) {
@@ -172,6 +172,8 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
     log.handle_append(source, body.append_request());
   } else if (body.has_lease_request()) {
     log.handle_lease_request(source, body.lease_request());
+  } else if (body.has_tail_request()) {
+    publishers_.handle_tail_request(source, body.tail_request(), log);
   }
 }
 
@@ -343,7 +345,7 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   } else if (is_active()) {
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
   }
-  if (request_token != 0 && last_refusal_) *status.mutable_last_refusal() = *last_refusal_;
+  if (request_token != 0) publishers_.fill_status(status);
   if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
     // `channel show` needs the windows, which the periodic statuses leave out.
     for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {

@@ -8,6 +8,7 @@
 #include "log/delay_tracker.h"
 #include "log/frame_feed.h"
 #include "log/primary_supervisor.h"
+#include "log/publisher_registry.h"
 #include "log/reconciler.h"
 
 namespace vmesh::log {
@@ -89,7 +90,7 @@ class ChannelReplica {
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
   Throttle status_throttle_;
-  std::optional<pb::IngestRefusal> last_refusal_;
+  PublisherRegistry publishers_{context_};
 };
 
 }  // namespace vmesh::log

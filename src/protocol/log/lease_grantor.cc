@@ -13,7 +13,11 @@ pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
   if (request.token() == 0) return pb::LeaseReply::RESULT_HELD;
   if (request.token() == fence_.holder_token()) return pb::LeaseReply::RESULT_AVAILABLE;
   bool preempts = false;
-  if (request.has_claim()) {
+  if (request.claim().has_max_tail()) {
+    const Position max_tail = get_position(request.claim().max_tail());
+    if (records.get_tail() > max_tail) return pb::LeaseReply::RESULT_STALE_CLAIM;
+    preempts = get_promised_epoch() <= max_tail.epoch;  // A later holder may be about to append.
+  } else if (request.has_claim()) {
     for (const pb::SessionClaim& claim : fence_.claims()) {
       if (claim.session_id() == request.claim().session_id() &&
           claim.attempt() >= request.claim().attempt()) {
@@ -49,7 +53,8 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
                                             const RecordLog& records) {
   pb::LeaseReply reply = create_vacancy_notice(source);
   reply.set_token(request.token());
-  if (request.has_claim()) {
+  const bool has_new_attempt = request.has_claim() && !request.claim().has_max_tail();
+  if (has_new_attempt) {
     if (const auto end = find_session_end(records.summarize(records.get_commit_index()),
                                           request.claim().session_id())) {
       reply.set_result(pb::LeaseReply::RESULT_SESSION_CLOSED);
@@ -63,7 +68,7 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
   const Epoch epoch = get_requested_epoch(request, records);
   if (epoch > get_promised_epoch()) {
     begin_epoch(epoch, source, request.token());
-    if (request.has_claim()) record_claim(request.claim());
+    if (has_new_attempt) record_claim(request.claim());
   }
   if (epoch != 0 && request.token() == fence_.holder_token() && renew(epoch, context_.get_time())) {
     reply.set_result(pb::LeaseReply::RESULT_GRANTED);

@@ -27,9 +27,8 @@ void end_session(pb::FrameState& state) {
   if (state.has_media()) state.mutable_media()->clear_awaits_picture();
 }
 
-void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {
+void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
-  end_session(state);
   if (state.fps() != 0) {
     auto& closed_sessions = *first_record.mutable_epoch_start()->mutable_closed_sessions();
     if (closed_sessions.size() >= kRememberedSessionCount) closed_sessions.DeleteSubrange(0, 1);
@@ -37,10 +36,18 @@ void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint
     closed.set_session_id(state.session_id());
     closed.set_next_frame_index(state.next_frame_index());
   }
+  state.set_session_id(session_id);
+  state.clear_takeover();
+}
+
+void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {
+  continue_session(first_record, session_id);
+  pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
+  end_segment(state);
   if (state.next_frame_index() > 0) {
     state.set_discontinuity_sequence(state.discontinuity_sequence() + 1);
   }
-  state.set_session_id(session_id);
+  state.clear_stream_position();
   state.set_fps(fps);
   state.set_next_frame_index(0);
   state.set_open(true);

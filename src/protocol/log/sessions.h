@@ -22,6 +22,10 @@ void end_segment(pb::FrameState& state);
 // Ends the open session, if any. Its partial GOP becomes a segment.
 void end_session(pb::FrameState& state);
 
+// Closes the id of the session of `first_record`, an epoch-start record. Its frame indexes and its
+// segment continue under `session_id`.
+void continue_session(pb::Record& first_record, std::uint64_t session_id);
+
 // Ends the session of `first_record`, an epoch-start record, and opens `session_id`.
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps);
 

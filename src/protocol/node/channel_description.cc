@@ -1,7 +1,9 @@
 #include "node/channel_description.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <vector>
 
 #include "core/cause.h"
@@ -58,6 +60,21 @@ Json describe_replica(const pb::ReplicaStatus& status) {
   return replica;
 }
 
+bool is_publisher_cause(const std::string& name) {
+  return std::ranges::any_of(
+      std::array{pb::CAUSE_PUBLISH, pb::CAUSE_PUBLISHER_RESUMED, pb::CAUSE_PUBLISHER_TAKEOVER},
+      [&](pb::Cause cause) { return name == get_cause_name(cause); });
+}
+
+std::set<NodeId> list_waiting_publishers(const Replies& replies) {
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, status] : replies) {
+    node_ids.insert(status.waiting_publisher_nodes().begin(),
+                    status.waiting_publisher_nodes().end());
+  }
+  return node_ids;
+}
+
 Json describe_last_refusal(const Replies& replies) {
   Json last;
   for (const auto& [node_id, status] : replies) {
@@ -104,7 +121,7 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
   const LogView frames = merge_statuses(config, replies, kFrameLog);
   const pb::LogSummary& tail = frames.latest->tail();
   const bool on_air = frames.lease_live && tail.state().frames().open() &&
-                      tail.epoch_start().cause() == get_cause_name(pb::CAUSE_PUBLISH);
+                      is_publisher_cause(tail.epoch_start().cause());
   Json channel = {{"channel", config.name()},
                   {"codec", get_codec_name(config.codec())},
                   {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},
@@ -120,6 +137,9 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
                                              : Json{{"state", "unreachable"}};
   }
   channel.update(diagnose_channel(config, replies));
+  channel["ingest_role"] =
+      !on_air ? Json() : Json(tail.state().frames().takeover().is_backup() ? "backup" : "main");
+  channel["waiting_ingest"] = list_waiting_publishers(replies);
   channel["last_refusal"] = describe_last_refusal(replies);
   channel["epoch_changes"] = describe_epoch_changes(config, replies);
   return channel.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -17,6 +17,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration kMaxFrameAge = 2s;
 constexpr Sequence kMaxSegmentLag = 1;
+constexpr std::uint32_t kMaxReplacementCount = 2;
 
 // Collects why a channel is not in full service. Its state is the worst effect of a problem.
 class Diagnosis {
@@ -25,6 +26,7 @@ class Diagnosis {
       : config_(config), replies_(replies), frames_(merge_statuses(config, replies, kFrameLog)) {
     if (!check_replicas()) return;  // Without a quorum, every lease is vacant as a consequence.
     check_ingest();
+    check_publishers();
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
       check_rendition(number);
     }
@@ -74,6 +76,17 @@ class Diagnosis {
                                 "or run `vmesh channel recover` if their data is lost",
                                 usable.size()));
     return false;
+  }
+
+  void check_publishers() {
+    std::uint32_t count = 0;
+    for (const auto& [node_id, reply] : replies_)
+      count = std::max(count, reply.recent_replacement_count());
+    if (count <= kMaxReplacementCount) return;
+    add_problem(kDegraded, Error("competing_publishers",
+                                 "publishers replaced each other {} times in the last minute; a "
+                                 "second encoder needs role=backup in its URL",
+                                 count));
   }
 
   void check_ingest() {

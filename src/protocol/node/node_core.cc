@@ -202,6 +202,7 @@ class NodeCore::Services {
         return replicas_.handle_message(source, std::move(message));
       case pb::LogMessage::kCoreRequest:
       case pb::LogMessage::kLeaseReply:
+      case pb::LogMessage::kTailReply:
       case pb::LogMessage::kAppendReply:
       case pb::LogMessage::kReadReply:
       case pb::LogMessage::kStandbyCheckpoint:

@@ -1,0 +1,276 @@
+#include "ingest/buffered_session.h"
+
+#include "core/cause.h"
+#include "ingest/media_segmenter.h"
+#include "log/sessions.h"
+
+namespace vmesh::ingest {
+namespace {
+
+constexpr Duration kStartTimeout = 3s;
+// A waiting publisher has this long to continue a session whose input has ended.
+constexpr Duration kHandoverTimeout = 1s;
+// A waiting publisher keeps its frames for this long even if it must then be paused.
+constexpr Duration kMinBufferDuration = 3s;
+
+std::uint64_t get_main_session_id(const pb::FrameState& state) {
+  return state.has_takeover() ? state.takeover().main_session_id() : state.session_id();
+}
+
+}  // namespace
+
+void BufferedSession::start_session(const pb::ChannelConfig& /*config*/) {
+  contact_time_ = get_context().get_time();
+  advance();
+}
+
+void BufferedSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
+  buffer_.add_frame(std::move(payload), get_context().get_time(), unix_time_ms);
+  if (takeover_) takeover_->handle_frame(get_context().get_time());
+}
+
+void BufferedSession::handle_message(const NodeId& source, const pb::Message& message) {
+  if (watcher_ && message.log().has_tail_reply() &&
+      watcher_->handle_reply(source, message.log().tail_reply()) && takeover_) {
+    takeover_->handle_progress(watcher_->get_tail().state().frames(), get_context().get_time());
+  }
+  FrameLogOwner::handle_message(source, message);
+}
+
+bool BufferedSession::has_input_ended() {
+  return !get_client().is_open() || get_phase() == Phase::kEnded;
+}
+
+void BufferedSession::advance() {
+  if (get_phase() == Phase::kStarting && !get_client().is_open() && !log_session_) return finish();
+  if (get_channel_id() != 0) {
+    if (find_writer() != nullptr) advance_writer(*find_writer());
+    if (!is_finished() && find_writer() == nullptr) {
+      if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+      advance_watch(*watcher_);
+    }
+    if (!is_finished()) check_timeouts();
+  }
+  get_client().set_paused(buffer_.is_full() || (log_session_ && !get_pacer().accepts_frame()));
+  get_client().send_keepalive();
+}
+
+void BufferedSession::check_timeouts() {
+  const Duration session_timeout = get_context().get_settings().session_timeout;
+  const Duration timeout = get_phase() == Phase::kStarting ? kStartTimeout : session_timeout;
+  if (get_context().get_time() - contact_time_ >= timeout) {
+    abort_session(Error("unavailable",
+                        "this node had no quorum of replicas of channel {} for {:.0f} s",
+                        get_hello().channel, to_seconds(timeout)));
+  } else if (try_time_out()) {
+    refuse(Error("session_closed", "the publisher sent no frame for {:.0f} s",
+                 to_seconds(session_timeout)));
+  }
+}
+
+void BufferedSession::close_session() {
+  get_client().send_message(kEnd);
+  get_client().close();
+  finish();
+}
+
+void BufferedSession::abort_session(const Error& error) {
+  refuse(error);
+  finish();
+}
+
+void BufferedSession::advance_writer(log::Writer& writer) {
+  const bool is_stalled = writer.get_stall_duration() >= kCommitTimeout;
+  if (is_stalled && writer.is_replica_full()) return abort_session(create_full_error());
+  // The grant may have shown a log that this publisher cannot write.
+  if (is_stalled || writer.has_ended() || !is_own_session(writer.get_state().frames())) {
+    watcher_.reset();
+    return release();
+  }
+  append_frames(writer);
+  const pb::FrameState* committed = find_committed_state();
+  if (committed == nullptr) return;
+  contact_time_ = get_context().get_time() - writer.get_stall_duration();
+  if (get_phase() == Phase::kStarting) send_ready(0);
+  const std::uint64_t next_index = log_session_.value().get_next_index(*committed);
+  if (committed->next_frame_index() > log_session_.value().first_frame_index) {
+    acknowledge_frames(next_index);
+    // If another publisher takes over, this one finds the next frame from the last picture.
+    buffer_.discard_frames(next_index - 1);
+  }
+  const bool is_complete = next_index == invalid_frame_index_.value_or(buffer_.get_end_index());
+  if (!committed->open()) {
+    return has_input_ended() && is_complete
+               ? close_session()
+               : abort_session(Error("session_closed", "the replicas have ended the session"));
+  }
+  advance_drain(*committed);
+  if (has_input_ended() && is_complete) end_or_hand_over();
+}
+
+void BufferedSession::append_frames(const log::Writer& writer) {
+  while (writer.has_capacity() && writer.get_state().frames().open() &&
+         get_pacer().accepts_frame()) {
+    const std::uint64_t index = log_session_.value().get_next_index(writer.get_state().frames());
+    if (index >= invalid_frame_index_.value_or(buffer_.get_end_index())) return;
+    try {
+      append_frame(create_payload(index), buffer_.get_frame(index).unix_time_ms);
+    } catch (const Error& error) {
+      invalid_frame_index_ = index;
+      refuse(error);
+    }
+  }
+}
+
+std::string BufferedSession::create_payload(std::uint64_t index) const {
+  const FrameBuffer::Frame& buffered = buffer_.get_frame(index);
+  const LogSession& session = log_session_.value();
+  if (!session.entry.splicer) return buffered.payload;
+  pb::MediaFrame frame = parse_media_frame(buffered.payload);
+  if (index == session.entry.frame_index) {
+    auto audio = session.leading_audio;
+    audio.MergeFrom(frame.audio());
+    frame.mutable_audio()->Swap(&audio);
+  }
+  session.entry.splicer->rewrite_frame(frame, buffered.position);
+  return frame.SerializeAsString();
+}
+
+// An ended session cannot be continued, so a waiting publisher gets the log while it is open.
+void BufferedSession::end_or_hand_over() {
+  if (handover_deadline_) return append_end();
+  if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+  watcher_->poll_replicas(/*is_waiting=*/false);
+  if (!watcher_->has_quorum()) return;
+  handover_deadline_ = get_context().get_time() + kHandoverTimeout;
+  watcher_->has_waiting_publisher() ? release() : append_end();
+}
+
+void BufferedSession::advance_watch(TailWatcher& watcher) {
+  watcher.poll_replicas(takeover_.has_value());
+  if (takeover_) {
+    buffer_.discard_old_frames(get_context().get_time(), kMinBufferDuration,
+                               get_context().get_settings().session_timeout);
+  }
+  if (const log::Candidate* candidate = find_candidate()) {
+    if (candidate->get_session_end()) return abort_session(create_fenced_error());
+    const bool is_outdated =
+        claimed_tail_ && log::get_position(watcher.get_tail()) > *claimed_tail_;
+    if (candidate->is_requesting() || (candidate->is_probing() && !is_outdated)) return;
+    release();
+  }
+  if (!watcher.has_quorum()) return;
+  const pb::FrameState& state = watcher.get_tail().state().frames();
+  if (is_own_session(state)) {
+    const bool awaits_handover = handover_deadline_ &&
+                                 get_context().get_time() < *handover_deadline_ &&
+                                 watcher.has_waiting_publisher();
+    if (!awaits_handover) claim_log(watcher.get_tail());
+  } else if (get_phase() == Phase::kStarting) {
+    advance_start(watcher);
+  } else if (get_hello().role == Role::kMain && get_main_session_id(state) != main_session_id_) {
+    abort_session(create_fenced_error());
+  } else {
+    advance_wait(watcher);
+  }
+}
+
+Error BufferedSession::create_fenced_error() const {
+  return Error(
+      "fenced",
+      "a newer publisher of channel {} replaced this one; a second encoder needs role=backup",
+      get_hello().channel);
+}
+
+void BufferedSession::advance_start(const TailWatcher& watcher) {
+  const pb::FrameState& state = watcher.get_tail().state().frames();
+  const bool is_backup_on_air =
+      state.open() && state.takeover().is_backup() && !watcher.is_lease_vacant();
+  if (get_hello().role == Role::kBackup || is_backup_on_air) {
+    main_session_id_ = get_main_session_id(state);
+    send_ready(0);
+    return advance_wait(watcher);
+  }
+  main_session_id_ = get_hello().session_id;
+  claimed_tail_.reset();
+  pb::SessionClaim claim;
+  claim.set_session_id(get_hello().session_id);
+  claim.set_attempt(get_hello().attempt + attempt_count_++);
+  acquire(claim);
+}
+
+void BufferedSession::advance_wait(const TailWatcher& watcher) {
+  const MonotonicTime now = get_context().get_time();
+  const pb::FrameState& state = watcher.get_tail().state().frames();
+  contact_time_ = now;
+  log_session_.reset();
+  if (!takeover_) {
+    takeover_.emplace(buffer_, now).handle_progress(state, now);
+    get_context().report({.name = "publisher_waiting", .log_id = {get_channel_id(), kFrameLog}});
+  }
+  if (get_context().is_draining()) return abort_session(create_draining_error());
+  // After END, the last frames are still saved if the log's publisher has failed.
+  if (!get_client().is_open() ||
+      (has_input_ended() &&
+       (!takeover_->can_continue(state) || now - get_frame_time() >= kHandoverTimeout))) {
+    return close_session();
+  }
+  if (takeover_->should_take_over(state, watcher.is_lease_vacant())) claim_log(watcher.get_tail());
+}
+
+void BufferedSession::claim_log(const pb::LogSummary& tail) {
+  claimed_tail_ = log::get_position(tail);
+  pb::SessionClaim claim;
+  claim.set_session_id(tail.state().frames().session_id());
+  claim.mutable_max_tail()->set_epoch(tail.epoch());
+  claim.mutable_max_tail()->set_index(tail.index());
+  acquire(claim);
+}
+
+// The granted tail may be shorter than the watched one, so each decision is made again.
+pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
+  pb::Record record = log::create_first_record(grant);
+  const pb::FrameState& state = grant.tail.state().frames();
+  pb::Cause cause = pb::CAUSE_TAIL_RECOVERY;
+  if (is_own_session(state)) {
+    cause = pb::CAUSE_PUBLISHER_RESUMED;
+  } else if (!claimed_tail_ && !log::find_session_end(grant.tail, get_hello().session_id)) {
+    cause = pb::CAUSE_PUBLISH;
+    log_session_ = {.id = get_hello().session_id};
+    log::begin_session(record, get_hello().session_id, 1);
+    start_pacing(record.state().frames(), /*is_retry=*/false);
+  } else if (std::optional<Entry> entry = takeover_ ? takeover_->find_entry(state) : std::nullopt) {
+    cause = pb::CAUSE_PUBLISHER_TAKEOVER;
+    take_over(record, std::move(*entry));
+  }
+  record.mutable_epoch_start()->set_cause(get_cause_name(cause));
+  if (cause != pb::CAUSE_TAIL_RECOVERY) takeover_.reset();
+  watcher_.reset();
+  return record;
+}
+
+void BufferedSession::take_over(pb::Record& first_record, Entry entry) {
+  pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
+  const std::uint64_t main_session_id = get_main_session_id(state);
+  LogSession& session = log_session_.emplace(
+      LogSession{derive_session_id(get_context().generate_token()), std::move(entry)});
+  if (const std::optional<Splicer>& splicer = session.entry.splicer) {
+    log::continue_session(first_record, session.id);
+    std::uint64_t index = session.entry.frame_index;
+    while (index > buffer_.get_begin_index() &&
+           splicer->has_new_audio(buffer_.get_frame(index - 1).position))
+      --index;
+    for (; index < session.entry.frame_index; ++index) {
+      session.leading_audio.MergeFrom(parse_media_frame(buffer_.get_frame(index).payload).audio());
+    }
+  } else {
+    log::begin_session(first_record, session.id, 1);
+  }
+  session.first_frame_index = state.next_frame_index();
+  state.mutable_takeover()->set_main_session_id(main_session_id);
+  state.mutable_takeover()->set_first_frame_index(session.first_frame_index);
+  state.mutable_takeover()->set_is_backup(get_hello().role == Role::kBackup);
+  start_pacing(state, /*is_retry=*/false);
+}
+
+}  // namespace vmesh::ingest

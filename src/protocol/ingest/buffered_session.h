@@ -1,0 +1,72 @@
+#pragma once
+
+#include "ingest/session.h"
+#include "ingest/tail_watcher.h"
+#include "ingest/takeover_policy.h"
+
+namespace vmesh::ingest {
+
+// The session of an RTMP or SRT publisher, which neither resends nor changes node. It buffers the
+// frames, and watches the frame log whenever it does not write it. It then resumes its own session
+// after an outage, takes over from a publisher that has stalled, or is fenced by a newer one.
+class BufferedSession : public Session {
+ public:
+  BufferedSession(const ClientConnection& client, Context& context, RefusalReporter& refusals,
+                  Hello hello)
+      : Session(client, context, refusals, std::move(hello)), contact_time_(context.get_time()) {}
+
+  void handle_message(const NodeId& source, const pb::Message& message) override;
+
+ private:
+  // This publisher's session in the frame log.
+  struct LogSession {
+    std::uint64_t id = 0;
+    Entry entry;
+    std::uint64_t first_frame_index = 0;  // The log's index of entry.frame_index.
+    // The audio of earlier frames that the log lacks, which travels with the first frame.
+    google::protobuf::RepeatedPtrField<pb::AudioPacket> leading_audio;
+
+    // Returns the publisher's index of the frame after `state`.
+    [[nodiscard]] std::uint64_t get_next_index(const pb::FrameState& state) const {
+      return entry.frame_index + (state.next_frame_index() - first_frame_index);
+    }
+  };
+
+  void start_session(const pb::ChannelConfig& config) override;
+  [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
+  void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
+  void advance() override;
+
+  void advance_writer(log::Writer& writer);
+  void append_frames(const log::Writer& writer);
+  [[nodiscard]] std::string create_payload(std::uint64_t index) const;
+  void end_or_hand_over();
+
+  void advance_watch(TailWatcher& watcher);
+  void advance_start(const TailWatcher& watcher);
+  void advance_wait(const TailWatcher& watcher);
+  void claim_log(const pb::LogSummary& tail);
+  void take_over(pb::Record& first_record, Entry entry);
+
+  [[nodiscard]] bool is_own_session(const pb::FrameState& state) const {
+    return log_session_ && log_session_->id == state.session_id();
+  }
+  [[nodiscard]] bool has_input_ended();
+  [[nodiscard]] Error create_fenced_error() const;
+  void check_timeouts();
+  void close_session();
+  void abort_session(const Error& error);
+
+  FrameBuffer buffer_;
+  std::optional<LogSession> log_session_;      // Empty while another publisher has the log.
+  std::optional<TailWatcher> watcher_;         // Set without a writer, and at the end of the input.
+  std::optional<TakeoverPolicy> takeover_;     // Set while the publisher waits.
+  std::optional<log::Position> claimed_tail_;  // Of a conditional claim.
+  std::uint64_t attempt_count_ = 0;
+  std::uint64_t main_session_id_ = 0;  // The log's at READY. Another one fences a main publisher.
+  std::optional<std::uint64_t> invalid_frame_index_;  // The input ends before it.
+  MonotonicTime contact_time_;  // When a quorum last committed, or answered a waiting publisher.
+  std::optional<MonotonicTime> handover_deadline_;
+};
+
+}  // namespace vmesh::ingest

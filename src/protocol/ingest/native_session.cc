@@ -1,0 +1,118 @@
+#include "ingest/native_session.h"
+
+#include "core/cause.h"
+#include "log/sessions.h"
+
+namespace vmesh::ingest {
+namespace {
+
+// Returns the last known next_frame_index of `session_id`, if `channel recover` ended that session.
+std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& config,
+                                                       std::uint64_t session_id) {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    for (const pb::ClosedSession& session : archive.sessions()) {
+      if (session.session_id() == session_id) return session.next_frame_index();
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void NativeSession::start_session(const pb::ChannelConfig& config) {
+  if (const auto end = find_archived_session_end(config, get_hello().session_id))
+    return refuse_closed(*end);
+  pb::SessionClaim claim;
+  claim.set_session_id(get_hello().session_id);
+  claim.set_attempt(get_hello().attempt);
+  acquire(claim);
+}
+
+pb::Record NativeSession::create_first_record(const log::Grant& grant) {
+  pb::Record record = log::create_first_record(grant);
+  record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_PUBLISH));
+  const pb::FrameState& state = grant.tail.state().frames();
+  session_end_ = log::find_session_end(grant.tail, get_hello().session_id);
+  if (!session_end_ && !(state.open() && state.session_id() == get_hello().session_id)) {
+    log::begin_session(record, get_hello().session_id, std::max(get_hello().fps, 1U));
+  }
+  return record;
+}
+
+void NativeSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
+  append_frame(std::move(payload), unix_time_ms);
+  frame_lag_ = compute_input_lag(*find_writer());
+}
+
+void NativeSession::advance() {
+  if (get_client().is_open() && find_candidate() != nullptr) advance_acquisition(*find_candidate());
+  if (get_client().is_open() && find_writer() != nullptr) {
+    if (const pb::FrameState* committed = find_committed_state()) advance_stream(*committed);
+  }
+  if (find_writer() != nullptr) check_writer(*find_writer());
+  if (!get_client().is_open() && (find_writer() == nullptr || find_writer()->is_all_committed()))
+    finish();
+  get_client().send_keepalive();
+}
+
+void NativeSession::advance_acquisition(const log::Candidate& candidate) {
+  if (const std::optional<std::uint64_t> end = candidate.get_session_end()) {
+    refuse_closed(*end);
+  } else if (!candidate.is_probing()) {
+    refuse(Error("unavailable", "no quorum of replicas granted channel {} to attempt={}: {}",
+                 get_hello().channel, get_hello().attempt, candidate.describe_replies()));
+  }
+}
+
+void NativeSession::advance_stream(const pb::FrameState& committed) {
+  if (get_phase() == Phase::kStarting) return begin_stream(committed);
+  acknowledge_frames(committed.next_frame_index());
+  if (!committed.open()) {
+    if (get_phase() == Phase::kTimedOut) return refuse_closed(committed.next_frame_index());
+    get_client().send_message(kEnd);
+    return get_client().close();
+  }
+  get_client().set_paused(!find_writer()->has_capacity() || !get_pacer().accepts_frame());
+  advance_drain(committed);
+  if (get_phase() == Phase::kEnded || try_time_out()) append_end();
+}
+
+void NativeSession::begin_stream(const pb::FrameState& committed) {
+  if (session_end_) return refuse_closed(*session_end_);
+  if (get_hello().codec == pb::CODEC_SYNTHETIC && committed.fps() != get_hello().fps) {
+    return refuse(Error("bad_message", "HELLO field fps is {}, expected the session's fps={}",
+                        get_hello().fps, committed.fps()));
+  }
+  start_pacing(committed, /*is_retry=*/get_hello().attempt > 1);
+  send_ready(committed.next_frame_index());
+}
+
+Duration NativeSession::compute_input_lag(const log::Writer& writer) const {
+  if (get_phase() != Phase::kStreaming) return {};
+  const Duration interval = Duration(1s) / std::max(writer.get_state().frames().fps(), 1U);
+  return std::max(frame_lag_ + (get_context().get_time() - get_frame_time()) - interval, {});
+}
+
+void NativeSession::check_writer(const log::Writer& writer) {
+  const log::Writer::Status status = writer.get_status();
+  if (get_hello().resumable && try_leave_link(compute_input_lag(writer))) {
+    refuse(Error("unavailable", "a degraded link of this node delays the frames of channel {}",
+                 get_hello().channel));
+  } else if (status == log::Writer::Status::kSuperseded) {
+    refuse(Error("fenced", "a newer connection replaced epoch={} of channel {}", writer.get_epoch(),
+                 get_hello().channel));
+  } else if (status == log::Writer::Status::kExpired) {
+    refuse(Error("unavailable", "this node lost its quorum of replicas of channel {}",
+                 get_hello().channel));
+  } else if (writer.get_stall_duration() < kCommitTimeout) {
+    return;
+  } else if (writer.is_replica_full()) {
+    refuse(create_full_error());
+  } else {
+    refuse(Error("unavailable", "no frame of channel {} was committed for {:.0f} s",
+                 get_hello().channel, to_seconds(kCommitTimeout)));
+  }
+  finish();
+}
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "ingest/session.h"
+
+namespace vmesh::ingest {
+
+// The session of a client that resends its unacknowledged frames. It acquires the frame log once,
+// and after any failure has the client connect again.
+class NativeSession : public Session {
+ public:
+  NativeSession(const ClientConnection& client, Context& context, RefusalReporter& refusals,
+                Hello hello)
+      : Session(client, context, refusals, std::move(hello)) {}
+
+ private:
+  void start_session(const pb::ChannelConfig& config) override;
+  [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
+  void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
+  void advance() override;
+  void advance_acquisition(const log::Candidate& candidate);
+  void advance_stream(const pb::FrameState& committed);
+  void begin_stream(const pb::FrameState& committed);
+  void check_writer(const log::Writer& writer);
+  // Time by which the next frame is overdue, relative to the frame with the lowest delay.
+  [[nodiscard]] Duration compute_input_lag(const log::Writer& writer) const;
+
+  std::optional<std::uint64_t> session_end_;  // Set if the recovered log has ended this session.
+  Duration frame_lag_{};                      // compute_input_lag at the last frame.
+};
+
+}  // namespace vmesh::ingest

@@ -1,0 +1,58 @@
+#include "ingest/tail_watcher.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+#include "log/candidate.h"
+
+namespace vmesh::ingest {
+
+void TailWatcher::poll_replicas(bool is_waiting) {
+  const Duration interval = context_.get_settings().heartbeat_interval;
+  if (!poll_throttle_.try_acquire(context_.get_time(), interval)) return;
+  context_.request_tick(context_.get_time() + interval);
+  pb::LogMessage body;
+  body.mutable_tail_request()->set_token(token_);
+  body.mutable_tail_request()->set_is_waiting(is_waiting);
+  log::send_to_replicas(context_, {channel_id_, kFrameLog}, body);
+}
+
+bool TailWatcher::handle_reply(const NodeId& source, const pb::TailReply& reply) {
+  if (reply.token() != token_) return false;
+  replies_[source] = {context_.get_time(), reply.lease_live(), reply.has_waiting_publisher()};
+  if (log::get_position(reply.tail()) <= log::get_position(tail_)) return false;
+  const auto get_last_frame = [](const pb::LogSummary& tail) {
+    return std::pair(tail.state().frames().session_id(), tail.state().frames().next_frame_index());
+  };
+  return get_last_frame(std::exchange(tail_, reply.tail())) != get_last_frame(reply.tail());
+}
+
+const pb::Membership& TailWatcher::get_membership() const {
+  return context_.get_directory().find_channel(channel_id_)->membership();
+}
+
+const TailWatcher::Reply* TailWatcher::find_reply(const NodeId& replica) const {
+  const auto entry = replies_.find(replica);
+  const bool is_recent = entry != replies_.end() && context_.get_time() - entry->second.time <
+                                                        context_.get_settings().lease_duration / 2;
+  return is_recent ? &entry->second : nullptr;
+}
+
+bool TailWatcher::has_quorum() const {
+  return vmesh::has_quorum(get_membership(),
+                           [&](const NodeId& id) { return find_reply(id) != nullptr; });
+}
+
+bool TailWatcher::is_lease_vacant() const {
+  return vmesh::has_quorum(get_membership(), [&](const NodeId& id) {
+    return find_reply(id) != nullptr && !find_reply(id)->is_lease_live;
+  });
+}
+
+bool TailWatcher::has_waiting_publisher() const {
+  return std::ranges::any_of(get_members(get_membership()), [&](const NodeId& id) {
+    return find_reply(id) != nullptr && find_reply(id)->has_waiting_publisher;
+  });
+}
+
+}  // namespace vmesh::ingest

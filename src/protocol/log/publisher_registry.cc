@@ -1,0 +1,45 @@
+#include "log/publisher_registry.h"
+
+#include <algorithm>
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kReplacementWindow = 60s;
+constexpr std::size_t kMaxReplacementCount = 100;
+
+}  // namespace
+
+void PublisherRegistry::handle_refusal(const pb::IngestRefusal& refusal) {
+  last_refusal_ = refusal;
+  if (refusal.code() != "fenced") return;
+  replacement_times_.push_back(context_.get_time());
+  if (replacement_times_.size() > kMaxReplacementCount) replacement_times_.pop_front();
+}
+
+void PublisherRegistry::handle_tail_request(const NodeId& source, const pb::TailRequest& request,
+                                            ReplicaLog& frames) {
+  const MonotonicTime now = context_.get_time();
+  std::erase_if(waiting_until_, [&](const auto& entry) { return entry.second <= now; });
+  if (request.is_waiting()) waiting_until_[source] = now + context_.get_settings().lease_duration;
+  pb::Message message = context_.create_message(frames.get_id());
+  pb::TailReply& reply = *message.mutable_log()->mutable_tail_reply();
+  reply.set_token(request.token());
+  *reply.mutable_tail() = frames.get_records().summarize(frames.get_records().get_tail().index);
+  reply.mutable_tail()->clear_epoch_start();
+  reply.set_lease_live(frames.get_lease().is_live());
+  reply.set_has_waiting_publisher(!waiting_until_.empty());
+  context_.send(source, std::move(message));
+}
+
+void PublisherRegistry::fill_status(pb::ReplicaStatus& status) const {
+  const MonotonicTime now = context_.get_time();
+  if (last_refusal_) *status.mutable_last_refusal() = *last_refusal_;
+  status.set_recent_replacement_count(std::ranges::count_if(
+      replacement_times_, [&](MonotonicTime time) { return now - time < kReplacementWindow; }));
+  for (const auto& [node_id, time] : waiting_until_) {
+    if (time > now) status.add_waiting_publisher_nodes(node_id);
+  }
+}
+
+}  // namespace vmesh::log

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "log/replica_log.h"
+
+namespace vmesh::log {
+
+// What a replica knows about the publishers that do not write its frame log. Kept in memory.
+class PublisherRegistry {
+ public:
+  explicit PublisherRegistry(Context& context) : context_(context) {}
+
+  void handle_refusal(const pb::IngestRefusal& refusal);
+  void handle_tail_request(const NodeId& source, const pb::TailRequest& request,
+                           ReplicaLog& frames);
+  void fill_status(pb::ReplicaStatus& status) const;
+
+ private:
+  Context& context_;
+  std::optional<pb::IngestRefusal> last_refusal_;
+  std::deque<MonotonicTime> replacement_times_;
+  std::map<NodeId, MonotonicTime> waiting_until_;  // By the node of a waiting publisher.
+};
+
+}  // namespace vmesh::log

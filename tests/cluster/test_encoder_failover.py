@@ -1,0 +1,121 @@
+"""ffmpeg stays on air through an outage of its node, and with a backup through its loss."""
+
+import time
+
+import pytest
+
+from support.encoders import format_url
+from support.video import (
+    decode_indexes,
+    fetch_playlist,
+    generate_clip,
+    join_segments,
+    probe_media,
+)
+from support.waiting import wait_until
+
+FIFO_OPTIONS = ("queue_size=1000:drop_pkts_on_overflow=1:attempt_recovery=1:recover_any_error=1"
+                ":recovery_wait_time=1:restart_with_keyframe=1")
+
+
+def select_spare_nodes(cluster, channel):
+    """Return the nodes without a replica."""
+    replicas = cluster.get_replicas(channel)
+    return [node for node in cluster.nodes if node not in replicas]
+
+
+class Recorder:
+    """Collects the segments of a rendition, of which a playlist lists only the last few."""
+
+    def __init__(self, node, rendition="source"):
+        self.node, self.path, self.segments = node, f"final/{rendition}", {}
+
+    def fetch_until(self, last_sequence):
+        for sequence in range(len(self.segments), last_sequence + 1):
+            for segment in fetch_playlist(self.node, self.path, sequence):
+                self.segments[segment.sequence] = segment
+        return list(self.segments.values())
+
+
+def check_seamless(segments, picture_count):
+    data = join_segments(segments)
+    assert decode_indexes(data) == list(range(picture_count))
+    assert {segment.discontinuity_sequence for segment in segments} == {0}
+    return data
+
+
+def test_rtmp_session_loses_no_frame_in_an_outage(cluster, channel, clip_path, start_ffmpeg):
+    generate_clip(clip_path, 12)
+    ingest, viewer, _ = select_spare_nodes(cluster, channel)
+    child = start_ffmpeg("rtmp", ingest, channel)
+    fetch_playlist(viewer, "final/source", 0)
+    with cluster.inject_fault("partition", [ingest]):
+        time.sleep(4)
+    cluster.vmesh.wait_for_command(child)
+    for rendition in ("source", "72p"):
+        check_seamless(Recorder(viewer, rendition).fetch_until(5), 360)
+
+
+def test_srt_session_resumes_at_a_keyframe_after_an_outage(cluster, channel, clip_path,
+                                                           start_ffmpeg):
+    generate_clip(clip_path, 12, b_frames=0)
+    ingest, viewer, _ = select_spare_nodes(cluster, channel)
+    child = start_ffmpeg("srt", ingest, channel)
+    recorder = Recorder(viewer)
+    recorder.fetch_until(0)
+    with cluster.inject_fault("partition", [ingest]):
+        time.sleep(4)
+    cluster.vmesh.wait_for_command(child)
+    wait_until(lambda: cluster.show_channel("final")["state"] == "off_air", "the session's end")
+
+    def decode_to_the_end():
+        count = cluster.show_channel("final")["renditions"]["source"]["next_sequence"]
+        indexes = decode_indexes(join_segments(recorder.fetch_until(count - 1)))
+        return indexes[-1] == 359 and indexes
+
+    indexes = wait_until(decode_to_the_end, "the last picture")
+    assert all(b == a + 1 or (b > a and b % 60 == 0) for a, b in zip(indexes, indexes[1:]))
+    assert len(indexes) >= 360 - 6 * 30 - 5
+
+
+@pytest.mark.parametrize("backup_protocol, fault", [("rtmp", "partition"), ("srt", "kill")])
+def test_tee_loses_no_frame_with_the_main_node(cluster, channel, clip_path, run_ffmpeg,
+                                               backup_protocol, fault):
+    clip = generate_clip(clip_path, 10, sample_rate=44100)
+    main, backup, viewer = select_spare_nodes(cluster, channel)
+    container = "flv" if backup_protocol == "rtmp" else "mpegts"
+    outputs = [f"[f=flv]{format_url('rtmp', main, channel)}",
+               f"[f={container}]{format_url(backup_protocol, backup, channel, role='backup')}"]
+    run_ffmpeg(*"-map 0 -tag:v 7 -tag:a 10 -f tee -use_fifo 1 -fifo_options".split(), FIFO_OPTIONS,
+               "|".join(outputs))
+    fetch_playlist(viewer, "final/source", 0)
+    state = cluster.show_channel("final")
+    assert (state["ingest"], state["waiting_ingest"]) == (main["id"], [backup["id"]])
+    time.sleep(0.7)
+    with cluster.inject_fault(fault, [main]):
+        for rendition in ("72p", "source"):
+            data = check_seamless(Recorder(viewer, rendition).fetch_until(4), 300)
+    audio, expected = probe_media(data)["audio"]["packets"], clip["audio"]["packets"]
+    assert {b["pts"] - a["pts"] for a, b in zip(audio, audio[1:])} == {1024}
+    sound = b"".join(packet["data"] for packet in audio[10:400])
+    assert sound in b"".join(packet["data"] for packet in expected)
+
+
+def test_independent_backup_takes_over_from_a_killed_encoder(cluster, channel, clip_path,
+                                                             start_ffmpeg):
+    generate_clip(clip_path, 30)
+    main, backup, viewer = select_spare_nodes(cluster, channel)
+    child = start_ffmpeg("rtmp", main, channel)
+    fetch_playlist(viewer, "final/source", 0)
+    start_ffmpeg("rtmp", backup, channel, *"-c:v libx264 -g 60 -sc_threshold 0".split(),
+                 role="backup")
+    fetch_playlist(viewer, "final/source", 1)
+    assert cluster.show_channel("final")["ingest"] == main["id"]
+    child.kill()
+    wait_until(lambda: cluster.show_channel("final")["ingest"] == backup["id"], "the takeover")
+    assert f"backup publisher at {backup['id']}" in cluster.run_command("channel", "show", "final")
+    sequence = cluster.show_channel("final")["renditions"]["72p"]["next_sequence"] + 2
+    last = fetch_playlist(viewer, "final/72p", sequence)[-1]
+    indexes = decode_indexes(join_segments([last]))
+    assert last.discontinuity_sequence == 1
+    assert indexes == list(range(indexes[0], indexes[0] + 60))

@@ -1,0 +1,391 @@
+#include <gmock/gmock.h>
+
+#include <list>
+#include <numeric>
+#include <random>
+
+#include "support/media_frames.h"
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kGopFrameCount = 50;
+constexpr Duration kFrameInterval = 40ms;
+constexpr std::int64_t kFrameTicks = 3600;
+constexpr std::int64_t kFrameSampleCount = 1920;
+
+// An encoder's connection. Pictures and audio packets contain their index in the event.
+struct Publisher {
+  NodeId node;
+  std::string role = "main";
+  char bitstream = 'm';
+  int keyframe_phase = 0;
+  int delay = 0;        // In frames.
+  int audio_delay = 0;  // Behind the video, in frames.
+
+  bool is_sending = true;  // Otherwise its frames wait, as in a socket.
+  ConnectionId connection_id = 0;
+  int first_picture = 0;
+  int next_picture = 0;
+  std::int64_t next_packet = 0;
+};
+
+struct Output {
+  std::vector<int> pictures;
+  std::string bitstreams;  // Of each run of pictures.
+  std::vector<int> packets;
+  int timing_error_count = 0;  // Pictures and packets that do not start where the previous ends.
+  pb::FrameState state;
+  int takeover_count = 0;
+};
+
+std::vector<int> create_range(int begin, int end) {
+  std::vector<int> values(end - begin);
+  std::iota(values.begin(), values.end(), begin);
+  return values;
+}
+
+class PublisherCluster : public ScriptedCluster {
+ public:
+  PublisherCluster() {
+    config.set_codec(pb::CODEC_H264);
+    config.mutable_renditions(0)->add_candidates("x");
+    drop_filter = [this](const NodeId& /*source*/, const SendMessage& send) {
+      if (send.message.log_number() != kFrameLog) return false;
+      for (const pb::Record& record : send.message.log().append_request().records()) {
+        records_[{record.epoch(), record.index()}] = record;
+      }
+      return false;
+    };
+    start_cluster();
+  }
+
+  // The publisher starts at its next keyframe.
+  Publisher& connect(Publisher settings) {
+    Publisher& publisher = publishers_.emplace_back(std::move(settings));
+    publisher.connection_id = publishers_.size();
+    publisher.first_picture = picture_count;
+    while (publisher.first_picture % kGopFrameCount != publisher.keyframe_phase)
+      ++publisher.first_picture;
+    publisher.next_picture = publisher.first_picture;
+    publisher.next_packet = (publisher.first_picture * kFrameSampleCount + 1023) / 1024;
+    send(publisher, ingest::kHello,
+         fmt::format(R"({{"version":1,"channel":"live","stream_key":"key","codec":"h264",)"
+                     R"("attempt":0,"session_id":{},"role":"{}"}})",
+                     publisher.connection_id, publisher.role));
+    return publisher;
+  }
+
+  void send(const Publisher& publisher, std::uint8_t type, const std::string& body = {}) {
+    if (!is_closed(publisher))
+      deliver_input(publisher.node, IngestMessage{publisher.connection_id, type, body});
+  }
+
+  void run_event(Duration duration) {
+    for (auto count = duration / kFrameInterval; count > 0; --count) {
+      ++picture_count;
+      for (Publisher& publisher : publishers_) {
+        while (publisher.is_sending && publisher.next_picture < picture_count - publisher.delay)
+          send_frame(publisher);
+      }
+      advance_time(kFrameInterval);
+    }
+  }
+
+  bool is_closed(const Publisher& publisher) {
+    return nodes[publisher.node].closed_connections.contains(publisher.connection_id);
+  }
+  const SendIngest& get_last_reply(const Publisher& publisher) {
+    return nodes[publisher.node].ingest_replies[publisher.connection_id].back();
+  }
+
+  std::string show_channel() {
+    deliver_input("z", ChannelStatusRequest{1, "live"});
+    advance_time(130ms);
+    return nodes["z"].admin_response.json;
+  }
+
+  // Reads the frame log of replica a.
+  Output read_log() {
+    const pb::LogSummary tail = get_log_status("a", kFrameLog).tail();
+    std::deque<const pb::Record*> records;
+    for (std::uint64_t epoch = tail.epoch(), index = tail.index(); index > 0; --index) {
+      records.push_front(&records_.at({epoch, index}));
+      epoch = records.front()->previous_epoch();
+    }
+    Output output{.state = tail.state().frames()};
+    pb::MediaFrame frame;
+    std::int64_t next_dts = 0;
+    std::int64_t next_pts = 0;
+    for (const pb::Record* record : records) {
+      output.takeover_count += record->epoch_start().cause() == "publisher_takeover" ? 1 : 0;
+      if (!record->has_frame() || !frame.ParseFromString(record->frame().payload())) continue;
+      const std::string& data = frame.video().data();
+      if (!output.bitstreams.ends_with(data[5])) output.bitstreams += data[5];
+      output.pictures.push_back(std::stoi(data.substr(6)));
+      output.timing_error_count +=
+          std::exchange(next_dts, frame.video().dts() + kFrameTicks) != frame.video().dts() ? 1 : 0;
+      for (const pb::AudioPacket& packet : frame.audio()) {
+        output.packets.push_back(std::stoi(packet.data()));
+        output.timing_error_count +=
+            std::exchange(next_pts, packet.pts() + 1024) != packet.pts() ? 1 : 0;
+      }
+    }
+    return output;
+  }
+
+  // The log has the event up to `missing_count` pictures ago, as if from one connection.
+  void expect_seamless_log(int missing_count = 0) {
+    const Output output = read_log();
+    EXPECT_EQ(output.pictures, create_range(0, picture_count - missing_count));
+    EXPECT_EQ(output.packets, create_range(0, static_cast<int>(output.packets.size())));
+    EXPECT_GT(output.packets.size(), output.pictures.size());
+    EXPECT_EQ(output.timing_error_count, 0);
+    EXPECT_EQ(output.state.discontinuity_sequence(), 0);
+  }
+
+  int picture_count = 0;
+
+ private:
+  void send_frame(Publisher& publisher) {
+    const int picture = publisher.next_picture++;
+    const int index = picture - publisher.first_picture;
+    pb::MediaFrame frame =
+        create_video_frame(index * kFrameTicks, kFrameTicks, index % kGopFrameCount == 0);
+    frame.mutable_video()->set_data(
+        fmt::format("{0}{0}{0}\x08\x65{1}{2:06}", '\0', publisher.bitstream, picture));
+    // A connection that starts later has its own rounding error.
+    const std::int64_t origin =
+        publisher.first_picture * kFrameSampleCount + publisher.first_picture % 7;
+    for (; publisher.next_packet * 1024 <= (picture - publisher.audio_delay) * kFrameSampleCount;
+         ++publisher.next_packet) {
+      pb::AudioPacket& packet = *frame.add_audio();
+      packet.set_data(std::to_string(publisher.next_packet));
+      packet.set_pts(publisher.next_packet * 1024 - origin);
+      packet.set_sample_count(1024);
+    }
+    send(publisher, ingest::kFrame, ingest::encode_frame_index(index) + frame.SerializeAsString());
+  }
+
+  std::list<Publisher> publishers_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, pb::Record> records_;  // By epoch and index.
+};
+
+class BufferedSessionTest : public testing::Test, public PublisherCluster {
+ protected:
+  void lose_node(Publisher& publisher) {
+    isolated_nodes.insert(publisher.node);
+    publisher.is_sending = false;
+  }
+};
+
+TEST_F(BufferedSessionTest, SurvivesAnOutageOfItsNodeOrOfTheQuorum) {
+  const Publisher& publisher = connect({"d"});
+  for (const std::set<NodeId>& node_ids : {std::set<NodeId>{"d"}, {"b", "c"}}) {
+    run_event(1s);
+    const std::string acknowledgement = get_last_reply(publisher).body;
+    isolated_nodes = node_ids;
+    run_event(4s);
+    EXPECT_EQ(get_last_reply(publisher).body, acknowledgement);
+    isolated_nodes.clear();
+    run_event(1s);
+    EXPECT_EQ(get_last_reply(publisher).body, ingest::encode_frame_index(picture_count));
+  }
+  expect_seamless_log();
+}
+
+TEST_F(BufferedSessionTest, SavesTheFramesOfAnInputThatEndsDuringAnOutage) {
+  const Publisher& publisher = connect({"d"});
+  run_event(1s);
+  isolated_nodes = {"d"};
+  run_event(2s);
+  send(publisher, ingest::kEnd);
+  isolated_nodes.clear();
+  advance_time(1s);
+  EXPECT_EQ(get_last_reply(publisher).type, ingest::kEnd);
+  EXPECT_FALSE(read_log().state.open());
+  expect_seamless_log();
+}
+
+TEST_F(BufferedSessionTest, GivesUpAfterTheSessionTimeout) {
+  const Publisher& publisher = connect({"d"});
+  run_event(1s);
+  isolated_nodes = {"d"};
+  run_event(9s);
+  EXPECT_FALSE(is_closed(publisher));
+  run_event(2s);
+  EXPECT_THAT(get_last_reply(publisher).body, HasSubstr("no quorum of replicas"));
+}
+
+TEST_F(BufferedSessionTest, PausesTheClientWhenTheBufferIsFull) {
+  const Publisher& publisher = connect({"d"});
+  isolated_nodes = {"d"};
+  advance_time(1s);
+  pb::MediaFrame frame = create_video_frame(0, kFrameTicks, true);
+  frame.add_audio()->set_data(std::string(1 << 20, 'x'));
+  frame.mutable_audio(0)->set_sample_count(1024);
+  for (int index = 0; index < 48; ++index) {
+    ASSERT_TRUE(nodes["d"].paused_connections.empty());
+    send(publisher, ingest::kFrame, ingest::encode_frame_index(index) + frame.SerializeAsString());
+  }
+  EXPECT_FALSE(nodes["d"].paused_connections.empty());
+}
+
+TEST_F(BufferedSessionTest, NewerPublisherFencesOneThatIsCutOff) {
+  const Publisher& old = connect({"d"});
+  run_event(2s);
+  isolated_nodes = {"d"};
+  Publisher& newer = connect({"y", "main", 'n'});
+  run_event(1s);
+  lose_node(newer);  // The old publisher finds a vacant lease.
+  run_event(1s);
+  isolated_nodes.erase("d");
+  run_event(1s);
+  EXPECT_THAT(get_last_reply(old).body, HasSubstr("fenced"));
+  EXPECT_EQ(read_log().bitstreams, "mn");
+}
+
+TEST_F(BufferedSessionTest, StatusWarnsOfPublishersThatKeepReplacingEachOther) {
+  for (const char* node_id : {"d", "y", "d", "y"}) {
+    EXPECT_THAT(show_channel(), testing::Not(HasSubstr("competing_publishers")));
+    connect({node_id});
+    run_event(1s);
+  }
+  EXPECT_THAT(show_channel(), HasSubstr("competing_publishers"));
+}
+
+TEST_F(BufferedSessionTest, BackupCommitsNothingWhileTheMainIsHealthyOrBothPause) {
+  connect({"d"});
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(12s);
+  advance_time(3s);
+  run_event(1s);
+  EXPECT_EQ(get_last_reply(backup).type, ingest::kReady);
+  EXPECT_EQ(read_log().takeover_count, 0);
+  EXPECT_THAT(show_channel(), HasSubstr(R"("ingest_role":"main","waiting_ingest":["y"])"));
+}
+
+TEST(BackupPublisherTest, ContinuesTheSameBitstreamAtTheNextFrame) {
+  for (const auto& [main_delay, backup_delay] : {std::pair(0, 0), {5, 0}, {0, 5}, {0, 40}}) {
+    SCOPED_TRACE(fmt::format("main_delay={}, backup_delay={}", main_delay, backup_delay));
+    PublisherCluster cluster;
+    Publisher& main =
+        cluster.connect({.node = "d", .delay = main_delay, .audio_delay = main_delay});
+    cluster.run_event(1s);
+    cluster.connect(
+        {.node = "y", .role = "backup", .delay = backup_delay, .audio_delay = backup_delay / 5});
+    cluster.run_event(4500ms);
+    cluster.isolated_nodes = {"d"};
+    main.is_sending = false;
+    cluster.run_event(720ms + backup_delay * kFrameInterval);
+    cluster.expect_seamless_log(backup_delay);
+  }
+}
+
+TEST_F(BufferedSessionTest, DisplacedMainBecomesTheBackup) {
+  Publisher& main = connect({"d"});
+  Publisher& backup = connect({"y", "backup"});
+  run_event(3s);
+  lose_node(main);
+  run_event(4s);
+  isolated_nodes.clear();
+  main.is_sending = true;
+  run_event(3s);
+  EXPECT_THAT(show_channel(), HasSubstr(R"("ingest_role":"backup","waiting_ingest":["d"])"));
+  lose_node(backup);
+  run_event(1s);
+  expect_seamless_log();
+  EXPECT_EQ(read_log().takeover_count, 2);
+}
+
+TEST_F(BufferedSessionTest, NewPublisherWaitsOnlyWhileABackupIsOnAir) {
+  Publisher& backup = connect({"y", "backup", 'b'});
+  run_event(2s);
+  const Publisher& main = connect({"d"});
+  run_event(2s);
+  EXPECT_EQ(read_log().bitstreams, "b");
+  lose_node(backup);
+  run_event(2s);
+  connect({"z", "main", 'n'});
+  run_event(1s);
+  EXPECT_EQ(read_log().bitstreams, "bmn");
+  EXPECT_THAT(get_last_reply(main).body, HasSubstr("fenced"));
+}
+
+TEST(BackupPublisherTest, AnotherEncoderStartsAtAKeyframeWithin2Seconds) {
+  for (int phase = 0; phase < kGopFrameCount; phase += 7) {
+    PublisherCluster cluster;
+    Publisher& main = cluster.connect({"d"});
+    cluster.connect({"y", "backup", 'b', phase});
+    cluster.run_event(4s);
+    main.is_sending = false;  // Its connection and its lease stay.
+    cluster.run_event(1700ms);
+    const Output output = cluster.read_log();
+    ASSERT_EQ(output.bitstreams, "mb");
+    EXPECT_EQ(output.pictures[100] % kGopFrameCount, phase);
+    EXPECT_GE(output.pictures[100], 100 - 13);
+    EXPECT_EQ(output.state.discontinuity_sequence(), 1);
+  }
+}
+
+TEST_F(BufferedSessionTest, BackupContinuesAtOnceWhenTheMainEnds) {
+  Publisher& main = connect({"d"});
+  connect({"y", "backup"});
+  run_event(3s);
+  send(main, ingest::kEnd);
+  main.is_sending = false;
+  run_event(240ms);
+  expect_seamless_log();
+  EXPECT_EQ(get_last_reply(main).type, ingest::kEnd);
+}
+
+TEST_F(BufferedSessionTest, SessionEndsWhenBothPublishersEnd) {
+  const Publisher& main = connect({"d"});
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(3s);
+  send(main, ingest::kEnd);
+  send(backup, ingest::kEnd);
+  advance_time(1s);
+  EXPECT_FALSE(read_log().state.open());
+  EXPECT_TRUE(is_closed(main) && is_closed(backup));
+  expect_seamless_log();
+}
+
+TEST_F(BufferedSessionTest, DrainHandsTheSessionToTheBackup) {
+  const Publisher& main = connect({"d"});
+  connect({"y", "backup"});
+  run_event(3s);
+  deliver_input("d", StopRequest{});
+  run_event(1240ms);
+  EXPECT_THAT(get_last_reply(main).body, HasSubstr("draining"));
+  expect_seamless_log();
+}
+
+TEST(BackupPublisherTest, RandomOutagesLoseAndRepeatNoFrame) {
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937 random(seed);
+    PublisherCluster cluster;
+    const std::array publishers = {
+        &cluster.connect({seed % 2 == 0 ? "d" : "b"}),
+        &cluster.connect({.node = "y", .role = "backup", .audio_delay = 3})};
+    for (int fault = 0; fault < 8; ++fault) {
+      cluster.run_event(400ms + random() % 1000 * 1ms);
+      for (const char* node_id : {"a", "b", "c", "d", "y"}) {
+        if (random() % 3 == 0) cluster.isolated_nodes.insert(node_id);
+      }
+      for (Publisher* publisher : publishers) publisher->is_sending = random() % 3 != 0;
+      cluster.run_event(random() % 3000 * 1ms);
+      cluster.isolated_nodes.clear();
+      for (Publisher* publisher : publishers) publisher->is_sending = true;
+    }
+    cluster.run_event(2s);
+    cluster.expect_seamless_log();
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::test
