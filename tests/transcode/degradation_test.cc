@@ -232,6 +232,25 @@ TEST_F(DegradationTest, SuccessorDoesNotNeedRecordsOfReplicaInLossyCabinet) {
   EXPECT_EQ(status.live_edge().next_sequence(), 2);
 }
 
+TEST_F(DegradationTest, ReplicaThatMissedReleaseGrantsToCandidateWithQuorum) {
+  pb::Message message;
+  for (const char* node_id : {"a", "x"}) {
+    pb::NodeInfo& node = *message.mutable_control()->mutable_push()->add_nodes();
+    node.set_id(node_id);
+    node.set_cabinet("lossy");
+  }
+  deliver_input("y", PeerMessage{"controller", message});
+  drop_packets({"x"}, 0, true);
+  drop_filter = [is_lost = drop_filter](const NodeId& source, const SendMessage& send) {
+    const auto& leases = send.message.log().heartbeat().leases();
+    return (send.destination != "a" && is_lost(source, send)) ||
+           (send.destination == "c" && !leases.empty() && leases[0].has_release()) ||
+           send.message.log().has_copy_reply();
+  };
+  send_frames(10);
+  EXPECT_EQ(get_epoch_start().holder(), "y");
+}
+
 TEST_F(DegradationTest, OutagesFollowedByStalledStreamsMoveNoWriter) {
   for (const char* node_id : {"x", "x", "d", "d"}) {
     inject_outage(node_id);

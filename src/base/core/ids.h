@@ -5,6 +5,7 @@
 #include <compare>
 #include <concepts>
 #include <cstdint>
+#include <limits>
 #include <string>
 
 namespace vmesh {
@@ -68,6 +69,9 @@ struct SegmentKey {
 };
 
 }  // namespace vmesh
+
+template <typename Kind>
+struct std::numeric_limits<vmesh::Ordinal<Kind>> : std::numeric_limits<std::uint64_t> {};
 
 template <typename Kind>
 struct fmt::formatter<vmesh::Ordinal<Kind>> : fmt::formatter<std::uint64_t> {};

@@ -129,7 +129,7 @@ NodeId Candidate::select_tail_source(bool includes_previous_cabinet) const {
 
 // The tail of any quorum is valid. A quorum outside the previous holder's cabinet is preferred,
 // because the fault that ended the lease may also delay a copy of records from that cabinet.
-std::optional<Grant> Candidate::collect_grant() const {
+std::optional<Grant> Candidate::collect_grant() {
   const auto has_granted = [&](const NodeId& replica) { return find_grant(replica) != nullptr; };
   if (!has_quorum(get_membership(), has_granted)) return std::nullopt;
   NodeId source = select_tail_source(false);
@@ -139,8 +139,12 @@ std::optional<Grant> Candidate::collect_grant() const {
     const NodeId newest = select_tail_source(true);
     if (source.empty() ||
         get_position(find_grant(newest)->tail()) > get_position(find_grant(source)->tail())) {
-      // The reply to the first resend ends the wait.
-      if (context_.get_time() - request_->start_time < get_resend_interval()) return std::nullopt;
+      if (!request_->quorum_time) {
+        request_->quorum_time = context_.get_time();
+        send_request();
+      }
+      // The reply to a later request ends the wait.
+      if (context_.get_time() - *request_->quorum_time < get_resend_interval()) return std::nullopt;
       source = newest;
     }
   }
@@ -158,7 +162,7 @@ void Candidate::handle_tick() {
   if (request_) {
     const Duration age = context_.get_time() - request_->start_time;
     if (age >= context_.get_settings().lease_duration ||
-        (request_->refused && age >= request_->refusal_timeout)) {
+        (request_->refused && !request_->quorum_time && age >= request_->refusal_timeout)) {
       withdraw();
     }
   }
@@ -172,6 +176,7 @@ void Candidate::send_request() {
   pb::LeaseRequest& request = *body.mutable_lease_request();
   request.set_epoch(request_ ? request_->epoch : Epoch{});
   request.set_token(token_);
+  request.set_has_quorum(request_ && request_->quorum_time);
   if (claim_) *request.mutable_claim() = *claim_;
   send_to_replicas(context_, log_id_, body);
 }

@@ -59,6 +59,7 @@ class Candidate {
     pb::Cause cause = pb::CAUSE_RELEASED;
     Duration move_penalty{};
     bool refused = false;
+    std::optional<MonotonicTime> quorum_time;  // Set while it waits for a preferred quorum.
   };
 
   [[nodiscard]] const pb::Membership& get_membership() const;
@@ -67,7 +68,7 @@ class Candidate {
   [[nodiscard]] bool is_in_previous_cabinet(const NodeId& replica) const;
   // Returns the granting replica with the most recent tail, or an empty id if none has granted.
   [[nodiscard]] NodeId select_tail_source(bool includes_previous_cabinet) const;
-  [[nodiscard]] std::optional<Grant> collect_grant() const;
+  [[nodiscard]] std::optional<Grant> collect_grant();
   // `notice` is the reply that makes the candidate ask for `epoch`.
   void begin_request(Epoch epoch, const pb::LeaseReply& notice, MonotonicTime start_time);
   [[nodiscard]] Duration get_resend_interval() const;

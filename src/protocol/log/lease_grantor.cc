@@ -30,7 +30,7 @@ pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
     // A primary replaces its own lease when a failed candidate has fenced one of its replicas.
     preempts = source == fence_.holder() && records.get_base().summary().state().has_checkpoint();
   }
-  return preempts || context_.get_time() >= get_offer_time(source)
+  return preempts || request.has_quorum() || context_.get_time() >= get_offer_time(source)
              ? pb::LeaseReply::RESULT_AVAILABLE
              : pb::LeaseReply::RESULT_HELD;
 }
