@@ -4,13 +4,15 @@ import os
 import signal
 
 import pytest
+from support.codec import Segment
+from support.viewer import fetch_definitive, get_listed_range
 from support.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
-    """Three cabinets, so that no node can replace a lost replica."""
-    return unstarted_cluster.start(cabinet_sizes="1,1,1")
+def cluster(unstarted_cluster, request):
+    """Three cabinets, so that no node can replace a lost replica. Its parameter is more options."""
+    return unstarted_cluster.start(*getattr(request, "param", ()), cabinet_sizes="1,1,1")
 
 
 def lose_cabinet(cluster, stream, node):
@@ -31,3 +33,54 @@ def test_channel_continues_under_its_urls_after_a_process_restart(cluster, strea
         stream.wait_for_progress()
     broadcaster.finish()
     stream.verify()
+
+
+@pytest.mark.parametrize(
+    "cluster, needs_command",
+    [(("--controller-option", "merge_timeout=1s"), False), ((), True)],
+    ids=["by_itself", "by_channel_recover"],
+    indirect=["cluster"],
+)
+def test_every_acknowledged_frame_survives_a_power_loss(cluster, stream, needs_command):
+    name = stream.channel.name
+    first = stream.start_broadcaster()
+    stream.wait_for_progress()
+    lost, restarted, survivor = cluster.get_replicas(stream.channel)
+    lose_cabinet(cluster, stream, lost)
+    first.wait_for_acknowledgements(5)  # Part of a segment.
+    cluster.run_command("fault", "power-loss", "--node", restarted["id"], "--for", "1ms")
+    if needs_command:
+        controllers = [node["cabinet"] + "-controller" for node in (restarted, survivor)]
+        wait_until(
+            lambda: any(cluster.read_events(item, "node_down") for item in controllers),
+            "the mark of the lost node",
+        )
+        cluster.run_command("channel", "recover", name)
+    first.join()
+    assert first.error["code"] == "session_closed"
+    frame_count = first.error["next_frame_index"]
+    assert frame_count >= first.acknowledged_count
+    stream.stop()
+    second = stream.start_broadcaster(frame_count=20)
+    second.finish()
+
+    def read_source(node):
+        """Return the session and the payload of each frame, under both names."""
+        frames = []
+        for rendition, has_ended in (("source", True), ("source.2", False)):
+            playlist = fetch_definitive(node, f"{name}/{rendition}/playlist.m3u8").body
+            if (b"#EXT-X-ENDLIST" in playlist) != has_ended:
+                return None
+            for sequence in get_listed_range(playlist):
+                segment = Segment(fetch_definitive(node, f"{name}/{rendition}/{sequence}.seg").body)
+                frames += [(segment.session_id, payload) for _, payload in segment.frames]
+        return frames
+
+    expected = [(first.session_id, item) for item in first.payloads[:frame_count]]
+    expected += [(second.session_id, item) for item in second.payloads]
+    cluster.run_command("fault", "heal")
+    for node in cluster.nodes:
+        wait_until(lambda: read_source(node) == expected, f"every frame at {node['id']}")
+    assert b"/source.2/playlist.m3u8" in fetch_definitive(survivor, f"{name}/index.m3u8").body
+    cluster.wait_for_active_replicas(stream.channel)
+    assert cluster.read_events(lost["id"], "replica_excluded")

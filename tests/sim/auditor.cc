@@ -161,6 +161,12 @@ void Auditor::record_data_loss(const NodeHost& node) {
   for (auto& [log_id, log] : logs_) log.granted_epochs.erase(node.get_address());
 }
 
+void Auditor::record_lost_suffix(ChannelId channel_id) {
+  for (auto& [log_id, log] : logs_) {
+    if (log_id.channel_id == channel_id) log.segment_epochs.clear();
+  }
+}
+
 NodeHost* Auditor::find_holder(LogId log_id) const {
   const auto log = logs_.find(log_id);
   if (log == logs_.end() || log->second.holders.empty()) return nullptr;

@@ -27,6 +27,9 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   // Forgets what `node` has promised, because a fault destroyed its synced data.
   void record_data_loss(const NodeHost& node);
 
+  // See History::record_lost_suffix. A segment number may then recur under a new name.
+  void record_lost_suffix(ChannelId channel_id);
+
   // Returns null if the log has had no holder.
   [[nodiscard]] NodeHost* find_holder(LogId log_id) const;
   // Returns how often the lease went to another node.

@@ -70,7 +70,7 @@ void FaultInjector::end_fault(std::uint64_t fault_id) {
 
 void FaultInjector::heal_all() {
   ++heal_count_;
-  cluster_.get_context().observe_event = nullptr;
+  if (std::exchange(reacts_to_events_, false)) cluster_.get_context().observe_event = nullptr;
   while (!active_faults_.empty()) end_fault(active_faults_.begin()->first);
 }
 
@@ -281,6 +281,7 @@ void FaultInjector::react_to_events(double probability) {
       "lease_acquired",   "replica_active",     "replica_replacement_started",
       "replica_replaced", "replica_backfilled", "disk_recovered",
       "rendition_paused", "rendition_resumed"};
+  reacts_to_events_ = true;
   cluster_.get_context().observe_event = [=, this](Process& process, const Event& event) {
     if (!kTransitions.contains(event.name) || !random_.draw_bool(probability)) return;
     const Scenario& scenario = cluster_.get_scenario();

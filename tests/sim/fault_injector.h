@@ -41,6 +41,9 @@ class FaultInjector {
   // one direction or both.
   void degrade_link(const Target& target, Duration duration);
   void erase_disk(NodeHost& node, Duration downtime);
+  void replace_image(NodeHost& node, DiskImage image, Duration downtime);
+  // Calls `inject` after `delay`, unless heal_all precedes that.
+  void schedule_fault(Duration delay, Task inject);
   // Starts a random fault that affects only `target`.
   void inject_local_fault(const Target& target, Duration duration);
   // Starts a random fault of any kind. Synced data is lost on one node at a time at most.
@@ -67,10 +70,8 @@ class FaultInjector {
   void drop_message_kind(Duration duration);
   void cut_all_power(Duration duration);
   void shift_quorum(Duration duration);
-  void schedule_fault(Duration delay, Task inject);
   void inject_publisher_fault(Duration duration);
   void lose_synced_data(NodeHost& node, Duration downtime);
-  void replace_image(NodeHost& node, DiskImage image, Duration downtime);
   void corrupt_segment(NodeHost& node);
   [[nodiscard]] bool is_data_loss_repaired();
   [[nodiscard]] Duration draw_fault_duration();
@@ -83,6 +84,7 @@ class FaultInjector {
   std::map<std::uint64_t, std::pair<std::string, Task>> active_faults_;
   std::uint64_t fault_count_ = 0;
   std::uint64_t heal_count_ = 0;
+  bool reacts_to_events_ = false;
   NodeHost* damaged_node_ = nullptr;
   std::set<SegmentKey> corrupted_keys_;
 };

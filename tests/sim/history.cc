@@ -44,6 +44,21 @@ Duration History::compute_delay(const codec::SyntheticSegment& segment) const {
          from_seconds(static_cast<double>(last_index) / scenario_.fps);
 }
 
+std::uint64_t History::count_acknowledged_frames(const std::string& channel) const {
+  std::uint64_t count = 0;
+  for (const auto& [session_id, session] : sessions_) {
+    if (session.channel == channel) count += session.acknowledged_count;
+  }
+  return count;
+}
+
+void History::record_lost_suffix(const std::string& channel) {
+  for (auto& [session_id, session] : sessions_)
+    session.has_lost_suffix |= session.channel == channel;
+  for (auto& [key, rendition] : renditions_) rendition.has_lost_suffix |= key.channel == channel;
+  std::erase_if(gop_keys_, [&](const auto& entry) { return entry.first.first == channel; });
+}
+
 void History::record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count) {
   SessionHistory& session = sessions_.at(session_id);
   require(frame_count <= session.payloads.size(), "P21",
@@ -69,7 +84,7 @@ void History::record_ready(std::uint64_t session_id, std::uint64_t frame_count) 
 }
 
 void History::record_session_end(std::uint64_t session_id, std::uint64_t frame_count) {
-  record_ready(session_id, frame_count);
+  if (!sessions_.at(session_id).has_lost_suffix) record_ready(session_id, frame_count);
   sessions_.at(session_id).final_count = frame_count;
 }
 
@@ -81,10 +96,13 @@ Sequence History::get_next_listed_sequence(const RenditionKey& key) const {
 void History::record_response(const ViewerRequest& request, MonotonicTime request_time,
                               Sequence listed_sequence, const ViewerResponse& response) {
   require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
-  if (request.kind == ViewerRequest::Kind::kSegment) {
-    const Sequence sequence = request.sequence.value_or(0);
-    if (response.status != 200) return check_segment_error(request, request_time, response.status);
-    record_segment({request.channel, request.rendition}, sequence, *response.body);
+  const RenditionKey key{request.channel, request.rendition};
+  if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {
+    record_segment(key, request.sequence.value_or(0), *response.body);
+  } else if (renditions_.contains(key) && renditions_.at(key).has_lost_suffix) {
+    return;
+  } else if (request.kind == ViewerRequest::Kind::kSegment) {
+    check_segment_error(request, request_time, response.status);
   } else if (request.kind == ViewerRequest::Kind::kPlaylist && response.status == 200) {
     record_playlist(request, request_time, listed_sequence, *response.body);
   } else if (request.kind == ViewerRequest::Kind::kJoin || listed_sequence > 0) {
@@ -115,9 +133,13 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   const MediaPlaylist playlist = parse_media_playlist(text);
   const Sequence next_sequence = playlist.first_sequence + playlist.entries.size();
   // Any client's earlier playlist could have been this viewer's.
-  const Sequence minimum = request.sequence ? Sequence{*request.sequence + 1} : listed_sequence;
+  const Sequence minimum =
+      request.sequence && !playlist.has_ended ? Sequence{*request.sequence + 1} : listed_sequence;
   require(next_sequence >= minimum, "P8", "playlist ends before {}",
           format_segment(key, minimum - 1));
+  require(next_sequence <= rendition.end_sequence.value_or(next_sequence), "P8",
+          "playlist continues after it ended before {}", format_segment(key, next_sequence - 1));
+  if (playlist.has_ended) rendition.end_sequence = next_sequence;
   if (playlist.entries.empty()) return;
 
   auto& first_sequences = rendition.first_sequences;
@@ -138,7 +160,7 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   for (const PlaylistEntry& listed : playlist.entries) {
     SegmentHistory& segment = rendition.segments[listed.sequence];
     // A blocking reload may return a stale window, so only a plain one proves a time.
-    if (!request.sequence) {
+    if (!request.sequence && !playlist.has_ended) {
       segment.retention_deadline = std::max(segment.retention_deadline, request_time + retention);
     }
     if (segment.listing_time) {
@@ -180,6 +202,7 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
   const std::string name = format_segment(key, segment.sequence);
   const std::uint64_t end_index = segment.first_frame_index + segment.frames.size();
   SessionHistory& session = sessions_[segment.session_id];
+  if (session.has_lost_suffix) return;
   require(session.channel == key.channel && end_index <= session.payloads.size(), "P21",
           "{} has frames up to {} of session_id={}, expected at most {}", name, end_index,
           segment.session_id, session.payloads.size());
@@ -230,7 +253,9 @@ void History::check_neighbors(const RenditionKey& key, Sequence sequence) {
 
 void History::count_listed_frames(const RenditionKey& key, Sequence sequence) {
   const SegmentHistory* segment = find_segment(key, sequence);
-  if (key.rendition != kSourceRenditionName || segment == nullptr || segment->body.empty()) return;
+  if (strip_generation(key.rendition) != kSourceRenditionName || segment == nullptr ||
+      segment->body.empty())
+    return;
   const codec::SyntheticSegment& parsed = segment->parsed;
   std::uint64_t& listed_count = sessions_.at(parsed.session_id).listed_count;
   listed_count = std::max(listed_count, parsed.first_frame_index + parsed.frames.size());

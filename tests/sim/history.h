@@ -23,6 +23,7 @@ struct SessionHistory {
   std::optional<std::uint64_t> final_count;  // Known after END or session_closed.
   std::uint64_t saved_count = 0;             // The highest in any segment.
   std::uint64_t listed_count = 0;            // The highest in a listed source segment.
+  bool has_lost_suffix = false;
 };
 
 struct SegmentHistory {
@@ -39,6 +40,8 @@ struct RenditionHistory {
   std::map<Sequence, SegmentHistory> segments;
   Sequence next_listed_sequence = 0;
   std::map<Sequence, Sequence> first_sequences;  // Of each playlist, by its next sequence.
+  std::optional<Sequence> end_sequence;          // Known after EXT-X-ENDLIST.
+  bool has_lost_suffix = false;
 };
 
 struct RenditionKey {
@@ -82,6 +85,11 @@ class History {
   // Returns the time since the scheduled send time of the last frame of `segment`.
   [[nodiscard]] Duration compute_delay(const codec::SyntheticSegment& segment) const;
 
+  [[nodiscard]] std::uint64_t count_acknowledged_frames(const std::string& channel) const;
+
+  // Faults have destroyed two copies of the newest records. The sessions and playlists so far may
+  // therefore end early, but no URL may get a second body.
+  void record_lost_suffix(const std::string& channel);
   void record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count);
   // Also discards the frames from `frame_count` on.
   void record_ready(std::uint64_t session_id, std::uint64_t frame_count);

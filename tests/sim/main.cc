@@ -67,9 +67,11 @@ Totals run_seeds(const Arguments& arguments) {
   Totals totals;
   const auto run_job = [&] {
     for (std::uint64_t seed = next_seed++; seed <= range.second; seed = next_seed++) {
-      const std::string command = format_replay_command(seed, arguments.options.topology) +
-                                  (arguments.options.runs_maintenance ? " --maintenance" : "") +
-                                  (arguments.options.runs_degraded_link ? " --degraded-link" : "");
+      const std::string command =
+          format_replay_command(seed, arguments.options.topology) +
+          (arguments.options.runs_maintenance ? " --maintenance" : "") +
+          (arguments.options.runs_second_failure ? " --second-failure" : "") +
+          (arguments.options.runs_degraded_link ? " --degraded-link" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
       const std::scoped_lock lock(mutex);
@@ -102,6 +104,9 @@ int run_command(int argument_count, char** argument_values) {
   app.add_flag("--degraded-link", arguments.options.runs_degraded_link,
                "Drop or delay the packets of one node or cabinet")
       ->excludes("--maintenance");
+  app.add_flag("--second-failure", arguments.options.runs_second_failure,
+               "Restart or roll back a replica while the cabinet of another is lost")
+      ->excludes("--maintenance", "--degraded-link");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")
       ->check(CLI::Range(5, 250));

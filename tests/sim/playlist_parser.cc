@@ -32,6 +32,8 @@ MediaPlaylist parse_media_playlist(const std::string& text) {
       discontinuity_sequence = std::stoull(value);
     } else if (line == "#EXT-X-DISCONTINUITY") {
       ++discontinuity_sequence;
+    } else if (line == "#EXT-X-ENDLIST") {
+      playlist.has_ended = true;
     } else if (line.starts_with("#EXTINF:")) {
       duration = value;
     } else if (!line.empty() && !line.starts_with('#')) {

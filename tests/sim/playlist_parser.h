@@ -17,6 +17,7 @@ struct PlaylistEntry {
 struct MediaPlaylist {
   Sequence first_sequence = 0;
   std::vector<PlaylistEntry> entries;
+  bool has_ended = false;
 };
 
 // Throws Error("P20") for invalid HLS, and Error("P4") if a URI does not match its position.

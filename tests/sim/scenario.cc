@@ -35,7 +35,7 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 std::string_view get_profile_name(Profile profile) {
   constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
                                  "permanent_loss", "double_disk_loss", "chaos",
-                                 "maintenance",    "degraded_link"};
+                                 "maintenance",    "degraded_link",    "second_failure"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -85,6 +85,14 @@ Scenario draw_degraded_link_scenario(Random& random, Topology topology) {
   while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
   scenario.profile = Profile::kDegradedLink;
   scenario.fps = random.draw_element({3, 10, 30});
+  return scenario;
+}
+
+Scenario draw_second_failure_scenario(Random& random, Topology topology) {
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kSecondFailure;
+  scenario.controller_settings.merge_timeout = random.draw_element({2s, 10s, 60s});
   return scenario;
 }
 

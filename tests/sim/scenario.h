@@ -19,8 +19,9 @@ enum class Profile : std::uint8_t {
   kPermanentLoss,
   kDoubleDiskLoss,
   kChaos,
-  kMaintenance,   // Only on request: no seed draws it.
-  kDegradedLink,  // The same.
+  kMaintenance,    // Only on request: no seed draws it.
+  kDegradedLink,   // The same.
+  kSecondFailure,  // The same.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
@@ -61,6 +62,7 @@ struct Scenario {
 // Draws each field that is 0 in `topology`.
 [[nodiscard]] Scenario draw_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_degraded_link_scenario(Random& random, Topology topology);
+[[nodiscard]] Scenario draw_second_failure_scenario(Random& random, Topology topology);
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 
 }  // namespace vmesh::sim

@@ -5,6 +5,7 @@
 #include "core/channel.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
+#include "sim/second_failure.h"
 
 namespace vmesh::sim {
 namespace {
@@ -53,6 +54,10 @@ class Simulation {
         break;
       case Profile::kMaintenance:
         run_maintenance();
+        break;
+      case Profile::kSecondFailure:
+        if (!second_failure_.run()) return;
+        wait_for_full_service();
         break;
       case Profile::kDegradedLink:
         run_degraded_link();
@@ -169,17 +174,10 @@ class Simulation {
       const NodeId& node_id = config.membership().replicas((survivor_index + offset) % 3);
       faults_.erase_disk(cluster_.get_node(node_id), random_.draw_duration(0s, 2s));
     }
-    const auto count_acknowledged_frames = [&] {
-      std::uint64_t count = 0;
-      for (const auto& [session_id, session] : history_.get_sessions()) {
-        if (session.channel == config.name()) count += session.acknowledged_count;
-      }
-      return count;
-    };
     environment_.run_for(1s);
-    const std::uint64_t frame_count = count_acknowledged_frames();
+    const std::uint64_t frame_count = history_.count_acknowledged_frames(config.name());
     environment_.run_for(12s);
-    require(count_acknowledged_frames() == frame_count, "P7",
+    require(history_.count_acknowledged_frames(config.name()) == frame_count, "P7",
             "channel={} acknowledged frames after two replicas lost their disks", config.name());
   }
 
@@ -207,14 +205,18 @@ class Simulation {
     }
     environment_.run_for(random_.draw_duration(0s, max_gap));
     faults_.heal_all();
+    wait_for_full_service();
+    const auto initial_move_counts = count_moves();
+    environment_.run_for(random_.draw_duration(0s, 6s));
+    check_move_counts(initial_move_counts, 0);
+  }
+
+  void wait_for_full_service() {
     // Delayed messages and HELLOs are faults until they arrive.
     environment_.run_for(8s);
     wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
     wait_for_live_edge("recovery", kHealTimeout);
     workload_.set_limits(LivenessLimits());
-    const auto initial_move_counts = count_moves();
-    environment_.run_for(random_.draw_duration(0s, 6s));
-    check_move_counts(initial_move_counts, 0);
   }
 
   [[nodiscard]] std::map<LogId, std::size_t> count_moves() const {
@@ -291,7 +293,7 @@ class Simulation {
 
   [[nodiscard]] std::string find_missing_segment(NodeHost& node, const std::string& channel) const {
     for (const auto& [key, rendition] : history_.get_renditions()) {
-      if (key.channel != channel) continue;
+      if (key.channel != channel || rendition.has_lost_suffix) continue;
       const LogId log_id = auditor_.get_log_id(key);
       for (const auto& [sequence, segment] : rendition.segments) {
         // A corrupt file counts: a node finds it only when it reads the segment.
@@ -313,6 +315,7 @@ class Simulation {
   Cluster cluster_;
   Workload workload_;
   FaultInjector faults_;
+  SecondFailure second_failure_{cluster_, auditor_, history_, workload_, faults_};
   Maintenance maintenance_{cluster_, workload_};
 };
 
@@ -320,9 +323,10 @@ class Simulation {
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const auto draw = options.runs_maintenance     ? draw_maintenance_scenario
-                    : options.runs_degraded_link ? draw_degraded_link_scenario
-                                                 : draw_scenario;
+  const auto draw = options.runs_maintenance      ? draw_maintenance_scenario
+                    : options.runs_second_failure ? draw_second_failure_scenario
+                    : options.runs_degraded_link  ? draw_degraded_link_scenario
+                                                  : draw_scenario;
   const Scenario scenario = draw(environment.get_plan_random(), options.topology);
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);

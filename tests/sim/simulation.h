@@ -13,8 +13,9 @@ namespace vmesh::sim {
 struct RunOptions {
   Topology topology;  // The seed selects each field that is 0.
   TraceLevel trace_level = TraceLevel::kOff;
-  bool runs_maintenance = false;    // Replaces the profile that the seed selects.
-  bool runs_degraded_link = false;  // The same.
+  bool runs_maintenance = false;     // Replaces the profile that the seed selects.
+  bool runs_second_failure = false;  // The same.
+  bool runs_degraded_link = false;   // The same.
 };
 
 struct RunResult {

@@ -65,6 +65,17 @@ TEST_P(DegradedLinkSeedTest, KeepsEveryPromiseWhileStreamsAreSlowAndDatagramsPas
 // Under seeds 32056 and 55714, one or both healthy replicas missed every copy of a release.
 INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21, 32056, 55714));
 
+class SecondFailureSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SecondFailureSeedTest, KeepsEveryPromiseWhenAReplicaFailsDuringACabinetLoss) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    const RunResult result = run_simulation(seed, {.runs_second_failure = true});
+    EXPECT_EQ(result.violated_promise, "") << format_failure(seed, result);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, SecondFailureSeedTest, testing::Values(1, 11, 21));
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryPromiseUnderFaults) { expect_no_violation(GetParam()); }
@@ -79,6 +90,7 @@ constexpr std::uint64_t kZombieSeedCount = 60;
 struct Defect {
   std::string name;
   std::set<std::string> promises;  // A violation of one of these counts as detection.
+  RunOptions options;
 };
 
 void PrintTo(const Defect& defect, std::ostream* stream) { *stream << defect.name; }
@@ -91,7 +103,7 @@ class DefectTest : public testing::TestWithParam<Defect> {
 TEST_P(DefectTest, ViolatesTheExpectedPromise) {
   set_defect(GetParam().name);
   for (std::uint64_t seed = 1; seed <= kMaxDetectionSeed; ++seed) {
-    const RunResult result = run_simulation(seed);
+    const RunResult result = run_simulation(seed, GetParam().options);
     if (!GetParam().promises.contains(result.violated_promise)) continue;
     fmt::print("{}\n", format_failure(seed, result));
     return;
@@ -105,6 +117,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"single_copy_commit", {"P1", "P2"}}, Defect{"no_sync", {"P1", "P2"}},
                     Defect{"counter_reset", {"P4", "P5"}}, Defect{"stale_playlist", {"P8"}},
                     Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
+                    Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
+                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
                     Defect{"early_expiry", {"P3"}}, Defect{"no_final_segment", {"P7 delay"}}));
 
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {

@@ -19,6 +19,10 @@ ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<S
           .sequence = sequence};
 }
 
+bool is_shed(const ViewerResponse& response) {
+  return response.status == 503 && response.body->find("rendition_shed") != std::string::npos;
+}
+
 }  // namespace
 
 void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
@@ -93,7 +97,7 @@ void Probe::reload_playlist(std::optional<Sequence> sequence) {
   client_.send_hedged_request(
       *node_, create_request(Kind::kPlaylist, key_, sequence), timeout,
       [this, sequence](NodeHost& node, const ViewerResponse& response) {
-        if (response.status == 503 && response.body->find("rendition_shed") != std::string::npos) {
+        if (is_shed(response)) {
           ++shed_count_;
           environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
           return true;
@@ -101,7 +105,9 @@ void Probe::reload_playlist(std::optional<Sequence> sequence) {
         if (response.status != 200) return false;
         node_ = &node;
         const MediaPlaylist playlist = parse_media_playlist(*response.body);
-        if (playlist.entries.empty()) {
+        if (playlist.has_ended) {
+          environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
+        } else if (playlist.entries.empty()) {
           reload_playlist(playlist.first_sequence);
         } else {
           fetch_segment(std::max(sequence.value_or(playlist.entries.back().sequence),
@@ -115,6 +121,11 @@ void Probe::fetch_segment(Sequence sequence) {
   client_.send_hedged_request(
       *node_, create_request(Kind::kSegment, key_, sequence), kHedgeInterval,
       [this, sequence](NodeHost& node, const ViewerResponse& response) {
+        // History allows a 404 only for a segment that two failed disks have lost.
+        if (is_shed(response) || response.status == 404) {
+          environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
+          return true;
+        }
         if (response.status != 200 && response.status != 410) return false;
         if (response.status == 200) {
           const History& history = client_.get_history();

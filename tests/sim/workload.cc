@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "core/channel.h"
+
 namespace vmesh::sim {
 namespace {
 
@@ -167,7 +169,7 @@ void Workload::finish_sessions() {
   const auto is_listed = [&] {
     problem.clear();
     for (const auto& [session_id, session] : history_.get_sessions()) {
-      if (session.listed_count >= session.acknowledged_count) continue;
+      if (session.has_lost_suffix || session.listed_count >= session.acknowledged_count) continue;
       problem = fmt::format("session_id={}: listed_count={}, expected acknowledged_count={}",
                             session_id, session.listed_count, session.acknowledged_count);
     }
@@ -181,12 +183,26 @@ void Workload::finish_sessions() {
   require(is_complete, "P7 delay", "{}", problem);
 }
 
+void Workload::check_source_has_no_gap() const {
+  std::map<std::string, std::set<Sequence>> sequences;  // By channel, under any name.
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    if (strip_generation(key.rendition) != kSourceRenditionName) continue;
+    for (const auto& [sequence, segment] : rendition.segments)
+      sequences[key.channel].insert(sequence);
+  }
+  for (const auto& [channel, saved] : sequences) {
+    require(saved.size() == *saved.rbegin() + 1, "P7", "channel={} has a gap between source names",
+            channel);
+  }
+}
+
 void Workload::fetch_retained_segments() {
   std::vector<NodeHost*> running_nodes;
   std::ranges::copy_if(cluster_.get_nodes(), std::back_inserter(running_nodes),
                        &NodeHost::is_running);
   std::vector<std::pair<RenditionKey, Sequence>> segment_keys;
   for (const auto& [key, rendition] : history_.get_renditions()) {
+    if (rendition.has_lost_suffix) continue;
     const std::size_t expected_count =
         rendition.segments.empty()
             ? 0
@@ -197,6 +213,7 @@ void Workload::fetch_retained_segments() {
       segment_keys.emplace_back(key, sequence);
     }
   }
+  check_source_has_no_gap();
   // Each rewind checks its own deadline.
   const auto wait_for_rewinds = [&](std::size_t limit) {
     std::ignore = environment_.run_until([&] { return pending_rewind_count_ <= limit; },

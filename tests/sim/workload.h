@@ -53,6 +53,7 @@ class Workload {
 
  private:
   void check_liveness();
+  void check_source_has_no_gap() const;
   // Asks only `node`, or one cabinet after another if it is null.
   void start_rewind(const RenditionKey& key, Sequence sequence, NodeHost* node);
   void start_random_requests();

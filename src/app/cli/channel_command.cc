@@ -160,8 +160,7 @@ void run_rotate_key(const ChannelOptions& options) {
 void run_recover(const ChannelOptions& options) {
   options.create_client().recover_channel(options.name);
   if (options.prints_json) return print_json({{"channel", options.name}, {"recovered", true}});
-  fmt::print("Channel {} continues with new segment numbers and the same stream key.\n",
-             options.name);
+  fmt::print("Channel {} continues with new playlists and the same stream key.\n", options.name);
 }
 
 }  // namespace
@@ -196,8 +195,7 @@ void add_channel_command(CLI::App& app) {
         "--idempotency-key", options->idempotency_key,
         "16 to 128 random characters. Repeating the command with them prints the same key");
   }
-  add_action("recover",
-             "Continue a channel that lost two replicas for good, under new segment numbers",
+  add_action("recover", "Continue a channel that has no quorum, on the disks that remain",
              run_recover);
 }
 

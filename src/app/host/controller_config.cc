@@ -46,6 +46,7 @@ ControllerConfig read_controller_config(TomlTable& table) {
     table.reject_value("node_timeout", "a duration of at least 3s");
   }
   settings.replica_timeout = table.get_duration("replica_timeout", settings.replica_timeout);
+  settings.merge_timeout = table.get_duration("merge_timeout", settings.merge_timeout);
   settings.archive_retention = table.get_duration("archive_retention", settings.archive_retention);
   settings.rebalance_delay = table.get_duration("rebalance_delay", settings.rebalance_delay);
   config.etcd = read_etcd_config(table);

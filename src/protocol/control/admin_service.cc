@@ -10,6 +10,7 @@
 #include "control/channel_request.h"
 #include "control/placement.h"
 #include "control/slot_balance.h"
+#include "control/tail_merge.h"
 #include "core/channel.h"
 #include "core/stream_key.h"
 #include "source/publish_address.h"
@@ -82,6 +83,7 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
     }
   }
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_handover();
+  config.clear_merges();
   config.set_initialized(false);
   config.set_generation(get_next_generation(&stored));
   return record;
@@ -251,6 +253,12 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
       (operation.target && !is_same_channel(stored, *operation.target))) {
     return Reply{404, format_unknown_channel(name)};
   }
+  if (operation.sealed_number != 0 && stored->config().initialized()) {
+    const pb::ChannelConfig& config = stored->config();
+    if (config.membership().number() >= operation.sealed_number && !config.membership().sealed()) {
+      return create_recovery_reply(config);
+    }
+  }
   if (!operation.target) {
     std::optional<Reply> refusal = plan_recovery(operation, *stored);
     if (!operation.target) return refusal;
@@ -265,7 +273,12 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
     return write_placement(operation, *operation.target);
   }
   if (!stored->config().initialized()) return await_replicas(operation, *stored);
-  return Reply{200, nlohmann::json{{"channel", name}, {"generation", generation}}.dump()};
+  return create_recovery_reply(stored->config());
+}
+
+AdminService::Reply AdminService::create_recovery_reply(const pb::ChannelConfig& config) {
+  return {200,
+          nlohmann::json{{"channel", config.name()}, {"generation", config.generation()}}.dump()};
 }
 
 std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operation,
@@ -292,8 +305,14 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
   const auto is_majority = [&](auto property) {
     return 2 * std::ranges::count_if(replicas, property, get_report) > replicas.size();
   };
-  if (is_majority(&pb::ReplicaReport::active) ||
-      (std::ranges::all_of(replicas, has_answered) && is_majority(&pb::ReplicaReport::intact))) {
+  const bool can_reconcile = !config.membership().sealed() &&
+                             config.membership().survivors().empty() &&
+                             std::ranges::all_of(replicas, [&](const NodeId& id) {
+                               return has_answered(id) && !get_report(id).stopped();
+                             });
+  if (operation.sealed_number == 0 &&
+      (is_majority(&pb::ReplicaReport::active) ||
+       (can_reconcile && is_majority(&pb::ReplicaReport::intact)))) {
     return Reply{409, format_error(Error("channel_has_quorum",
                                          "channel={} needs no recovery: at least two of "
                                          "replicas=[{}] hold its logs and can continue",
@@ -308,6 +327,19 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
                                          "down, so it may still hold the channel; try again",
                                          node_id, config.name()))};
   }
+  // Two intact disks hold every acknowledged frame. The channel's owner merges their tails.
+  if (is_majority(&pb::ReplicaReport::intact) &&
+      !has_inconsistent_tails(config, state_.get_reports())) {
+    pb::ChannelRecord record = stored;
+    pb::Membership& membership = *record.mutable_config()->mutable_membership();
+    if (!membership.sealed()) {
+      const RepairStep step = seal_membership(membership);
+      state_.write_channel(record, step);
+    }
+    operation.sealed_number = membership.number();
+    return std::nullopt;
+  }
+  operation.sealed_number = 0;
   if (config.archives_size() >= kMaxArchiveCount) {
     return Reply{409, format_error(Error("too_many_recoveries",
                                          "channel={} retains the segments of {} earlier "

@@ -42,6 +42,7 @@ class AdminService {
     MonotonicTime placement_time;
     std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
     std::optional<MonotonicTime> query_time;     // Of the first query to the replicas.
+    std::uint64_t sealed_number = 0;  // Of the membership whose merge the request waits for.
     std::set<NodeId> avoided_nodes;
     Throttle push_throttle;
     // A read that started after the mirror showed this version of the channel.
@@ -63,7 +64,9 @@ class AdminService {
   std::optional<Reply> advance_operation(Operation& operation);
   std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
-  // Sets operation.target once the replicas' answers show that `stored` cannot continue.
+  [[nodiscard]] static Reply create_recovery_reply(const pb::ChannelConfig& config);
+  // Once the replicas' answers show that `stored` cannot continue, seals its membership if two
+  // disks are intact, and otherwise sets operation.target.
   std::optional<Reply> plan_recovery(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);

@@ -20,6 +20,8 @@ struct ControllerSettings {
   Duration node_timeout = 4s;
   // A replica is replaced once its node has been marked down, or without a disk, for this long.
   Duration replica_timeout = 20s;
+  // After this long, two replicas that wait for such a node continue without it, under new names.
+  Duration merge_timeout = 60s;
   // The survivors of a recovered channel keep their segments for this long.
   Duration archive_retention = 660s;
   // A node takes part in rebalancing once it has been stable for this long.

@@ -8,6 +8,7 @@
 
 #include "control/placement.h"
 #include "core/channel.h"
+#include "core/merges.h"
 
 namespace vmesh::control {
 namespace {
@@ -37,14 +38,9 @@ NodeId find_difference(const NodeIds& left, const NodeIds& right) {
 
 RepairStep advance_membership(pb::Membership& membership, std::string_view name,
                               const NodeId& old_member, const NodeId& new_member) {
-  membership.set_number(membership.number() + 1);
+  increment_membership_number(membership);
   return {name, fmt::format("old_member={}, new_member={}, membership_number={}", old_member,
                             new_member, membership.number())};
-}
-
-void clear_joint_phase(pb::Membership& membership) {
-  membership.clear_next_replicas();
-  membership.clear_joining_process_token();
 }
 
 std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
@@ -56,7 +52,6 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
   const pb::ReplicaReport& report = reports.get_replica(record.config().id(), new_member);
   if (report.active() && report.reconciled_membership_number() == membership.number()) {
     *membership.mutable_replicas() = membership.next_replicas();
-    clear_joint_phase(membership);
     // Any former member may hold the only copy of a segment, so none is dropped before a backfill
     // ends. A node appears at most once, which bounds the list.
     remove_node(*membership.mutable_retiring_replicas(), new_member);
@@ -73,7 +68,6 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
                           joining_node->disk_unavailable ||
                           joining_node->process_token != membership.joining_process_token();
   if (!is_blocked && observation.membership_age < kJointPhaseTimeout) return std::nullopt;
-  clear_joint_phase(membership);
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
 
@@ -81,8 +75,9 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const Loa
                                             const ChannelReports& reports, const NodeId& old_member,
                                             const NodeId& target = {}) {
   for (const NodeId& node_id : config.membership().replicas()) {
-    if (node_id != old_member && (model.get_health(node_id) > NodeHealth::kSuppressed ||
-                                  !reports.get_replica(config.id(), node_id).active())) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+    if (node_id != old_member &&
+        (model.get_health(node_id) > NodeHealth::kSuppressed || !is_voting(config, report))) {
       return std::nullopt;
     }
   }
@@ -90,11 +85,13 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const Loa
       target.empty() ? choose_replacement_replica(model, config, old_member) : target;
   if (!new_member) return std::nullopt;
   pb::Membership& membership = *config.mutable_membership();
+  RepairStep step =
+      advance_membership(membership, "replica_replacement_started", old_member, *new_member);
   for (const NodeId& node_id : membership.replicas()) {
     membership.add_next_replicas(node_id == old_member ? *new_member : node_id);
   }
   membership.set_joining_process_token(model.find_node(*new_member)->process_token);
-  return advance_membership(membership, "replica_replacement_started", old_member, *new_member);
+  return step;
 }
 
 // Returns the lease holder, or null without a recent report. A report outranks a mark of down,
@@ -168,6 +165,19 @@ std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
 
 }  // namespace
 
+void increment_membership_number(pb::Membership& membership) {
+  membership.set_number(membership.number() + 1);
+  membership.clear_next_replicas();
+  membership.clear_joining_process_token();
+  membership.clear_sealed();
+  membership.clear_survivors();
+}
+
+bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report) {
+  return report.active() &&
+         report.reconciled_membership_number() >= get_last_merge(config).membership_number();
+}
+
 std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
                                              const NodeObservation& observation) {
   const auto create_step = [&](std::string_view name, double penalty) {
@@ -215,11 +225,13 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
                                             const MembershipObservation& observation) {
   pb::ChannelConfig& config = *record.mutable_config();
   pb::Membership& membership = *config.mutable_membership();
+  if (membership.sealed()) return std::nullopt;
   if (!membership.next_replicas().empty()) {
     return leave_joint_phase(record, model, reports, observation);
   }
   for (const NodeId& node_id : membership.replicas()) {
-    if (!observation.is_lost(node_id)) continue;
+    if (!observation.is_lost(node_id) && !reports.get_replica(config.id(), node_id).stopped())
+      continue;
     if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
   }
   for (const NodeId& node_id : membership.replicas()) {

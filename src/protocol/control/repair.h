@@ -20,6 +20,11 @@ struct RepairStep {
   std::string detail;
 };
 
+// Also ends a joint phase, a seal or the restriction to two survivors.
+void increment_membership_number(pb::Membership& membership);
+// False for an outdated report from before the last merge.
+[[nodiscard]] bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report);
+
 struct NodeObservation {
   Duration report_age{};
   Duration record_age{};  // Time since the record last changed.

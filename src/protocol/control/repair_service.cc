@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/tail_merge.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
@@ -76,7 +77,7 @@ bool RepairService::is_leaving(const NodeId& node_id) const {
   return node != nullptr && node->record.info().lifecycle() == pb::LIFECYCLE_REMOVING;
 }
 
-bool RepairService::is_lost(const NodeId& node_id) const {
+bool RepairService::is_lost(const NodeId& node_id, Duration timeout) const {
   const auto* node = state_.get_mirror().find_node(node_id);
   if (node == nullptr) return false;
   if (node->record.info().lifecycle() == pb::LIFECYCLE_REMOVED) return true;
@@ -85,7 +86,7 @@ bool RepairService::is_lost(const NodeId& node_id) const {
   const std::vector<NodeId>& owners = monitor.get_owners();
   const std::ptrdiff_t rank = std::ranges::find(owners, context_.get_id()) - owners.begin();
   const MonotonicTime latest_failure_time =
-      context_.get_time() - settings.replica_timeout - (rank % kMaxStaggerCount) * kRepairStagger;
+      context_.get_time() - timeout - (rank % kMaxStaggerCount) * kRepairStagger;
   if (node->record.down()) {
     return node->update_time <= latest_failure_time &&
            monitor.get_report_age(node_id) >= settings.node_timeout;
@@ -106,16 +107,21 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   LoadModel& model = state_.get_load_model();
   const ChannelReports& reports = state_.get_reports();
   const Duration membership_age = state_.get_membership_age(config.name());
-  std::optional<RepairStep> step = update_membership(
-      record, model, reports,
-      {.is_lost = [this](const NodeId& node_id) { return is_lost(node_id); },
-       .membership_age = membership_age,
-       .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
+  const ControllerSettings& settings = context_.get_settings();
+  std::optional<RepairStep> step =
+      update_merge(*record.mutable_config(), reports,
+                   [&](const NodeId& node_id) { return is_lost(node_id, settings.merge_timeout); });
+  if (!step)
+    step = update_membership(
+        record, model, reports,
+        {.is_lost =
+             [&](const NodeId& node_id) { return is_lost(node_id, settings.replica_timeout); },
+         .membership_age = membership_age,
+         .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
-  if (!step && !config.archives().empty() &&
-      membership_age >= context_.get_settings().archive_retention) {
+  if (!step && !config.archives().empty() && membership_age >= settings.archive_retention) {
     record.mutable_config()->clear_archives();
     step = RepairStep{"archives_expired"};
   }

@@ -20,7 +20,7 @@ class RepairService {
 
  private:
   [[nodiscard]] std::set<std::string> get_owned_cabinets() const;
-  [[nodiscard]] bool is_lost(const NodeId& node_id) const;
+  [[nodiscard]] bool is_lost(const NodeId& node_id, Duration timeout) const;
   [[nodiscard]] bool is_leaving(const NodeId& node_id) const;
   void repair_nodes(const std::set<std::string>& cabinets);
   void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);

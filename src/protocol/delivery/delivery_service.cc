@@ -4,6 +4,7 @@
 #include "codec/media_config.h"
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/merges.h"
 #include "delivery/messages.h"
 #include "delivery/responses.h"
 #include "delivery/steering.h"
@@ -172,6 +173,9 @@ void DeliveryService::handle_stream_message(const NodeId& source, const pb::Chan
     if (!body.has_barrier_request()) send_message(context_, source, log_id, create_refusal(body));
     return;
   }
+  // A sender that has not learned of a merge may offer output that the merge has replaced.
+  if (!is_demand && message.membership_number() < get_last_merge(config).membership_number())
+    return;
   Stream* stream =
       is_demand ? &streams_.get_stream(config, log_id.number) : streams_.find_stream(log_id);
   if (stream == nullptr) return;

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/digest.h"
+#include "core/merges.h"
 #include "delivery/playlist.h"
 #include "delivery/responses.h"
 
@@ -113,7 +114,7 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
     stream.demand_notices();
   }
 
-  HeldRequest held{request, arrival_time, config.generation(), name.generation};
+  HeldRequest held{request, arrival_time, get_first_epoch(config), name.generation};
   if (Decision response = decide_response(held, stream, {})) {
     context_.emit(std::move(*response));
   } else if (held_count_ >= kMaxHeldCount) {
@@ -155,9 +156,9 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
                                                          const std::vector<FetchResult>& results) {
   const pb::ChannelConfig& config =
       *context_.get_directory().find_channel(stream.get_log_id().channel_id);
-  if (config.generation() != held.channel_generation) {
+  if (get_first_epoch(config) != held.first_epoch) {
     // held.ticket belongs to a stream that no longer exists.
-    held = {held.request, held.arrival_time, config.generation(), held.generation};
+    held = {held.request, held.arrival_time, get_first_epoch(config), held.generation};
   }
   return held.request.kind == ViewerRequest::Kind::kPlaylist
              ? decide_playlist(held, stream, config)
@@ -176,6 +177,12 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   if (live_edge == nullptr || held.generation > live_edge->generation()) {
     if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_rendition");
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+  }
+  if (live_edge->has_ended() && held.generation == live_edge->ended().generation()) {
+    const pb::LiveEdge& ended = live_edge->ended();
+    return create_text_response(
+        request,
+        format_media_playlist(ended, ended.next_sequence(), config.codec()) + "#EXT-X-ENDLIST\n");
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
     // A pause can end, and stock players give up on the first 503.
@@ -222,6 +229,10 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
         fmt::format("the channel's segments end in .{}", get_segment_extension(config.codec())));
   }
   if (sequence < get_first_sequence(config)) return create_expired(request);
+  if (is_renamed_segment(config, stream.get_log_id().number, held.generation, sequence)) {
+    return create_unavailable(request, "rendition_shed",
+                              "the segment has a new name; reload the multivariant playlist");
+  }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
@@ -234,17 +245,24 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
       return create_unavailable(request, "overloaded", "the node's uplink is too full for rewind");
     }
   }
+  const auto respond = [&](const SegmentPointer& segment) -> Decision {
+    // A merge that this node has not learned of may have replaced the segment.
+    const bool is_unknown_name = live_edge == nullptr || held.generation > live_edge->generation();
+    if (held.generation > segment->info().generation() && is_unknown_name &&
+        !confirm_live_edge(held, stream)) {
+      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    }
+    return create_segment_response(request, held.generation, segment);
+  };
   for (const FetchResult& result : results) {
     if (result.sequence != sequence) continue;
-    if (result.segment) return create_segment_response(request, held.generation, result.segment);
+    if (result.segment) return respond(result.segment);
     if (result.expired) return create_expired(request);
     if (held.was_known_saved) {
       return create_unavailable(request, "unavailable", "no replica supplied the segment");
     }
   }
-  if (const SegmentPointer segment = stream.find_segment(sequence)) {
-    return create_segment_response(request, held.generation, segment);
-  }
+  if (const SegmentPointer segment = stream.find_segment(sequence)) return respond(segment);
   return fetch_segment(held, stream);
 }
 

@@ -29,7 +29,7 @@ class MediaResponder {
   struct HeldRequest {
     ViewerRequest request;
     MonotonicTime arrival_time;
-    std::uint32_t channel_generation = 0;
+    Epoch first_epoch = 0;         // Of the channel.
     std::uint32_t generation = 0;  // Of the rendition's name.
     std::optional<ReadBarrier::Ticket> ticket;
     bool is_rewind_admitted = false;

@@ -1,5 +1,7 @@
 #include "delivery/stream_table.h"
 
+#include "core/merges.h"
+
 namespace vmesh::delivery {
 namespace {
 
@@ -68,11 +70,11 @@ StreamTable::Channel& StreamTable::get_channel(const pb::ChannelConfig& config) 
       channel.node_change_count == directory.get_node_change_count()) {
     return channel;
   }
-  if (channel.generation != config.generation()) {
-    // The logs of a new generation start again at index 1.
+  if (channel.first_epoch != get_first_epoch(config)) {
+    // The logs of a new generation start again at index 1, and a merge may replace their suffixes.
     for (auto& [number, stream] : channel.streams) stream.close();
     channel.streams.clear();
-    channel.generation = config.generation();
+    channel.first_epoch = get_first_epoch(config);
   }
   channel.config_version = config.version();
   channel.node_change_count = directory.get_node_change_count();

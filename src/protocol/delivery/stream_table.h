@@ -35,7 +35,7 @@ class StreamTable {
 
  private:
   struct Channel {
-    std::uint32_t generation = 0;
+    Epoch first_epoch = 0;
     std::uint64_t config_version = 0;     // From which `route` was computed.
     std::uint64_t node_change_count = 0;  // Likewise.
     Route route;

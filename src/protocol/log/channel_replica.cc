@@ -4,7 +4,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
-#include "log/incarnations.h"
+#include "core/merges.h"
 #include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
@@ -36,63 +36,23 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
     : context_(context),
       environment_{context, wal, listener},
       logs_(create_logs(environment_, config, stored)),
+      lifecycle_(environment_, logs_, config.id(), stored.header),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
       backfill_(environment_, logs_, budget) {
   environment_.get_learners = std::bind_front(&ChannelReplica::get_learners, this);
-  if (stored.header) {
-    environment_.incarnations = stored.header->incarnations();
-    intact_ = stored.header->intact();
-    if (stored.header->voting_lineage_id() == wal.get_lineage_id()) {
-      // The replica has forgotten nothing, so the restart is equivalent to a pause.
-      config_ = stored.header->config();
-      begin_activation();
-    }
-  }
   handle_config(config);
 }
 
 void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
-  const bool membership_changed = config.membership().number() != config_.membership().number();
-  config_ = config;
-  if (!membership_changed) return;
+  if (!lifecycle_.handle_config(config)) return;
   earlier_tails_.clear();
   backfill_.clear_inventories();
-  const pb::Membership& membership = config_.membership();
-  if (!is_member(membership, context_.get_node_id())) {
-    environment_.active = false;
-    reconciler_.reset();
-    activation_entry_number_.reset();
-  } else if (!may_vote() || !contains_node(membership.replicas(), context_.get_node_id())) {
-    return begin_reconciliation();
-  }
-  write_header();
+  advance_lifecycle();
 }
 
-void ChannelReplica::begin_reconciliation() {
-  environment_.active = false;
-  activation_entry_number_.reset();
-  reconciler_.emplace(environment_, logs_, config_, intact_);
-  write_header();
-  advance_reconciliation();
-}
-
-void ChannelReplica::begin_activation() {
-  reconciler_.reset();
-  intact_ = true;
-  activation_entry_number_ = environment_.wal.get_last_entry_number() + 1;
-  write_header();
-}
-
-void ChannelReplica::advance_reconciliation() {
-  if (reconciler_ && (reconciler_->advance() || has_defect("empty_disk_votes"))) {
-    begin_activation();
-  }
-  if (!activation_entry_number_ || !environment_.wal.is_synced(*activation_entry_number_)) return;
-  activation_entry_number_.reset();
-  environment_.active = true;
-  reconciled_membership_number_ = config_.membership().number();
+void ChannelReplica::advance_lifecycle() {
+  if (!lifecycle_.advance()) return;
   last_frame_time_ = context_.get_time();
-  context_.report({.name = "replica_active", .log_id = {config_.id(), kFrameLog}});
   supervisors_.clear();
   for (const auto& log : logs_) {
     log->get_lease().assume_renewed();
@@ -112,6 +72,8 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
     pb::Message reply = context_.create_message(get_log_id(message));
     *reply.mutable_log()->mutable_status_reply() = create_status(body.status_request().token());
     context_.send(source, std::move(reply));
+  } else if (lifecycle_.is_frozen()) {
+    return;
   } else if (body.has_backfill_request() && number != kFrameLog) {
     backfill_.handle_request(source, number, body.backfill_request());
   } else if (body.has_backfill_reply() && number != kFrameLog) {
@@ -151,10 +113,9 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   if (!is_member(config_.membership(), source)) return;
   if (body.has_reconcile_request()) {
     handle_reconcile_request(source, body.reconcile_request());
-    if (reconciler_) reconciler_->handle_peer_request(source);
-  } else if (body.has_reconcile_reply() && reconciler_ && is_valid(body.reconcile_reply())) {
-    reconciler_->handle_reply(source, body.reconcile_reply());
-    advance_reconciliation();
+  } else if (body.has_reconcile_reply() && is_valid(body.reconcile_reply())) {
+    lifecycle_.handle_reconcile_reply(source, body.reconcile_reply());
+    advance_lifecycle();
   } else if (body.has_sync_notice()) {
     logs_[message.log_number()]->handle_sync_notice(source, body.sync_notice(),
                                                     config_.membership());
@@ -170,7 +131,8 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
   ReplicaLog& log = *logs_[message.log_number()];
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
-  } else if (body.has_lease_request()) {
+  } else if (body.has_lease_request() &&
+             !(body.lease_request().has_claim() && must_end_session())) {
     log.handle_lease_request(source, body.lease_request());
   } else if (body.has_tail_request()) {
     publishers_.handle_tail_request(source, body.tail_request(), log);
@@ -179,10 +141,7 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
 
 void ChannelReplica::handle_reconcile_request(const NodeId& source,
                                               const pb::ReconcileRequest& request) {
-  if (request.incarnation() > get_incarnation(environment_.incarnations, source)) {
-    (*environment_.incarnations.mutable_by_node())[source] = request.incarnation();
-    write_header();
-  }
+  lifecycle_.handle_reconcile_request(source, request);
   pb::Message reply = context_.create_message({config_.id(), kFrameLog});
   *reply.mutable_log()->mutable_reconcile_reply() = create_status(request.incarnation());
   environment_.wal.send_after_sync(source, std::move(reply));
@@ -206,13 +165,7 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
     }
     earlier_tails[number] = get_position(log_status.tail());
   }
-  // A delayed request of an earlier process can outrank this one, whose votes writers then discard.
-  const NodeId& self = context_.get_node_id();
-  const std::uint64_t known = get_incarnation(status.incarnations(), self);
-  if (is_active() && known > get_incarnation(environment_.incarnations, self)) {
-    (*environment_.incarnations.mutable_by_node())[self] = known;
-    begin_reconciliation();
-  }
+  lifecycle_.handle_peer_status(status);
 }
 
 void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
@@ -234,7 +187,8 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
 }
 
 void ChannelReplica::handle_tick() {
-  advance_reconciliation();
+  advance_lifecycle();
+  if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) send_peer_status();
   if (!is_active()) return request_busy_tick(context_);
@@ -306,6 +260,13 @@ void ChannelReplica::track_session() {
   }
 }
 
+// The session that was open at a merge may have had acknowledgements beyond the merged tail.
+bool ChannelReplica::must_end_session() const {
+  const RecordLog& frames = logs_[kFrameLog]->get_records();
+  return frames.get_tail().epoch < get_last_merge(config_).epoch() &&
+         frames.get_state(frames.get_tail().index).frames().open();
+}
+
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
   if (!is_active()) return std::nullopt;
   const ReplicaLog& log = *logs_[kFrameLog];
@@ -314,8 +275,9 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   const auto rank = std::ranges::find(members, context_.get_node_id()) - members.begin();
   const MonotonicTime time = context_.get_time() - rank * kOrphanRankDelay;
   const RecordLog& frames = log.get_records();
-  const bool session_expired = frames.get_state(frames.get_tail().index).frames().open() &&
-                               time - last_frame_time_ >= context_.get_settings().session_timeout;
+  const bool session_expired =
+      must_end_session() || (frames.get_state(frames.get_tail().index).frames().open() &&
+                             time - last_frame_time_ >= context_.get_settings().session_timeout);
   const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
                            time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
   if (!session_expired && !uncommitted) return std::nullopt;
@@ -333,7 +295,8 @@ void ChannelReplica::send_peer_status() {
 pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) const {
   pb::ReplicaStatus status;
   status.set_active(is_active());
-  status.set_intact(intact_);
+  status.set_intact(lifecycle_.is_intact());
+  status.set_stop_reason(environment_.stop_reason);
   status.set_request_token(request_token);
   status.set_disk_error(environment_.wal.describe_error());
   *status.mutable_incarnations() = environment_.incarnations;
@@ -356,24 +319,13 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   return status;
 }
 
-void ChannelReplica::write_header() {
-  pb::WalEntry entry;
-  *entry.mutable_channel_header()->mutable_config() = config_;
-  *entry.mutable_channel_header()->mutable_incarnations() = environment_.incarnations;
-  entry.mutable_channel_header()->set_intact(intact_);
-  if (may_vote()) {
-    entry.mutable_channel_header()->set_voting_lineage_id(environment_.wal.get_lineage_id());
-  }
-  environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
-}
-
 void ChannelReplica::handle_wal_rotation() {
   for (const auto& log : logs_) log->handle_wal_rotation();
 }
 
 void ChannelReplica::write_snapshot() {
   for (const auto& log : logs_) log->write_snapshot();
-  write_header();  // Last, so that `intact` is never durable without the logs.
+  lifecycle_.write_header();  // Last, so that `intact` is never durable without the logs.
 }
 
 void ChannelReplica::drop() {
@@ -386,15 +338,13 @@ void ChannelReplica::drop() {
 }
 
 RenditionStore* ChannelReplica::find_store(LogNumber number) {
+  if (lifecycle_.is_stopped()) return nullptr;
   return number >= kSourceLog && number < logs_.size() ? &logs_[number]->get_store() : nullptr;
 }
 
 pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
-  report.set_channel_id(config_.id());
-  report.set_active(is_active());
-  report.set_intact(intact_);
-  report.set_reconciled_membership_number(reconciled_membership_number_);
+  lifecycle_.fill_report(report);
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
   const ReplicaLog& log = *logs_[kFrameLog];
   const RecordLog& records = log.get_records();

@@ -9,7 +9,7 @@
 #include "log/frame_feed.h"
 #include "log/primary_supervisor.h"
 #include "log/publisher_registry.h"
-#include "log/reconciler.h"
+#include "log/replica_lifecycle.h"
 
 namespace vmesh::log {
 
@@ -29,7 +29,6 @@ class ChannelReplica {
   ChannelReplica(const ChannelReplica&) = delete;
   ChannelReplica& operator=(const ChannelReplica&) = delete;
 
-  // Requires a config that lists this node as a member or as a retiring replica.
   void handle_config(const pb::ChannelConfig& config);
   void handle_message(const NodeId& source, pb::Message message);
   void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
@@ -42,7 +41,8 @@ class ChannelReplica {
   void drop();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
-  // Returns null unless `number` is a rendition log of the channel.
+  [[nodiscard]] const ReplicaLifecycle& get_lifecycle() const { return lifecycle_; }
+  // Returns null if the replica is stopped, or unless `number` is a rendition log of the channel.
   [[nodiscard]] RenditionStore* find_store(LogNumber number);
   [[nodiscard]] std::optional<OrphanedFrameLog> find_orphaned_frame_log() const;
   [[nodiscard]] pb::ReplicaReport create_report() const;
@@ -57,31 +57,24 @@ class ChannelReplica {
   void handle_writer_message(const NodeId& source, const pb::Message& message);
   void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
   void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
-  void begin_reconciliation();
-  void begin_activation();
-  void advance_reconciliation();
-  [[nodiscard]] bool may_vote() const { return is_active() || activation_entry_number_; }
+  void advance_lifecycle();
+  [[nodiscard]] bool must_end_session() const;
   void supervise_primary(LogNumber number);
   // Returns the nodes other than the writer that apply the commit rule to log `number`.
   [[nodiscard]] std::vector<NodeId> get_learners(LogNumber number) const;
   void trim_frames();
   void track_session();
   void send_peer_status();
-  void write_header();
   [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
 
   Context& context_;
   ReplicaEnvironment environment_;
-  pb::ChannelConfig config_;
   ReplicaLogs logs_;
+  ReplicaLifecycle lifecycle_;
+  const pb::ChannelConfig& config_ = lifecycle_.get_config();
   FrameFeed frame_feed_;
   Backfill backfill_;
   DelayTracker delay_tracker_{context_, logs_};
-  bool intact_ = false;
-  std::optional<Reconciler> reconciler_;
-  // Set between the end of reconciliation and the sync of its result.
-  std::optional<std::uint64_t> activation_entry_number_;
-  std::uint64_t reconciled_membership_number_ = 0;
   std::map<LogNumber, PrimarySupervisor> supervisors_;     // Since the last activation.
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
   std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.

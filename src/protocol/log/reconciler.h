@@ -17,6 +17,8 @@ using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.
 // granted or acknowledged. So the replica has a new incarnation recorded by every other member of
 // each set that it belongs to, adopts their highest fences and copies their most recent tails.
 //
+// After a merge only the two survivors vote, so each has witnessed every quorum of the other.
+//
 // The membership of a joint phase names the new member's process, so no earlier process has voted
 // under it. That process needs only two active members of the old set.
 class Reconciler {

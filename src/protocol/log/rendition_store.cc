@@ -18,14 +18,14 @@ RenditionStore::RenditionStore(Context& context, LogId log_id, RecordLog& record
     : context_(context),
       log_id_(log_id),
       records_(records),
-      assembler_(records.get_base()),
+      assembler_(context.get_directory(), log_id, records.get_base()),
       archive_(context, log_id, stored_sequences, retention_floor) {
   publish_live_edge({}, nullptr);
 }
 
 void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
   if (assembler_.get_applied_index() < records_.get_base_index()) {  // A peer's base was copied.
-    assembler_ = SegmentAssembler(records_.get_base());
+    assembler_ = SegmentAssembler(context_.get_directory(), log_id_, records_.get_base());
     boundaries_.clear();
     publish_live_edge(listener, nullptr);
   }

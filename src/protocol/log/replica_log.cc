@@ -130,12 +130,15 @@ bool ReplicaLog::append_record(const pb::Record& record) {
     case RecordLog::AppendResult::kDuplicate:
       return true;
     case RecordLog::AppendResult::kConflictsWithCommitted:
+      environment_.active = false;
+      environment_.stop_reason =
+          fmt::format("record index={} of log_number={} conflicts with commit_index={}",
+                      record.index(), log_id_.number, records_.get_commit_index());
       context_.report({.severity = Severity::kWarning,
                        .name = "invariant_violated",
                        .log_id = log_id_,
                        .epoch = record.epoch(),
-                       .detail = fmt::format("record index={} conflicts with commit_index={}",
-                                             record.index(), records_.get_commit_index())});
+                       .detail = environment_.stop_reason});
       return false;
     case RecordLog::AppendResult::kMissingPredecessor:
       return false;

@@ -19,7 +19,8 @@ struct ReplicaEnvironment {
   WalQueue& wal;
   const SavedSegments::Listener& listener;
   pb::Incarnations incarnations;
-  bool active = false;  // Reconciled: the logs vote, acknowledge and serve.
+  bool active = false;      // Reconciled: the logs vote, acknowledge and serve.
+  std::string stop_reason;  // Once this is set, the replica is never active again.
   // Returns the nodes that get a copy of each acknowledgement of a log.
   std::function<std::vector<NodeId>(LogNumber)> get_learners;
 };

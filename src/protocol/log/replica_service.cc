@@ -41,20 +41,28 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
       config != nullptr && (is_member(config->membership(), self) ||
                             contains_node(config->membership().retiring_replicas(), self));
   ChannelReplica* replica = find_replica(channel_id);
-  if (replica != nullptr && assigned) {
-    replica->handle_config(*config);
-  } else if (replica != nullptr) {
-    replica->drop();
-    replicas_.erase(channel_id);
-  } else if (assigned) {
-    auto stored = unclaimed_.extract(channel_id);
+  const auto stored = unclaimed_.find(channel_id);
+  const bool has_header = stored != unclaimed_.end() && stored->second.header;
+  if (replica != nullptr) {
+    if (config != nullptr) replica->handle_config(*config);
+    if (config == nullptr || (!assigned && !replica->get_lifecycle().is_stopped())) {
+      drop_replica(channel_id);
+    }
+  } else if (assigned || (has_header && config != nullptr && !config->merges().empty())) {
+    // A replica that a merge has excluded reports and keeps its data, even if it is not assigned.
     replicas_[channel_id] = std::make_unique<ChannelReplica>(
         context_, wal_, repair_budget_, listener_, *config,
-        stored.empty() ? StoredChannel{} : std::move(stored.mapped()));
-  } else if (unclaimed_.contains(channel_id) && unclaimed_.at(channel_id).header) {
+        stored == unclaimed_.end() ? StoredChannel{}
+                                   : std::move(unclaimed_.extract(stored).mapped()));
+    if (!assigned) handle_channel_change(channel_id);
+  } else if (has_header) {
     // Without a header, the directory may be older than the segments.
     drop_unclaimed(channel_id);
   }
+}
+
+void ReplicaService::drop_replica(ChannelId channel_id) {
+  replicas_.extract(channel_id).mapped()->drop();
 }
 
 void ReplicaService::drop_unclaimed(ChannelId channel_id) {
@@ -100,7 +108,15 @@ void ReplicaService::handle_segment_loaded(const SegmentLoaded& loaded) {
 }
 
 void ReplicaService::handle_tick() {
-  for (const auto& [channel_id, replica] : replicas_) replica->handle_tick();
+  std::vector<ChannelId> expired_channels;
+  for (const auto& [channel_id, replica] : replicas_) {
+    replica->handle_tick();
+    if (replica->get_lifecycle().has_expired()) expired_channels.push_back(channel_id);
+  }
+  for (const ChannelId channel_id : expired_channels) {
+    drop_replica(channel_id);
+    handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
+  }
   maintain_wal();
   scrubber_.handle_tick();
   while (!unclaimed_.empty() &&
@@ -157,7 +173,7 @@ std::size_t ReplicaService::count_stalled_renditions() const {
 
 std::optional<ChannelId> ReplicaService::find_reconciling_channel() const {
   for (const auto& [channel_id, replica] : replicas_) {
-    if (replica->is_active()) continue;
+    if (replica->is_active() || replica->get_lifecycle().is_stopped()) continue;
     const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
     if (config != nullptr && config->initialized() &&
         contains_node(config->membership().replicas(), context_.get_node_id())) {

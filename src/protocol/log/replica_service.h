@@ -44,6 +44,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
   [[nodiscard]] RenditionStore* find_active_store(LogId log_id) const;
   [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
+  void drop_replica(ChannelId channel_id);
   void drop_unclaimed(ChannelId channel_id);
   void maintain_wal();
   void write_snapshots();

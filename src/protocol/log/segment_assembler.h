@@ -2,12 +2,13 @@
 
 #include "core/partial_segment.h"
 #include "log/record_log.h"
+#include "runtime/directory.h"
 #include "runtime/effects.h"
 
 namespace vmesh::log {
 
 // Folds the committed records of a rendition's log into its live edge and its saved segments. Every
-// replica derives the same values from the same records.
+// replica derives the same values from the same records and ChannelConfig.merges.
 class SegmentAssembler {
  public:
   struct Step {
@@ -16,7 +17,7 @@ class SegmentAssembler {
   };
 
   // Continues after `base`, which is never inside a segment.
-  explicit SegmentAssembler(const pb::LogBase& base);
+  SegmentAssembler(const Directory& directory, LogId log_id, const pb::LogBase& base);
 
   // Applies the record after get_applied_index(), which must be committed.
   Step apply_next(const RecordLog& records);
@@ -33,9 +34,14 @@ class SegmentAssembler {
 
  private:
   [[nodiscard]] SegmentPointer assemble_segment(const RecordLog& records) const;
+  [[nodiscard]] std::uint32_t get_merge_number(const pb::Record& record) const;
+  [[nodiscard]] std::uint32_t get_generation(const pb::Record& record) const;
+  void begin_generation(const pb::Record& record);
   void add_skipped_range(Sequence end);
   void add_to_window(const pb::SegmentInfo& info);
 
+  const Directory* directory_;
+  LogId log_id_;
   pb::LiveEdge live_edge_;
   LogIndex applied_index_;
   LogIndex boundary_index_;  // The chunks of the segment in progress follow this record.

@@ -56,6 +56,9 @@ class Diagnosis {
       const auto reply = replies_.find(node_id);
       if (reply == replies_.end()) {
         add_problem(kDegraded, Error("replica_unreachable", "replica {} does not answer", node_id));
+      } else if (!reply->second.stop_reason().empty()) {
+        add_problem(kDegraded, Error("replica_stopped", "replica {} never votes again: {}", node_id,
+                                     reply->second.stop_reason()));
       } else if (!reply->second.disk_error().empty()) {
         add_problem(kDegraded, Error("replica_disk", "the disk of replica {} is unavailable: {}",
                                      node_id, reply->second.disk_error()));
@@ -72,8 +75,9 @@ class Diagnosis {
       return true;
     }
     add_problem(kStalled, Error("no_quorum",
-                                "{} replicas are usable, expected at least 2; restore the others, "
-                                "or run `vmesh channel recover` if their data is lost",
+                                "{} replicas are usable, expected at least 2; two intact disks "
+                                "continue by themselves after merge_timeout; otherwise restore the "
+                                "others, or run `vmesh channel recover` if their data is lost",
                                 usable.size()));
     return false;
   }

@@ -7,6 +7,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/ingest_protocol.h"
+#include "core/merges.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -85,6 +86,14 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
 
 const pb::RenditionConfig& Primary::get_config() const {
   return get_rendition(*context_.get_directory().find_channel(log_id_.channel_id), log_id_.number);
+}
+
+std::string Primary::format_name() const {
+  const pb::Merge& merge =
+      get_last_merge(*context_.get_directory().find_channel(log_id_.channel_id));
+  return format_rendition_name(
+      get_config().name(),
+      encoded_.generation() + get_generation_offset(log_id_.number, merge.number()));
 }
 
 void Primary::read_from(LogIndex next_index) {
@@ -233,6 +242,7 @@ void Primary::submit_job(pb::Record record) {
   const pb::FrameState& input = record.state().frames();
   codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
   submitted_.set_input_index(record.index());
+  submitted_.set_input_epoch(record.epoch());
   if (record.has_frame()) {
     submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
     submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
@@ -277,17 +287,16 @@ void Primary::run_encoder(codec::EncoderJob job) {
 void Primary::start_encoder() {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   encoder_id_ = context_.generate_token();
-  context_.emit(
-      StartEncoder{encoder_id_,
-                   {.channel = config.name(),
-                    .rendition = format_rendition_name(get_config().name(), encoded_.generation()),
-                    .bitrate_bps = get_config().bitrate_bps(),
-                    .cpu_us_per_frame = get_config().cpu_us_per_frame(),
-                    .salt = config.divergent() ? context_.generate_token() : 0,
-                    .state = skipping_ ? std::string() : encoded_.encoder_state(),
-                    .codec = config.codec(),
-                    .width = get_config().width(),
-                    .height = get_config().height()}});
+  context_.emit(StartEncoder{encoder_id_,
+                             {.channel = config.name(),
+                              .rendition = format_name(),
+                              .bitrate_bps = get_config().bitrate_bps(),
+                              .cpu_us_per_frame = get_config().cpu_us_per_frame(),
+                              .salt = config.divergent() ? context_.generate_token() : 0,
+                              .state = skipping_ ? std::string() : encoded_.encoder_state(),
+                              .codec = config.codec(),
+                              .width = get_config().width(),
+                              .height = get_config().height()}});
 }
 
 void Primary::handle_encoder_result(EncoderFinished result) {
@@ -414,7 +423,7 @@ void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
                    .log_id = log_id_,
                    .epoch = writer_.get_epoch(),
                    .sequence = checkpoint.next_sequence(),
-                   .detail = format_rendition_name(get_config().name(), checkpoint.generation())});
+                   .detail = format_name()});
 }
 
 void Primary::stop_encoder() {

@@ -79,6 +79,7 @@ class Primary {
   };
 
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
+  [[nodiscard]] std::string format_name() const;  // As in URLs.
   void read_from(LogIndex next_index);
   void observe_frame_commit(LogIndex commit_index);
   void skip_to_live_edge(LogIndex next_index);

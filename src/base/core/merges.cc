@@ -1,0 +1,48 @@
+#include "core/merges.h"
+
+#include <algorithm>
+
+#include "core/channel.h"
+
+namespace vmesh {
+namespace {
+
+// Exceeds the number of times that a rendition returned from a pause without either survivor
+// learning of it. The source rendition never pauses.
+constexpr std::uint32_t kGenerationsPerMerge = 1000;
+
+}  // namespace
+
+const pb::Merge& get_last_merge(const pb::ChannelConfig& config) {
+  return config.merges().empty() ? pb::Merge::default_instance() : *config.merges().rbegin();
+}
+
+Epoch get_first_epoch(const pb::ChannelConfig& config) {
+  return std::max<Epoch>(get_initial_epoch(config), get_last_merge(config).epoch());
+}
+
+std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number) {
+  return number == kSourceLog ? merge_number : merge_number * kGenerationsPerMerge;
+}
+
+std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number, Epoch epoch,
+                               Sequence next_sequence) {
+  for (const pb::Merge& merge : config.merges()) {
+    const pb::MergedLog& log = merge.logs(static_cast<int>(number));
+    if (epoch < merge.epoch() && next_sequence <= log.first_renamed_sequence()) {
+      return merge.number() - 1;
+    }
+  }
+  return get_last_merge(config).number();
+}
+
+bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number, std::uint32_t generation,
+                        Sequence sequence) {
+  return std::ranges::any_of(config.merges(), [&](const pb::Merge& merge) {
+    const pb::MergedLog& log = merge.logs(static_cast<int>(number));
+    return generation < get_generation_offset(number, merge.number()) &&
+           sequence >= log.first_renamed_sequence() && sequence < log.next_sequence();
+  });
+}
+
+}  // namespace vmesh

@@ -1,0 +1,30 @@
+#pragma once
+
+// The consequences of ChannelConfig.merges. See docs/architecture.md.
+
+#include <cstdint>
+
+#include "core/ids.h"
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+// Returns a merge with number 0 and default values if the channel has had none.
+[[nodiscard]] const pb::Merge& get_last_merge(const pb::ChannelConfig& config);
+
+// Returns the epoch of the last merge, or the initial one. Both begin a new history of the logs.
+[[nodiscard]] Epoch get_first_epoch(const pb::ChannelConfig& config);
+
+// Returns what `merge_number` merges add to Checkpoint.generation in the name of a rendition.
+[[nodiscard]] std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number);
+
+// Returns the number of the last merge that renames the output of a record of log `number`, whose
+// checkpoint has `next_sequence`.
+[[nodiscard]] std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number,
+                                             Epoch epoch, Sequence next_sequence);
+
+// True if a merge has renamed the segment, which a playlist of `generation` may have listed before.
+[[nodiscard]] bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number,
+                                      std::uint32_t generation, Sequence sequence);
+
+}  // namespace vmesh

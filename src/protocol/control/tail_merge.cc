@@ -1,0 +1,165 @@
+#include "control/tail_merge.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "core/channel.h"
+#include "core/defects.h"
+#include "core/merges.h"
+#include "log/record_log.h"
+
+namespace vmesh::control {
+namespace {
+
+// Exceeds the number of epochs that began without either survivor learning of them.
+constexpr std::uint64_t kEpochGap = 1'000'000;
+constexpr int kMaxMergeCount = 8;
+constexpr std::size_t kSurvivorCount = 2;
+
+// Returns the intact replicas that have reported their logs under the current, sealed membership.
+std::vector<NodeId> get_sealed_replicas(const pb::ChannelConfig& config,
+                                        const ChannelReports& reports) {
+  std::vector<NodeId> node_ids;
+  for (const NodeId& node_id : config.membership().replicas()) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+    if (report.intact() && report.sealed_membership_number() == config.membership().number() &&
+        static_cast<LogNumber>(report.sealed_logs_size()) == get_log_count(config)) {
+      node_ids.push_back(node_id);
+    }
+  }
+  return node_ids;
+}
+
+const pb::SealedLog& select_recent_log(const pb::SealedLog& left, const pb::SealedLog& right) {
+  return log::get_position(left.tail()) < log::get_position(right.tail()) ? right : left;
+}
+
+// Returns the end of the segments that are certainly committed. A later one may have been listed
+// too, but the lost replica and a rolled-back one may also have committed another version of it.
+Sequence get_saved_end(const pb::SealedLog& left, const pb::SealedLog& right) {
+  if (has_defect("merge_keeps_names")) return select_recent_log(left, right).next_sequence();
+  const Epoch epoch = left.tail().epoch();
+  const bool have_accepted_same_epoch = right.tail().epoch() == epoch &&
+                                        left.promised_epoch() == epoch &&
+                                        right.promised_epoch() == epoch;
+  return std::max(
+      {left.saved_end(), right.saved_end(),
+       have_accepted_same_epoch ? std::min(left.next_sequence(), right.next_sequence()) : 0});
+}
+
+// Returns nothing if the tails are inconsistent. Sets only the fields that the logs determine.
+std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const pb::ReplicaReport& left,
+                                     const pb::ReplicaReport& right) {
+  const pb::Merge& previous = get_last_merge(config);
+  const pb::SealedLog& frames =
+      select_recent_log(left.sealed_logs(kFrameLog), right.sealed_logs(kFrameLog));
+  pb::Merge merge;
+  *merge.mutable_session() =
+      (&frames == &left.sealed_logs(kFrameLog) ? left : right).last_session();
+  std::uint64_t highest_epoch = previous.epoch();
+  for (int number = 0; number < left.sealed_logs_size(); ++number) {
+    const pb::SealedLog& left_log = left.sealed_logs(number);
+    const pb::SealedLog& right_log = right.sealed_logs(number);
+    const pb::SealedLog& recent = select_recent_log(left_log, right_log);
+    const pb::MergedLog& earlier =
+        previous.logs().empty() ? pb::MergedLog::default_instance() : previous.logs(number);
+    pb::MergedLog& merged = *merge.add_logs();
+    *merged.mutable_tail() = recent.tail();
+    merged.set_next_sequence(recent.next_sequence());
+    merged.set_first_renamed_sequence(
+        std::max<Sequence>(get_saved_end(left_log, right_log), earlier.first_renamed_sequence()));
+    highest_epoch =
+        std::max({highest_epoch, left_log.promised_epoch(), right_log.promised_epoch()});
+    if (merged.first_renamed_sequence() > merged.next_sequence() ||
+        log::get_position(recent.tail()) < log::get_position(earlier.tail()) ||
+        recent.input().index() > frames.tail().index() ||
+        recent.input().epoch() > frames.tail().epoch() ||
+        (number == kSourceLog && recent.input().index() < frames.base_index())) {
+      return std::nullopt;
+    }
+  }
+  merge.set_epoch(highest_epoch + kEpochGap);
+  return merge;
+}
+
+std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const ChannelReports& reports,
+                                     const std::vector<NodeId>& survivors) {
+  return merge_tails(config, reports.get_replica(config.id(), survivors.at(0)),
+                     reports.get_replica(config.id(), survivors.at(1)));
+}
+
+RepairStep begin_membership(pb::Membership& membership, std::string_view name) {
+  increment_membership_number(membership);
+  return {name, fmt::format("replicas=[{}], membership_number={}",
+                            fmt::join(membership.replicas(), ","), membership.number())};
+}
+
+std::optional<RepairStep> leave_sealed_phase(pb::ChannelConfig& config,
+                                             const ChannelReports& reports) {
+  pb::Membership& membership = *config.mutable_membership();
+  const std::vector<NodeId> survivors = get_sealed_replicas(config, reports);
+  if (survivors.size() < kSurvivorCount) return std::nullopt;
+  // The third replica has returned in time, so the usual reconciliation succeeds.
+  if (std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
+        return reports.get_replica(config.id(), node_id).sealed_membership_number() != 0;
+      })) {
+    return begin_membership(membership, "membership_unsealed");
+  }
+  std::optional<pb::Merge> merge = merge_tails(config, reports, survivors);
+  if (!merge) return std::nullopt;
+  RepairStep step = begin_membership(membership, "tails_merged");
+  membership.mutable_survivors()->Add(survivors.begin(), survivors.end());
+  merge->set_number(get_last_merge(config).number() + 1);
+  merge->set_membership_number(membership.number());
+  for (const NodeId& node_id : membership.replicas()) {
+    if (!contains_node(survivors, node_id)) merge->set_excluded_replica(node_id);
+  }
+  step.detail += ", excluded_replica=" + merge->excluded_replica();
+  if (config.merges_size() == kMaxMergeCount) config.mutable_merges()->DeleteSubrange(0, 1);
+  *config.add_merges() = *std::move(merge);
+  return step;
+}
+
+}  // namespace
+
+RepairStep seal_membership(pb::Membership& membership) {
+  RepairStep step = begin_membership(membership, "membership_sealed");
+  membership.set_sealed(true);
+  return step;
+}
+
+bool has_inconsistent_tails(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  const std::vector<NodeId> survivors = get_sealed_replicas(config, reports);
+  return survivors.size() == kSurvivorCount && !merge_tails(config, reports, survivors);
+}
+
+std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelReports& reports,
+                                       const std::function<bool(const NodeId&)>& is_lost) {
+  pb::Membership& membership = *config.mutable_membership();
+  if (membership.sealed()) return leave_sealed_phase(config, reports);
+  const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
+    return reports.get_replica(config.id(), node_id);
+  };
+  if (!membership.survivors().empty()) {
+    const bool has_empty_replica =
+        get_report(get_last_merge(config).excluded_replica()).reconciling();
+    const bool is_merged = std::ranges::all_of(membership.survivors(), [&](const NodeId& node_id) {
+      return is_voting(config, get_report(node_id));
+    });
+    if (!has_empty_replica || !is_merged) return std::nullopt;
+    return begin_membership(membership, "replica_readmitted");
+  }
+  std::vector<NodeId> survivors(membership.replicas().begin(), membership.replicas().end());
+  std::erase_if(survivors,
+                [&](const NodeId& id) { return is_lost(id) || get_report(id).stopped(); });
+  if (survivors.size() != kSurvivorCount ||
+      !std::ranges::all_of(survivors, &pb::ReplicaReport::intact, get_report) ||
+      std::ranges::none_of(survivors, &pb::ReplicaReport::reconciling, get_report)) {
+    return std::nullopt;
+  }
+  return seal_membership(membership);
+}
+
+}  // namespace vmesh::control

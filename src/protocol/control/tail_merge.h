@@ -1,0 +1,27 @@
+#pragma once
+
+// Continues a channel on two intact disks that cannot prove that they are current, while the third
+// replica is lost. See docs/architecture.md.
+
+#include <functional>
+#include <optional>
+
+#include "control/repair.h"
+
+namespace vmesh::control {
+
+// The first step: every replica durably stops voting, and then reports its logs.
+[[nodiscard]] RepairStep seal_membership(pb::Membership& membership);
+
+// True if two replicas report their logs under a sealed membership, but one log refers to records
+// that both replicas lack. One of the two disks was then rolled back.
+[[nodiscard]] bool has_inconsistent_tails(const pb::ChannelConfig& config,
+                                          const ChannelReports& reports);
+
+// Seals the membership of a channel that waits for a replica for which `is_lost` holds, merges the
+// tails of a sealed one, or admits the node of the excluded replica again with an empty disk.
+[[nodiscard]] std::optional<RepairStep> update_merge(
+    pb::ChannelConfig& config, const ChannelReports& reports,
+    const std::function<bool(const NodeId&)>& is_lost);
+
+}  // namespace vmesh::control

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "log/reconciler.h"
+#include "proto/control.pb.h"
+
+namespace vmesh::log {
+
+// Decides whether a replica votes, and persists what that depends on: its membership, the known
+// incarnations and whether its disk is intact. Sets ReplicaEnvironment::active.
+class ReplicaLifecycle {
+ public:
+  // Call handle_config next.
+  ReplicaLifecycle(ReplicaEnvironment& environment, ReplicaLogs& logs, ChannelId channel_id,
+                   const std::optional<pb::ChannelHeader>& header);
+
+  // Returns true if the membership has changed. A stopped replica keeps its configuration.
+  bool handle_config(const pb::ChannelConfig& config);
+  // Each requires a `source` that is a member under the current membership.
+  void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
+  void handle_reconcile_reply(const NodeId& source, const pb::ReplicaStatus& status);
+  void handle_peer_status(const pb::ReplicaStatus& status);
+  // Returns true when the replica becomes active.
+  [[nodiscard]] bool advance();
+  void write_header();
+
+  [[nodiscard]] const pb::ChannelConfig& get_config() const { return config_; }
+  [[nodiscard]] bool is_intact() const { return intact_; }
+  // A stopped replica never votes or serves again. It only keeps its data, until it has expired.
+  [[nodiscard]] bool is_stopped() const { return !environment_.stop_reason.empty(); }
+  [[nodiscard]] bool has_expired() const;
+  // True if neither the logs nor their commit indexes may change.
+  [[nodiscard]] bool is_frozen() const { return is_stopped() || config_.membership().sealed(); }
+  void fill_report(pb::ReplicaReport& report) const;
+
+ private:
+  enum class State : std::uint8_t { kInactive, kReconciling, kActivating, kActive, kSealed };
+
+  void enter_state(State state);
+  void exclude(const pb::Merge& merge);
+  [[nodiscard]] bool may_vote() const;
+  [[nodiscard]] bool has_merged_tails() const;
+
+  ReplicaEnvironment& environment_;
+  Context& context_;
+  ReplicaLogs& logs_;
+  LogId log_id_;
+  pb::ChannelConfig config_;
+  bool intact_ = false;
+  State state_ = State::kInactive;
+  std::uint64_t state_entry_number_ = 0;  // Of the header that recorded state_.
+  std::optional<Reconciler> reconciler_;  // Set in State::kReconciling.
+  std::uint64_t reconciled_membership_number_ = 0;
+  std::optional<MonotonicTime> expiry_time_;  // Set once the header records the stop.
+};
+
+}  // namespace vmesh::log

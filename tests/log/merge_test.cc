@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "control/tail_merge.h"
+#include "support/scripted_cluster.h"
+
+namespace vmesh::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Replica c is lost, and replica a loses power. The test runs the controller's steps.
+class MergeTest : public testing::Test, public ScriptedCluster {
+ protected:
+  void SetUp() override {
+    config.mutable_renditions(0)->add_candidates("x");
+    start_cluster();
+    send_hello("y");
+  }
+
+  void fail_replicas() {
+    nodes["c"].core.reset();
+    start_node("a");
+    advance_time(1s);
+  }
+
+  // Returns the name of the step, or "none".
+  std::string_view run_controller_step() {
+    control::ChannelReports reports;
+    for (const auto& [node_id, node] : nodes) {
+      if (!node.core) continue;
+      const pb::NodeReport report = node.core->create_report();
+      for (const auto& replica : report.replicas()) reports.add_replica(node_id, replica, {});
+    }
+    const auto step =
+        control::update_merge(config, reports, [&](const NodeId& id) { return !nodes[id].core; });
+    publish_config();
+    advance_time(3s);
+    return step ? step->name : "none";
+  }
+
+  void merge_tails() {
+    ASSERT_EQ(run_controller_step(), "membership_sealed");
+    ASSERT_EQ(run_controller_step(), "tails_merged");
+  }
+
+  // Replicas a and c commit `frame_count` frames that b lacks, and then a is rolled back.
+  void roll_back_frames(int frame_count) {
+    const ScriptedNode& node = nodes["a"];
+    const auto [wal_entries, segments] = std::pair(node.wal_entries, node.segments);
+    isolated_nodes = {"b"};
+    send_frames(frame_count);
+    nodes["a"].wal_entries = wal_entries;
+    nodes["a"].segments = segments;
+    nodes["x"].core.reset();
+    nodes["y"].core.reset();
+    nodes["c"].core.reset();
+    isolated_nodes.clear();
+    fail_replicas();
+    start_node("x");
+  }
+
+  const ViewerResponse& fetch(ViewerRequest::Kind kind, const std::string& rendition,
+                              std::optional<Sequence> sequence = {}) {
+    deliver_input(
+        "z", ViewerRequest{
+                 .kind = kind, .channel = "live", .rendition = rendition, .sequence = sequence});
+    advance_time(1s);
+    return nodes["z"].viewer_response;
+  }
+
+  std::string fetch_playlist(const std::string& rendition) {
+    return *fetch(ViewerRequest::Kind::kPlaylist, rendition).body;
+  }
+
+  int count_events(const NodeId& node_id, std::string_view name) {
+    return static_cast<int>(std::ranges::count(nodes[node_id].events, name, &Event::name));
+  }
+};
+
+TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(fetch_playlist("source.2"), testing::EndsWith("#EXTINF:0.500,\n1.seg\n"));
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 404);
+  send_hello("y", create_hello(1, 2));
+  EXPECT_THAT(describe_last_reply(), HasSubstr(R"("next_frame_index":25)"));
+}
+
+TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {
+  nodes["a"].fails_segment_writes = nodes["b"].fails_segment_writes = true;
+  send_frames(25);
+  fail_replicas();
+  start_node("b");
+  merge_tails();
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 200);
+}
+
+TEST_F(MergeTest, SegmentWithoutProofOfItsCommitIsRenamed) {
+  send_frames(19);
+  isolated_nodes = {"b"};
+  nodes["a"].fails_segment_writes = true;
+  send_frames(2);
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  isolated_nodes.clear();
+  ASSERT_EQ(run_controller_step(), "tails_merged");
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 503);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
+  EXPECT_THAT(fetch_playlist("source.2"), HasSubstr("#EXTINF:2.000,\n0.seg\n"));
+}
+
+TEST_F(MergeTest, ReturnOfThirdReplicaBeforeTheMergeKeepsTheNames) {
+  send_frames(25);
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  start_node("c");
+  EXPECT_EQ(run_controller_step(), "membership_unsealed");
+  send_hello("y", create_hello(1, 2));
+  send_frames(15);
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n1.seg\n"));
+}
+
+TEST_F(MergeTest, SurvivorsNeedNoSecondMergeAfterAnotherPowerLoss) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  fail_replicas();
+  EXPECT_TRUE(get_status("a").active());
+  EXPECT_EQ(run_controller_step(), "none");
+}
+
+TEST_F(MergeTest, NodeOfExcludedReplicaVotesOnlyAfterItHasCopiedEverything) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  restart_process("c");
+  advance_time(1s);
+  EXPECT_EQ(count_events("c", "replica_excluded"), 1);
+  EXPECT_FALSE(get_status("c").intact());
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  EXPECT_TRUE(get_status("c").active());
+}
+
+TEST_F(MergeTest, ExcludedReplicaReportsUnmergedFramesAndKeepsThemUntilExpiry) {
+  send_frames(25);
+  roll_back_frames(20);
+  merge_tails();
+  for (int count = 0; count < 2; ++count) {
+    restart_process("c");
+    advance_time(Settings().retention - 1s);
+    EXPECT_THAT(get_status("c").stop_reason(),
+                testing::MatchesRegex(".*next_frame_index=25;.*next_frame_index=45"));
+    EXPECT_EQ(nodes["c"].segments.size(), 2);
+  }
+  EXPECT_EQ(count_events("c", "unmerged_frames_found"), 1);
+  EXPECT_EQ(run_controller_step(), "none");
+  EXPECT_EQ(get_status("c").stop_reason(), "");
+}
+
+TEST_F(MergeTest, RenditionThatIsAheadOfTheMergedFramesIsNotMerged) {
+  send_frames(25);
+  const std::vector<std::string> wal_entries = nodes["a"].wal_entries;
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.destination == "b" && send.message.log_number() == kFrameLog;
+  };
+  send_frames(4);
+  nodes["a"].wal_entries = wal_entries;
+  nodes["y"].core.reset();
+  fail_replicas();
+  drop_filter = nullptr;
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  EXPECT_EQ(run_controller_step(), "none");
+}
+
+TEST_F(MergeTest, ConflictWithCommittedRecordStopsTheReplicaDurably) {
+  send_frames(1);
+  advance_time(500ms);
+  const pb::LogStatus status = get_log_status("a", kSourceLog);
+  pb::Message message = create_message(kSourceLog);
+  pb::AppendRequest& request = *message.mutable_log()->mutable_append_request();
+  request.set_epoch(status.commit_epoch() + 1);
+  pb::Record& record = *request.add_records();
+  record.set_epoch(request.epoch());
+  record.set_index(status.commit_index());
+  record.set_previous_epoch(status.commit_epoch());
+  send_request("a", message);
+  EXPECT_FALSE(get_status("a").active());
+  advance_time(500ms);
+  restart_process("a");
+  advance_time(1s);
+  EXPECT_FALSE(get_status("a").active());
+  EXPECT_THAT(get_status("a").stop_reason(), HasSubstr("conflicts with commit_index"));
+  EXPECT_TRUE(nodes["a"].core->create_report().replicas(0).stopped());
+}
+
+}  // namespace
+}  // namespace vmesh::test
