@@ -33,6 +33,15 @@ it is over the budget as soon as the new ingest node commits its burst, and only
 - In a joint phase, the new member's silence made every link look bad, and two tests moved the ingest node. Only the old set counts.
 - At 10 frames/s, the frame in the encoder was 100 ms of "lag", which made an outage's backlog look like starvation. One frame is now subtracted.
 
+## What the packet-level simulator found
+
+Five of 4,000 `--degraded-link` seeds missed P9, all with a rate limit and a 500 ms queue, and none with loss alone.
+
+- In each, the release reached one healthy replica late. The successor waited one retry for that replica's grant, was refused, and adopted a tail that only the
+  replica behind the bad link held. A candidate with a quorum now says so, and the third replica then grants at once. One of 6,000 seeds remained.
+- That one (4556) was the series after all. Only the outbound direction was limited, so the primary had no backlog, and its own wait began when the ingest node had
+  moved. Its release then spent 500 ms in the queue. The excess of a node's round trip over the best link now counts as lag. It is 0 on equal links and in an outage.
+
 ## The release
 
 Copies of a release were a guess at the loss rate. The liveness session repeats it in each 10 ms heartbeat until the replica echoes it. Forwarding

@@ -2,11 +2,22 @@
 
 #include <gtest/gtest.h>
 
+#include "support/scripted_cluster.h"
+
 namespace vmesh::log {
 namespace {
 
 class MovePolicyTest : public testing::Test {
  protected:
+  MovePolicyTest() {
+    pb::ChannelConfig config = test::create_channel_config();
+    config.set_version(1);
+    context.get_directory().update_channel(config);
+    pb::Heartbeat::Lease lease;
+    lease.set_best_link_delay_ms(30);
+    policy.handle_heartbeat_reply("a", lease);
+  }
+
   // Records a lag that starts at `lag`, and changes by `slope` seconds per second.
   void record_lags(Duration duration, Duration lag, double slope) {
     for (Duration elapsed{}; elapsed <= duration; elapsed += 10ms) {
@@ -16,7 +27,7 @@ class MovePolicyTest : public testing::Test {
   }
 
   Context context{{}, 1, MonotonicTime(1h)};
-  MovePolicy policy{context, 1, {}};
+  MovePolicy policy{context, test::kChannelId, {}};
 };
 
 TEST_F(MovePolicyTest, LagWithinLeaseDurationIsNotLagging) {
@@ -35,6 +46,16 @@ TEST_F(MovePolicyTest, ShrinkingBacklogOfBurstIsNotLagging) {
   record_lags(50ms, 700ms, 60);
   record_lags(300ms, 3700ms, -0.2);
   EXPECT_FALSE(policy.is_lagging(200ms));
+}
+
+TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
+  record_lags(200ms, 300ms, 0);
+  EXPECT_FALSE(policy.should_leave_link());
+  context.set_link_source([&](const NodeId&) {
+    return LinkEstimate{.round_trip = 500ms, .last_receive_time = context.get_time()};
+  });
+  record_lags(200ms, 300ms, 0);
+  EXPECT_TRUE(policy.should_leave_link());
 }
 
 TEST_F(MovePolicyTest, PenaltyGrowsWithEachMoveAndHalvesIn10Seconds) {

@@ -15,9 +15,18 @@ constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kPenaltyHalfLife = 10s;
 constexpr std::size_t kMaxSampleCount = 256;
 
+Duration get_round_trip(const Context& context, const NodeId& peer) {
+  return context.get_link(peer).round_trip;
+}
+
 }  // namespace
 
 void MovePolicy::record_lag(Duration lag) {
+  // A queue on this node's link also delays the release, so the decision comes that much earlier.
+  if (lag > context_.get_settings().heartbeat_interval) {
+    const Duration round_trip = get_quorum_delay(context_, get_voters(), get_round_trip);
+    lag += round_trip - std::min(round_trip, get_best_link_delay());
+  }
   if (lag <= context_.get_settings().lease_duration) return lags_.clear();
   // Thins the samples of a node that ticks often.
   if (lags_.size() >= 2 &&
@@ -47,15 +56,25 @@ bool MovePolicy::should_leave_link(Duration alternative_delay, Duration input_de
       !is_worth_moving(lags_.back().second)) {
     return false;
   }
-  // A new member that does not vote yet would delay every other node too.
+  return is_measurably_lower(
+      context_, std::max(alternative_delay, get_best_link_delay()),
+      std::max(input_delay, get_quorum_delay(context_, get_voters(), get_session_delay)));
+}
+
+// A new member that does not vote yet would delay every other node too.
+pb::Membership MovePolicy::get_voters() const {
   pb::Membership membership = context_.get_directory().find_channel(channel_id_)->membership();
   membership.clear_next_replicas();
-  const Duration delay =
-      std::max(input_delay, get_quorum_delay(context_, membership, get_session_delay));
-  return std::ranges::any_of(best_link_delays_, [&](const auto& entry) {
-    return is_member(membership, entry.first) &&
-           is_measurably_lower(context_, std::max(alternative_delay, entry.second), delay);
-  });
+  return membership;
+}
+
+Duration MovePolicy::get_best_link_delay() const {
+  const pb::Membership voters = get_voters();
+  Duration best_delay = Duration::max() / 4;
+  for (const auto& [replica, delay] : best_link_delays_) {
+    if (is_member(voters, replica)) best_delay = std::min(best_delay, delay);
+  }
+  return best_delay;
 }
 
 Duration MovePolicy::get_penalty() const {

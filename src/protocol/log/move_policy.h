@@ -37,6 +37,10 @@ class MovePolicy {
   void raise_penalty();
 
  private:
+  [[nodiscard]] pb::Membership get_voters() const;
+  // Exceeds every delay until a replica has reported one.
+  [[nodiscard]] Duration get_best_link_delay() const;
+
   const Context& context_;
   ChannelId channel_id_;
   Duration penalty_;  // As of penalty_time_.
