@@ -78,8 +78,17 @@ TEST(RecordLogTest, CopyConvergesForRandomDivergentLogs) {
   }
 }
 
-TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
+// Its directory has a channel with id 1.
+Context create_context() {
   Context context({}, 1, {});
+  pb::ChannelConfig config;
+  config.set_id(1);
+  context.get_directory().update_channel(config);
+  return context;
+}
+
+TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
+  Context context = create_context();
   RecordLog log({});
   RenditionStore store(context, {1, kSourceLog}, log, {}, 0);
   pb::Record record = create_record({}, 1);
@@ -95,7 +104,7 @@ TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
 }
 
 TEST(RenditionStoreTest, OffersOnlyCommittedChunksOfSegmentInProgress) {
-  Context context({}, 1, {});
+  Context context = create_context();
   RecordLog log({});
   RenditionStore store(context, {1, kSourceLog}, log, {}, 0);
   for (const char* payload : {"a", "b", "c", "d"}) {
