@@ -180,6 +180,56 @@ def test_player_and_ffmpeg_cross_a_discontinuity_of_a_source_with_b_frames(
     assert decode_indexes(copy) == 2 * list(range(180))
 
 
+# Plays the playlist URL arguments[0] from its start with the default configuration of hls.js.
+START_STOCK_PLAYER = """
+const video = (window.stockVideo = document.createElement("video"));
+window.stockEvents = [];
+video.muted = true;
+video.onresize = () => stockEvents.push(`${video.videoWidth}x${video.videoHeight}`);
+const hls = new Hls({ enableWorker: false, startPosition: 0 });
+hls.on(Hls.Events.ERROR, (_, error) => error.fatal && stockEvents.push(error.details));
+hls.loadSource(arguments[0]);
+hls.attachMedia(video);
+video.play();
+"""
+
+
+def test_stock_player_continues_through_sessions_with_other_tracks_and_a_pause(
+    browser, cluster, clip_path
+):
+    channel, node = create_video_channel(cluster), cluster.nodes[0]
+
+    def publish_clip(options):
+        data = run_program("ffmpeg", "-v", "error", "-i", clip_path, *options.split(),
+                           *"-g 30 -sc_threshold 0 -f flv -".split())
+        run_program(cluster.vmesh.path, "publish", "final", "--key", channel.stream_key, "--dir",
+                    cluster.directory, "--input", "-", data=data)
+
+    generate_clip(clip_path, 8, size="180x144", fps=FPS, sample_rate=44100)
+    publish_clip("-t 4 -an -c:v libx264 -vf setsar=64/45")
+    open_player(browser, node, "missing")  # Only for its script.
+    for name in ("source", "144p"):
+        fetch_playlist(node, f"final/{name}", 1)
+        script = START_STOCK_PLAYER.replace("stock", f"stock{name}")
+        browser.driver.execute_script(script, get_live_url(node, f"final/{name}/playlist.m3u8"))
+
+    def get_state(name):
+        return browser.driver.execute_script(
+            f"const video = stock{name}Video;"
+            f"return [video.currentTime, video.played.length, stock{name}Events];"
+        )
+
+    for name in ("source", "144p"):
+        wait_until(lambda: get_state(name)[2] == ["256x144"], f"the size of {name}")
+    publish_clip("-t 2 -c:v libx264 -c:a aac")
+    publish_clip("-t 2 -vn -c:a aac")
+    publish_clip("-c:v libx264 -c:a aac -vf select='lt(t,1)+gte(t,6)' -fps_mode passthrough")
+    for name in ("source", "144p"):
+        wait_until(lambda: get_state(name)[0] > 15, f"the end of the last session in {name}")
+    assert get_state("source")[1:] == [1, ["256x144", "180x144", "128x72", "180x144"]]
+    assert get_state("144p")[1:] == [1, ["256x144", "128x72", "256x144"]]
+
+
 def test_player_explains_why_a_channel_does_not_play(browser, cluster, stream):
     stream.start_broadcaster()
     open_player(browser, cluster.nodes[0], "missing")

@@ -1,6 +1,7 @@
 #include "media/video_scaler.h"
 
 #include <libyuv/rotate.h>
+#include <libyuv/scale.h>
 
 #include <algorithm>
 #include <cmath>
@@ -21,6 +22,8 @@ namespace {
 constexpr int kPlaneCount = 3;
 constexpr int kBlackLuma = 16;
 constexpr int kNeutralChroma = 128;
+// libyuv's two taps alias at a greater reduction (journal/video-scaling.md).
+constexpr double kMaxBilinearRatio = 2.5;
 
 Picture create_black_picture(int width, int height) {
   Picture picture = take_ownership(av_frame_alloc());
@@ -99,8 +102,21 @@ void VideoScaler::draw_picture(const AVFrame& picture, const pb::Display& displa
   draw_at_center(*content_, display, *canvas_);
 }
 
-// sws_getCachedContext cannot set the range.
 void VideoScaler::scale_picture(const AVFrame& picture, const AVFrame& target) {
+  const double min_ratio =
+      std::min(1.0 * picture.width / target.width, 1.0 * picture.height / target.height);
+  const double max_ratio =
+      std::max(1.0 * picture.width / target.width, 1.0 * picture.height / target.height);
+  if (picture.format == AV_PIX_FMT_YUV420P && picture.color_range != AVCOL_RANGE_JPEG &&
+      min_ratio >= 1 && max_ratio < kMaxBilinearRatio) {
+    libyuv::I420Scale(picture.data[0], picture.linesize[0], picture.data[1], picture.linesize[1],
+                      picture.data[2], picture.linesize[2], picture.width, picture.height,
+                      target.data[0], target.linesize[0], target.data[1], target.linesize[1],
+                      target.data[2], target.linesize[2], target.width, target.height,
+                      libyuv::kFilterBilinear);
+    return;
+  }
+  // sws_getCachedContext cannot set the range.
   constexpr std::array kNames = {"srcw", "srch", "src_format", "src_range", "dstw", "dsth"};
   const std::array options = {picture.width,  picture.height,
                               picture.format, picture.color_range == AVCOL_RANGE_JPEG ? 1 : 0,
@@ -112,7 +128,7 @@ void VideoScaler::scale_picture(const AVFrame& picture, const AVFrame& target) {
       av_opt_set_int(context_, kNames.at(index), options.at(index), 0);
     }
     av_opt_set_int(context_, "dst_format", target.format, 0);
-    av_opt_set_int(context_, "sws_flags", SWS_BICUBIC, 0);
+    av_opt_set_int(context_, "sws_flags", min_ratio >= kMaxBilinearRatio ? SWS_AREA : SWS_BICUBIC, 0);
     if (sws_init_context(context_, nullptr, nullptr) < 0) {
       throw Error("bad_picture", "cannot scale {}x{} with pixel_format={} to {}x{}", picture.width,
                   picture.height, picture.format, target.width, target.height);
