@@ -63,6 +63,21 @@ segment. Instead the first picture after a discontinuity is decoded at its prese
 they reach their own decoding times. Presentation times do not change. The cost: copying such a stream into a container whose time
 base is one frame, such as raw H.264, makes ffmpeg report equal decoding times.
 
+## After a broadcaster's restart
+
+A pause of the broadcast takes its duration out of every viewer's buffer, and a live playlist never gives it back. hls.js resumes at
+the first new segment, so the page then had 0 to 2 s for minutes. Seeking back would replay the old session's end. The page instead holds
+at rate 0 until 5 s have arrived, and plays at 0.92 until the distance is 7 s again. With ffmpeg killed and restarted after 0.5, 3 and 8 s,
+one run each at two renditions, no stall followed the one at the restart itself.
+
+Wrong guess: that every `waiting` event near the live edge means an empty buffer. A killed session's tracks end at different times, which
+probably explains a hole of 0.1 to 0.2 s at one restart in three. Held there, the position left the playlist's window, and hls.js jumped 4 s
+ahead. The page now holds only at the edge itself. Ending each session with silence was rejected: the rendition's audio would no longer be a
+prefix of the input's.
+
+A fatal network error used to destroy hls.js with its buffer. It now loads again, after clearing the steering controller's penalties,
+which have no public interface: the browser test fails if an update of hls.js breaks the resumption, but not if it only keeps the penalties.
+
 ## Reading the specification
 
 Checking the playlists against the second edition's text found one thing to change: the multivariant playlist declared version 3 and

@@ -4,7 +4,7 @@
 // The script build of hls.js does not export these enumerations.
 const SWITCH_PATHWAY = { action: 2, flags: 1 };
 
-function isNodeFailure(error) {
+export function isNodeFailure(error) {
   const { LEVEL_LOAD_TIMEOUT, FRAG_LOAD_TIMEOUT } = Hls.ErrorDetails;
   return (
     [LEVEL_LOAD_TIMEOUT, FRAG_LOAD_TIMEOUT].includes(error.details) || error.response?.code === 0
@@ -28,6 +28,15 @@ class PathwayErrorController extends Hls.DefaultConfig.errorController {
 function createLoadPolicy(maxTimeToFirstByteMs, maxLoadTimeMs, timeoutRetryCount) {
   const timeoutRetry = { maxNumRetry: timeoutRetryCount, retryDelayMs: 0, maxRetryDelayMs: 0 };
   return { default: { maxTimeToFirstByteMs, maxLoadTimeMs, timeoutRetry, errorRetry: null } };
+}
+
+// Loads again after a fatal network error, and keeps the buffer. hls.js would avoid each node that
+// has failed for five minutes, although the cause may have been the viewer's own network.
+export function resumeLoading(hls) {
+  for (const controller of hls.networkControllers) {
+    if (controller.penalizedPathways) controller.penalizedPathways = {};
+  }
+  hls.startLoad(hls.media.currentTime, true);
 }
 
 export const HLS_CONFIG = {

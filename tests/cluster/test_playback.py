@@ -119,6 +119,7 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
         wait_for_segment(browser, publisher.get_segment_count() + 2)
         check_continuous_playback(browser)
         assert browser.get_texts("#node") != [lost_id]
+        assert browser.find_element("#quality").get_property("value") == "144p"
         if lost_role == "delivery":
             wait_until(lambda: len(list_steering_hosts(browser)) > 1, "a new steering server")
         publisher.stop_event.set()
@@ -180,6 +181,55 @@ def test_player_and_ffmpeg_cross_a_discontinuity_of_a_source_with_b_frames(
     assert decode_indexes(copy) == 2 * list(range(180))
 
 
+def get_buffer_seconds(browser):
+    return float(browser.get_texts("#buffer")[0].removesuffix(" s"))
+
+
+def test_player_opened_early_has_each_variant_and_keeps_its_buffer_while_offline(
+    browser, cluster, clip
+):
+    channel, node = create_video_channel(cluster), cluster.nodes[0]
+    open_player(browser, node)
+    browser.wait_for_text("#status", "Off air")
+    publisher = LivePublisher(channel, node, clip).start()
+    browser.wait_for_text("#status", "Live")
+    assert sorted(browser.get_texts("#quality option")) == sorted(["Auto", *RENDITIONS])
+    Select(browser.find_element("#quality")).select_by_visible_text("72p")
+    browser.wait_for_text("#rendition", "72p")
+    browser.driver.execute_script(RECORD_OFFSETS, BIT_COUNT, FPS)
+    wait_until(lambda: get_buffer_seconds(browser) > 5.5, "a full buffer")
+
+    browser.driver.set_network_conditions(offline=True, latency=0, throughput=-1)
+    wait_until(lambda: get_buffer_seconds(browser) < 3.5, "a missed segment")
+    browser.driver.delete_network_conditions()
+    wait_for_segment(browser, publisher.get_segment_count())
+    check_continuous_playback(browser)
+    assert browser.find_element("#quality").get_property("value") == "72p"
+
+    browser.driver.execute_script("document.querySelector('video').pause()")
+    browser.wait_for_text("#status", "Paused")
+    publisher.stop_event.set()
+    publisher.join()
+
+
+def test_player_rebuilds_its_buffer_after_the_broadcaster_restarts(browser, cluster, clip):
+    channel, node = create_video_channel(cluster), cluster.nodes[0]
+    frames = create_frames(clip)[: 3 * GOP_FRAME_COUNT]
+    Publisher(channel, node, frames, speed=4).run()
+    fetch_playlist(node, "final/source", 2)
+    open_player(browser, node)
+    browser.wait_for_text("#stalls", "1")
+    publisher = LivePublisher(channel, node, clip)
+    publisher.session_id = 2
+    publisher.start()
+    browser.wait_for_text("#status", "Live")
+    assert get_buffer_seconds(browser) > 4
+    wait_for_segment(browser, 4)
+    assert browser.get_texts("#stalls") == ["1"]
+    publisher.stop_event.set()
+    publisher.join()
+
+
 # Plays the playlist URL arguments[0] from its start with the default configuration of hls.js.
 START_STOCK_PLAYER = """
 const video = (window.stockVideo = document.createElement("video"));
@@ -232,8 +282,9 @@ def test_stock_player_continues_through_sessions_with_other_tracks_and_a_pause(
 
 def test_player_explains_why_a_channel_does_not_play(browser, cluster, stream):
     stream.start_broadcaster()
-    open_player(browser, cluster.nodes[0], "missing")
-    browser.wait_for_text("#status", "No such channel")
+    for name in ("Final", "missing"):
+        open_player(browser, cluster.nodes[0], name)
+        browser.wait_for_text("#status", "No such channel")
     create_video_channel(cluster, "missing")
     browser.wait_for_text("#status", "Off air")
     open_player(browser, cluster.nodes[0], stream.channel.name)

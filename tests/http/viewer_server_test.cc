@@ -115,13 +115,14 @@ TEST_F(ViewerServerTest, ServesPlayerPageWithSecurityPolicyAndRevalidation) {
   auto page = client.fetch_target("/play/a?x=1");
   EXPECT_EQ(page.fields["Content-Type"], "text/html; charset=utf-8");
   EXPECT_THAT(page.fields["Content-Security-Policy"], HasSubstr("script-src 'self';"));
-  EXPECT_EQ(client.fetch_target("/play/b").body, page.body);
+  for (const char* target : {"/play/b", "/play/Final", "/play/<b>", "/play/a/"}) {
+    EXPECT_EQ(client.fetch_target(target).body, page.body);
+  }
   auto script = client.fetch_target("/assets/hls.js");
   EXPECT_THAT(script.body, HasSubstr("CONTENT-STEERING"));
   const std::string condition = fmt::format("If-None-Match: {}\r\n", script.fields["ETag"]);
   EXPECT_EQ(client.fetch_target("/assets/hls.js", condition).status, 304);
-  for (const char* target :
-       {"/play/", "/play/<b>", "/play/a/", "/assets/", "/assets/../run", "/assets/dashboard.js"}) {
+  for (const char* target : {"/assets/", "/assets/../run", "/assets/dashboard.js"}) {
     EXPECT_EQ(client.fetch_target(target).status, 404) << target;
   }
 }

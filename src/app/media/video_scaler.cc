@@ -128,7 +128,8 @@ void VideoScaler::scale_picture(const AVFrame& picture, const AVFrame& target) {
       av_opt_set_int(context_, kNames.at(index), options.at(index), 0);
     }
     av_opt_set_int(context_, "dst_format", target.format, 0);
-    av_opt_set_int(context_, "sws_flags", min_ratio >= kMaxBilinearRatio ? SWS_AREA : SWS_BICUBIC, 0);
+    av_opt_set_int(context_, "sws_flags", min_ratio >= kMaxBilinearRatio ? SWS_AREA : SWS_BICUBIC,
+                   0);
     if (sws_init_context(context_, nullptr, nullptr) < 0) {
       throw Error("bad_picture", "cannot scale {}x{} with pixel_format={} to {}x{}", picture.width,
                   picture.height, picture.format, target.width, target.height);

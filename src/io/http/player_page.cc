@@ -5,7 +5,6 @@
 #include <map>
 #include <string>
 
-#include "core/channel.h"
 #include "web/assets.h"
 
 namespace vmesh::http {
@@ -49,8 +48,7 @@ ResponsePointer find_player_response(std::string_view target) {
   if (!target.starts_with(kPagePrefix) && !target.starts_with(kAssetPrefix)) return nullptr;
   const std::string_view path = target.substr(0, target.find('?'));
   if (path.starts_with(kAssetPrefix)) return find_asset_response(path.substr(kAssetPrefix.size()));
-  return is_valid_name(path.substr(kPagePrefix.size())) ? find_asset_response("player.html")
-                                                        : nullptr;
+  return find_asset_response("player.html");  // The page explains an invalid channel name.
 }
 
 }  // namespace vmesh::http
