@@ -78,17 +78,16 @@ TEST(RecordLogTest, CopyConvergesForRandomDivergentLogs) {
   }
 }
 
-// Its directory has a channel with id 1.
-Context create_context() {
-  Context context({}, 1, {});
+void add_channel(Context& context) {
   pb::ChannelConfig config;
   config.set_id(1);
+  config.add_renditions()->set_name("source");
   context.get_directory().update_channel(config);
-  return context;
 }
 
 TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
-  Context context = create_context();
+  Context context({}, 1, {});
+  add_channel(context);
   RecordLog log({});
   RenditionStore store(context, {1, kSourceLog}, log, {}, 0);
   pb::Record record = create_record({}, 1);
@@ -104,7 +103,8 @@ TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
 }
 
 TEST(RenditionStoreTest, OffersOnlyCommittedChunksOfSegmentInProgress) {
-  Context context = create_context();
+  Context context({}, 1, {});
+  add_channel(context);
   RecordLog log({});
   RenditionStore store(context, {1, kSourceLog}, log, {}, 0);
   for (const char* payload : {"a", "b", "c", "d"}) {
