@@ -42,6 +42,15 @@ Five of 4,000 `--degraded-link` seeds missed P9, all with a rate limit and a 500
 - That one (4556) was the series after all. Only the outbound direction was limited, so the primary had no backlog, and its own wait began when the ingest node had
   moved. Its release then spent 500 ms in the queue. The excess of a node's round trip over the best link now counts as lag. It is 0 on equal links and in an outage.
 
+## What twelve VMs found
+
+With real encoders at 1% loss, 21 and 23 leases per run moved for `degraded_link` just after a takeover, and each such move cost about 400 ms. The
+simulator and the runs with timer encoders had shown none. A successor starts with a backlog above the budget. While its burst of frames arrives, that does not shrink for 100 ms,
+and 130 ms in transit already counted as a worse link. The network must now have used half of the budget.
+
+One `cpu_overload` move per run showed a flaw in the trend: at the first moment that a period had passed, the only older sample was the one at which the rising burst crossed
+the budget, so a backlog that fell from its peak looked constant. The comparison is now with the whole first half of the period.
+
 ## The release
 
 Copies of a release were a guess at the loss rate. The liveness session repeats it in each 10 ms heartbeat until the replica echoes it. Forwarding

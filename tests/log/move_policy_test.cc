@@ -48,6 +48,22 @@ TEST_F(MovePolicyTest, ShrinkingBacklogOfBurstIsNotLagging) {
   EXPECT_FALSE(policy.is_lagging(200ms));
 }
 
+TEST_F(MovePolicyTest, BacklogThatFallsSlowlyFromItsPeakIsNeverLagging) {
+  record_lags(100ms, 670ms, 2);
+  for (int index = 0; index < 100; ++index) {
+    record_lags(0ms, 870ms - index * 2ms, 0);
+    EXPECT_FALSE(policy.is_lagging(750ms));
+  }
+}
+
+TEST_F(MovePolicyTest, BacklogOfTakeoverDoesNotBlameLink) {
+  for (Duration input_delay{}; input_delay < 300ms; input_delay += 10ms) {
+    context.set_time(context.get_time() + 10ms);
+    policy.record_lag(input_delay, 800ms);
+    EXPECT_FALSE(policy.should_leave_link({}, input_delay));
+  }
+}
+
 TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
   record_lags(200ms, 300ms, 0);
   EXPECT_FALSE(policy.should_leave_link());

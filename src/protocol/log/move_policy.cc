@@ -21,12 +21,14 @@ Duration get_round_trip(const Context& context, const NodeId& peer) {
 
 }  // namespace
 
-void MovePolicy::record_lag(Duration lag) {
+void MovePolicy::record_lag(Duration network_lag, Duration backlog) {
   // A queue on this node's link also delays the release, so the decision comes that much earlier.
-  if (lag > context_.get_settings().heartbeat_interval) {
+  if (network_lag > context_.get_settings().heartbeat_interval) {
     const Duration round_trip = get_quorum_delay(context_, get_voters(), get_round_trip);
-    lag += round_trip - std::min(round_trip, get_best_link_delay());
+    network_lag += round_trip - std::min(round_trip, get_best_link_delay());
   }
+  network_lag_ = network_lag;
+  const Duration lag = std::max(network_lag, backlog);
   if (lag <= context_.get_settings().lease_duration) return lags_.clear();
   // Thins the samples of a node that ticks often.
   if (lags_.size() >= 2 &&
@@ -46,14 +48,15 @@ bool MovePolicy::is_lagging(Duration period) const {
   if (lags_.empty() || lags_.back().first - lags_.front().first < period) return false;
   return std::ranges::none_of(lags_, [&](const auto& sample) {
     const Duration age = lags_.back().first - sample.first;
-    return age >= period && age <= 2 * period && sample.second > lags_.back().second;
+    return age >= period / 2 && age <= period && sample.second > lags_.back().second;
   });
 }
 
 bool MovePolicy::should_leave_link(Duration alternative_delay, Duration input_delay) const {
   // Two heartbeats' replies show whether the lag shrinks.
   if (!is_lagging(2 * context_.get_settings().heartbeat_interval) ||
-      !is_worth_moving(lags_.back().second)) {
+      !is_worth_moving(lags_.back().second) ||
+      network_lag_ < context_.get_settings().lease_duration / 2) {
     return false;
   }
   return is_measurably_lower(

@@ -20,14 +20,16 @@ class MovePolicy {
   MovePolicy(const Context& context, ChannelId channel_id, Duration penalty)
       : context_(context), channel_id_(channel_id), penalty_(penalty) {}
 
-  // Call at each tick, with the time by which the holder's output is late.
-  void record_lag(Duration lag);
+  // Call at each tick. `network_lag` is how long the oldest late record has been in transit, and
+  // `backlog` the media time of the committed input that has no output yet. The lag is the larger.
+  void record_lag(Duration network_lag, Duration backlog = {});
   void handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease);
 
-  // True if the lag has been above the budget for `period`, and is no lower than before that.
+  // True if the lag has been above the budget for `period`, and is no lower than in its first half.
   [[nodiscard]] bool is_lagging(Duration period) const;
   [[nodiscard]] bool is_worth_moving(Duration gain) const { return gain > get_penalty(); }
-  // True if a node whose links have `alternative_delay` should take over. No node counts as better
+  // True if a node whose links have `alternative_delay` should take over, which requires that the
+  // network has used half of the budget. No node counts as better
   // than the best link between two replicas. `input_delay` is how long input has been in transit.
   [[nodiscard]] bool should_leave_link(Duration alternative_delay = {},
                                        Duration input_delay = {}) const;
@@ -45,6 +47,7 @@ class MovePolicy {
   ChannelId channel_id_;
   Duration penalty_;  // As of penalty_time_.
   MonotonicTime penalty_time_ = context_.get_time();
+  Duration network_lag_{};
   // Samples since the lag was last within the budget, oldest first.
   std::deque<std::pair<MonotonicTime, Duration>> lags_;
   std::map<NodeId, Duration> best_link_delays_;  // By replica.
