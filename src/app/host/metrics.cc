@@ -3,27 +3,35 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <map>
 #include <vector>
 
 namespace vmesh::node {
 namespace {
 
+using Samples = std::vector<prometheus::ClientMetric>;
+
 struct PolledMetric {
   std::string name;
   std::string help;
   prometheus::MetricType type;
-  std::function<prometheus::ClientMetric()> read_sample;
+  std::function<Samples()> read_samples;
 };
+
+prometheus::ClientMetric create_sample(std::vector<prometheus::ClientMetric::Label> labels, double value) {
+  prometheus::ClientMetric sample;
+  sample.label = std::move(labels);
+  sample.counter.value = sample.gauge.value = value;
+  return sample;
+}
 
 auto create_sample_reader(Metrics::Reader read_value,
                           std::vector<prometheus::ClientMetric::Label> labels = {}) {
   return [read_value = std::move(read_value), labels = std::move(labels)] {
-    prometheus::ClientMetric sample;
-    sample.label = labels;
-    sample.counter.value = sample.gauge.value = read_value();
-    return sample;
+    return Samples{create_sample(labels, read_value())};
   };
 }
 
@@ -76,10 +84,23 @@ void Metrics::add_labeled_counter(std::string name, std::string help, std::strin
        create_sample_reader(std::move(read_value), {{std::move(label), std::move(value)}})});
 }
 
+void Metrics::add_gauge_family(std::string name, std::string help, std::string label,
+                               FamilyReader read_values) {
+  state_->polled_metrics.push_back(
+      {std::move(name), std::move(help), prometheus::MetricType::Gauge,
+       [label = std::move(label), read_values = std::move(read_values)] {
+         Samples samples;
+         for (const auto& [key, value] : read_values()) {
+           samples.push_back(create_sample({{label, key}}, value));
+         }
+         return samples;
+       }});
+}
+
 void Metrics::add_histogram(std::string name, std::string help, const DelayHistogram& histogram) {
   state_->polled_metrics.push_back({std::move(name), std::move(help),
                                     prometheus::MetricType::Histogram,
-                                    [&histogram] { return create_histogram_sample(histogram); }});
+                                    [&histogram] { return Samples{create_histogram_sample(histogram)}; }});
 }
 
 std::string Metrics::format_text() const {
@@ -95,7 +116,7 @@ std::string Metrics::format_text() const {
     if (families.back().name != metric.name) {
       families.push_back({metric.name, metric.help, metric.type});
     }
-    families.back().metric.push_back(metric.read_sample());
+    std::ranges::move(metric.read_samples(), std::back_inserter(families.back().metric));
   }
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -13,6 +14,7 @@ namespace vmesh::node {
 class Metrics {
  public:
   using Reader = std::function<double()>;
+  using FamilyReader = std::function<std::map<std::string, double>()>;
 
   Metrics();
   ~Metrics();
@@ -30,6 +32,8 @@ class Metrics {
   // Adds the series with label=value to the counter `name`. Calls for one name are consecutive.
   void add_labeled_counter(std::string name, std::string help, std::string label, std::string value,
                            Reader read_value);
+  // Adds a gauge with one series for each entry that `read_values` returns, labeled with its key.
+  void add_gauge_family(std::string name, std::string help, std::string label, FamilyReader read_values);
   // `histogram` must outlive each format_text call.
   void add_histogram(std::string name, std::string help, const DelayHistogram& histogram);
 

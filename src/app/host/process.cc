@@ -115,6 +115,22 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                      create_reader(&Statistics::connection_count));
   metrics_.add_gauge("vmesh_peer_queued_bytes", "Bytes that peers have not acknowledged.",
                      create_reader(&Statistics::queued_bytes));
+  const auto add_link_gauge = [&](const char* name, const char* help,
+                                  double (*get_value)(const net::LinkStatus&)) {
+    metrics_.add_gauge_family(name, help, "peer", [&transport, get_value] {
+      std::map<std::string, double> values;
+      for (const net::LinkStatus& link : transport.list_links()) values[link.peer] = get_value(link);
+      return values;
+    });
+  };
+  add_link_gauge("vmesh_link_round_trip_seconds", "Smoothed round trip to a peer.",
+                 [](const auto& link) { return to_seconds(link.estimate.round_trip); });
+  add_link_gauge("vmesh_link_queue_delay_seconds", "Wait of a message to a peer, here and in the network.",
+                 [](const auto& link) { return to_seconds(link.estimate.queue_delay); });
+  add_link_gauge("vmesh_link_loss_ratio", "Share of recent packets that a peer missed.",
+                 [](const auto& link) { return link.estimate.loss_ratio; });
+  add_link_gauge("vmesh_link_pacing_bytes_per_second", "Rate at which bursts are sent to a peer.",
+                 [](const auto& link) { return link.send_bytes_per_second; });
 }
 
 void Process::schedule_tick(MonotonicTime time) {

@@ -79,7 +79,8 @@ class PeerTransport {
   [[nodiscard]] const security::MutualTlsContext& get_credentials() const;
   [[nodiscard]] PeerStatistics get_statistics() const;
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
-  // Of the peers that have exchanged messages with this process within idle_timeout.
+  // Lists the links that are not idle, to peers with which this process shares a log. That excludes
+  // most of its peers, which bounds the series of metrics.
   [[nodiscard]] std::vector<LinkStatus> list_links() const;
 
  private:
