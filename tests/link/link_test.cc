@@ -276,6 +276,27 @@ TEST(LinkTest, DoesNotFloodALinkThatCannotCarryTheStream) {
   }
 }
 
+TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
+  TestPath path({.mtu = 9000});
+  const auto count_packets_per_frame = [&] {
+    run_live_stream(path, 5s);
+    path.ends[0].sent_count = 0;
+    const LiveResult result = run_live_stream(path, 2s);
+    EXPECT_EQ(result.frame_delays.size(), result.frame_count);
+    return path.ends[0].sent_count / result.frame_count;
+  };
+  EXPECT_LE(count_packets_per_frame(), 5);
+  path.options.mtu = 1500;
+  EXPECT_LT(measure_delay(path, Lane::kStream, 23'000), 120ms);
+  EXPECT_GE(count_packets_per_frame(), 20);
+  EXPECT_EQ(path.ends[0].link->get_estimate(path.now).loss_ratio, 0);
+  path.options.mtu = 9000;
+  EXPECT_LE(count_packets_per_frame(), 5);
+  path.options.loss_ratio = 0.01;
+  run_live_stream(path, 5s);
+  EXPECT_GE(count_packets_per_frame(), 20);
+}
+
 TEST(LaneReceiverTest, AdmitsOnlyTheOldestMessageBeyondItsMemoryLimit) {
   LaneReceiver receiver;
   std::vector<std::string> messages;

@@ -26,6 +26,7 @@ struct PathOptions {
   Duration max_queue_delay = 50ms;
   bool polices = false;   // Excess packets are dropped instead of queued.
   double cross_rate = 0;  // Of other traffic, which takes no notice of loss.
+  std::size_t mtu = 1280;
 };
 
 struct Delivery {
@@ -92,6 +93,7 @@ class TestPath {
     End& end = ends[index];
     for (std::string bytes; end.link->write_packet(bytes, now);) {
       const std::size_t size = bytes.size() + 75;
+      if (size > options.mtu) continue;
       end.sent_bytes += size;
       ++end.sent_count;
       add_cross_traffic(end);

@@ -51,11 +51,8 @@ TEST_F(ProcessTest, HandlesReadableSocketsBeforeLateTick) {
   net::TestPeer sender(process.get_io_context(), net::create_peer_options("a", "127.0.0.1"));
   net::TestPeer receiver(process.get_io_context(), net::create_peer_options("b", "127.0.0.1"));
   sender.transport.update_peer(receiver.info);
-  ASSERT_TRUE(net::run_until(process.get_io_context(), [&] {  // Until datagrams have a key.
-    const auto sent_bytes = sender.transport.get_statistics().sent_bytes;
-    sender.transport.send("b", Lane::kDatagram, net::create_numbered_message(0));
-    return sender.transport.get_statistics().sent_bytes > sent_bytes;
-  }));
+  sender.transport.send("b", Lane::kStream, net::create_numbered_message(0));
+  ASSERT_TRUE(net::run_until(process.get_io_context(), [&] { return !receiver.numbers.empty(); }));
   // Expires just before the tick, so the event loop has already polled when the stall begins.
   boost::asio::steady_timer stall_timer(process.get_io_context(), kDistantPast);
   stall_timer.async_wait([&](boost::system::error_code) {

@@ -21,7 +21,8 @@ struct PolledMetric {
   std::function<Samples()> read_samples;
 };
 
-prometheus::ClientMetric create_sample(std::vector<prometheus::ClientMetric::Label> labels, double value) {
+prometheus::ClientMetric create_sample(std::vector<prometheus::ClientMetric::Label> labels,
+                                       double value) {
   prometheus::ClientMetric sample;
   sample.label = std::move(labels);
   sample.counter.value = sample.gauge.value = value;
@@ -98,9 +99,9 @@ void Metrics::add_gauge_family(std::string name, std::string help, std::string l
 }
 
 void Metrics::add_histogram(std::string name, std::string help, const DelayHistogram& histogram) {
-  state_->polled_metrics.push_back({std::move(name), std::move(help),
-                                    prometheus::MetricType::Histogram,
-                                    [&histogram] { return Samples{create_histogram_sample(histogram)}; }});
+  state_->polled_metrics.push_back(
+      {std::move(name), std::move(help), prometheus::MetricType::Histogram,
+       [&histogram] { return Samples{create_histogram_sample(histogram)}; }});
 }
 
 std::string Metrics::format_text() const {

@@ -119,13 +119,15 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                                   double (*get_value)(const net::LinkStatus&)) {
     metrics_.add_gauge_family(name, help, "peer", [&transport, get_value] {
       std::map<std::string, double> values;
-      for (const net::LinkStatus& link : transport.list_links()) values[link.peer] = get_value(link);
+      for (const net::LinkStatus& link : transport.list_links())
+        values[link.peer] = get_value(link);
       return values;
     });
   };
   add_link_gauge("vmesh_link_round_trip_seconds", "Smoothed round trip to a peer.",
                  [](const auto& link) { return to_seconds(link.estimate.round_trip); });
-  add_link_gauge("vmesh_link_queue_delay_seconds", "Wait of a message to a peer, here and in the network.",
+  add_link_gauge("vmesh_link_queue_delay_seconds",
+                 "Wait of a message to a peer, here and in the network.",
                  [](const auto& link) { return to_seconds(link.estimate.queue_delay); });
   add_link_gauge("vmesh_link_loss_ratio", "Share of recent packets that a peer missed.",
                  [](const auto& link) { return link.estimate.loss_ratio; });

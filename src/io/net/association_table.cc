@@ -18,8 +18,9 @@ namespace {
 
 using security::DtlsSession;
 
-static_assert(kDatagramPrefixSize + DtlsSession::kRecordOverhead + link::kMaxPacketSize <=
-              kMaxPeerDatagramSize);
+static_assert(kDatagramPrefixSize + DtlsSession::kRecordOverhead + link::kBasePacketSize <=
+              kBaseDatagramSize);
+static_assert(link::kLargePacketSize <= DtlsSession::kMaxPacketSize);
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kReplacedLifetime = 5s;
@@ -184,7 +185,7 @@ void AssociationTable::accept_hello(const PeerDatagram& hello, const Endpoint& s
   }
   const auto association = std::make_shared<Association>(
       io_context_, *options_.credentials, DtlsSession::Side::kServer, hello.association_id, source);
-  association->send_budget = kMaxAmplification * kMaxPeerDatagramSize;
+  association->send_budget = kMaxAmplification * kBaseDatagramSize;
   // A cookie costs a round trip, so it is required only when handshakes accumulate.
   if (*sequence == 0 && pending_ids_.size() < kMaxPendingCountWithoutCookie) {
     association->input.emplace_back(hello.records);
@@ -217,7 +218,7 @@ void AssociationTable::handle_handshake_input(const AssociationPointer& associat
       options_.on_handshake_started) {
     options_.on_handshake_started(association->peer_id);
   }
-  if (records.empty() || association->is_removed ||
+  if (records.empty() || records.size() > kBaseDatagramSize || association->is_removed ||
       association->input.size() >= kMaxQueuedInputCount) {
     return;
   }
@@ -304,7 +305,7 @@ void AssociationTable::decrypt_records(const AssociationPointer& association,
                                        std::string_view records, const Endpoint& source,
                                        MonotonicTime arrival_time) {
   DtlsSession& session = association->session;
-  std::array<char, kMaxPeerDatagramSize> buffer;  // NOLINT(*-member-init)
+  std::array<char, link::kLargePacketSize> buffer;  // NOLINT(*-member-init)
   bool is_authentic = false;
   while (!association->is_removed) {
     const auto packet = session.decrypt_packet(records, buffer);

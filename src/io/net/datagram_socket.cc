@@ -20,6 +20,7 @@ using asio::ip::udp;
 constexpr std::size_t kSocketCount = 8;
 constexpr int kBufferSize = 4 << 20;  // The kernel lowers it to net.core.rmem_max or wmem_max.
 constexpr std::size_t kMaxBatchSize = 65'000;
+constexpr std::size_t kEthernetMtu = 1500;
 constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kMaxBatchCount = 16;  // Per system call.
 constexpr std::size_t kInputSlotSize = 1 << 16;
@@ -27,7 +28,7 @@ constexpr int kMaxReadsPerWakeup = 4;
 constexpr Duration kMaxInputAge = 10s;  // Bounds the effect of a step of the wall clock.
 
 template <int kLevel, int kName>
-using Flag = asio::detail::socket_option::boolean<kLevel, kName>;
+using Option = asio::detail::socket_option::integer<kLevel, kName>;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
@@ -66,11 +67,16 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endp
     while (sockets_.size() < kSocketCount) {
       udp::socket& socket = *sockets_.emplace_back(
           std::make_shared<udp::socket>(io_context, local_endpoint.protocol()));
-      socket.set_option(Flag<SOL_SOCKET, SO_REUSEPORT>(true));
-      socket.set_option(Flag<SOL_SOCKET, SO_TIMESTAMPNS>(true));
-      socket.set_option(Flag<SOL_UDP, UDP_GRO>(true));
+      socket.set_option(Option<SOL_SOCKET, SO_REUSEPORT>(1));
+      socket.set_option(Option<SOL_SOCKET, SO_TIMESTAMPNS>(1));
+      socket.set_option(Option<SOL_UDP, UDP_GRO>(1));
       socket.set_option(udp::socket::receive_buffer_size(kBufferSize));
       socket.set_option(udp::socket::send_buffer_size(kBufferSize));
+      // Nothing is fragmented, so that a probe of the path's MTU is conclusive.
+      socket.set_option(Option<IPPROTO_IP, IP_MTU_DISCOVER>(IP_PMTUDISC_PROBE));
+      if (local_endpoint.address().is_v6()) {
+        socket.set_option(Option<IPPROTO_IPV6, IPV6_MTU_DISCOVER>(IPV6_PMTUDISC_PROBE));
+      }
       mark_priority_traffic(socket.native_handle());
       socket.bind(local_endpoint);
     }
@@ -87,6 +93,8 @@ void DatagramSocket::queue_datagram(std::string_view datagram, const Endpoint& d
   Batch* batch = batches_.empty() ? nullptr : &batches_.back();
   if (batch == nullptr || !uses_segmentation_ || batch->destination != destination ||
       datagram.size() > batch->segment_size || batch->size % batch->segment_size != 0 ||
+      // A probe that exceeds the MTU must not take the next datagram with it.
+      (batch->segment_size > kEthernetMtu && datagram.size() <= kEthernetMtu) ||
       batch->size + datagram.size() >
           std::min(kMaxBatchSize, kMaxSegmentCount * batch->segment_size)) {
     const std::size_t socket_index =
@@ -122,12 +130,8 @@ void DatagramSocket::flush_datagrams() {
   for (std::size_t index = 0; index < batches_.size();) {
     const int count = ::sendmmsg(sockets_[output_socket_index_]->native_handle(), &messages[index],
                                  static_cast<unsigned>(batches_.size() - index), MSG_DONTWAIT);
-    // Linux refuses segmentation with these for a device without checksum offload, for IPsec, and
-    // below an MTU of 1,280.
-    if (count < 0 && messages[index].msg_hdr.msg_control != nullptr &&
-        (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
-      uses_segmentation_ = false;
-    }
+    // Linux refuses segmentation for IPsec, and before 6.11 for a device without checksum offload.
+    if (count < 0 && errno == EIO) uses_segmentation_ = false;
     index += static_cast<std::size_t>(std::max(count, 1));
   }
   batches_.clear();

@@ -13,8 +13,7 @@ PeerDatagram parse_datagram(std::string_view bytes) {
   PeerDatagram datagram{static_cast<DatagramType>(type), reader.read_integer(4)};
   datagram.association_id = datagram.association_id << 32U | reader.read_integer(4);
   const bool is_hello = datagram.type == DatagramType::kHello;
-  if (datagram.type > DatagramType::kReset || bytes.size() > kMaxPeerDatagramSize ||
-      (is_hello && bytes.size() != kMaxPeerDatagramSize)) {
+  if (datagram.type > DatagramType::kReset || (is_hello && bytes.size() != kBaseDatagramSize)) {
     throw Error("bad_message", "invalid datagram (type={}, size={})", type, bytes.size());
   }
   datagram.records = is_hello ? reader.read_bytes(reader.read_integer(2)) : reader.get_rest();
@@ -27,7 +26,7 @@ void encode_datagram(const PeerDatagram& datagram, std::string& bytes) {
   append_big_endian(bytes, datagram.association_id, sizeof(AssociationId));
   if (is_hello) append_big_endian(bytes, datagram.records.size(), 2);
   bytes += datagram.records;
-  if (is_hello) bytes.resize(kMaxPeerDatagramSize);
+  if (is_hello) bytes.resize(kBaseDatagramSize);
 }
 
 }  // namespace vmesh::net

@@ -11,9 +11,9 @@
 namespace vmesh::net {
 
 inline constexpr std::uint8_t kPeerProtocolVersion = 3;
-inline constexpr std::size_t kMaxPeerDatagramSize = 1232;  // With UDP and IPv6, 1,280.
+inline constexpr std::size_t kBaseDatagramSize = 1232;  // With UDP and IPv6, 1,280.
 inline constexpr std::size_t kDatagramPrefixSize = 10;
-inline constexpr std::size_t kMaxHelloSize = kMaxPeerDatagramSize - kDatagramPrefixSize - 2;
+inline constexpr std::size_t kMaxHelloSize = kBaseDatagramSize - kDatagramPrefixSize - 2;
 
 // Random, so only a host on the path can refer to an association.
 using AssociationId = std::uint64_t;

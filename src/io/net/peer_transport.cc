@@ -128,7 +128,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   [[nodiscard]] std::vector<LinkStatus> list_links() const {
     std::vector<LinkStatus> links;
     for (const auto& [id, peer] : peers_) {
-      if (peer.link && peer.is_urgent) links.push_back({id, get_link(id), peer.link->get_send_rate()});
+      if (peer.link && peer.is_urgent)
+        links.push_back({id, get_link(id), peer.link->get_send_rate()});
     }
     return links;
   }

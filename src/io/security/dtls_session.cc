@@ -27,7 +27,7 @@ const std::string& get_cookie(SSL* session) {
 
 void DtlsSession::configure_context(SSL_CTX* context) {
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_max_send_fragment(context, 2048);  // Sizes each session's write buffer.
+  SSL_CTX_set_max_send_fragment(context, kMaxPacketSize);  // Sizes each session's write buffer.
   SSL_CTX_set_cookie_generate_cb(context, [](SSL* session, unsigned char* bytes, unsigned* size) {
     *size = static_cast<unsigned>(std::ranges::copy(get_cookie(session), bytes).out - bytes);
     return 1;

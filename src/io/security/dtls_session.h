@@ -22,6 +22,7 @@ class DtlsSession final : private RecordStream {
   enum class Side : std::uint8_t { kClient, kServer };
 
   static constexpr std::size_t kRecordOverhead = 37;  // The header, the nonce and the tag.
+  static constexpr std::size_t kMaxPacketSize = 9000;
 
   // No datagram of the handshake exceeds `max_datagram_size`.
   DtlsSession(const MutualTlsContext& context, Side side, std::size_t max_datagram_size);

@@ -5,23 +5,21 @@
 namespace vmesh::link {
 namespace {
 
-constexpr std::size_t kMaxUnackedPacketCount = 32;
+constexpr std::size_t kMaxUnackedBytes = 48 << 10;
 
 }  // namespace
 
-void AckTracker::record_packet(const PacketHeader& header, MonotonicTime arrival_time) {
+void AckTracker::record_packet(const PacketHeader& header, std::size_t size,
+                               MonotonicTime arrival_time) {
   const PacketNumber expected = ack_.ranges.empty() ? 0 : ack_.ranges.front().last + 1;
   if (header.number >= expected) highest_arrival_time_ = arrival_time;
   ack_.link_id = header.link_id;
   insert_number(header.number);
   has_new_packet_ = true;
-  AckUrgency urgency = header.urgency;
-  if (urgency != AckUrgency::kNone && ++urgent_packet_count_ >= kMaxUnackedPacketCount) {
-    urgency = AckUrgency::kImmediate;
-  }
-  if (urgency == AckUrgency::kNone) return;
-  if (header.number > expected) urgency = AckUrgency::kImmediate;
-  deadline_ = std::min(deadline_, arrival_time + get_max_ack_delay(urgency));
+  if (header.urgency == AckUrgency::kNone) return;
+  unacked_bytes_ += size;
+  const bool is_due = header.number > expected || unacked_bytes_ >= kMaxUnackedBytes;
+  deadline_ = std::min(deadline_, arrival_time + (is_due ? 0s : get_max_ack_delay(header.urgency)));
 }
 
 void AckTracker::insert_number(PacketNumber number) {
@@ -45,11 +43,11 @@ void AckTracker::insert_number(PacketNumber number) {
   ranges.insert(ranges.begin() + index, {number, number});
 }
 
-void AckTracker::write_ack(std::string& packet, MonotonicTime now) {
+void AckTracker::write_ack(std::string& packet, std::size_t max_size, MonotonicTime now) {
   ack_.delay = now - highest_arrival_time_;
-  if (!has_new_packet_ || !try_append_ack(packet, ack_)) return;
+  if (!has_new_packet_ || !try_append_ack(packet, ack_, max_size)) return;
   has_new_packet_ = false;
-  urgent_packet_count_ = 0;
+  unacked_bytes_ = 0;
   deadline_ = MonotonicTime::max();
 }
 

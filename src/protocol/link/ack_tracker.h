@@ -10,9 +10,9 @@ namespace vmesh::link {
 // Records which packets have arrived, and decides when to acknowledge them.
 class AckTracker {
  public:
-  void record_packet(const PacketHeader& header, MonotonicTime arrival_time);
+  void record_packet(const PacketHeader& header, std::size_t size, MonotonicTime arrival_time);
   // Appends an acknowledgement if a packet has arrived since the last one, and if it fits.
-  void write_ack(std::string& packet, MonotonicTime now);
+  void write_ack(std::string& packet, std::size_t max_size, MonotonicTime now);
   // When an acknowledgement needs a packet of its own.
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
 
@@ -22,7 +22,7 @@ class AckTracker {
   AckFrame ack_;
   MonotonicTime highest_arrival_time_;
   bool has_new_packet_ = false;
-  std::size_t urgent_packet_count_ = 0;  // Unacknowledged packets that need an acknowledgement.
+  std::size_t unacked_bytes_ = 0;  // Of packets that need an acknowledgement.
   MonotonicTime deadline_ = MonotonicTime::max();
 };
 

@@ -79,9 +79,9 @@ void LaneSender::restart_messages() {
   }
 }
 
-void LaneSender::write_shards(std::string& packet, PacketNumber packet_number, double loss_ratio,
-                              ShardIds& shard_ids) {
-  while (Schedule* schedule = select_schedule(packet_number, kMaxPacketSize - packet.size())) {
+void LaneSender::write_shards(std::string& packet, std::size_t max_size, PacketNumber packet_number,
+                              double loss_ratio, ShardIds& shard_ids) {
+  while (Schedule* schedule = select_schedule(packet_number, max_size - packet.size())) {
     const BlockId id = schedule->front();
     Message* message = find_message(id.number);
     if (message == nullptr) {
@@ -94,8 +94,8 @@ void LaneSender::write_shards(std::string& packet, PacketNumber packet_number, d
     if (block.pending_mask != 0) {
       const auto index = static_cast<std::uint8_t>(std::countr_zero(block.pending_mask));
       // Parity in the packet of its data would protect nothing.
-      if (message->last_packet_number == packet_number ||
-          packet.size() + kShardHeaderSize + layout.get_shard_size(index) > kMaxPacketSize) {
+      if ((message->last_packet_number == packet_number && index >= layout.data_count) ||
+          packet.size() + kShardHeaderSize + layout.get_shard_size(index) > max_size) {
         return;
       }
       message->last_packet_number = packet_number;

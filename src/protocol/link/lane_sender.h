@@ -41,8 +41,8 @@ class LaneSender {
   void restart_messages();
 
   // Appends the shards that fit. Each block gets parity for `loss_ratio`.
-  void write_shards(std::string& packet, PacketNumber packet_number, double loss_ratio,
-                    ShardIds& shard_ids);
+  void write_shards(std::string& packet, std::size_t max_size, PacketNumber packet_number,
+                    double loss_ratio, ShardIds& shard_ids);
   void handle_ack(const ShardId& shard);
   void handle_loss(const ShardId& shard);
 

@@ -14,6 +14,7 @@ constexpr Duration kMaxStreamAge = 3s;
 constexpr Duration kMaxBulkAge = 10s;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
+constexpr std::size_t kPacketsPerMtuProbe = 2048;
 
 std::size_t get_lane_index(Lane lane) { return lane == Lane::kBulk ? 1 : 0; }
 
@@ -44,7 +45,7 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
   for (const ShardFrame& shard : packet.shards) {
     is_stored &= receivers_[get_lane_index(shard.lane)].handle_shard(shard, messages);
   }
-  if (is_stored) ack_tracker_.record_packet(packet.header, arrival_time);
+  if (is_stored) ack_tracker_.record_packet(packet.header, bytes.size(), arrival_time);
 }
 
 void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
@@ -70,12 +71,14 @@ void Link::reset_peer_state() {
 }
 
 void Link::handle_delivery(const SentPacket& packet) {
+  if (packet.size == kLargePacketSize) passes_large_packets_ = true;
   if (packet.shards.empty()) return;
   rate_controller_.record_delivery(packet.size, packet.shards.front().lane == Lane::kStream);
   for (const ShardId& shard : packet.shards) senders_[get_lane_index(shard.lane)].handle_ack(shard);
 }
 
 void Link::handle_loss(const SentPacket& packet) {
+  if (packet.size > kBasePacketSize) passes_large_packets_ = false;
   if (packet.state == SentPacket::State::kOvertaken) {
     ++group_.statistics.lost_packet_count;
     rate_controller_.record_loss(packet.send_time, packet.follows_delivery);
@@ -92,17 +95,28 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     datagrams_.pop_front();
   }
   SentPacket sent{.send_time = now};
-  if (rate_controller_.can_send(now) && can_send_shards()) write_shards(packet, sent.shards);
-  if (get_probe_time() <= now) {
+  const bool is_clean = !estimator_.has_recent_loss();
+  // Large packets save CPU time, but parity could not replace one.
+  const std::size_t max_size =
+      is_clean && passes_large_packets_ && packet.size() == kPacketHeaderSize ? kLargePacketSize
+                                                                              : kBasePacketSize;
+  if (base_packet_count_ >= kPacketsPerMtuProbe && packet.size() == kPacketHeaderSize) {
+    base_packet_count_ = 0;
+    pad_packet(packet, kLargePacketSize);
+  } else if (rate_controller_.can_send(now) && can_send_shards()) {
+    write_shards(packet, max_size, sent.shards);
+    if (is_clean && !passes_large_packets_ && !sent.shards.empty()) ++base_packet_count_;
+  }
+  if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
     sent.urgency = AckUrgency::kImmediate;
   } else if (!sent.shards.empty()) {
     // On a clean link, most acknowledgements can wait for a message to ride on.
-    sent.urgency = estimator_.has_recent_loss() ? AckUrgency::kPrompt : AckUrgency::kDelayed;
+    sent.urgency = is_clean ? AckUrgency::kDelayed : AckUrgency::kPrompt;
   } else if (packet.size() == kPacketHeaderSize && ack_tracker_.get_deadline() > now) {
     return false;
   }
-  ack_tracker_.write_ack(packet, now);
+  ack_tracker_.write_ack(packet, max_size, now);
   store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency});
   sent.size = static_cast<std::uint16_t>(packet.size());
   if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
@@ -111,7 +125,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   return true;
 }
 
-void Link::write_shards(std::string& packet, ShardIds& shards) {
+void Link::write_shards(std::string& packet, std::size_t max_size, ShardIds& shards) {
   // Parity would add to a queue, and a backlog leaves time for retransmissions.
   const auto backlog =
       static_cast<double>(senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes());
@@ -119,9 +133,9 @@ void Link::write_shards(std::string& packet, ShardIds& shards) {
   const double loss_ratio =
       rate_controller_.is_congested() ? 0 : estimator_.get_isolated_loss_ratio();
   const PacketNumber number = loss_detector_.get_next_number();
-  senders_[0].write_shards(packet, number, loss_ratio, shards);
+  senders_[0].write_shards(packet, max_size, number, loss_ratio, shards);
   if (senders_[0].has_shards() && !shards.empty()) return;
-  senders_[1].write_shards(packet, number, has_backlog ? 0 : loss_ratio, shards);
+  senders_[1].write_shards(packet, max_size, number, has_backlog ? 0 : loss_ratio, shards);
 }
 
 void Link::expire_messages(MonotonicTime now) {

@@ -73,7 +73,7 @@ class Link final : private LossDetector::Listener {
   void handle_loss(const SentPacket& packet) override;
   void handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
   void reset_peer_state();
-  void write_shards(std::string& packet, ShardIds& shards);
+  void write_shards(std::string& packet, std::size_t max_size, ShardIds& shards);
   [[nodiscard]] bool can_send_shards() const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
 
@@ -89,6 +89,8 @@ class Link final : private LossDetector::Listener {
   AckTracker ack_tracker_;
   MonotonicTime last_probe_time_ = kDistantPast;
   bool is_circuit_open_ = false;
+  bool passes_large_packets_ = false;
+  std::size_t base_packet_count_ = 0;  // With shards, since the last probe of the path's MTU.
 };
 
 }  // namespace vmesh::link

@@ -117,8 +117,9 @@ void LossDetector::retire_packets(MonotonicTime now) {
     const SentPacket& packet = packets_.front();
     const bool is_lost = packet.state != State::kAcked;
     if (is_lost && packet.send_time >= limit) return;
-    // The peer acknowledges an acknowledgement only if it has something to send.
-    if (!is_lost || first_number_ < acked_limit_) {
+    // The peer acknowledges an acknowledgement only if it has something to send, and a large packet
+    // may exceed the path's MTU.
+    if (!is_lost || (first_number_ < acked_limit_ && packet.size <= kBasePacketSize)) {
       estimator_.record_outcome(packet.send_time, packet.size, is_lost);
     }
     packets_.pop_front();

@@ -7,7 +7,7 @@
 namespace vmesh::link {
 namespace {
 
-enum FrameType : std::uint8_t { kAck = 1, kDatagram, kStreamShard, kBulkShard };
+enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkShard };
 
 constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
 constexpr std::size_t kNumberSize = 6;
@@ -94,6 +94,8 @@ void parse_packet(std::string_view bytes, Packet& packet) {
   packet.shards.clear();
   while (!reader.get_rest().empty()) {
     switch (const std::uint32_t type = reader.read_integer(1)) {
+      case kPadding:
+        return;
       case kAck:
         packet.ack = read_ack(reader);
         break;
@@ -106,7 +108,7 @@ void parse_packet(std::string_view bytes, Packet& packet) {
             read_shard(reader, type == kBulkShard ? Lane::kBulk : Lane::kStream));
         break;
       default:
-        throw Error("bad_message", "frame_type={}, expected 1 to 4", type);
+        throw Error("bad_message", "frame_type={}, expected 0 to 4", type);
     }
   }
 }
@@ -119,8 +121,8 @@ void store_header(std::string& packet, const PacketHeader& header) {
   bytes.copy(packet.data(), kPacketHeaderSize);
 }
 
-bool try_append_ack(std::string& packet, const AckFrame& ack) {
-  if (packet.size() + kAckHeaderSize + ack.ranges.size() * kAckRangeSize > kMaxPacketSize) {
+bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_size) {
+  if (packet.size() + kAckHeaderSize + ack.ranges.size() * kAckRangeSize > max_size) {
     return false;
   }
   packet.push_back(kAck);
@@ -141,12 +143,14 @@ bool try_append_ack(std::string& packet, const AckFrame& ack) {
 }
 
 bool try_append_datagram(std::string& packet, std::string_view message) {
-  if (packet.size() + kDatagramHeaderSize + message.size() > kMaxPacketSize) return false;
+  if (packet.size() + kDatagramHeaderSize + message.size() > kBasePacketSize) return false;
   packet.push_back(kDatagram);
   append_big_endian(packet, message.size(), 2);
   packet += message;
   return true;
 }
+
+void pad_packet(std::string& packet, std::size_t size) { packet.resize(size, kPadding); }
 
 void append_shard(std::string& packet, const ShardFrame& shard) {
   packet.push_back(shard.lane == Lane::kBulk ? kBulkShard : kStreamShard);

@@ -20,7 +20,9 @@ using PacketNumber = std::uint64_t;
 using MessageNumber = std::uint64_t;  // Consecutive within a lane.
 
 // With the association's prefix, DTLS, UDP and IPv6, a packet fits into an MTU of 1,280.
-inline constexpr std::size_t kMaxPacketSize = 1185;
+inline constexpr std::size_t kBasePacketSize = 1185;
+// Fits into an MTU of 9,000. A link uses it on a clean path that has passed a probe of this size.
+inline constexpr std::size_t kLargePacketSize = 8400;
 inline constexpr std::size_t kPacketHeaderSize = 11;
 inline constexpr std::size_t kDatagramHeaderSize = 3;
 inline constexpr std::size_t kShardHeaderSize = 18;
@@ -30,8 +32,8 @@ inline constexpr std::size_t kMaxShardCount = 64;      // Per block, with parity
 inline constexpr std::size_t kMaxAckRangeCount = 16;
 inline constexpr MessageNumber kMessageWindow =
     4096;  // Bounds a message's distance from the floor.
-static_assert(kPacketHeaderSize + kDatagramHeaderSize + kMaxDatagramMessageSize <= kMaxPacketSize);
-static_assert(kPacketHeaderSize + kShardHeaderSize + kShardSize <= kMaxPacketSize);
+static_assert(kPacketHeaderSize + kDatagramHeaderSize + kMaxDatagramMessageSize <= kBasePacketSize);
+static_assert(kPacketHeaderSize + kShardHeaderSize + kShardSize <= kBasePacketSize);
 
 [[nodiscard]] constexpr std::size_t get_max_message_size(Lane lane) {
   if (lane == Lane::kDatagram) return kMaxDatagramMessageSize;
@@ -103,9 +105,12 @@ void parse_packet(std::string_view bytes, Packet& packet);
 
 // Overwrites the first kPacketHeaderSize bytes of `packet`.
 void store_header(std::string& packet, const PacketHeader& header);
-// Each returns false, and appends nothing, if the frame would exceed kMaxPacketSize.
-[[nodiscard]] bool try_append_ack(std::string& packet, const AckFrame& ack);
+// Returns false, and appends nothing, if `packet` would exceed `max_size`.
+[[nodiscard]] bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_size);
+// The same for kBasePacketSize.
 [[nodiscard]] bool try_append_datagram(std::string& packet, std::string_view message);
+// No frame may follow.
+void pad_packet(std::string& packet, std::size_t size);
 // Requires room for kShardHeaderSize and shard.bytes.
 void append_shard(std::string& packet, const ShardFrame& shard);
 
