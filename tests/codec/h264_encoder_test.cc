@@ -52,5 +52,18 @@ TEST(H264EncoderTest, ConvertsALargeTimeOffsetToAudioSamples) {
   EXPECT_EQ(state.audio().first_time(), kOffsetSeconds * 48'000);
 }
 
+TEST(H264EncoderTest, SilenceForManyGapsKeepsTheCheckpointSmall) {
+  EncoderJob job = create_job(0);
+  job.ends_segment = false;
+  pb::MediaFrame frame = test::create_video_frame(0, 3000, true);
+  for (std::int64_t index = 0; index < 1000; ++index) {
+    pb::AudioPacket& packet = *frame.add_audio();
+    packet.set_pts(index * 9 * 48'000);
+    packet.set_sample_count(1024);
+  }
+  job.frame = {.payload = frame.SerializeAsString()};
+  EXPECT_LT(create_h264_encoder({})->encode(job).state.size(), 20'000);
+}
+
 }  // namespace
 }  // namespace vmesh::codec

@@ -377,6 +377,24 @@ TEST_F(PipelineTest, InputWithoutAnyIdrPictureStartsAtARecoveryPointAndExceeds20
                   decode_pictures("whole.flv", "trim=start_frame=10," + kFit));
 }
 
+// A backup publisher's session starts at any frame that has a configuration.
+TEST_F(PipelineTest, SessionStartsAtARecoveryPointOfARunningStream) {
+  encode_input(create_video_input(3) + "-g 15 -x264-params open-gop=1:b-adapt=0:scenecut=0");
+  std::vector<pb::MediaFrame> frames = demux_file("in.ts");
+  publish_session(frames);
+  frames.erase(frames.begin(), std::find_if(frames.begin() + 1, frames.end(),
+                                            [](const auto& frame) { return frame.has_config(); }));
+  ASSERT_TRUE(frames.at(0).video().recovery_point());
+  publish_session(frames);
+  const Pictures actual = decode_pictures(write_segments(encode_rendition(kTranscoded, 23)));
+  const Pictures expected = decode_pictures("in.ts", kFit);
+  ASSERT_EQ(actual.size(), expected.size() + frames.size());
+  for (std::size_t distance = 1; distance <= 30; ++distance) {
+    EXPECT_GE(compute_psnr(actual[actual.size() - distance], expected[expected.size() - distance]),
+              kMinPsnr);
+  }
+}
+
 TEST_F(PipelineTest, EverySegmentHasBothTracksWhateverTheSessionHas) {
   publish_input(create_video_input(2) + "-g 30");
   publish_input(create_audio_input(1.9), "audio.ts");

@@ -25,6 +25,11 @@ inline constexpr double kRateBufferSeconds = 0.5;
 // Throws Error("bad_message") unless `config` has a track, and each track is within the limits.
 void check_media_config(const pb::MediaConfig& config);
 
+// A recovery point in the first frame of a session is its keyframe, as nothing precedes it.
+inline void promote_recovery_point(pb::MediaFrame& first_frame) {
+  if (first_frame.video().recovery_point()) first_frame.mutable_video()->set_keyframe(true);
+}
+
 // The remaining functions require a configuration that passes check_media_config.
 
 // Returns the RFC 6381 list, such as "avc1.64001f,mp4a.40.2".

@@ -128,13 +128,13 @@ void FrameBuilder::emit_video_frame(Video video) {
   Picture& picture = video.picture;
   const bool changes_display =
       video.display.SerializeAsString() != config_.video().display().SerializeAsString();
-  if (picture.config && picture.is_keyframe) *config_.mutable_video() = std::move(*picture.config);
+  if (picture.config && picture.is_keyframe) *config_.mutable_video() = *picture.config;
   config_.mutable_video()->clear_display();
   if (video.display.ByteSizeLong() > 0) *config_.mutable_video()->mutable_display() = video.display;
   frame_time_ = std::max(video.time, frame_time_ + kTicksPerMillisecond);
   is_holding_ = false;
   pb::MediaFrame& frame = emit_frame(video.duration, kEndOfTime);
-  if (picture.is_keyframe || changes_display) *frame.mutable_config() = config_;
+  if (picture.config || changes_display) *frame.mutable_config() = config_;
   pb::VideoPacket& packet = *frame.mutable_video();
   packet.set_data(std::move(picture.data));
   packet.set_dts(frame_time_ - origin_);

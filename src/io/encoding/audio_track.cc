@@ -12,8 +12,8 @@ namespace {
 
 // MPEG-TS multiplexers deliver audio up to 0.7 s after the video of the same time.
 constexpr std::int64_t kMaxAudioLag = kTicksPerSecond;
-// A longer gap is a timestamp jump of a native client.
-constexpr std::int64_t kMaxSilenceDuration = 12 * kTicksPerSecond;
+// Checkpoints list the samples of the segment in progress. A longer gap is a timestamp jump.
+constexpr std::int64_t kMaxSampleCount = 2048;
 
 }  // namespace
 
@@ -63,11 +63,12 @@ void AudioTrack::finish_segment() {
 void AudioTrack::add_silence(std::int64_t end_time) {
   std::int64_t time =
       find_end_time().value_or(to_samples(media_.segment_start_time() + media_.reorder_delay()));
-  if (end_time <= time || end_time - time > to_samples(kMaxSilenceDuration)) return;
+  if (end_time <= time) return;
   const std::optional<source::AacFrame> frame =
       source::create_silent_frame(config_.audio_specific_config());
   if (!frame) return;
   const std::uint32_t count = frame->format.frame_sample_count;
+  if (state_.audio().sizes_size() + (end_time - time) / count > kMaxSampleCount) return;
   for (; time + count / 2 < end_time; time += count) add_packet(time, frame->data, count);
 }
 

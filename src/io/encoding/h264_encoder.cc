@@ -56,6 +56,7 @@ class H264Encoder final : public Encoder {
     if (job.frame && !frame.ParseFromString(job.frame->payload)) {
       throw Error("bad_frame", "frame_index={} is not a MediaFrame", job.frame->frame_index);
     }
+    if (job.frame && job.frame->frame_index == 0) promote_recovery_point(frame);
     const bool is_discontinuity =
         job.frame && job.frame->discontinuity_sequence != state_.discontinuity_sequence();
     if (job.frame && !job.replay) {

@@ -18,7 +18,8 @@ void FrameBuffer::add_frame(std::string payload, MonotonicTime now, std::int64_t
   const pb::MediaFrame frame = parse_media_frame(payload);
   advance_position(position_, frame);
   const bool is_keyframe =
-      frame.has_config() && (frame.video().keyframe() || !frame.config().has_video());
+      frame.has_config() &&
+      (frame.video().keyframe() || frame.video().recovery_point() || !frame.config().has_video());
   frames_.push_back({std::move(payload), position_, is_keyframe, now, unix_time_ms});
   byte_count_ += get_size(frames_.back());
 }

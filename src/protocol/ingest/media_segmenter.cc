@@ -98,6 +98,7 @@ class FrameStep {
 
   FrameStates apply(std::int64_t unix_time_ms) {
     const bool begins_session = state_.next_frame_index() == 0;
+    if (begins_session) codec::promote_recovery_point(frame_);
     const bool changes_config = check_config(begins_session);
     const pb::MediaConfig config = changes_config ? frame_.config() : media_.config();
     check_packets(frame_, config);

@@ -222,10 +222,10 @@ void Primary::skip_record(pb::Record record) {
   const pb::FrameState input = record.state().frames();
   const LogIndex index = record.index();
   const bool needs_keyframe = input.open() && input.media().gop_frame_count() > 0;
-  if (is_keyframe(record)) skipped_keyframe_index_ = index;
-  if (!needs_keyframe) skipped_keyframe_index_ = 0;
-  if (skipped_keyframe_index_ != 0) submit_replay(std::move(record));
-  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_keyframe_index_ != 0)) {
+  if (is_keyframe(record)) log::add_random_access_point(skipped_, index, input.media());
+  if (!needs_keyframe) skipped_.Clear();
+  if (skipped_.recovery_point_index() != 0) submit_replay(std::move(record));
+  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_.keyframe_index() != 0)) {
     begin_generation(index, input.next_sequence());
   }
 }
@@ -405,16 +405,15 @@ void Primary::resume() {
 void Primary::skip_to_live_edge(LogIndex next_index) {
   pause();
   skipping_ = true;
-  skipped_keyframe_index_ = 0;
+  skipped_.Clear();
   read_from(next_index);
 }
 
 void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
   skipping_ = false;
-  pb::Checkpoint checkpoint;
+  pb::Checkpoint checkpoint = skipped_;
   checkpoint.set_generation(encoded_.generation() + 1);
   checkpoint.set_input_index(input_index);
-  checkpoint.set_keyframe_index(skipped_keyframe_index_);
   checkpoint.set_next_sequence(next_sequence);
   checkpoint.set_fps(fps_);
   submitted_ = encoded_ = checkpoint;

@@ -106,7 +106,7 @@ class Primary {
   std::unique_ptr<log::FrameReader> reader_;
   EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
   bool skipping_ = false;     // Discarding frames up to the next segment boundary.
-  LogIndex skipped_keyframe_index_ = 0;
+  pb::Checkpoint skipped_;    // The random access points among those frames.
   bool has_video_ = true;
   bool media_session_ended_ = false;
   bool failed_ = false;
