@@ -10,6 +10,7 @@ from support.video import (
     fetch_playlist,
     generate_clip,
     join_segments,
+    probe_media,
     run_program,
 )
 
@@ -62,14 +63,30 @@ def test_carries_the_first_supported_audio(cluster, channel, clip_path, options,
     check_sound(output, decode_sound(path.read_bytes(), track), 2.2)
 
 
-def test_follows_a_new_program_map_table(cluster, channel, clip_path):
-    generate_clip(clip_path, 2, b_frames=0)
-    data = convert_clip(clip_path, "-c copy").read_bytes()
-    path = convert_clip(clip_path, "-c copy -mpegts_start_pid 512 -tables_version 1 -muxdelay 0")
+@pytest.mark.parametrize(
+    "options",
+    ["-mpegts_start_pid 512", "-mpegts_flags latm", "-map 0:a -map 0:v"],
+    ids=["new_pids", "new_framing", "swapped_pids"],
+)
+def test_follows_a_new_program_map_table(cluster, channel, clip_path, options):
+    clip = generate_clip(clip_path, 2)
+    data = convert_clip(clip_path, "-c copy -output_ts_offset 1").read_bytes()
+    path = convert_clip(clip_path, f"-c copy -tables_version 1 -output_ts_offset 3 {options}")
     path.write_bytes(data + path.read_bytes())
     assert publish_file(cluster, channel, path).returncode == 0
-    indexes = decode_indexes(fetch_output(cluster, 1))
-    assert indexes[:58] + indexes[-60:] == [*range(58), *range(60)]
+    output = fetch_output(cluster, 1)
+    assert decode_indexes(output) == 2 * list(range(60))
+    expected = [packet["data"] for packet in clip["audio"]["packets"]]
+    packets = [packet["data"] for packet in probe_media(output)["audio"]["packets"]]
+    assert b"".join(packets).count(b"".join(expected[5:60])) == 2
+
+
+def test_refuses_a_change_of_the_audio_codec(cluster, channel, clip_path):
+    generate_clip(clip_path, 2)
+    data = convert_clip(clip_path, "-c copy").read_bytes()
+    path = convert_clip(clip_path, "-c:v copy -c:a ac3 -tables_version 1")
+    path.write_bytes(data + path.read_bytes())
+    assert b"the audio codec is ac3" in publish_file(cluster, channel, path).stderr
 
 
 def test_edit_list_hides_its_pictures_or_is_refused(cluster, channel, clip_path):

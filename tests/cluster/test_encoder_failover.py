@@ -1,6 +1,7 @@
 """ffmpeg stays on air through an outage of its node, and with a backup through its loss."""
 
 import time
+from fractions import Fraction
 
 import pytest
 
@@ -58,7 +59,7 @@ def test_rtmp_session_loses_no_frame_in_an_outage(cluster, channel, clip_path, s
 
 def test_srt_session_resumes_at_a_keyframe_after_an_outage(cluster, channel, clip_path,
                                                            start_ffmpeg):
-    generate_clip(clip_path, 12, b_frames=0)
+    clip = generate_clip(clip_path, 12, b_frames=0)
     ingest, viewer, _ = select_spare_nodes(cluster, channel)
     child = start_ffmpeg("srt", ingest, channel)
     recorder = Recorder(viewer)
@@ -68,12 +69,18 @@ def test_srt_session_resumes_at_a_keyframe_after_an_outage(cluster, channel, cli
     cluster.vmesh.wait_for_command(child)
     wait_until(lambda: cluster.show_channel("final")["state"] == "off_air", "the session's end")
 
-    def decode_to_the_end():
+    def fetch_complete_output():
         count = cluster.show_channel("final")["renditions"]["source"]["next_sequence"]
-        indexes = decode_indexes(join_segments(recorder.fetch_until(count - 1)))
-        return indexes[-1] == 359 and indexes
+        data = join_segments(recorder.fetch_until(count - 1))
+        return decode_indexes(data)[-1] == 359 and data
 
-    indexes = wait_until(decode_to_the_end, "the last picture")
+    data = wait_until(fetch_complete_output, "the last picture")
+    indexes, streams = decode_indexes(data), probe_media(data)
+    start_time = streams["video"]["packets"][-1]["time"] - Fraction(359, 30)
+    sound = streams["audio"]["packets"][-20]
+    assert any(packet["data"] == sound["data"]
+               and abs(sound["time"] - start_time - packet["time"]) < 0.002
+               for packet in clip["audio"]["packets"])
     assert all(b == a + 1 or (b > a and b % 60 == 0) for a, b in zip(indexes, indexes[1:]))
     assert len(indexes) >= 360 - 6 * 30 - 5
 

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import os
 import signal
+import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -63,10 +64,11 @@ def measure_switches(cluster: Cluster, clip: Path, switch_count: int) -> None:
     difference_count = sum(value != expected[index % len(expected)]
                            for index, value in enumerate(actual))
     print(f"frame_count={len(actual)} of {segment_count * SEGMENT_S * FPS}, {difference_count=}")
+    delays = [delay - statistics.median(delays) for delay in delays]
     worst = [max(delays[PERIOD_SEGMENT_COUNT * (index + 1):][:PERIOD_SEGMENT_COUNT])
              for index in range(switch_count)]
-    print("worst_delay_s by switch:", *(f"{delay:.2f}" for delay in worst))
-    print(f"max_delay_s with a dead output: {max(delays[-DEAD_SEGMENT_COUNT + 3:]):.2f}")
+    print("added_delay_s by switch:", *(f"{delay:.2f}" for delay in worst))
+    print(f"added_delay_s with a dead output: {max(delays[-DEAD_SEGMENT_COUNT + 3:]):.2f}")
 
 
 def main() -> None:

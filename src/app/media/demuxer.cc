@@ -116,13 +116,13 @@ class Demuxer {
     return Container(opened);
   }
 
-  // A new demultiplexer after each loss joins no packet across it.
+  // A new demultiplexer after each loss or replaced stream joins no packet across it.
   void read_stream(int descriptor, const char* format) {
-    while (true) {
-      StreamInput input(descriptor, options_.is_srt);
+    for (std::optional<std::string> prefix = ""; prefix; awaits_keyframe_ = true) {
+      StreamInput input(descriptor, options_.is_srt, *prefix);
       read_container(open_container(&input, format), &input);
-      if (!input.has_reached_loss()) return;
-      awaits_keyframe_ = true;
+      prefix = input.take_remainder();
+      format = "mpegts";
     }
   }
 

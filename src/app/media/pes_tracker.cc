@@ -1,5 +1,10 @@
 #include "media/pes_tracker.h"
 
+extern "C" {
+#include <libavutil/crc.h>
+}
+
+#include <algorithm>
 #include <cstdlib>
 
 #include "codec/media_config.h"
@@ -16,9 +21,36 @@ std::uint64_t get_byte(std::string_view bytes, std::size_t index) {
   return static_cast<std::uint8_t>(bytes[index]);
 }
 
+unsigned get_low_bits(std::string_view bytes, std::size_t index, unsigned bit_count) {
+  return (get_byte(bytes, index) << 8U | get_byte(bytes, index + 1)) & ((1U << bit_count) - 1);
+}
+
+// Returns the stream type of each PID, if `payload` holds a whole, current program map section.
+std::optional<std::map<unsigned, unsigned>> parse_program_map(std::string_view payload) {
+  constexpr std::size_t kHeaderSize = 12;
+  constexpr std::size_t kEntrySize = 5;
+  constexpr std::size_t kCrcSize = 4;
+  const std::string_view section =
+      payload.substr(std::min<std::size_t>(1 + get_byte(payload, 0), payload.size()));
+  if (section.size() < kHeaderSize || section[0] != 2 || (get_byte(section, 5) & 1U) == 0)
+    return std::nullopt;
+  const std::size_t size = 3 + get_low_bits(section, 1, 12);
+  if (size > section.size() ||
+      av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX,
+             reinterpret_cast<const std::uint8_t*>(section.data()), size) != 0) {
+    return std::nullopt;
+  }
+  std::map<unsigned, unsigned> types;
+  for (std::size_t index = kHeaderSize + get_low_bits(section, 10, 12);
+       index + kEntrySize + kCrcSize <= size;
+       index += kEntrySize + get_low_bits(section, index + 3, 12)) {
+    types[get_low_bits(section, index + 1, 13)] = get_byte(section, index);
+  }
+  return types;
+}
+
 struct TransportPacket {
-  explicit TransportPacket(std::string_view bytes)
-      : pid((get_byte(bytes, 1) & 31U) << 8U | get_byte(bytes, 2)) {
+  explicit TransportPacket(std::string_view bytes) : pid(get_low_bits(bytes, 1, 13)) {
     const bool has_adaptation = (get_byte(bytes, 3) & 0x20U) != 0;
     const std::size_t offset = has_adaptation ? 5 + get_byte(bytes, 4) : 4;
     has_payload = (get_byte(bytes, 3) & 0x10U) != 0 && offset < bytes.size();
@@ -27,8 +59,9 @@ struct TransportPacket {
     is_padded = has_adaptation &&
                 (offset == 5 || get_byte(bytes, 5) == 0 || get_byte(bytes, offset - 1) == 0xff);
     const std::string_view header = bytes.substr(offset);
-    if ((get_byte(bytes, 1) & 0x40U) == 0 || header.size() < kTimeEnd ||
-        !header.starts_with(kStartCode)) {
+    if ((get_byte(bytes, 1) & 0x40U) == 0 || header.size() < kTimeEnd) return;
+    if (!header.starts_with(kStartCode)) {
+      stream_types = parse_program_map(header);
       return;
     }
     starts_video = (get_byte(header, 3) & 0xf0U) == 0xe0;
@@ -45,12 +78,14 @@ struct TransportPacket {
   bool starts_video = false;
   bool starts_audio = false;
   std::optional<std::int64_t> audio_time;
+  std::optional<std::map<unsigned, unsigned>> stream_types;
 };
 
 }  // namespace
 
 void PesTracker::add_packet(std::string_view packet) {
   const TransportPacket parsed(packet);
+  if (parsed.stream_types) stream_types_[parsed.pid] = *parsed.stream_types;
   if (parsed.starts_video) video_pids_.insert(parsed.pid);
   if (parsed.starts_video || parsed.starts_audio) media_pids_.insert(parsed.pid);
   if (!parsed.has_payload || !media_pids_.contains(parsed.pid)) return;
@@ -65,6 +100,16 @@ void PesTracker::add_packet(std::string_view packet) {
   } else if (!audio_time_) {
     audio_time_ = parsed.audio_time;
   }
+}
+
+bool PesTracker::replaces_stream(std::string_view packet) const {
+  const TransportPacket parsed(packet);
+  if (!parsed.stream_types || !stream_types_.contains(parsed.pid)) return false;
+  return std::ranges::any_of(
+      stream_types_.at(parsed.pid), [&, &types = *parsed.stream_types](const auto& stream) {
+        const auto& [pid, type] = stream;
+        return types.contains(pid) ? types.at(pid) != type : video_pids_.contains(pid);
+      });
 }
 
 bool PesTracker::shows_video_pause(std::string_view packet) const {

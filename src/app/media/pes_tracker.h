@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -17,12 +18,16 @@ class PesTracker {
   // Each `packet` has kPacketSize bytes.
   void add_packet(std::string_view packet);
   // True if video has arrived since the last flush, and no PES packet is incomplete.
-  [[nodiscard]] bool can_flush() const { return has_video_ && incomplete_pids_.empty(); }
+  [[nodiscard]] bool can_flush() const { return has_video_ && !has_incomplete_packet(); }
   // True if `packet` shows that the audio continues without the video.
   [[nodiscard]] bool shows_video_pause(std::string_view packet) const;
+  [[nodiscard]] bool has_incomplete_packet() const { return !incomplete_pids_.empty(); }
+  // True if `packet` is a program map table that changes a PID's stream type, or removes its video.
+  [[nodiscard]] bool replaces_stream(std::string_view packet) const;
   void flush() { has_video_ = false; }
 
  private:
+  std::map<unsigned, std::map<unsigned, unsigned>> stream_types_;  // By table PID, then by PID.
   std::set<unsigned> media_pids_;
   std::set<unsigned> video_pids_;
   std::set<unsigned> incomplete_pids_;

@@ -41,7 +41,8 @@ bool is_idle(int descriptor) {
 
 }  // namespace
 
-StreamInput::StreamInput(int descriptor, bool is_srt) : descriptor_(descriptor), is_srt_(is_srt) {
+StreamInput::StreamInput(int descriptor, bool is_srt, std::string prefix)
+    : descriptor_(descriptor), is_srt_(is_srt), received_(std::move(prefix)) {
   const auto read = [](void* self, std::uint8_t* data, int size) {
     return static_cast<StreamInput*>(self)->read_data({data, static_cast<std::size_t>(size)});
   };
@@ -60,10 +61,19 @@ bool StreamInput::resume_reading() {
   return std::exchange(is_paused_, false);
 }
 
+std::optional<std::string> StreamInput::take_remainder() {
+  if (has_reached_table_) return std::move(received_);
+  return has_reached_loss_ ? std::optional(std::string()) : std::nullopt;
+}
+
 int StreamInput::read_data(std::span<std::uint8_t> output) {
   while (ready_.empty() && !is_paused_) {
     scan_packets();
     if (!ready_.empty() || is_paused_) break;
+    if (has_reached_table_) {
+      has_reached_loss_ = tracker_.has_incomplete_packet();
+      break;
+    }
     if (is_transport_stream_ && tracker_.can_flush() && is_idle(descriptor_)) {
       begin_pause();
     } else if (!receive_data()) {
@@ -100,7 +110,8 @@ void StreamInput::scan_packets() {
     if (!is_transport_stream_ || rest.size() < kPacketSize) break;
     const std::string_view packet = rest.substr(0, kPacketSize);
     is_video_paused = tracker_.can_flush() && tracker_.shows_video_pause(packet);
-    if (is_video_paused) break;
+    has_reached_table_ = tracker_.replaces_stream(packet);
+    if (is_video_paused || has_reached_table_) break;
     tracker_.add_packet(packet);
   }
   const std::size_t size = received_.size() - (is_transport_stream_ ? rest.size() : 0);

@@ -5,6 +5,7 @@ extern "C" {
 }
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -17,11 +18,13 @@ using PayloadSize = std::uint16_t;
 
 // A descriptor as a sequential input of libavformat. libavformat keeps the last two pictures of
 // MPEG-TS until it sees further ones, or the end of the input. This input therefore also signals
-// an end when the video pauses.
+// an end when the video pauses. It ends for good at a table that replaces a stream, whose new
+// codec libavformat would ignore.
 class StreamInput {
  public:
   // With `is_srt`, `descriptor` has the gateway's payloads, and the input ends at the next loss.
-  StreamInput(int descriptor, bool is_srt);
+  // `prefix` precedes its data.
+  StreamInput(int descriptor, bool is_srt, std::string prefix);
   ~StreamInput();
   StreamInput(const StreamInput&) = delete;
   StreamInput& operator=(const StreamInput&) = delete;
@@ -29,6 +32,8 @@ class StreamInput {
   [[nodiscard]] AVIOContext* get_context() const { return context_; }
   // True once the reader has reached the loss. What it has buffered is then incomplete.
   [[nodiscard]] bool has_reached_loss() const { return has_reached_loss_; }
+  // Call at the end of this input. Returns the prefix of the next one, if the stream continues.
+  [[nodiscard]] std::optional<std::string> take_remainder();
   // Call after AVERROR_EOF. Returns true if that was only a pause.
   [[nodiscard]] bool resume_reading();
 
@@ -50,6 +55,7 @@ class StreamInput {
   bool is_transport_stream_ = true;  // Until a packet lacks its sync byte.
   bool is_paused_ = false;
   bool has_reached_loss_ = false;
+  bool has_reached_table_ = false;  // It is at the front of received_.
 };
 
 }  // namespace vmesh::media
