@@ -230,6 +230,17 @@ TEST(FailureDetectionTest, DeclaresOnlyFailedNodeDownInPartialPartition) {
   }
 }
 
+TEST(FailureDetectionTest, DeclaresNoNodeDownThatAnyControllerHears) {
+  for (int index = 1; index <= 3; ++index) {
+    TestCluster cluster(3, 2, 3);
+    const std::string cabinet = "c" + std::to_string(index);
+    cluster.set_summaries_lost(true);
+    cluster.cut_link(cabinet, "c" + std::to_string(index % 3 + 1));
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.get_event_count("node_down"), 0) << cabinet;
+  }
+}
+
 TEST(ControllerLossTest, RepairsUntilThreeOfSixteenCabinetsRemain) {
   constexpr int kCabinetCount = 16;
   TestCluster cluster(kCabinetCount, 1, kCabinetCount);

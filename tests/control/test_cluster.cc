@@ -157,6 +157,7 @@ void TestCluster::execute_node_effects(Node& node) {
 void TestCluster::send_message(const NodeId& source, SendMessage send) {
   if (isolated_ids_.contains(source) || isolated_ids_.contains(send.destination)) return;
   if (cut_links_.contains({get_cabinet(source), get_cabinet(send.destination)})) return;
+  if (are_summaries_lost_ && send.message.control().has_fleet_summary()) return;
   if (nodes_.contains(source)) nodes_.at(source).contacted_ids.insert(send.destination);
   if (send.message.control().has_report_request()) ++report_counts_[send.destination];
   inputs_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});

@@ -52,6 +52,7 @@ class TestCluster {
   void cut_link(const std::string& source_cabinet, const std::string& destination_cabinet) {
     cut_links_.emplace(source_cabinet, destination_cabinet);
   }
+  void set_summaries_lost(bool lost) { are_summaries_lost_ = lost; }
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
@@ -95,6 +96,7 @@ class TestCluster {
   MemoryStore store_;
   bool is_store_available_ = true;
   bool are_write_results_lost_ = false;
+  bool are_summaries_lost_ = false;
   std::map<NodeId, Node> nodes_;
   std::map<NodeId, std::unique_ptr<ControllerCore>> controllers_;
   std::map<LogId, Lease> leases_;

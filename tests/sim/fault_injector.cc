@@ -133,7 +133,7 @@ void FaultInjector::flap_link(const Target& target, Duration duration, Duration 
   }
 }
 
-void FaultInjector::degrade_link(const Target& target, Duration duration) {
+void FaultInjector::degrade_link(const Target& target, Duration duration, bool spares_store) {
   const std::size_t direction = random_.draw_index(3);
   Partition partition{.inside = get_addresses(target),
                       .blocks_inbound = direction != 0,
@@ -143,6 +143,11 @@ void FaultInjector::degrade_link(const Target& target, Duration duration) {
   if (random_.draw_bool(0.3)) {
     partition.loss_probability = 0;
     partition.bytes_per_second = random_.draw_real(1000, 30'000);
+  }
+  if (spares_store) {
+    for (const auto& [id, process] : cluster_.get_context().processes) {
+      if (!partition.inside.contains(process->get_address())) partition.outside.insert(process->get_address());
+    }
   }
   const std::string description = fmt::format(
       "degraded link of {} (loss_probability={:.2f}, bytes_per_second={:.0f}, inbound={}, "

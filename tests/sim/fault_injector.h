@@ -39,7 +39,7 @@ class FaultInjector {
   void flap_link(const Target& target, Duration duration, Duration max_outage);
   // Drops 5% to 60% of the peer packets of `target`, or limits the rate of its streams, in
   // one direction or both.
-  void degrade_link(const Target& target, Duration duration);
+  void degrade_link(const Target& target, Duration duration, bool spares_store = false);
   void erase_disk(NodeHost& node, Duration downtime);
   void replace_image(NodeHost& node, DiskImage image, Duration downtime);
   // Calls `inject` after `delay`, unless heal_all precedes that.

@@ -141,6 +141,20 @@ class Simulation {
     check_move_counts(initial_move_counts, kMaxMovesPerFlapEpisode);
     wait_for_live_edge("P14", kCatchUpTimeout);
     check_no_shedding();
+    run_degraded_controller();
+  }
+
+  void run_degraded_controller() {
+    cluster_.get_context().observe_event = [](Process& process, const Event& event) {
+      require(event.name != "node_down", "P18", "{} marked a healthy node down: {}",
+              process.get_id(), event.detail);
+    };
+    ControllerHost* controller = random_.draw_element(cluster_.get_cabinets()).controller;
+    for (int count = 0; count < 3; ++count) {
+      const Duration duration = random_.draw_duration(4s, 12s);
+      faults_.degrade_link({controller->get_id(), {}, {controller}}, duration, /*spares_store=*/true);
+      environment_.run_for(duration);
+    }
   }
 
   void run_permanent_loss() {

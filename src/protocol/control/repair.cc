@@ -18,12 +18,23 @@ constexpr double kPenaltyPerOutage = 1;
 constexpr double kMaxPenalty = 8;
 constexpr double kReusePenalty = 0.75;
 constexpr Duration kPenaltyHalfLife = 20s;
+// Time for another controller to read a suspicion, and to clear it.
+constexpr Duration kSuspicionDuration = 1s;
 
 constexpr Duration kJointPhaseTimeout = 40s;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 
 using NodeIds = google::protobuf::RepeatedPtrField<std::string>;
+
+double get_flap_penalty(const pb::NodeRecord& record, const NodeObservation& observation) {
+  return record.flap_penalty() * std::exp2(-to_seconds(observation.record_age) / to_seconds(kPenaltyHalfLife));
+}
+
+RepairStep create_node_step(pb::NodeRecord& record, std::string_view name, double penalty) {
+  record.set_flap_penalty(penalty);
+  return {name, fmt::format("node={}, flap_penalty={:.2f}", record.info().id(), penalty)};
+}
 
 void remove_node(NodeIds& node_ids, const NodeId& node_id) {
   node_ids.erase(std::remove(node_ids.begin(), node_ids.end(), node_id), node_ids.end());
@@ -178,32 +189,43 @@ bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report)
          report.reconciled_membership_number() >= get_last_merge(config).membership_number();
 }
 
+std::optional<RepairStep> clear_suspicion(pb::NodeRecord& record,
+                                          const NodeObservation& observation) {
+  if (!record.suspected() || observation.report_age >= observation.node_timeout / 2) return std::nullopt;
+  record.set_suspected(false);
+  return create_node_step(record, "node_heard", get_flap_penalty(record, observation));
+}
+
 std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
                                              const NodeObservation& observation) {
-  const auto create_step = [&](std::string_view name, double penalty) {
-    record.set_flap_penalty(penalty);
-    return RepairStep{name,
-                      fmt::format("node={}, flap_penalty={:.2f}", record.info().id(), penalty)};
-  };
   if (record.info().lifecycle() == pb::LIFECYCLE_REMOVED) return std::nullopt;
+  const bool is_heard = observation.report_age < observation.node_timeout / 2;
   if (record.down()) {
-    if (observation.report_age >= observation.node_timeout / 2) return std::nullopt;
+    if (!is_heard) return std::nullopt;
     record.set_down(false);
-    return create_step("node_up", record.flap_penalty());
+    return create_node_step(record, "node_up", record.flap_penalty());
   }
-  const double penalty = record.flap_penalty() * std::exp2(-to_seconds(observation.record_age) /
-                                                           to_seconds(kPenaltyHalfLife));
-  if (observation.report_age >= observation.node_timeout) {
+  const double penalty = get_flap_penalty(record, observation);
+  if (record.suspected()) {
+    if (observation.report_age < observation.node_timeout || observation.record_age < kSuspicionDuration) {
+      return clear_suspicion(record, observation);
+    }
+    record.set_suspected(false);
     record.set_down(true);
     record.mutable_info()->set_suppressed(true);
-    return create_step("node_down", std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
+    return create_node_step(record, "node_down", std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
+  }
+  // A recent write may be that of a controller that hears the node.
+  if (std::min(observation.report_age, observation.record_age) >= observation.node_timeout - kSuspicionDuration) {
+    record.set_suspected(true);
+    return create_node_step(record, "node_suspected", penalty);
   }
   if (!record.info().suppressed() || record.info().lifecycle() != pb::LIFECYCLE_ACTIVE ||
-      penalty >= kReusePenalty || observation.report_age >= observation.node_timeout / 2) {
+      penalty >= kReusePenalty || !is_heard) {
     return std::nullopt;
   }
   record.mutable_info()->set_suppressed(false);
-  return create_step("node_stable", penalty);
+  return create_node_step(record, "node_stable", penalty);
 }
 
 std::optional<RepairStep> move_replica(pb::ChannelConfig& config, const LoadModel& model,

@@ -31,8 +31,12 @@ struct NodeObservation {
   Duration node_timeout{};
 };
 
-// Marks a silent node down and suppressed, and adds to its flap penalty. A node that returns stays
-// suppressed until the penalty has decayed.
+// Clears the suspicion of a node that reports directly to this controller.
+[[nodiscard]] std::optional<RepairStep> clear_suspicion(pb::NodeRecord& record,
+                                                        const NodeObservation& observation);
+
+// Marks a silent node suspected, and a second later down and suppressed, which adds to its flap
+// penalty. A node that returns stays suppressed until the penalty has decayed.
 [[nodiscard]] std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
                                                            const NodeObservation& observation);
 

@@ -10,6 +10,7 @@ namespace vmesh::control {
 namespace {
 
 constexpr Duration kRepairInterval = 250ms;
+constexpr Duration kQueryInterval = 500ms;
 constexpr Duration kRebalanceInterval = 1s;
 constexpr int kMaxRebalanceCount = 16;  // Per interval.
 // Exceeds the time for which any admin request works on a channel without writing it.
@@ -26,10 +27,12 @@ void RepairService::handle_tick() {
   const MonotonicTime now = context_.get_time();
   if (!repair_throttle_.try_acquire(now, kRepairInterval)) return;
   state_.get_reports().remove_expired(now);
+  clear_suspicions();
+  const std::set<std::string> cabinets = get_owned_cabinets();
+  if (query_throttle_.try_acquire(now, kQueryInterval)) query_late_nodes(cabinets);
+  repair_nodes(cabinets);
   if (!state_.get_monitor().can_declare_failures()) return;
 
-  const std::set<std::string> cabinets = get_owned_cabinets();
-  repair_nodes(cabinets);
   for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
     if (!config.deleted() &&
@@ -51,6 +54,31 @@ std::set<std::string> RepairService::get_owned_cabinets() const {
     return !state_.get_monitor().owns_cabinet(cabinet);
   });
   return cabinets;
+}
+
+void RepairService::clear_suspicions() {
+  const StoreMirror& mirror = state_.get_mirror();
+  const MonotonicTime now = context_.get_time();
+  for (const auto& [node_id, node] : mirror.get_nodes()) {
+    if (!node.record.suspected() || !mirror.can_write_node(node_id)) continue;
+    pb::NodeRecord record = node.record;
+    // A summary that was delayed would understate the age.
+    const MonotonicTime report_time = state_.get_monitor().get_node_state(node_id).direct_report_time;
+    if (auto step = clear_suspicion(record, {now - report_time, now - node.update_time, context_.get_settings().node_timeout})) {
+      state_.write_node(std::move(record), *std::move(step));
+    }
+  }
+}
+
+void RepairService::query_late_nodes(const std::set<std::string>& cabinets) {
+  pb::ControlMessage query;
+  query.set_replica_query(0);
+  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
+    if (!node.record.down() && cabinets.contains(node.record.info().cabinet()) &&
+        state_.get_monitor().get_report_age(node_id) >= context_.get_settings().node_timeout / 2) {
+      context_.send(node_id, query);
+    }
+  }
 }
 
 void RepairService::repair_nodes(const std::set<std::string>& cabinets) {

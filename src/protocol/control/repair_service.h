@@ -22,6 +22,9 @@ class RepairService {
   [[nodiscard]] std::set<std::string> get_owned_cabinets() const;
   [[nodiscard]] bool is_lost(const NodeId& node_id, Duration timeout) const;
   [[nodiscard]] bool is_leaving(const NodeId& node_id) const;
+  void clear_suspicions();
+  // Asks the late nodes of `cabinets` for a report, in case another controller fails to pass it on.
+  void query_late_nodes(const std::set<std::string>& cabinets);
   void repair_nodes(const std::set<std::string>& cabinets);
   void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
   void rebalance_standbys(const std::set<std::string>& cabinets);
@@ -31,6 +34,7 @@ class RepairService {
   AdminService& admin_;
   Rebalancer rebalancer_{context_, state_};
   Throttle repair_throttle_;
+  Throttle query_throttle_;
   Throttle rebalance_throttle_;
 };
 
