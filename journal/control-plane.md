@@ -144,3 +144,23 @@ equal information. After four such faults, five of six cabinets were suppressed,
 A single faulty cabinet always leaves an owner: the controller that vouches for it hears all the others too. A summary vouches only for
 controllers heard in the last second, so a real failure, which takes 2 s to time out, makes nobody give up. Separately, a join now
 offers a suppressed backup if no other exists.
+
+## A controller on a policed link
+
+With one cabinet's egress policed to 60 kB/s, a controller marked a healthy node down. Every guard above judges the controller's own view, and a
+view can be wrong in two ways that none of them sees: the owner misses the summaries that carry a node's reports, or the node reports to a
+controller whose summaries nobody gets.
+
+| Option | Assessment |
+| --- | --- |
+| Give up ownership when the link estimate shows loss or queueing | Needs a threshold, and all uplinks lose 3%. It does not cover the second way |
+| Require a second controller's agreement in its summary | Travels over the same bad links, and a controller that hears no other cannot tell whether it is alone |
+| **Ask a late node directly, and write a suspicion to etcd a second before the mark** | Chosen. Whoever can write the mark has first given every controller that hears the node the time to clear it |
+
+The simulator first showed nothing in 600 seeds, because its lossy link also cut the controller off from the store, which TCP does not. With the
+store spared, 1 of 600 seeds marked a healthy node down, and none does now; 163 of 177 suspicions were cleared. With all summaries dropped and one link
+cut, the deterministic test had 1 or 2 false marks in each of 3 layouts, and now has none. A real loss costs one more write per node. The 2 s wait
+after a change of owners no longer applies to nodes, so the mark comes no later.
+
+The agent's and the isolation monitor's timeouts do not use the link estimate. They wait for a controller's process, which a link's round trip
+does not bound, and the agent's doubling was tuned against a [congestion collapse](congestion-collapse.md) that was not measured again.

@@ -82,11 +82,12 @@ function createUpTotal(label, processes) {
 
 export function createTotals({ nodes, controllers, channels, failover_count }) {
   const isLive = (channel) => channel.renditions.some((rendition) => rendition.state === "live");
+  const viewerCount = channels.reduce((sum, channel) => sum + channel.viewer_count, 0);
   return [
     createUpTotal("Nodes up", nodes),
     createUpTotal("Controllers up", controllers),
     createTotal("Channels live", formatShare(channels.filter(isLive).length, channels.length)),
-    createTotal("Viewer connections", sumField(nodes, "viewer_connection_count")),
+    createTotal("Viewers", viewerCount),
     createTotal("Egress", formatBitrate(sumField(nodes, "egress_bps"))),
     createTotal("Encoder CPU", `${computeLoadPercent(nodes, "cpu")}%`),
     createTotal("Failovers", failover_count),

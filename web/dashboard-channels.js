@@ -5,37 +5,39 @@ import {
   createRow,
   createStateBadge,
   formatCode,
+  formatDuration,
+  formatEnd,
   formatLiveEdge,
   formatTime,
 } from "./dashboard-elements.js";
 
-const STATES_BY_URGENCY = ["no_primary", "stalled", "paused", "live", "off_air"];
+const STATES_BY_URGENCY = ["no_primary", "stalled", "no_input", "paused", "live", "off_air"];
 const RECENT_FAILOVER_MS = 30_000;
 
 function isRecent(failover) {
   return Date.now() - failover.unix_time_ms < RECENT_FAILOVER_MS;
 }
 
-function getUrgencyRank({ renditions }) {
-  return Math.min(...renditions.map(({ state }) => STATES_BY_URGENCY.indexOf(state)));
+function compareChannels(a, b) {
+  const difference = STATES_BY_URGENCY.indexOf(a.state) - STATES_BY_URGENCY.indexOf(b.state);
+  return difference || b.viewer_count - a.viewer_count;
 }
 
-// Returns the channels that match `filter`, the most urgent first.
+// Returns the channels that match `filter`, the most urgent and most watched first.
 export function selectChannels({ channels, nodes }, filter) {
   const nodeIds = new Set(
     nodes.filter(({ id, cabinet }) => id === filter || cabinet === filter).map(({ id }) => id),
   );
   const isMatch = ({ name, renditions }) =>
     name.includes(filter) || renditions.some(({ primary }) => nodeIds.has(primary));
-  return channels.filter(isMatch).sort((a, b) => getUrgencyRank(a) - getUrgencyRank(b));
+  return channels.filter(isMatch).sort(compareChannels);
 }
 
 function createPrimaryLabel({ name, primary, epoch, state }, hasMoved) {
   const label = createElement("span", hasMoved ? "primary recent" : "primary");
   label.title = `epoch ${epoch}`;
-  const isHealthy = state === "live" || state === "off_air";
   label.append(createElement("span", "secondary", name), ` ${primary} `);
-  if (!isHealthy) label.append(createStateBadge(state));
+  if (state !== "live") label.append(createStateBadge(state));
   return label;
 }
 
@@ -46,16 +48,20 @@ export function createChannelRows(channels, failovers) {
   return channels.map((channel) =>
     createRow([
       createElement("button", "", channel.name),
-      createStateBadge(STATES_BY_URGENCY[getUrgencyRank(channel)]),
+      createStateBadge(channel.state),
       formatLiveEdge(Math.max(...channel.renditions.map((rendition) => rendition.next_sequence))),
-      channel.renditions.map((rendition) =>
-        createPrimaryLabel(rendition, moved.has(`${channel.name}/${rendition.name}`)),
-      ),
+      channel.viewer_count?.toLocaleString() ?? "–",
+      channel.state === "off_air"
+        ? createElement("span", "secondary", formatEnd(channel.last_end))
+        : channel.renditions.map((rendition) =>
+            createPrimaryLabel(rendition, moved.has(`${channel.name}/${rendition.name}`)),
+          ),
     ]),
   );
 }
 
 export function createFailoverItem(failover) {
+  const summary = `${formatCode(failover.cause)}, ${formatDuration(failover.duration_ms)}`;
   return createElement(
     "li",
     isRecent(failover) ? "recent" : "",
@@ -63,7 +69,7 @@ export function createFailoverItem(failover) {
     createElement("b", "", `${failover.channel} / ${failover.rendition}`),
     createElement("span", "secondary", `epoch ${failover.epoch}`),
     createElement("span", "", `${failover.previous_primary} → ${failover.primary}`),
-    createElement("span", "secondary", formatCode(failover.cause)),
+    createElement("span", "secondary", summary),
   );
 }
 
@@ -88,6 +94,7 @@ export function createChannelDetails(channel) {
     rendition.standbys.join(", "),
     String(rendition.epoch),
     formatLiveEdge(rendition.next_sequence),
+    rendition.viewer_count.toLocaleString(),
   ]);
   const changes = channel.epoch_changes.map((change) => [
     change.unix_time_ms > 0 ? formatTime(change.unix_time_ms) : "–",
@@ -95,16 +102,21 @@ export function createChannelDetails(channel) {
     String(change.epoch),
     `${change.previous_holder ?? "–"} → ${change.holder}`,
     formatCode(change.cause),
+    formatDuration(change.duration_ms),
   ]);
+  const offAirText = channel.last_end ? `off air: ${formatEnd(channel.last_end)}` : "off air";
   return [
     ...channel.problems.map((problem) => createElement("p", "warning", problem.message)),
     createTable(
       ["Codec", "Ingest", "Replicas"],
-      [[channel.codec, channel.ingest ?? "off air", replicas.join(", ")]],
+      [[channel.codec, channel.ingest ?? offAirText, replicas.join(", ")]],
     ),
-    createTable(["Rendition", "State", "Primary", "Standbys", "Epoch", "Live edge"], renditions),
+    createTable(
+      ["Rendition", "State", "Primary", "Standbys", "Epoch", "Live edge", "Viewers"],
+      renditions,
+    ),
     ...(changes.length > 0
-      ? [createTable(["Time", "Log", "Epoch", "Holder", "Cause"], changes)]
+      ? [createTable(["Time", "Log", "Epoch", "Holder", "Cause", "Duration"], changes)]
       : []),
   ];
 }

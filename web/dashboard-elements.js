@@ -5,6 +5,7 @@ const SEVERITIES = {
   off_air: "secondary",
   paused: "warning",
   stalled: "error",
+  no_input: "error",
   no_primary: "error",
 };
 
@@ -25,6 +26,14 @@ export function formatTime(unixTimeMs) {
 
 export function formatLiveEdge(nextSequence) {
   return nextSequence > 0 ? String(nextSequence - 1) : "–";
+}
+
+export function formatEnd(end) {
+  return end ? `${formatCode(end.cause)} at ${formatTime(end.unix_time_ms)}` : "–";
+}
+
+export function formatDuration(milliseconds) {
+  return milliseconds === null ? "–" : `${milliseconds} ms`;
 }
 
 export function createStateBadge(state) {

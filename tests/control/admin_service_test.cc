@@ -373,6 +373,21 @@ TEST(ChannelRequestTest, SortsLadderAfterSourceAndDefaultsEmptyLadder) {
             "720p");
 }
 
+TEST(ChannelRequestTest, EstimatesMissingCostAsInDefaultLadder) {
+  for (const char* codec : {"synthetic", "h264"}) {
+    nlohmann::json request = {{"channel", "a"}, {"codec", codec}};
+    const pb::ChannelConfig expected = parse_channel_request(request.dump());
+    request["ladder"] = {{{"name", "720p"}, {"bitrate_bps", 3'000'000}},
+                         {{"name", "480p"}, {"bitrate_bps", 1'500'000}}};
+    const pb::ChannelConfig actual = parse_channel_request(request.dump());
+    for (const int index : {1, 2}) {
+      EXPECT_NEAR(actual.renditions(index).cpu_us_per_frame(),
+                  expected.renditions(index).cpu_us_per_frame(), 200)
+          << codec;
+    }
+  }
+}
+
 TEST(ChannelRequestTest, NamesInvalidField) {
   const auto create_body = [](const std::string& entry) {
     return R"({"channel": "a", "ladder": [)" + entry + "]}";
@@ -391,7 +406,8 @@ TEST(ChannelRequestTest, NamesInvalidField) {
       {create_body(R"({"name": "source"})"), R"(ladder[0].name="source")"},
       {create_body(R"({"name": "x", "bitrate_bps": -1})"), "bitrate_bps=-1"},
       {create_body(R"({"name": "x", "bitrate_bps": 18446744073709551615})"), "bitrate_bps=1844"},
-      {create_body(R"({"name": "x", "bitrate_bps": 1000})"), "cpu_us_per_frame=null"}};
+      {create_body(R"({"name": "x", "bitrate_bps": 1000, "cpu_us_per_frame": 1.5})"),
+       "cpu_us_per_frame=1.5"}};
   for (const auto& [body, expected_text] : cases) {
     const std::string& request = body;
     EXPECT_THAT([&] { std::ignore = parse_channel_request(request); },

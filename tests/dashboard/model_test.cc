@@ -20,9 +20,18 @@ class DashboardModelTest : public testing::Test {
     Json report = {{"channel", "final"}, {"generation", 0},    {"rendition", "720p"},
                    {"node", "a"},        {"epoch", 1},         {"cause", "lease_expired"},
                    {"age_ms", 0},        {"next_sequence", 5}, {"paused", false},
-                   {"on_air", true}};
+                   {"on_air", true},     {"takeover_ms", 700}};
     report.update(changes);
-    model.add_primaries({{"primaries", Json::array({report})}}, now, 10'000);
+    model.add_primaries({{"primaries", Json::array({report})}, {"channels", Json::array()}}, now,
+                        10'000);
+  }
+
+  void report_activity(const Json& changes) {
+    Json activity = {{"channel", "final"}, {"generation", 0},   {"active_replica_count", 3},
+                     {"on_air", true},     {"viewer_count", 0}, {"last_end", nullptr}};
+    activity.update(changes);
+    model.add_primaries({{"primaries", Json::array()}, {"channels", Json::array({activity})}}, now,
+                        10'000);
   }
 
   [[nodiscard]] Json get_rendition() const {
@@ -42,12 +51,14 @@ TEST_F(DashboardModelTest, RecordsOneFailoverAndIgnoresReportsOfDeposedPrimary) 
   EXPECT_EQ(get_rendition()["primary"], "b");
   EXPECT_EQ(model.create_snapshot(now)["failovers"], Json::parse(R"([{
       "unix_time_ms": 9700, "channel": "final", "rendition": "720p", "previous_primary": "a",
-      "primary": "b", "epoch": 2, "cause": "lease_expired"}])"));
+      "primary": "b", "epoch": 2, "cause": "lease_expired", "duration_ms": 700}])"));
 }
 
 TEST_F(DashboardModelTest, DerivesStateFromAgeAndProgressOfReports) {
   EXPECT_EQ(get_rendition()["state"], "no_primary");
   report_primary({{"on_air", false}});
+  EXPECT_EQ(get_rendition()["state"], "no_input");
+  report_activity({{"on_air", false}});
   EXPECT_EQ(get_rendition()["state"], "off_air");
   now += 60s;
   report_primary({{"on_air", true}});
@@ -71,6 +82,19 @@ TEST_F(DashboardModelTest, KeepsStateOfListedChannelUntilItsGenerationChanges) {
   report_primary({{"epoch", 2}});
   EXPECT_EQ(get_rendition()["epoch"], 0);
   report_primary({{"generation", 1}, {"epoch", 9}});
+  EXPECT_EQ(model.create_snapshot(now)["failover_count"], 0);
+}
+
+TEST_F(DashboardModelTest, TakesViewersFromControllerThatHearsMostReplicas) {
+  for (const int count : {1, 3, 2})
+    report_activity({{"active_replica_count", count}, {"viewer_count", 10 * count}});
+  EXPECT_EQ(model.create_snapshot(now)["channels"][0]["viewer_count"], 30);
+  EXPECT_TRUE(model.create_snapshot(now + 3s)["channels"][0]["viewer_count"].is_null());
+}
+
+TEST_F(DashboardModelTest, OmitsFailoversOfIdleChannels) {
+  report_primary({{"epoch", 1}, {"on_air", false}});
+  report_primary({{"epoch", 2}});
   EXPECT_EQ(model.create_snapshot(now)["failover_count"], 0);
 }
 

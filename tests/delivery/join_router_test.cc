@@ -72,15 +72,19 @@ TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
     return audience;
   };
   network.save_segments();
-  for (int index = 0; index < 3; ++index) network.join_channel(kEdge);  // Packed onto a relay.
-  for (int index = 0; index < 20; ++index) {
-    network.join_channel(kEdge);
-    network.run_for(250ms);
-  }
-  network.get_playlist(kEdge);
-  network.get_playlist("c1-n2");  // A viewer that changed node counts without a join.
-  network.run_for(4s);
+  const auto watch_segments = [&](int viewer_count) {
+    for (int index = 0; index < 7; ++index) {
+      network.save_segments();
+      const Sequence sequence = network.get_playlist(kEdge).next_sequence - 1;
+      for (int viewer = 0; viewer < viewer_count; ++viewer) network.get_segment(kEdge, sequence);
+      network.get_playlist("c1-n2");  // A viewer that awaits a segment counts too.
+      network.run_for(2s);
+    }
+  };
+  watch_segments(20);
   EXPECT_EQ(get_audience(), 21U);
+  watch_segments(4);
+  EXPECT_EQ(get_audience(), 5U);
   network.run_for(20s);
   EXPECT_EQ(get_audience(), 0U);
 }

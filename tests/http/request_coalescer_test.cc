@@ -61,6 +61,15 @@ class RequestCoalescerTest : public testing::Test {
   RequestCoalescer coalescer_{{}};
 };
 
+TEST_F(RequestCoalescerTest, ReportsSharedSegmentRequestsWithNextCoreRequest) {
+  for (WaiterId waiter = 0; waiter < 3; ++waiter) submit_request(kSegment, waiter);
+  EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 1);
+  submit_request("/live/a/360p/6.seg");
+  EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 1);
+  submit_request("/live/a/720p/6.seg");
+  EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 3);
+}
+
 TEST_F(RequestCoalescerTest, SharesSegmentAndCachesItForOneSecond) {
   EXPECT_THAT(send_response(submit_early_and_late(kSegment), 200),
               ElementsAre(Pair(1, 200), Pair(2, 200)));

@@ -70,6 +70,46 @@ TEST_F(ChannelStatusTest, DistinguishesSilentFromDisconnectedBroadcaster) {
   EXPECT_THAT(list_diagnosis(), ElementsAre("stalled", "broadcaster_gone"));
 }
 
+TEST_F(ChannelStatusTest, GivesCauseAndTimeOfEndAndNoLiveRendition) {
+  start_stream();
+  EXPECT_TRUE(show_channel()["last_end"].is_null());
+  deliver_input("d", ResourceSample{.unix_time_ms = 1'000'000});
+  send_ingest(ingest::kEnd);
+  advance_time(1s);
+  const Json channel = show_channel();
+  EXPECT_EQ(channel["last_end"]["cause"], "broadcaster_ended");
+  EXPECT_NEAR(channel["last_end"]["unix_time_ms"].get<double>(), 1'000'000, 100);
+  for (const Json& rendition : channel["renditions"]) EXPECT_EQ(rendition["state"], "off_air");
+  EXPECT_EQ(channel["controller_answers"], false);
+}
+
+TEST_F(ChannelStatusTest, NamesSilenceAsCauseOfEnd) {
+  start_stream();
+  advance_time(12s);
+  EXPECT_EQ(show_channel()["last_end"]["cause"], "broadcaster_silent");
+}
+
+TEST_F(ChannelStatusTest, NamesLostIngestNodeAsCauseOfEnd) {
+  start_stream();
+  nodes["d"].core.reset();
+  advance_time(14s);
+  EXPECT_EQ(show_channel()["last_end"]["cause"], "broadcaster_gone");
+}
+
+TEST_F(ChannelStatusTest, MeasuresFailoverFromLastRenewal) {
+  start_stream();
+  EXPECT_TRUE(show_channel()["epoch_changes"][0]["duration_ms"].is_null());
+  const Duration lease_duration = nodes["x"].settings.lease_duration;
+  nodes["x"].core.reset();
+  send_frames(60);
+  const Json changes = show_channel()["epoch_changes"];
+  const auto change = std::find_if(changes.begin(), changes.end(), [](const Json& entry) {
+    return entry["cause"] == "lease_expired";
+  });
+  ASSERT_NE(change, changes.end());
+  EXPECT_NEAR(change->at("duration_ms").get<double>(), to_seconds(lease_duration) * 1000, 100);
+}
+
 TEST_F(ChannelStatusTest, ExplainsShedRendition) {
   start_stream(1.5);
   EXPECT_THAT(list_diagnosis(), ElementsAre("shed", "cpu_overload"));

@@ -146,7 +146,8 @@ void FaultInjector::degrade_link(const Target& target, Duration duration, bool s
   }
   if (spares_store) {
     for (const auto& [id, process] : cluster_.get_context().processes) {
-      if (!partition.inside.contains(process->get_address())) partition.outside.insert(process->get_address());
+      if (!partition.inside.contains(process->get_address()))
+        partition.outside.insert(process->get_address());
     }
   }
   const std::string description = fmt::format(

@@ -152,7 +152,8 @@ class Simulation {
     ControllerHost* controller = random_.draw_element(cluster_.get_cabinets()).controller;
     for (int count = 0; count < 3; ++count) {
       const Duration duration = random_.draw_duration(4s, 12s);
-      faults_.degrade_link({controller->get_id(), {}, {controller}}, duration, /*spares_store=*/true);
+      faults_.degrade_link({controller->get_id(), {}, {controller}}, duration,
+                           /*spares_store=*/true);
       environment_.run_for(duration);
     }
   }

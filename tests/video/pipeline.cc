@@ -81,7 +81,7 @@ void Pipeline::publish_session(const std::vector<pb::MediaFrame>& frames) {
     state = states.after;
     append_record(state).mutable_frame()->set_payload(payload);
   }
-  log::end_session(state);
+  log::end_session(state, pb::SessionEnd::CAUSE_ENDED, 0);
   append_record(state);
 }
 

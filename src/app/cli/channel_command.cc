@@ -9,6 +9,7 @@
 #include "cli/options.h"
 #include "client/ladder.h"
 #include "core/host.h"
+#include "dashboard/model.h"
 
 namespace vmesh::cli {
 namespace {
@@ -60,22 +61,25 @@ void run_create(const ChannelOptions& options) {
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
-  if (options.codec == "h264") print_urls(options, result);
+  if (options.codec == "h264") return print_urls(options, result);
+  fmt::print(
+      "It takes the synthetic frames of `vmesh publish`. For real video, use --codec h264.\n");
 }
 
 void print_owners(const Json& channel) {
   const auto get_field = [](const Json& object, const char* key) {
     return format_value(object.value(key, Json()));
   };
-  fmt::print("channel {}  {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
-             get_field(channel, "state"), get_field(channel, "ingest"),
-             get_field(channel, "replicas"));
-  std::vector<std::vector<std::string>> rows = {
-      {"RENDITION", "STATE", "PRIMARY", "STANDBYS", "EPOCH", "NEXT_SEQUENCE", "EPOCH_CAUSE"}};
+  fmt::print("channel {}  {}  viewers {}  ingest {}  replicas {}\n", get_field(channel, "channel"),
+             get_field(channel, "state"), get_field(channel, "viewer_count"),
+             get_field(channel, "ingest"), get_field(channel, "replicas"));
+  std::vector<std::vector<std::string>> rows = {{"RENDITION", "STATE", "VIEWERS", "PRIMARY",
+                                                 "STANDBYS", "EPOCH", "NEXT_SEQUENCE",
+                                                 "EPOCH_CAUSE"}};
   for (const auto& [name, rendition] : channel.at("renditions").items()) {
     rows.push_back({rendition.value("name", name)});
-    for (const char* key :
-         {"state", "primary", "standbys", "epoch", "next_sequence", "epoch_cause"}) {
+    for (const char* key : {"state", "viewer_count", "primary", "standbys", "epoch",
+                            "next_sequence", "epoch_cause"}) {
       rows.back().push_back(get_field(rendition, key));
     }
   }
@@ -91,12 +95,20 @@ std::string format_time(const Json& unix_time_ms) {
   return fmt::format("{:%F %T}", fmt::gmtime(unix_time_ms.get<std::time_t>() / 1000));
 }
 
+std::string format_end(const Json& end) {
+  if (end.is_null()) return "-";
+  return fmt::format("{} at {} UTC", format_value(end.at("cause")),
+                     format_time(end.at("unix_time_ms")));
+}
+
 void print_publishers(const Json& channel) {
   if (const Json waiting = channel.value("waiting_ingest", Json());
       !waiting.empty() || channel.value("ingest_role", Json()) == "backup") {
     fmt::print("on air: {} publisher at {}  waiting: {}\n", format_value(channel.at("ingest_role")),
                format_value(channel.at("ingest")), format_value(waiting));
   }
+  if (!channel.at("last_end").is_null())
+    fmt::print("last broadcast: {}\n", format_end(channel["last_end"]));
   if (const Json refusal = channel.value("last_refusal", Json()); !refusal.is_null()) {
     fmt::print("last refusal, at {} UTC by {}: {}: {}\n", format_time(refusal.at("unix_time_ms")),
                format_value(refusal.at("node")), format_value(refusal.at("code")),
@@ -106,12 +118,13 @@ void print_publishers(const Json& channel) {
 
 void print_epoch_changes(const Json& changes) {
   std::vector<std::vector<std::string>> rows = {
-      {"TIME (UTC)", "LOG", "EPOCH", "FROM", "TO", "SEQUENCE", "CAUSE"}};
+      {"TIME (UTC)", "LOG", "EPOCH", "FROM", "TO", "SEQUENCE", "CAUSE", "DURATION_MS"}};
   for (const Json& change : changes) {
     const Json& rendition = change.at("rendition");
     rows.push_back({format_time(change.at("unix_time_ms")),
                     rendition.is_null() ? "(frames)" : format_value(rendition)});
-    for (const char* key : {"epoch", "previous_holder", "holder", "sequence", "cause"}) {
+    for (const char* key :
+         {"epoch", "previous_holder", "holder", "sequence", "cause", "duration_ms"}) {
       rows.back().push_back(format_value(change.at(key)));
     }
   }
@@ -128,16 +141,37 @@ void run_show(const ChannelOptions& options) {
     fmt::print("{} ({}): {}\n", format_value(problem.at("impact")),
                format_value(problem.at("code")), format_value(problem.at("message")));
   }
+  if (channel.at("controller_answers") != true) {
+    fmt::print("no controller answers: the channel continues, but is not repaired\n");
+  }
   print_epoch_changes(channel.at("epoch_changes"));
 }
 
+// Adds what the controllers' reports say to each channel of GET /v1/channels.
+Json list_channels(const client::AdminClient& admin) {
+  Json list = admin.list_channels();
+  dashboard::Model model;
+  model.set_channels(list);
+  for (const Json& body : admin.list_primaries(admin.get_overview()))
+    model.add_primaries(body, {}, 0);
+  const Json states = model.create_snapshot({}).at("channels");  // Also in order of name.
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    for (const char* key : {"state", "viewer_count", "last_end"})
+      list["channels"][index][key] = states[index].at(key);
+  }
+  return list;
+}
+
 void run_list(const ChannelOptions& options) {
-  const Json result = options.create_client().list_channels();
+  const Json result = list_channels(options.create_client());
   if (options.prints_json) return print_json(result);
-  std::vector<std::vector<std::string>> rows = {{"CHANNEL", "REPLICAS"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"CHANNEL", "STATE", "VIEWERS", "REPLICAS", "LAST BROADCAST"}};
   for (const Json& channel : result.at("channels")) {
-    rows.push_back(
-        {format_value(channel.at("channel")), format_value(channel.value("replicas", Json()))});
+    rows.emplace_back();
+    for (const char* key : {"channel", "state", "viewer_count", "replicas"})
+      rows.back().push_back(format_value(channel.at(key)));
+    rows.back().push_back(format_end(channel.at("last_end")));
   }
   print_table(rows);
 }
@@ -179,8 +213,8 @@ void add_channel_command(CLI::App& app) {
   create
       ->add_option("--ladder", options->ladder,
                    "Renditions besides source (default: 720p, 480p and 360p)")
-      ->type_name("NAME:BITRATE_BPS:CPU_US_PER_FRAME,...");
-  create->add_option("--codec", options->codec, "h264 for real video")
+      ->type_name("NAME:BITRATE_BPS[:CPU_US_PER_FRAME],...");
+  create->add_option("--codec", options->codec, "h264 for real video, as from OBS or ffmpeg")
       ->check(CLI::IsMember({"synthetic", "h264"}))
       ->capture_default_str();
   create->add_flag("--divergent", options->divergent,

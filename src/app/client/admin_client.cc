@@ -166,9 +166,20 @@ void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
 
 Json AdminClient::get_overview() const { return fetch_from_controllers({.target = "/v1/cluster"}); }
 
-Json AdminClient::list_primaries(const net::HttpAddress& controller) const {
-  return parse_response(net::send_request({controller.host, controller.port, credentials_},
-                                          {.target = "/v1/primaries", .timeout = 800ms}));
+std::vector<Json> AdminClient::list_primaries(const Json& overview) const {
+  std::vector<net::HttpAddress> addresses;
+  for (const Json& controller : overview.at("controllers")) {
+    if (controller.at("up") == true)
+      addresses.push_back({controller.at("host"), controller.at("admin_port"), credentials_});
+  }
+  std::vector<Json> bodies;
+  std::ignore = net::send_hedged_request(addresses, {.target = "/v1/primaries", .timeout = 800ms},
+                                         0s, [&](const net::ClientResponse& response) {
+                                           if (is_ok(response))
+                                             bodies.push_back(parse_response(response));
+                                           return false;  // Waits for the others too.
+                                         });
+  return bodies;
 }
 
 std::vector<Process> AdminClient::list_processes() const {

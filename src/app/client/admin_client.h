@@ -60,8 +60,9 @@ class AdminClient {
 
   // Returns the body of GET /v1/cluster.
   [[nodiscard]] Json get_overview() const;
-  // Returns the body of GET /v1/primaries at `controller`, or fails within a second.
-  [[nodiscard]] Json list_primaries(const net::HttpAddress& controller) const;
+  // Returns the body of GET /v1/primaries from each controller of `overview` that answers in 800
+  // ms.
+  [[nodiscard]] std::vector<Json> list_primaries(const Json& overview) const;
   // Needs no controller in a local cluster.
   [[nodiscard]] std::vector<cluster::Process> list_processes() const;
   // Returns the nodes in a random order that cycles through the cabinets.

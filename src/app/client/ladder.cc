@@ -32,15 +32,16 @@ nlohmann::json parse_ladder(std::string_view text) {
   nlohmann::json ladder = nlohmann::json::array();
   for (const std::string& entry : split_text(text, ',')) {
     const std::vector<std::string> fields = split_text(entry, ':');
-    if (fields.size() != 3 || !is_valid_name(fields[0])) {
+    if (fields.size() < 2 || fields.size() > 3 || !is_valid_name(fields[0])) {
       throw Error("bad_ladder",
-                  "entry is \"{}\", expected name:bitrate_bps:cpu_us_per_frame with a name that "
+                  "entry is \"{}\", expected name:bitrate_bps[:cpu_us_per_frame] with a name that "
                   "matches {}",
                   entry, kNamePattern);
     }
-    ladder.push_back({{"name", fields[0]},
-                      {"bitrate_bps", parse_field(entry, "bitrate_bps", fields[1])},
-                      {"cpu_us_per_frame", parse_field(entry, "cpu_us_per_frame", fields[2])}});
+    ladder.push_back(
+        {{"name", fields[0]}, {"bitrate_bps", parse_field(entry, "bitrate_bps", fields[1])}});
+    if (fields.size() == 3)
+      ladder.back()["cpu_us_per_frame"] = parse_field(entry, "cpu_us_per_frame", fields[2]);
   }
   return ladder;
 }

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <string_view>
 
 namespace vmesh::dashboard {
 namespace {
 
 constexpr Duration kReportTimeout = 3s;  // Nodes report every second.
 constexpr Duration kStallTimeout = 6s;
+// A channel's state is the first of these that a rendition has.
+constexpr std::array<std::string_view, 6> kStatesByUrgency = {"no_primary", "stalled", "no_input",
+                                                              "paused",     "live",    "off_air"};
 constexpr std::array kProcessKeys = {"id",
                                      "cabinet",
                                      "up",
@@ -38,8 +42,29 @@ Json select_process_fields(const Json& processes) {
 const char* Model::Rendition::get_state(MonotonicTime now) const {
   if (now - report_time >= kReportTimeout) return "no_primary";
   if (paused) return "paused";
-  if (!on_air) return "off_air";
+  if (!on_air) return "no_input";
   return report_time - progress_time >= kStallTimeout ? "stalled" : "live";
+}
+
+Json Model::Channel::describe(const std::string& name, MonotonicTime now) const {
+  const Json current = now - activity_time < kReportTimeout ? activity : Json::object();
+  const bool is_off_air = !current.value("on_air", true);
+  const auto* worst_state = &kStatesByUrgency.back();
+  Json descriptions = Json::array();
+  for (const Rendition& rendition : renditions) {
+    const std::string_view state = is_off_air ? "off_air" : rendition.get_state(now);
+    worst_state = std::min(worst_state, std::ranges::find(kStatesByUrgency, state));
+    descriptions.push_back({{"name", rendition.name},
+                            {"primary", rendition.primary},
+                            {"epoch", rendition.epoch},
+                            {"next_sequence", rendition.next_sequence},
+                            {"state", state}});
+  }
+  return {{"name", name},
+          {"state", *worst_state},
+          {"viewer_count", current.value("viewer_count", Json())},
+          {"last_end", current.value("last_end", Json())},
+          {"renditions", std::move(descriptions)}};
 }
 
 void Model::set_overview(const Json& overview) {
@@ -67,6 +92,7 @@ void Model::set_channels(const Json& list) {
 }
 
 void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix_time_ms) {
+  for (const Json& activity : body.at("channels")) add_activity(activity, now);
   for (const Json& report : body.at("primaries")) {
     Rendition* rendition = find_rendition(report);
     const Epoch epoch = report.at("epoch").get<std::uint64_t>();
@@ -76,7 +102,7 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
         std::tie(epoch, time) < std::tie(rendition->epoch, rendition->report_time)) {
       continue;
     }
-    if (rendition->epoch != 0 && epoch > rendition->epoch) {
+    if (rendition->on_air && epoch > rendition->epoch) {
       add_failover(report, *rendition, unix_time_ms - age_ms);
     }
     const Sequence next_sequence = report.at("next_sequence").get<std::uint64_t>();
@@ -95,28 +121,34 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
 Json Model::create_snapshot(MonotonicTime now) const {
   Json snapshot = overview_;
   Json& channels = snapshot["channels"] = Json::array();
-  for (const auto& [name, channel] : channels_) {
-    Json renditions = Json::array();
-    for (const Rendition& rendition : channel.renditions) {
-      renditions.push_back({{"name", rendition.name},
-                            {"primary", rendition.primary},
-                            {"epoch", rendition.epoch},
-                            {"next_sequence", rendition.next_sequence},
-                            {"state", rendition.get_state(now)}});
-    }
-    channels.push_back({{"name", name}, {"renditions", std::move(renditions)}});
-  }
+  for (const auto& [name, channel] : channels_) channels.push_back(channel.describe(name, now));
   snapshot["failovers"] = failovers_;
   snapshot["failover_count"] = failover_count_;
   return snapshot;
 }
 
-Model::Rendition* Model::find_rendition(const Json& report) {
-  const auto channel = channels_.find(report.at("channel"));
-  if (channel == channels_.end() || report.at("generation") != channel->second.generation) {
-    return nullptr;
+void Model::add_activity(const Json& activity, MonotonicTime now) {
+  Channel* channel = find_channel(activity);
+  if (channel == nullptr ||
+      (channel->activity_time == now &&
+       channel->activity.at("active_replica_count") >= activity.at("active_replica_count"))) {
+    return;
   }
-  for (Rendition& rendition : channel->second.renditions) {
+  channel->activity = activity;
+  channel->activity_time = now;
+}
+
+Model::Channel* Model::find_channel(const Json& report) {
+  const auto channel = channels_.find(report.at("channel"));
+  const bool is_listed =
+      channel != channels_.end() && report.at("generation") == channel->second.generation;
+  return is_listed ? &channel->second : nullptr;
+}
+
+Model::Rendition* Model::find_rendition(const Json& report) {
+  Channel* channel = find_channel(report);
+  if (channel == nullptr) return nullptr;
+  for (Rendition& rendition : channel->renditions) {
     if (report.at("rendition") == rendition.name) return &rendition;
   }
   return nullptr;
@@ -129,7 +161,8 @@ void Model::add_failover(const Json& report, const Rendition& previous, std::int
                          {"previous_primary", previous.primary},
                          {"primary", report.at("node")},
                          {"epoch", report.at("epoch")},
-                         {"cause", report.at("cause")}});
+                         {"cause", report.at("cause")},
+                         {"duration_ms", report.at("takeover_ms")}});
   if (failovers_.size() > kMaxFailoverCount) failovers_.pop_back();
   ++failover_count_;
 }

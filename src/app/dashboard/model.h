@@ -24,7 +24,7 @@ class Model {
   void set_overview(const Json& overview);
   // `list` is the body of GET /v1/channels. Forgets the channels that it omits.
   void set_channels(const Json& list);
-  // `body` is one controller's answer to GET /v1/primaries, which arrived at `now`.
+  // `body` is one controller's answer to GET /v1/primaries. The answers of one poll share `now`.
   void add_primaries(const Json& body, MonotonicTime now, std::int64_t unix_time_ms);
 
   // Returns {"nodes", "controllers", "store_available", "channels", "failovers", "failover_count"}.
@@ -46,8 +46,15 @@ class Model {
   struct Channel {
     std::uint32_t generation = 0;
     std::vector<Rendition> renditions;
+    // From the controller that hears the most replicas.
+    Json activity;
+    MonotonicTime activity_time = kDistantPast;
+
+    [[nodiscard]] Json describe(const std::string& name, MonotonicTime now) const;
   };
 
+  void add_activity(const Json& activity, MonotonicTime now);
+  [[nodiscard]] Channel* find_channel(const Json& report);
   [[nodiscard]] Rendition* find_rendition(const Json& report);
   void add_failover(const Json& report, const Rendition& previous, std::int64_t unix_time_ms);
 

@@ -118,27 +118,16 @@ class Server::Implementation {
     const Json overview = admin_.get_overview();
     model_.set_overview(overview);
     select_query_nodes(overview.at("nodes"));
-    if (overview.at("store_available") == true && overview.at("store_revision") != list_revision_ &&
+    if (overview.at("store_available") == true && overview.at("store_verified") == true &&
+        overview.at("store_revision") != list_revision_ &&
         MonotonicClock::now() - list_time_ >= kChannelListInterval) {
       list_time_ = MonotonicClock::now();
       model_.set_channels(admin_.list_channels());
       list_revision_ = overview.at("store_revision");
     }
-    std::vector<std::future<Json>> answers;
-    for (const Json& controller : overview.at("controllers")) {
-      if (controller.at("up") != true) continue;
-      answers.push_back(std::async(std::launch::async, [&] {
-        return admin_.list_primaries({controller.at("host"), controller.at("admin_port")});
-      }));
-    }
-    for (std::future<Json>& answer : answers) {
-      try {
-        const Json body = answer.get();
-        model_.add_primaries(body, MonotonicClock::now(), get_unix_time_ms());
-      } catch (const Error&) {
-        continue;  // Its nodes move to the other controllers.
-      }
-    }
+    const std::vector<Json> answers = admin_.list_primaries(overview);
+    const MonotonicTime now = MonotonicClock::now();
+    for (const Json& body : answers) model_.add_primaries(body, now, get_unix_time_ms());
   }
 
   // Selects one responsive node in each of a few cabinets.

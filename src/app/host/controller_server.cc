@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/overloaded.h"
+#include "core/session_end.h"
 #include "host/process_routes.h"
 #include "security/secret.h"
 #include "system/system.h"
@@ -126,6 +127,28 @@ void ControllerServer::add_metrics() {
             &HealthCounts::under_replicated_count);
   add_count("vmesh_channels_without_quorum", "Owned channels without two active replicas.",
             &HealthCounts::no_quorum_count);
+  metrics.add_gauge_family("vmesh_channel_viewers",
+                           "Estimated viewers of each owned channel that is on air.", {"channel"},
+                           [this] {
+                             node::Metrics::Family values;
+                             for (const auto& [name, activity] : core_.list_activities()) {
+                               if (activity.is_on_air)
+                                 values[{name}] = static_cast<double>(activity.viewer_count);
+                             }
+                             return values;
+                           });
+  metrics.add_gauge_family(
+      "vmesh_channel_end_time_seconds",
+      "When and why the broadcast of each owned off-air channel ended.", {"cause", "channel"},
+      [this] {
+        node::Metrics::Family values;
+        for (const auto& [name, activity] : core_.list_activities()) {
+          if (!activity.last_end) continue;
+          const std::string cause = describe_session_end(*activity.last_end).at("cause");
+          values[{cause, name}] = static_cast<double>(activity.last_end->unix_time_ms()) / 1000;
+        }
+        return values;
+      });
   metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
                     [this] { return etcd_members_.count_healthy_voters(); });
 }

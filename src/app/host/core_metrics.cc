@@ -17,6 +17,8 @@ void add_core_metrics(Metrics& metrics, const NodeCore& core) {
   using Report = pb::NodeReport;
   metrics.add_gauge("vmesh_ready", "1 while /readyz answers 200.",
                     [&core] { return core.find_readiness_error() ? 0 : 1; });
+  metrics.add_gauge("vmesh_controller_reachable", "1 if a controller has answered in the last 3 s.",
+                    [&core] { return core.has_controller() ? 1 : 0; });
   add_gauge("vmesh_drained", "1 once a drain has finished.", &Report::drained);
   add_gauge("vmesh_replicas", "Channels of which the node is a replica.", &Report::replicas_size);
   add_gauge("vmesh_primaries", "Renditions whose lease the node holds.", &Report::primaries_size);
@@ -39,6 +41,9 @@ void add_core_metrics(Metrics& metrics, const NodeCore& core) {
   metrics.add_histogram("vmesh_segment_delay_seconds",
                         "From the arrival of a segment's last frame to the segment's commit.",
                         statistics.segment_delay);
+  metrics.add_histogram("vmesh_takeover_duration_seconds",
+                        "From a primary's last renewal or its release to this node's lease.",
+                        statistics.takeover_duration);
   std::size_t index = 0;
   for (const pb::Cause cause : kTakeoverCauses) {
     metrics.add_labeled_counter(

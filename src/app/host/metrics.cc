@@ -85,14 +85,16 @@ void Metrics::add_labeled_counter(std::string name, std::string help, std::strin
        create_sample_reader(std::move(read_value), {{std::move(label), std::move(value)}})});
 }
 
-void Metrics::add_gauge_family(std::string name, std::string help, std::string label,
+void Metrics::add_gauge_family(std::string name, std::string help, std::vector<std::string> labels,
                                FamilyReader read_values) {
   state_->polled_metrics.push_back(
       {std::move(name), std::move(help), prometheus::MetricType::Gauge,
-       [label = std::move(label), read_values = std::move(read_values)] {
+       [labels = std::move(labels), read_values = std::move(read_values)] {
          Samples samples;
          for (const auto& [key, value] : read_values()) {
-           samples.push_back(create_sample({{label, key}}, value));
+           prometheus::ClientMetric& sample = samples.emplace_back(create_sample({}, value));
+           for (const std::string& label : labels)
+             sample.label.push_back({label, key.at(sample.label.size())});
          }
          return samples;
        }});

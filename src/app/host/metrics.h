@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/statistics.h"
 
@@ -14,7 +15,8 @@ namespace vmesh::node {
 class Metrics {
  public:
   using Reader = std::function<double()>;
-  using FamilyReader = std::function<std::map<std::string, double>()>;
+  using Family = std::map<std::vector<std::string>, double>;  // By the values of the labels.
+  using FamilyReader = std::function<Family()>;
 
   Metrics();
   ~Metrics();
@@ -33,7 +35,7 @@ class Metrics {
   void add_labeled_counter(std::string name, std::string help, std::string label, std::string value,
                            Reader read_value);
   // Adds a gauge with one series for each entry that `read_values` returns, labeled with its key.
-  void add_gauge_family(std::string name, std::string help, std::string label,
+  void add_gauge_family(std::string name, std::string help, std::vector<std::string> labels,
                         FamilyReader read_values);
   // `histogram` must outlive each format_text call.
   void add_histogram(std::string name, std::string help, const DelayHistogram& histogram);

@@ -117,10 +117,10 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                      create_reader(&Statistics::queued_bytes));
   const auto add_link_gauge = [&](const char* name, const char* help,
                                   double (*get_value)(const net::LinkStatus&)) {
-    metrics_.add_gauge_family(name, help, "peer", [&transport, get_value] {
-      std::map<std::string, double> values;
+    metrics_.add_gauge_family(name, help, {"peer"}, [&transport, get_value] {
+      Metrics::Family values;
       for (const net::LinkStatus& link : transport.list_links())
-        values[link.peer] = get_value(link);
+        values[{link.peer}] = get_value(link);
       return values;
     });
   };

@@ -35,6 +35,7 @@ RequestCoalescer::RequestCoalescer(const CoalescerOptions& options)
 
 ResponsePointer RequestCoalescer::submit_request(const Resource& resource, WaiterId waiter,
                                                  MonotonicTime now) {
+  if (resource.kind == Kind::kSegment) ++get_request_count(resource);
   if (ResponsePointer response = find_cached(resource, now)) return response;
   if (waiter_count_ >= options_.max_waiter_count) return overloaded_response_;
   const auto entry = pending_by_key_.find(format_key(resource));
@@ -150,8 +151,17 @@ void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer re
   cache_.emplace(key, CacheEntry{std::move(response), now + options_.cache_duration});
 }
 
+std::uint32_t& RequestCoalescer::get_request_count(Resource resource) {
+  if (request_counts_.size() >= options_.max_cache_count) request_counts_.clear();
+  resource.sequence.reset();
+  return request_counts_[format_key(resource)];
+}
+
 RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest request,
                                                                 MonotonicTime now) {
+  if (request.kind == Kind::kSegment) {
+    request.request_count = std::exchange(get_request_count(get_resource(request)), 0);
+  }
   request.request_id = next_request_id_;
   next_request_id_ += options_.request_id_stride;
   unissued_ids_.push_back(request.request_id);

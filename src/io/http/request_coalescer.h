@@ -78,6 +78,8 @@ class RequestCoalescer {
 
   [[nodiscard]] ResponsePointer find_cached(const Resource& resource, MonotonicTime now);
   void store_cached(const Resource& resource, ResponsePointer response, MonotonicTime now);
+  // Returns the segment requests for the rendition of `resource` that the core has not heard of.
+  std::uint32_t& get_request_count(Resource resource);
   PendingRequest& add_pending(ViewerRequest request, MonotonicTime now);
   [[nodiscard]] PendingRequest remove_pending(RequestId request_id);
   void deliver_response(const ResponsePointer& response, std::vector<WaiterId> waiters);
@@ -91,6 +93,7 @@ class RequestCoalescer {
   std::size_t waiter_count_ = 0;
   std::unordered_map<std::string, CacheEntry> cache_;
   std::size_t cache_size_ = 0;
+  std::unordered_map<std::string, std::uint32_t> request_counts_;  // At most max_cache_count.
   std::vector<Delivery> deliveries_;
   std::string key_;
 };

@@ -3,9 +3,11 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "control/channel_activity.h"
 #include "control/lifecycle.h"
 #include "core/channel.h"
 #include "core/error_json.h"
+#include "core/session_end.h"
 
 namespace vmesh::control {
 namespace {
@@ -116,25 +118,39 @@ std::string format_cluster(const ClusterState& state) {
 
 std::string format_primaries(const ClusterState& state, MonotonicTime now) {
   Json primaries = Json::array();
+  Json channels = Json::array();
   for (const auto& [name, entry] : state.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
+    const ChannelActivity activity = get_channel_activity(config, state.get_reports());
+    if (activity.replica_count != 0) {
+      channels.push_back(
+          {{"channel", name},
+           {"generation", config.generation()},
+           {"active_replica_count", activity.replica_count},
+           {"on_air", activity.is_on_air},
+           {"viewer_count", activity.viewer_count},
+           {"last_end", activity.last_end ? describe_session_end(*activity.last_end) : Json()}});
+    }
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
       const auto* primary = state.get_reports().find_primary({config.id(), number});
       if (primary == nullptr) continue;
       const auto age = std::chrono::floor<std::chrono::milliseconds>(now - primary->time);
-      primaries.push_back({{"channel", name},
-                           {"generation", config.generation()},
-                           {"rendition", get_rendition(config, number).name()},
-                           {"node", primary->node_id},
-                           {"epoch", primary->report.epoch()},
-                           {"cause", primary->report.cause()},
-                           {"next_sequence", primary->report.next_sequence()},
-                           {"paused", primary->report.paused()},
-                           {"on_air", primary->report.on_air()},
-                           {"age_ms", age.count()}});
+      primaries.push_back(
+          {{"channel", name},
+           {"generation", config.generation()},
+           {"rendition", get_rendition(config, number).name()},
+           {"node", primary->node_id},
+           {"epoch", primary->report.epoch()},
+           {"cause", primary->report.cause()},
+           {"takeover_ms",
+            primary->report.has_takeover_ms() ? Json(primary->report.takeover_ms()) : Json()},
+           {"next_sequence", primary->report.next_sequence()},
+           {"paused", primary->report.paused()},
+           {"on_air", primary->report.on_air()},
+           {"age_ms", age.count()}});
     }
   }
-  return dump_json({{"primaries", std::move(primaries)}});
+  return dump_json({{"primaries", std::move(primaries)}, {"channels", std::move(channels)}});
 }
 
 }  // namespace vmesh::control

@@ -14,7 +14,8 @@ namespace vmesh::control {
 [[nodiscard]] std::string format_channel_list(const StoreMirror& mirror);
 // GET /v1/cluster, without "etcd".
 [[nodiscard]] std::string format_cluster(const ClusterState& state);
-// Lists the primaries whose reports reach this controller: those of its cabinets and its shards.
+// Lists the primaries and channels whose reports reach this controller: those of its cabinets and
+// its shards.
 [[nodiscard]] std::string format_primaries(const ClusterState& state, MonotonicTime now);
 
 }  // namespace vmesh::control

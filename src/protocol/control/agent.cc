@@ -57,6 +57,10 @@ void Agent::confirm_channel(const std::string& name, std::function<void(Resoluti
   lookup_.confirm_channel(name, std::move(callback));
 }
 
+bool Agent::has_controller() const {
+  return context_.get_time() - response_time_ < 3 * kReportInterval;
+}
+
 void Agent::handle_message(const NodeId& source, const pb::Message& message) {
   const pb::ControlMessage& control = message.control();
   if (control.has_report_response()) {
@@ -142,6 +146,7 @@ void Agent::send_report() {
 
 void Agent::handle_report_response(const NodeId& source, const pb::ReportResponse& response) {
   slow_controllers_.erase(source);
+  response_time_ = context_.get_time();
   apply_entries(response.entries());
   const bool advances = response.store_era() == era_ && response.from_revision() <= revision_ &&
                         response.to_revision() > revision_;

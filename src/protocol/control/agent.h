@@ -34,6 +34,8 @@ class Agent : public ChannelResolver {
   void request_report();
   // True once the directory lists this node.
   [[nodiscard]] bool is_registered() const;
+  // True if a controller has answered one of the last three reports.
+  [[nodiscard]] bool has_controller() const;
 
  private:
   void load_snapshot(const std::string& directory_snapshot);
@@ -60,6 +62,7 @@ class Agent : public ChannelResolver {
   MonotonicTime next_report_time_ = kDistantPast;
   std::optional<MonotonicTime> unanswered_since_;  // Of a report to the selected controller.
   std::size_t failover_count_ = 0;                 // Since the last response.
+  MonotonicTime response_time_ = kDistantPast;     // From any controller.
   std::size_t degraded_count_ = 0;  // Consecutive controllers left for being degraded.
   MonotonicTime degraded_time_;     // When the last of them was left.
   // The controllers that have accepted a connection since the last response, and not answered.

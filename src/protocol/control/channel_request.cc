@@ -68,7 +68,30 @@ std::uint64_t get_integer(const Json& entry, std::size_t index, const char* key,
   return value.get<std::uint64_t>();
 }
 
-std::vector<pb::RenditionConfig> parse_ladder(const Json& ladder) {
+// The name of an H.264 rendition starts with its size: "720p" (16:9) or "720x1280".
+void set_picture_size(pb::RenditionConfig& rendition) {
+  static const std::regex pattern("(?:([0-9]{1,4})x([0-9]{1,4})|([0-9]{1,4})p)(?:[_-].*)?");
+  if (std::smatch match; std::regex_match(rendition.name(), match, pattern)) {
+    const int height = std::stoi(match[match[3].matched ? 3 : 2]);
+    rendition.set_height(height);
+    rendition.set_width(match[1].matched ? std::stoi(match[1]) : (height * 8 + 4) / 9 * 2);
+  }
+  for (const std::uint32_t size : {rendition.width(), rendition.height()}) {
+    if (size >= kMinPictureSize && size <= kMaxPictureSize && size % 2 == 0) continue;
+    throw Error("bad_ladder",
+                "name={} with codec=h264, expected HEIGHTp or WIDTHxHEIGHT with even sizes from {} "
+                "to {}",
+                rendition.name(), kMinPictureSize, kMaxPictureSize);
+  }
+}
+
+// Follows the lines through the default ladders' costs: in pixels for H.264, and else in bitrate.
+std::uint64_t estimate_cpu_us_per_frame(const pb::RenditionConfig& rendition, pb::Codec codec) {
+  if (codec == pb::CODEC_H264) return 8000 + rendition.width() * rendition.height() * 10 / 576;
+  return rendition.bitrate_bps() * 16 / 3000;
+}
+
+std::vector<pb::RenditionConfig> parse_ladder(const Json& ladder, pb::Codec codec) {
   if (!ladder.is_array()) {
     throw Error("bad_ladder", "ladder={}, expected an array", format_value(ladder));
   }
@@ -95,8 +118,11 @@ std::vector<pb::RenditionConfig> parse_ladder(const Json& ladder) {
     rendition.set_name(name.get<std::string>());
     rendition.set_bitrate_bps(
         get_integer(entry, index, "bitrate_bps", kMinBitrateBps, kMaxBitrateBps));
+    if (codec == pb::CODEC_H264) set_picture_size(rendition);
     rendition.set_cpu_us_per_frame(static_cast<std::uint32_t>(
-        get_integer(entry, index, "cpu_us_per_frame", 0, kMaxCpuUsPerFrame)));
+        entry.contains("cpu_us_per_frame")
+            ? get_integer(entry, index, "cpu_us_per_frame", 0, kMaxCpuUsPerFrame)
+            : estimate_cpu_us_per_frame(rendition, codec)));
   }
   std::ranges::stable_sort(renditions, std::greater(), &pb::RenditionConfig::bitrate_bps);
   return renditions;
@@ -107,23 +133,6 @@ pb::Codec parse_codec(const Json& value) {
   const auto codec = value.is_string() ? parse_codec_name(value.get<std::string>()) : std::nullopt;
   if (codec) return *codec;
   throw Error("bad_request", R"(codec={}, expected "synthetic" or "h264")", format_value(value));
-}
-
-// The name of an H.264 rendition starts with its size: "720p" (16:9) or "720x1280".
-void set_picture_size(pb::RenditionConfig& rendition) {
-  static const std::regex pattern("(?:([0-9]{1,4})x([0-9]{1,4})|([0-9]{1,4})p)(?:[_-].*)?");
-  if (std::smatch match; std::regex_match(rendition.name(), match, pattern)) {
-    const int height = std::stoi(match[match[3].matched ? 3 : 2]);
-    rendition.set_height(height);
-    rendition.set_width(match[1].matched ? std::stoi(match[1]) : (height * 8 + 4) / 9 * 2);
-  }
-  for (const std::uint32_t size : {rendition.width(), rendition.height()}) {
-    if (size >= kMinPictureSize && size <= kMaxPictureSize && size % 2 == 0) continue;
-    throw Error("bad_ladder",
-                "name={} with codec=h264, expected HEIGHTp or WIDTHxHEIGHT with even sizes from {} "
-                "to {}",
-                rendition.name(), kMinPictureSize, kMaxPictureSize);
-  }
 }
 
 Json parse_body(std::string_view body, std::initializer_list<std::string_view> keys) {
@@ -166,9 +175,9 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   const Json& ladder = get_field(request, "ladder");
   const bool uses_default = ladder.is_null() || (ladder.is_array() && ladder.empty());
   const std::string_view default_ladder = is_h264 ? kDefaultH264Ladder : kDefaultLadder;
-  for (pb::RenditionConfig& rendition :
-       uses_default ? parse_ladder(Json::parse(default_ladder)) : parse_ladder(ladder)) {
-    if (is_h264) set_picture_size(rendition);
+  for (const pb::RenditionConfig& rendition :
+       uses_default ? parse_ladder(Json::parse(default_ladder), config.codec())
+                    : parse_ladder(ladder, config.codec())) {
     *config.add_renditions() = rendition;
   }
   return config;

@@ -184,6 +184,19 @@ HealthCounts ControllerCore::count_health() const {
   return counts;
 }
 
+std::map<std::string, ChannelActivity> ControllerCore::list_activities() const {
+  const ClusterState& state = services_->get_state();
+  std::map<std::string, ChannelActivity> activities;
+  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
+    const pb::ChannelConfig& config = entry.record.config();
+    if (config.deleted() ||
+        state.get_monitor().get_channel_owner(config.id()) != context_->get_id())
+      continue;
+    activities[name] = get_channel_activity(config, state.get_reports());
+  }
+  return activities;
+}
+
 bool ControllerCore::can_declare_failures() const {
   return services_->get_state().get_monitor().can_declare_failures();
 }

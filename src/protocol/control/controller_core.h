@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "control/channel_activity.h"
 #include "control/store.h"
 #include "core/time.h"
 #include "runtime/inputs.h"
@@ -91,6 +93,8 @@ class ControllerCore {
   [[nodiscard]] bool can_declare_failures() const;
   [[nodiscard]] bool is_store_verified() const;
   [[nodiscard]] HealthCounts count_health() const;
+  // Of the channels that this controller owns, by name.
+  [[nodiscard]] std::map<std::string, ChannelActivity> list_activities() const;
 
  private:
   class Services;

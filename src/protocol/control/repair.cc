@@ -28,7 +28,8 @@ constexpr double kMaxFramesPerSecond = 1000;
 using NodeIds = google::protobuf::RepeatedPtrField<std::string>;
 
 double get_flap_penalty(const pb::NodeRecord& record, const NodeObservation& observation) {
-  return record.flap_penalty() * std::exp2(-to_seconds(observation.record_age) / to_seconds(kPenaltyHalfLife));
+  return record.flap_penalty() *
+         std::exp2(-to_seconds(observation.record_age) / to_seconds(kPenaltyHalfLife));
 }
 
 RepairStep create_node_step(pb::NodeRecord& record, std::string_view name, double penalty) {
@@ -191,7 +192,8 @@ bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report)
 
 std::optional<RepairStep> clear_suspicion(pb::NodeRecord& record,
                                           const NodeObservation& observation) {
-  if (!record.suspected() || observation.report_age >= observation.node_timeout / 2) return std::nullopt;
+  if (!record.suspected() || observation.report_age >= observation.node_timeout / 2)
+    return std::nullopt;
   record.set_suspected(false);
   return create_node_step(record, "node_heard", get_flap_penalty(record, observation));
 }
@@ -207,16 +209,19 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
   }
   const double penalty = get_flap_penalty(record, observation);
   if (record.suspected()) {
-    if (observation.report_age < observation.node_timeout || observation.record_age < kSuspicionDuration) {
+    if (observation.report_age < observation.node_timeout ||
+        observation.record_age < kSuspicionDuration) {
       return clear_suspicion(record, observation);
     }
     record.set_suspected(false);
     record.set_down(true);
     record.mutable_info()->set_suppressed(true);
-    return create_node_step(record, "node_down", std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
+    return create_node_step(record, "node_down",
+                            std::min(kMaxPenalty, penalty + kPenaltyPerOutage));
   }
   // A recent write may be that of a controller that hears the node.
-  if (std::min(observation.report_age, observation.record_age) >= observation.node_timeout - kSuspicionDuration) {
+  if (std::min(observation.report_age, observation.record_age) >=
+      observation.node_timeout - kSuspicionDuration) {
     record.set_suspected(true);
     return create_node_step(record, "node_suspected", penalty);
   }

@@ -63,8 +63,10 @@ void RepairService::clear_suspicions() {
     if (!node.record.suspected() || !mirror.can_write_node(node_id)) continue;
     pb::NodeRecord record = node.record;
     // A summary that was delayed would understate the age.
-    const MonotonicTime report_time = state_.get_monitor().get_node_state(node_id).direct_report_time;
-    if (auto step = clear_suspicion(record, {now - report_time, now - node.update_time, context_.get_settings().node_timeout})) {
+    const MonotonicTime report_time =
+        state_.get_monitor().get_node_state(node_id).direct_report_time;
+    if (auto step = clear_suspicion(record, {now - report_time, now - node.update_time,
+                                             context_.get_settings().node_timeout})) {
       state_.write_node(std::move(record), *std::move(step));
     }
   }

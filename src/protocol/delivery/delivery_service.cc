@@ -75,7 +75,6 @@ void DeliveryService::handle_message(const NodeId& source, pb::Message message) 
     admission_.register_ladder(*config);
     pb::DeliveryMessage reply;
     *reply.mutable_admit_reply() = admission_.admit_viewer(body.admit_request());
-    if (reply.admit_reply().admitted()) streams_.count_join(log_id.channel_id);
     send_message(context_, source, log_id, std::move(reply));
   } else if (body.has_admit_reply()) {
     join_router_.handle_reply(source, body.admit_reply());

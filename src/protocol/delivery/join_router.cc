@@ -172,7 +172,6 @@ void JoinRouter::advance_join(std::uint64_t token) {
     if (candidate.node_id == context_.get_node_id()) {
       const pb::AdmitReply reply = admission_.admit_viewer(message.admit_request());
       if (!reply.admitted()) continue;
-      streams_.count_join(config->id());
       accept_join(token, *config, context_.get_settings().self, reply.withdrawn_count());
       return;
     }

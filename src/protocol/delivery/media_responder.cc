@@ -110,6 +110,8 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
     stream.demand_segments();
+    if (request.kind == ViewerRequest::Kind::kSegment)
+      stream.count_segment_requests(request.request_count);
   } else {
     stream.demand_notices();
   }

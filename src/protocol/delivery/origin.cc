@@ -15,7 +15,8 @@ constexpr Duration kReadTimeout = 5s;
 Origin::Origin(Context& context, SegmentSender& sender, log::SavedSegments& saved_segments)
     : context_(context), sender_(sender), saved_segments_(saved_segments) {
   saved_segments_.set_listener({.on_live_edge = std::bind_front(&Origin::publish_change, this),
-                                .on_chunks = std::bind_front(&Origin::publish_chunks, this)});
+                                .on_chunks = std::bind_front(&Origin::publish_chunks, this),
+                                .get_audience = std::bind_front(&Origin::get_audience, this)});
 }
 
 void Origin::handle_request(const NodeId& source, LogId log_id,

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "core/digest.h"
 #include "delivery/messages.h"
@@ -17,7 +16,6 @@ constexpr Duration kDemandDuration = 10s;
 // lasted for kDemandDuration.
 constexpr Duration kJoinDemandDuration = 1500ms;
 // Viewers do not announce that they leave, so a join counts for this long on average.
-constexpr Duration kMeanSessionDuration = 600s;
 constexpr std::size_t kMaxBarrierWaiterCount = 8192;
 // A late segment suggests a lost cabinet, which may also have held the source that pushes. Probing
 // that source replaces it while the takeover runs.
@@ -79,21 +77,11 @@ void Stream::demand_segments() {
   demand_notices();
 }
 
-void Stream::count_join() {
-  join_count_ = get_recent_join_count() + 1;
-  join_time_ = context_.get_time();
-}
-
-double Stream::get_recent_join_count() const {
-  const Duration age = context_.get_time() - join_time_;
-  return join_count_ * std::exp(-to_seconds(age) / to_seconds(kMeanSessionDuration));
-}
-
 void Stream::refresh_subscribers() {
   subscribers_.remove_expired();
   std::uint32_t audience = subscribers_.get_audience();
   if (context_.get_time() - segment_demand_time_ < kDemandDuration) {
-    audience += static_cast<std::uint32_t>(std::max(1.0, std::round(get_recent_join_count())));
+    audience += std::max(1U, audience_.get_viewer_count(context_.get_time()));
   }
   upstream_.set_audience(audience);
   upstream_.set_has_viewers(context_.get_time() < demand_end_time_);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "delivery/audience_meter.h"
 #include "delivery/chunk_buffer.h"
 #include "delivery/read_barrier.h"
 #include "delivery/relay_tree.h"
@@ -39,8 +40,9 @@ class Stream {
   void cancel_segment_demand() { segment_demand_time_ = kDistantPast; }
   // Keeps the stream subscribed to notices for the duration of one join.
   void demand_live_edge();
-  // Records that this node admitted a viewer of the channel.
-  void count_join();
+  void count_segment_requests(std::uint32_t count) {
+    audience_.add_requests(context_.get_time(), count);
+  }
 
   // The caller runs update afterwards.
   void handle_message(const NodeId& source, pb::Message message);
@@ -91,7 +93,6 @@ class Stream {
   [[nodiscard]] bool is_upstream(const NodeId& source, std::uint64_t token) const;
   [[nodiscard]] bool needs_segments() const;
   [[nodiscard]] bool is_segment_overdue() const;
-  [[nodiscard]] double get_recent_join_count() const;
 
   Context& context_;
   SegmentCache& cache_;
@@ -109,8 +110,7 @@ class Stream {
   MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment.
   MonotonicTime demand_end_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
-  double join_count_ = 0;  // Decays from join_time_ on.
-  MonotonicTime join_time_ = kDistantPast;
+  AudienceMeter audience_;
 };
 
 }  // namespace vmesh::delivery

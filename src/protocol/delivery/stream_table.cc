@@ -38,12 +38,6 @@ std::vector<LogId> StreamTable::get_log_ids() const {
   return log_ids;
 }
 
-void StreamTable::count_join(ChannelId channel_id) {
-  const auto channel = channels_.find(channel_id);
-  if (channel == channels_.end()) return;
-  for (auto& [number, stream] : channel->second.streams) stream.count_join();
-}
-
 void StreamTable::remove_expired() {
   for (auto& [channel_id, channel] : channels_) {
     const bool deleted = context_.get_directory().find_channel(channel_id) == nullptr;

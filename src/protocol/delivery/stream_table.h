@@ -25,8 +25,6 @@ class StreamTable {
   [[nodiscard]] Stream* find_stream(LogId log_id);
   [[nodiscard]] std::vector<LogId> get_log_ids() const;
 
-  // Records an admitted viewer in each existing stream of the channel.
-  void count_join(ChannelId channel_id);
   // Removes the streams without demand, and the segments that nobody used recently.
   void remove_expired();
 

@@ -28,7 +28,8 @@ std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
   }
   if (hello.codec != config->codec()) {
     return Error("codec_mismatch",
-                 "the stream has codec={}, but channel {} was created with --codec {}",
+                 "the stream has codec={0}, but channel {1} has codec={2}; run `vmesh channel "
+                 "delete {1}` and `vmesh channel create {1} --codec {0}`, and use the new key",
                  get_codec_name(hello.codec), hello.channel, get_codec_name(config->codec()));
   }
   if (hello.srt_credentials && !has_credentials(hello, *config)) {

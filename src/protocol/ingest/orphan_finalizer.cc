@@ -21,7 +21,10 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   // Another tail means that the broadcaster has resumed since, or that this replica was behind.
   const bool ends_session =
       orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail;
-  if (ends_session) log::end_session(*record.mutable_state()->mutable_frames());
+  if (ends_session) {
+    log::end_session(*record.mutable_state()->mutable_frames(), pb::SessionEnd::CAUSE_DISCONNECTED,
+                     get_context().get_unix_time_ms());
+  }
   record.mutable_epoch_start()->set_cause(
       get_cause_name(ends_session ? pb::CAUSE_SESSION_TIMEOUT : pb::CAUSE_TAIL_RECOVERY));
   return record;

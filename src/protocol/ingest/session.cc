@@ -102,7 +102,11 @@ void Session::append_end() {
   if (!find_writer()->get_state().frames().open()) return;
   pb::Record record;
   *record.mutable_state() = find_writer()->get_state();
-  log::end_session(*record.mutable_state()->mutable_frames());
+  const auto cause = phase_ == Phase::kEnded      ? pb::SessionEnd::CAUSE_ENDED
+                     : phase_ == Phase::kTimedOut ? pb::SessionEnd::CAUSE_SILENT
+                                                  : pb::SessionEnd::CAUSE_DISCONNECTED;
+  log::end_session(*record.mutable_state()->mutable_frames(), cause,
+                   get_context().get_unix_time_ms());
   find_writer()->append(std::move(record));
 }
 

@@ -84,6 +84,10 @@ void Candidate::begin_request(Epoch epoch, const pb::LeaseReply& notice, Monoton
   const Duration jitter(context_.generate_token() % refusal_timeout.count());
   request_ = Request{epoch, start_time, refusal_timeout + jitter, notice.vacancy_cause(),
                      std::chrono::milliseconds(notice.move_penalty_ms())};
+  if (notice.has_vacancy_age_ms()) {
+    request_->holder_time =
+        context_.get_time() - std::chrono::milliseconds(notice.vacancy_age_ms());
+  }
   highest_epoch_ = epoch;
   context_.report(
       {.severity = Severity::kDebug, .name = "lease_requested", .log_id = log_id_, .epoch = epoch});
@@ -155,7 +159,10 @@ std::optional<Grant> Candidate::collect_grant() {
                .cause = request_->cause,
                .move_penalty = request_->move_penalty,
                .request_time = request_->start_time,
-               .incarnations = incarnations_};
+               .incarnations = incarnations_,
+               .takeover_duration = request_->holder_time ? std::optional(context_.get_time() -
+                                                                          *request_->holder_time)
+                                                          : std::nullopt};
 }
 
 void Candidate::handle_tick() {

@@ -19,6 +19,8 @@ struct Grant {
   Duration move_penalty{};
   MonotonicTime request_time;  // The lease counts from here.
   pb::Incarnations incarnations;
+  // In a failover: the time since the previous holder's last renewal or its release.
+  std::optional<Duration> takeover_duration;
 };
 
 // Acquires the lease of one log. It raises the epoch only after a quorum has said that the lease is
@@ -60,6 +62,7 @@ class Candidate {
     Duration move_penalty{};
     bool refused = false;
     std::optional<MonotonicTime> quorum_time;  // Set while it waits for a preferred quorum.
+    std::optional<MonotonicTime> holder_time;
   };
 
   [[nodiscard]] const pb::Membership& get_membership() const;

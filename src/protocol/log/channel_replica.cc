@@ -300,7 +300,11 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   status.set_request_token(request_token);
   status.set_disk_error(environment_.wal.describe_error());
   *status.mutable_incarnations() = environment_.incarnations;
-  for (const auto& log : logs_) *status.add_logs() = log->create_status();
+  for (const auto& log : logs_) {
+    pb::LogStatus& log_status = *status.add_logs() = log->create_status();
+    if (request_token != 0)
+      log_status.set_audience(environment_.listener.get_audience(log->get_id()));
+  }
   if (request_token == 0) {
     for (pb::LogStatus& log : *status.mutable_logs()) {
       log.mutable_tail()->mutable_epoch_start()->clear_recent_changes();
@@ -352,6 +356,11 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   if (state.fps() != 0 && !(is_active() && log.get_lease().is_live())) {
     report.mutable_last_session()->set_session_id(state.session_id());
     report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
+  }
+  report.set_on_air(state.open());
+  if (state.has_end()) *report.mutable_session_end() = state.end();
+  for (const auto& entry : logs_) {
+    report.set_audience(report.audience() + environment_.listener.get_audience(entry->get_id()));
   }
   return report;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/cause.h"
 #include "log/sessions.h"
 
 namespace vmesh::log {
@@ -81,6 +82,7 @@ void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& 
   if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_) return;
   if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return;
   release_ = release;
+  holder_time_ = context_.get_time();
   expiry_time_ = std::min(expiry_time_, context_.get_time());
 }
 
@@ -125,6 +127,7 @@ void LeaseGrantor::record_claim(const pb::SessionClaim& claim) {
 
 bool LeaseGrantor::renew(Epoch epoch, MonotonicTime renewal_time) {
   if (epoch != get_promised_epoch() || release_ || stall_time_) return false;
+  holder_time_ = context_.get_time();
   expiry_time_ = std::max(expiry_time_, renewal_time + context_.get_settings().lease_duration);
   return true;
 }
@@ -182,6 +185,9 @@ pb::LeaseReply LeaseGrantor::create_vacancy_notice(const NodeId& candidate) cons
   } else {
     notice.set_vacancy_cause(fence_.holder().empty() ? pb::CAUSE_FIRST_LEASE
                                                      : pb::CAUSE_LEASE_EXPIRED);
+  }
+  if (holder_time_ && is_failover_cause(notice.vacancy_cause())) {
+    notice.set_vacancy_age_ms((context_.get_time() - *holder_time_) / 1ms);
   }
   return notice;
 }

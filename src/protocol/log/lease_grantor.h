@@ -67,6 +67,7 @@ class LeaseGrantor {
   MonotonicTime grant_time_ = kDistantPast;
   MonotonicTime expiry_time_ = kDistantPast;
   std::optional<MonotonicTime> stall_time_;
+  std::optional<MonotonicTime> holder_time_;  // Of the last renewal or release.
   std::optional<pb::LeaseRelease> release_;
 };
 

@@ -27,6 +27,8 @@ class SavedSegments {
         on_live_edge;
     // Runs when the segment in progress has committed further chunks.
     std::function<void(LogId, const PartialSegment&)> on_chunks;
+    // Returns the estimated viewers that this replica supplies.
+    std::function<std::uint32_t(LogId)> get_audience = [](LogId) { return 0; };
   };
 
   virtual ~SavedSegments() = default;

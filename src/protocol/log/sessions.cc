@@ -21,7 +21,9 @@ void end_segment(pb::FrameState& state) {
   state.set_segment_byte_count(0);
 }
 
-void end_session(pb::FrameState& state) {
+void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms) {
+  state.mutable_end()->set_cause(cause);
+  state.mutable_end()->set_unix_time_ms(unix_time_ms);
   end_segment(state);
   state.set_open(false);
   if (state.has_media()) state.mutable_media()->clear_awaits_picture();
@@ -51,6 +53,7 @@ void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint
   state.set_fps(fps);
   state.set_next_frame_index(0);
   state.set_open(true);
+  state.clear_end();
 }
 
 }  // namespace vmesh::log

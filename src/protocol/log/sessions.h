@@ -20,7 +20,7 @@ inline constexpr int kRememberedSessionCount = 64;
 void end_segment(pb::FrameState& state);
 
 // Ends the open session, if any. Its partial GOP becomes a segment.
-void end_session(pb::FrameState& state);
+void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms);
 
 // Closes the id of the session of `first_record`, an epoch-start record. Its frame indexes and its
 // segment continue under `session_id`.

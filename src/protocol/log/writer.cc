@@ -37,6 +37,10 @@ void add_epoch_change(const Context& context, const Grant& grant, pb::Record& fi
   change.set_sequence(state.has_frames() ? state.frames().next_sequence()
                                          : state.checkpoint().next_sequence());
   change.set_unix_time_ms(context.get_unix_time_ms());
+  const pb::LogState& previous = grant.tail.state();
+  if (grant.takeover_duration && (!previous.has_frames() || previous.frames().open())) {
+    change.set_duration_ms(*grant.takeover_duration / 1ms);
+  }
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "core/cause.h"
 #include "core/channel.h"
+#include "core/session_end.h"
 #include "delivery/variants.h"
 #include "node/channel_diagnosis.h"
 
@@ -16,7 +17,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view) {
+Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view,
+                        bool is_session_open) {
   const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::LogSummary& tail = view.latest->tail();
   // Before the first lease, the placed primary is shown.
@@ -27,7 +29,8 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
   for (const NodeId& candidate : rendition.candidates()) {
     if (candidate != primary) standbys.push_back(candidate);
   }
-  const char* state = !view.lease_live           ? "no_primary"
+  const char* state = !is_session_open           ? "off_air"
+                      : !view.lease_live         ? "no_primary"
                       : view.live_edge->paused() ? "paused"
                                                  : "live";
   Json description = {
@@ -36,6 +39,7 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
       {"epoch", tail.epoch()},
       {"next_sequence", view.live_edge->next_sequence()},
       {"state", state},
+      {"viewer_count", view.audience},
       {"name", format_rendition_name(rendition.name(), view.live_edge->generation())},
       {"epoch_cause", tail.epoch_start().cause()}};
   if (const std::string& error = tail.state().checkpoint().encoder_error(); !error.empty()) {
@@ -104,6 +108,7 @@ Json describe_epoch_changes(const pb::ChannelConfig& config, const Replies& repl
            {"previous_holder",
             change.previous_holder().empty() ? Json() : Json(change.previous_holder())},
            {"cause", change.cause()},
+           {"duration_ms", change.has_duration_ms() ? Json(change.duration_ms()) : Json()},
            {"sequence", change.sequence()},
            {"unix_time_ms", change.unix_time_ms()}});
     }
@@ -117,20 +122,27 @@ Json describe_epoch_changes(const pb::ChannelConfig& config, const Replies& repl
 
 }  // namespace
 
-std::string format_channel_status(const pb::ChannelConfig& config, const Replies& replies) {
+std::string format_channel_status(const pb::ChannelConfig& config, const Replies& replies,
+                                  bool controller_answers) {
   const LogView frames = merge_statuses(config, replies, kFrameLog);
   const pb::LogSummary& tail = frames.latest->tail();
-  const bool on_air = frames.lease_live && tail.state().frames().open() &&
-                      is_publisher_cause(tail.epoch_start().cause());
+  const pb::FrameState& state = tail.state().frames();
+  const bool on_air =
+      frames.lease_live && state.open() && is_publisher_cause(tail.epoch_start().cause());
   Json channel = {{"channel", config.name()},
                   {"codec", get_codec_name(config.codec())},
                   {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},
                   {"replicas", config.membership().replicas()}};
+  std::uint64_t viewer_count = 0;
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    const pb::RenditionConfig& rendition = get_rendition(config, number);
-    channel["renditions"][rendition.name()] =
-        describe_rendition(config, number, merge_statuses(config, replies, number));
+    const LogView view = merge_statuses(config, replies, number);
+    channel["renditions"][get_rendition(config, number).name()] =
+        describe_rendition(config, number, view, state.open());
+    viewer_count += view.audience;
   }
+  channel["viewer_count"] = viewer_count;
+  channel["last_end"] = state.has_end() ? Json(describe_session_end(state.end())) : Json();
+  channel["controller_answers"] = controller_answers;
   for (const NodeId& node_id : get_members(config.membership())) {
     channel["replica_states"][node_id] = replies.contains(node_id)
                                              ? describe_replica(replies.at(node_id))

@@ -8,6 +8,6 @@ namespace vmesh::node {
 
 // Returns the JSON of `channel show`. Requires at least one reply.
 [[nodiscard]] std::string format_channel_status(const pb::ChannelConfig& config,
-                                                const Replies& replies);
+                                                const Replies& replies, bool controller_answers);
 
 }  // namespace vmesh::node

@@ -17,7 +17,7 @@ constexpr Duration kQuorumTimeout = 900ms;
 }  // namespace
 
 void ChannelStatusService::handle_request(const ChannelStatusRequest& request) {
-  resolver_.resolve_channel(request.channel, [this, request](Resolution resolution) {
+  agent_.resolve_channel(request.channel, [this, request](Resolution resolution) {
     const pb::ChannelConfig* config = context_.get_directory().find_channel(request.channel);
     if (resolution == Resolution::kUnknown) {
       respond_with_error(request.request_id, 404, "unknown_channel",
@@ -68,7 +68,8 @@ bool ChannelStatusService::advance(std::uint64_t token, Query& query) {
       (age >= kLastReplicaTimeout && has_quorum(config->membership(), has_replied)) ||
       (age >= kQuorumTimeout && has_remote_reply)) {
     context_.emit(
-        AdminResponse{query.request_id, 200, format_channel_status(*config, query.replies)});
+        AdminResponse{query.request_id, 200,
+                      format_channel_status(*config, query.replies, agent_.has_controller())});
     return true;
   }
   if (age >= kQuorumTimeout) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "runtime/channel_resolver.h"
+#include "control/agent.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
@@ -12,8 +12,8 @@ namespace vmesh::node {
 // Answers `channel show` from the channel's replicas, so that it needs no controller.
 class ChannelStatusService {
  public:
-  ChannelStatusService(Context& context, ChannelResolver& resolver)
-      : context_(context), resolver_(resolver) {}
+  ChannelStatusService(Context& context, control::Agent& agent)
+      : context_(context), agent_(agent) {}
 
   void handle_request(const ChannelStatusRequest& request);
   void handle_reply(const NodeId& source, const pb::ReplicaStatus& status);
@@ -36,7 +36,7 @@ class ChannelStatusService {
                           const std::string& message);
 
   Context& context_;
-  ChannelResolver& resolver_;
+  control::Agent& agent_;
   std::map<std::uint64_t, Query> queries_;  // By request token.
 };
 

@@ -9,6 +9,7 @@ LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, 
   LogView view;
   for (const auto& [node_id, reply] : replies) {
     const pb::LogStatus& status = reply.logs(static_cast<int>(number));
+    view.audience += status.audience();
     if (view.latest == nullptr ||
         log::get_position(status.tail()) > log::get_position(view.latest->tail())) {
       view.latest = &status;

@@ -15,6 +15,7 @@ struct LogView {
   const pb::LogStatus* latest = nullptr;  // The status with the most recent tail.
   const pb::LiveEdge* live_edge = nullptr;
   bool lease_live = false;
+  std::uint64_t audience = 0;
 };
 
 // Requires at least one reply.

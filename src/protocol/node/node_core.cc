@@ -92,6 +92,7 @@ class NodeCore::Services {
   void set_link_source(LinkEstimateSource source) { context_.set_link_source(std::move(source)); }
 
   [[nodiscard]] bool is_ready() const { return agent_.is_registered(); }
+  [[nodiscard]] bool has_controller() const { return agent_.has_controller(); }
   [[nodiscard]] bool can_exit() const { return drain_.can_exit(); }
   [[nodiscard]] const Statistics& get_statistics() const { return context_.get_statistics(); }
   [[nodiscard]] const log::ReplicaService& get_replicas() const { return replicas_; }
@@ -294,6 +295,8 @@ bool NodeCore::is_ready() const { return services_->is_ready(); }
 std::optional<Error> NodeCore::find_readiness_error() const {
   return services_->find_readiness_error();
 }
+
+bool NodeCore::has_controller() const { return services_->has_controller(); }
 
 bool NodeCore::can_exit() const { return services_->can_exit(); }
 

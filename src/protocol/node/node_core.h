@@ -37,6 +37,8 @@ class NodeCore {
 
   // True once the node is in its own directory, and can therefore serve.
   [[nodiscard]] bool is_ready() const;
+  // True if a controller has answered in the last seconds.
+  [[nodiscard]] bool has_controller() const;
   // Returns why clients should avoid the node, and no node of another cabinet may restart:
   // "not_ready", "draining" or "reconciling".
   [[nodiscard]] std::optional<Error> find_readiness_error() const;

@@ -32,6 +32,7 @@ inline constexpr std::array kTakeoverCauses = {
 struct Statistics {
   // From the arrival of a segment's last frame to the commit of the segment, at a replica.
   DelayHistogram segment_delay;
+  DelayHistogram takeover_duration;  // Of renditions. See Grant::takeover_duration.
   std::array<std::uint64_t, kTakeoverCauses.size()> takeover_counts{};  // Of renditions.
 
   void count_takeover(pb::Cause cause) {

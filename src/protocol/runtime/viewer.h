@@ -23,6 +23,8 @@ struct ViewerRequest {
   bool secure = false;               // The request arrived over HTTPS.
   std::string query;  // kJoin, kSteering: the query, without "?". kInitialization: the file name.
   bool fragmented_mp4 = false;  // kSegment: the URL ends in .m4s, not .seg.
+  // kSegment: this request, and the rendition's segment requests that the server has shared since.
+  std::uint32_t request_count = 1;
 };
 
 struct ViewerResponse {

@@ -96,6 +96,8 @@ void TranscodeService::fill_report(pb::NodeReport& report) const {
     }
     entry.set_on_air(primary->is_on_air());
     entry.set_cause(get_cause_name(transcoder.get_acquisition_cause()));
+    if (const auto duration = transcoder.get_takeover_duration())
+      entry.set_takeover_ms(*duration / 1ms);
     entry.set_paused(!primary->is_running());
     entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
   }

@@ -82,6 +82,10 @@ void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& me
   // The standbys have just failed to take the lease, so it does not return to them at once.
   if (context_.is_draining()) primary_->get_move_policy().raise_penalty();
   context_.get_statistics().count_takeover(grant->cause);
+  takeover_duration_ = grant->takeover_duration;
+  if (takeover_duration_) {
+    context_.get_statistics().takeover_duration.add_sample(to_seconds(*takeover_duration_));
+  }
 }
 
 void Transcoder::store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail) {

@@ -31,6 +31,7 @@ class Transcoder {
   bool request_handover(double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
   [[nodiscard]] pb::Cause get_acquisition_cause() const { return acquisition_cause_; }
+  [[nodiscard]] std::optional<Duration> get_takeover_duration() const { return takeover_duration_; }
 
  private:
   struct StandbyOffer {
@@ -68,6 +69,7 @@ class Transcoder {
   std::unique_ptr<Primary> primary_;
   MonotonicTime acquisition_time_ = kDistantPast;
   pb::Cause acquisition_cause_ = pb::CAUSE_RELEASED;
+  std::optional<Duration> takeover_duration_;
   // A standby's reader, while the primary's lease is running out.
   std::unique_ptr<log::FrameReader> prefetch_reader_;
   MonotonicTime expiry_notice_time_ = kDistantPast;

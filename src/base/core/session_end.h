@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+// Returns the value of "last_end" in the admin API.
+[[nodiscard]] inline nlohmann::json describe_session_end(const pb::SessionEnd& end) {
+  const char* cause = end.cause() == pb::SessionEnd::CAUSE_SILENT         ? "broadcaster_silent"
+                      : end.cause() == pb::SessionEnd::CAUSE_DISCONNECTED ? "broadcaster_gone"
+                                                                          : "broadcaster_ended";
+  return {{"cause", cause}, {"unix_time_ms", end.unix_time_ms()}};
+}
+
+}  // namespace vmesh

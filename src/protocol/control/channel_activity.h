@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "control/channel_reports.h"
+
+namespace vmesh::control {
+
+// What the recent reports of a channel's active replicas say about its broadcast.
+struct ChannelActivity {
+  int replica_count = 0;
+  bool is_on_air = false;
+  std::uint64_t viewer_count = 0;
+  std::optional<pb::SessionEnd> last_end;  // Only while off air.
+};
+
+[[nodiscard]] ChannelActivity get_channel_activity(const pb::ChannelConfig& config,
+                                                   const ChannelReports& reports);
+
+}  // namespace vmesh::control
