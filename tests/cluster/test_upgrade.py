@@ -14,6 +14,7 @@ from support.ingest import GOP_FRAMES, IngestConnection, MessageType, create_fra
 from support.ingest import encode_message
 from support.video import Publisher, check_content, create_frames, fetch_body, fetch_playlist
 from support.video import generate_clip
+from support.waiting import wait_until
 
 FIXTURE = Path(__file__).parent / "release_0_2_0"
 EXPECTED = json.loads((FIXTURE / "expected.json").read_text())
@@ -42,7 +43,8 @@ def restore_etcd_records(cluster):
 
 
 def start_on_released_data(cluster):
-    cluster.start(cabinet_sizes="1,1,1").stop()  # Creates the settings and credentials.
+    # Creates the settings and credentials.
+    cluster.start("--node-option", "retention=900s", cabinet_sizes="1,1,1").stop()
     for process in cluster.processes:
         shutil.rmtree(process["data_directory"])
     with tarfile.open(FIXTURE / "nodes.tar.xz") as archive:
@@ -74,6 +76,11 @@ def check_session_resumes(cluster):
             assert digests == [*EXPECTED["unsaved_frames"], compute_digest(b"new")]
 
 
+def get_retentions(cluster):
+    channels = cluster.run_json_command("channel", "list")["channels"]
+    return {entry["channel"]: entry["retention_s"] for entry in channels}
+
+
 def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_path):
     clip = generate_clip(tmp_path / "clip.mp4", 2, size="160x90", sample_rate=8000)
     cluster = start_on_released_data(unstarted_cluster)
@@ -84,8 +91,10 @@ def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_p
         assert actual == EXPECTED["digests"]
         for event in ("wal_corrupt", "directory_file_corrupt", "segment_file_unreadable"):
             assert cluster.read_events(node["id"], event) == []
-    channels = cluster.run_json_command("channel", "list")["channels"]
-    assert [entry["channel"] for entry in channels] == ["final", "idle", "video"]
+    wait_until(
+        lambda: get_retentions(cluster) == {"final": 900, "idle": 900, "video": 900},
+        "the released channels, with the retention that the nodes' settings have",
+    )
     with IngestConnection(node) as connection:
         connection.send_bytes(create_hello(Channel("final", EXPECTED["revoked_key"]), 1))
         assert connection.receive_error()["code"] == "unauthorized"

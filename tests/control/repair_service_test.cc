@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control/repair.h"
 #include "control/test_cluster.h"
 #include "core/channel.h"
 
@@ -111,6 +112,40 @@ TEST_F(RepairServiceTest, ReplacesReplicaWhoseDiskStaysUnavailable) {
   cluster.get_node(old_member).disk_unavailable = true;
   ASSERT_TRUE(wait_for_membership(3, 30s));
   EXPECT_FALSE(is_member(get_membership(), old_member));
+}
+
+TEST_F(RepairServiceTest, ReplacesLostReplicaOnlyOnceANodeHasDiskSpace) {
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).replica_bytes = 100;
+  cluster.set_isolated(old_member, true);
+  EXPECT_FALSE(wait_for_membership(2, 60s));
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).disk_offer_bytes = 100;
+  EXPECT_TRUE(wait_for_membership(3, 5s));
+}
+
+TEST_F(RepairServiceTest, MovesReplicaThatLacksSpaceOnlyToANodeWithSpace) {
+  cluster.get_node(old_member).lacks_space = true;
+  cluster.get_node(old_member).replica_bytes = 100;
+  EXPECT_FALSE(wait_for_membership(2, 30s));
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).disk_offer_bytes = 100;
+  ASSERT_TRUE(wait_for_membership(3, 5s));
+  EXPECT_FALSE(is_member(get_membership(), old_member));
+}
+
+TEST(RetentionTest, DefaultIsTheMedianOfTheNodesOnceMostAreKnown) {
+  const auto get_default = [](const std::vector<std::uint64_t>& settings_ms) {
+    LoadModel model;
+    for (const std::uint64_t value : settings_ms) {
+      pb::NodeInfo info = create_node_info(static_cast<int>(model.get_nodes().size()) + 1, 1);
+      info.set_default_retention_ms(value);
+      model.set_node(info, NodeHealth::kHealthy, false);
+    }
+    pb::ChannelConfig config;
+    std::ignore = assign_retention(config, model);
+    return config.retention_ms();
+  };
+  EXPECT_EQ(get_default({1, 60, 60}), 60);
+  EXPECT_EQ(get_default({60, 9000, 60}), 60);
+  EXPECT_EQ(get_default({1, 0, 0}), 0);
 }
 
 TEST_F(RepairServiceTest, KeepsEveryFormerMemberUntilBackfillEnds) {

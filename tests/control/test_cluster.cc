@@ -168,6 +168,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
   pb::NodeReport report;
   report.set_process_token(node.context->get_process_token());
   report.set_disk_unavailable(node.disk_unavailable);
+  report.mutable_disk_offer()->set_spare_bytes(node.disk_offer_bytes);
+  report.mutable_disk_offer()->set_unreserved_bytes(node.disk_offer_bytes);
   for (const auto& [name, entry] : node.context->get_directory().get_channels()) {
     const pb::ChannelConfig& config = entry.get_message();
     if (is_member(config.membership(), node_id)) {
@@ -177,6 +179,9 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_active(node.activates && replica->intact());
       replica->set_reconciled_membership_number(config.membership().number());
       replica->set_backfilled(node.backfills);
+      replica->set_stored_bytes(node.replica_bytes);
+      replica->set_demand_bytes(node.replica_bytes);
+      replica->set_lacks_space(node.lacks_space);
     }
     if (!config.initialized()) continue;
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {

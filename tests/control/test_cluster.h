@@ -30,6 +30,9 @@ class TestCluster {
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
     bool disk_unavailable = false;
+    bool lacks_space = false;
+    std::int64_t disk_offer_bytes = 0;
+    std::uint64_t replica_bytes = 0;
   };
   struct Reply {
     int status = 0;  // 0 while the request is unanswered.

@@ -26,7 +26,7 @@ bool is_backfilled(const std::vector<Sequence>& stored_sequences,
   StoredLog source_log;
   source_log.header.emplace().mutable_base()->mutable_live_edge()->set_next_sequence(kNextSequence);
   source_log.header->mutable_base()->mutable_summary()->set_index(kBaseIndex);
-  source_log.segment_sequences = stored_sequences;
+  for (const Sequence sequence : stored_sequences) source_log.segment_sizes[sequence] = 1;
   ReplicaLogs logs;
   logs.push_back(std::make_unique<ReplicaLog>(environment, config, kFrameLog, StoredLog{}));
   logs.push_back(std::make_unique<ReplicaLog>(environment, config, kSourceLog, source_log));

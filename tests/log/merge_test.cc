@@ -151,7 +151,7 @@ TEST_F(MergeTest, ExcludedReplicaReportsUnmergedFramesAndKeepsThemUntilExpiry) {
   merge_tails();
   for (int count = 0; count < 2; ++count) {
     restart_process("c");
-    advance_time(Settings().retention - 1s);
+    advance_time(kDefaultRetention - 1s);
     EXPECT_THAT(get_status("c").stop_reason(),
                 testing::MatchesRegex(".*next_frame_index=25;.*next_frame_index=45"));
     EXPECT_EQ(nodes["c"].segments.size(), 2);

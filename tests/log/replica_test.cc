@@ -386,13 +386,58 @@ TEST_F(ReplicaTest, FailedSyncStopsGrantsUntilRecovery) {
 }
 
 TEST_F(ReplicaTest, SegmentExpiresAfterRetention) {
-  nodes["a"].settings.retention = 5s;
-  start_node("a");
+  config.set_retention_ms(5000);
   start_stream(141);  // The seventh segment removes the first one from the playlist.
   advance_time(5s);
   EXPECT_TRUE(nodes["a"].segments.contains(kFirstSegment));
   advance_time(11s);
   for (const char* id : {"a", "b"}) EXPECT_FALSE(nodes[id].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, RetentionSettingOfOneNodeDeletesNothing) {
+  nodes["a"].settings.self.set_default_retention_ms(1000);
+  start_node("a");
+  start_stream(141);
+  advance_time(30s);
+  for (const char* id : {"a", "b", "c"}) EXPECT_TRUE(nodes[id].segments.contains(kFirstSegment));
+}
+
+TEST_F(ReplicaTest, ReplicaWithoutSpaceStoresOnlyWhatAQuorumNeeds) {
+  constexpr SegmentKey kLastSegment{kFirstSegment.log_id, 6};
+  deliver_input("a", ResourceSample{nodes["a"].settings.disk_reserve_bytes});
+  start_stream(139);
+  advance_time(2s);
+  EXPECT_TRUE(nodes["a"].segments.empty());
+  EXPECT_TRUE(nodes["a"].core->create_report().replicas(0).lacks_space());
+
+  // The frames that b and c have acknowledged are listed without c.
+  isolated_nodes = {"c"};
+  send_ingest(ingest::kEnd);
+  advance_time(15s);
+  EXPECT_TRUE(nodes["b"].segments.contains(kLastSegment));
+  EXPECT_TRUE(nodes["a"].segments.contains(kLastSegment));
+}
+
+TEST_F(ReplicaTest, AcknowledgedFramesAreListedWhileTwoReplicasLackSpace) {
+  start_stream(5);
+  for (const char* id : {"b", "c"}) {
+    deliver_input(id, ResourceSample{nodes[id].settings.disk_reserve_bytes});
+  }
+  send_frames(10);
+  advance_time(14s);
+  ASSERT_TRUE(nodes["b"].segments.contains(kFirstSegment));
+  EXPECT_EQ(nodes["b"].segments.at(kFirstSegment)->body(), "0,1,2,3,4,");
+}
+
+TEST_F(ReplicaTest, BackfillWaitsForDiskSpace) {
+  start_stream(25);
+  restart_with_empty_disk("a");
+  deliver_input("a", ResourceSample{nodes["a"].settings.disk_reserve_bytes});
+  advance_time(3s);
+  EXPECT_TRUE(nodes["a"].segments.empty());
+  deliver_input("a", ResourceSample{});
+  advance_time(1s);
+  EXPECT_TRUE(nodes["a"].segments.contains(kFirstSegment));
 }
 
 TEST_F(ReplicaTest, CorruptSegmentIsBackfilled) {

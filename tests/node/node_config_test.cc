@@ -37,7 +37,7 @@ TEST(NodeConfigTest, FlagsOverrideTheFile) {
       parse_config("cores = 2\nretention = \"1.5m\"\nhttp_port = 1",
                    {{"http_port", "81"}, {"data_directory", "other"}, {"cache_mib", "3"}});
   EXPECT_EQ(config.settings.self.cores(), 2.0);
-  EXPECT_EQ(config.settings.retention, 90s);
+  EXPECT_EQ(config.settings.self.default_retention_ms(), 90'000);
   EXPECT_EQ(config.settings.self.http_port(), 81);
   EXPECT_EQ(config.settings.cache_bytes, 3 << 20);
   EXPECT_EQ(config.process.data_directory, "other");

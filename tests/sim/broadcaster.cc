@@ -11,6 +11,7 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kRetryDelay = 40ms;
+constexpr std::size_t kMaxFastFrameCount = 32;  // In flight, as in a full socket buffer.
 constexpr int kSessionIdBitCount = 53;
 
 }  // namespace
@@ -161,12 +162,14 @@ void Broadcaster::check_timeouts() {
 
 void Broadcaster::send_due_frames() {
   if (state_ != State::kStreaming) return;
-  std::vector<std::string>& payloads = history_.get_session(session_id_).payloads;
+  SessionHistory& session = history_.get_session(session_id_);
+  std::vector<std::string>& payloads = session.payloads;
   const MonotonicTime now = environment_.get_time();
   while (get_send_time(payloads.size()) <= std::min(now, end_time_)) {
+    if (speed_ > 1 && payloads.size() >= session.acknowledged_count + kMaxFastFrameCount) return;
     const std::uint64_t index = payloads.size();
     payloads.push_back(fmt::format("frame {} of attempt {}", index, attempt_) +
-                       std::string(cluster_.get_scenario().frame_padding_bytes, '.'));
+                       std::string(frame_padding_bytes_, '.'));
     node_->send_ingest(connection_, ingest::kFrame,
                        ingest::encode_frame_index(index) + payloads.back());
   }
@@ -178,7 +181,7 @@ void Broadcaster::send_due_frames() {
 
 MonotonicTime Broadcaster::get_send_time(std::uint64_t frame_index) const {
   return history_.get_session(session_id_).start_time +
-         from_seconds(static_cast<double>(frame_index) / cluster_.get_scenario().fps);
+         from_seconds(static_cast<double>(frame_index) / cluster_.get_scenario().fps / speed_);
 }
 
 void send_invalid_publish(Cluster& cluster, const std::string& channel) {

@@ -31,6 +31,11 @@ class Broadcaster {
   // arrives so much later, by which time the client may have made further attempts.
   void reconnect(Duration hello_delay = {});
 
+  void set_frame_padding(std::size_t byte_count) { frame_padding_bytes_ = byte_count; }
+  // As a multiple of real time. Call between sessions.
+  void set_speed(double speed) { speed_ = speed; }
+
+  [[nodiscard]] std::size_t get_frame_padding() const { return frame_padding_bytes_; }
   [[nodiscard]] bool is_active() const { return state_ != State::kIdle; }
   [[nodiscard]] std::uint64_t get_session_id() const { return session_id_; }
   [[nodiscard]] NodeHost& get_node() const { return *node_; }
@@ -56,6 +61,8 @@ class Broadcaster {
   std::string channel_;
   std::string stream_key_;
 
+  std::size_t frame_padding_bytes_ = cluster_.get_scenario().frame_padding_bytes;
+  double speed_ = 1;
   State state_ = State::kIdle;
   std::uint64_t session_id_ = 0;
   std::uint64_t attempt_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/channel.h"
+
 namespace vmesh::sim {
 namespace {
 
@@ -32,6 +34,7 @@ pb::NodeInfo create_node_info(std::size_t cabinet_index, std::uint32_t slot) {
   info.set_ingest_port(7000);
   info.set_cores(kCoreCount);
   info.set_uplink_bps(kUplinkBps);
+  info.set_default_retention_ms(kDefaultRetention / 1ms);
   return info;
 }
 
@@ -51,6 +54,8 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserve
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     for (std::uint32_t slot = 0; slot < scenario.topology.nodes_per_cabinet; ++slot) {
       node_settings.self = create_node_info(index, slot);
+      // One node's setting must have no effect, also on its own replicas.
+      node_settings.self.set_default_retention_ms((nodes_.empty() ? 1s : scenario.retention) / 1ms);
       auto node = std::make_unique<NodeHost>(context_, node_settings, observer);
       cabinets_[index].nodes.push_back(node.get());
       nodes_.push_back(node.get());

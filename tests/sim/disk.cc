@@ -1,11 +1,18 @@
 #include "sim/disk.h"
 
+#include <algorithm>
+
 #include "core/overloaded.h"
 
 namespace vmesh::sim {
 namespace {
 
 constexpr Duration kMaxSlowLatency = 900ms;
+constexpr std::uint64_t kLargeDiskBytes = std::uint64_t{100} << 30;
+
+std::uint64_t get_size(const SegmentPointer& segment) {
+  return segment ? segment->body().size() : 0;
+}
 
 }  // namespace
 
@@ -40,8 +47,19 @@ RecoveredState Disk::recover_state() {
   image_.current_file_offset = image_.wal_entries.size();
   RecoveredState state{
       .wal_entries = image_.wal_entries, .directory = image_.directory, .evidence = evidence_};
-  for (const auto& [key, segment] : image_.segments) state.segment_keys.push_back(key);
+  for (const auto& [key, segment] : image_.segments) {
+    state.segment_sizes[key] = get_size(segment);
+  }
   return state;
+}
+
+std::uint64_t Disk::get_free_bytes() const {
+  if (faults_.full_count > 0) return 0;
+  if (!capacity_bytes_) return kLargeDiskBytes;
+  std::uint64_t used_bytes = 0;
+  for (const std::string& entry : image_.wal_entries) used_bytes += entry.size();
+  for (const auto& [key, segment] : image_.segments) used_bytes += get_size(segment);
+  return *capacity_bytes_ - std::min(used_bytes, *capacity_bytes_);
 }
 
 bool Disk::has_valid_segment(SegmentKey key) const {
@@ -66,7 +84,7 @@ void Disk::schedule_sync() {
 }
 
 void Disk::complete_sync(std::size_t operation_count) {
-  const bool is_failing = faults_.full_count > 0 || faults_.failing_sync_count > 0;
+  const bool is_failing = get_free_bytes() == 0 || faults_.failing_sync_count > 0;
   std::vector<Input> results;
   for (std::size_t index = 0; index < operation_count; ++index) {
     WalOperation operation = std::move(wal_queue_.front());
@@ -110,7 +128,7 @@ void Disk::complete_file_operation() {
   file_queue_.pop_front();
   if (!file_queue_.empty()) schedule_completion([this] { complete_file_operation(); });
   const bool is_failing =
-      faults_.full_count > 0 || faults_.failing_sync_count > 0 || faults_.failing_file_count > 0;
+      get_free_bytes() == 0 || faults_.failing_sync_count > 0 || faults_.failing_file_count > 0;
   std::visit(
       Overloaded{
           [&](const StoreSegment& store) {

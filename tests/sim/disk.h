@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -50,6 +51,8 @@ class Disk {
   void cut_power();
   [[nodiscard]] RecoveredState recover_state();
 
+  void set_capacity(std::uint64_t byte_count) { capacity_bytes_ = byte_count; }
+  [[nodiscard]] std::uint64_t get_free_bytes() const;
   [[nodiscard]] DiskImage& get_image() { return image_; }
   [[nodiscard]] DiskEvidence& get_evidence() { return evidence_; }
   [[nodiscard]] DiskFaults& get_faults() { return faults_; }
@@ -68,6 +71,7 @@ class Disk {
   DiskImage image_;
   DiskEvidence evidence_;  // In the host's memory.
   DiskFaults faults_;
+  std::optional<std::uint64_t> capacity_bytes_;
   std::deque<WalOperation> wal_queue_;
   std::deque<FileOperation> file_queue_;
   bool has_wal_failed_ = false;  // Since the last RotateWal.

@@ -207,8 +207,16 @@ void FaultInjector::inject_node_fault(NodeHost& node, Duration duration) {
   const std::size_t percentile = random_.draw_index(100);
   if (percentile < 15) return raise_counter("slow disk of " + id, disk.slow_count, duration);
   if (percentile < 27) return raise_counter("full disk of " + id, disk.full_count, duration);
-  if (percentile < 42)
+  if (percentile < 35) {
     return raise_counter("sync error of " + id, disk.failing_sync_count, duration);
+  }
+  if (percentile < 38) {
+    raise_counter("sync error at the startup of " + id, disk.failing_sync_count, duration);
+    return cut_power(create_node_target(node), duration / 2);
+  }
+  if (percentile < 42) {
+    return raise_counter("read errors of " + id, disk.failing_read_count, duration);
+  }
   if (percentile < 57) return raise_counter("hung encoders of " + id, encoder.hung_count, duration);
   if (percentile < 62) {
     return raise_counter("encoder errors of " + id, encoder.failing_count, duration);

@@ -156,7 +156,7 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   }
 
   const Duration retention =
-      from_seconds(to_seconds(scenario_.node_settings.retention) / scenario_.max_clock_rate);
+      from_seconds(to_seconds(scenario_.retention) / scenario_.max_clock_rate);
   for (const PlaylistEntry& listed : playlist.entries) {
     SegmentHistory& segment = rendition.segments[listed.sequence];
     // A blocking reload may return a stale window, so only a plain one proves a time.

@@ -11,7 +11,6 @@ constexpr Duration kIngestRetransmissionTimeout = 5s;
 constexpr Duration kHungEncoderPollInterval = 100ms;
 constexpr Duration kMaxSlowFrameCost = 1200ms;
 constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
-constexpr std::uint64_t kDiskFreeBytes = std::uint64_t{100} << 30;
 
 }  // namespace
 
@@ -123,7 +122,7 @@ void NodeHost::schedule_tick() {
 
 void NodeHost::sample_resources() {
   handle_input(ResourceSample{
-      .disk_free_bytes = disk_.get_faults().full_count > 0 ? 0 : kDiskFreeBytes,
+      .disk_free_bytes = disk_.get_free_bytes(),
       .viewer_bytes_total = viewer_byte_count_,
       .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms});
   get_environment().schedule(kResourceSampleInterval, bind_to_run([this] { sample_resources(); }));

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "sim/small_disks.h"
+
 namespace vmesh::sim {
 namespace {
 
@@ -16,10 +18,15 @@ Profile draw_profile(Random& random) {
   if (percentile < 40) return Profile::kFlappingLink;
   if (percentile < 47) return Profile::kPermanentLoss;
   if (percentile < 50) return Profile::kDoubleDiskLoss;
-  return Profile::kChaos;
+  if (percentile < 98) return Profile::kChaos;
+  return Profile::kSmallDisks;
 }
 
 Topology draw_topology(Random& random, Profile profile, Topology topology) {
+  if (profile == Profile::kSmallDisks) {
+    if (topology.cabinet_count == 0) topology.cabinet_count = 5 + random.draw_index(2);
+    if (topology.channel_count == 0) topology.channel_count = 5 + random.draw_index(4);
+  }
   if (topology.cabinet_count == 0) {
     // Two successive losses must leave three cabinets.
     topology.cabinet_count = profile == Profile::kPermanentLoss ? 5 + random.draw_index(2)
@@ -33,9 +40,9 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 }  // namespace
 
 std::string_view get_profile_name(Profile profile) {
-  constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
-                                 "permanent_loss", "double_disk_loss", "chaos",
-                                 "maintenance",    "degraded_link",    "second_failure"};
+  constexpr std::array kNames = {
+      "short_outages", "single_fault", "flapping_link", "permanent_loss", "double_disk_loss",
+      "chaos",         "small_disks",  "maintenance",   "degraded_link",  "second_failure"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -51,7 +58,7 @@ Scenario draw_scenario(Random& random, Topology topology) {
   scenario.fps = random.draw_element({2, 3, 3, 5, 10});
 
   Settings& settings = scenario.node_settings;
-  settings.retention = random.draw_element({8s, 15s, 30s, 600s});
+  scenario.retention = random.draw_element({8s, 15s, 30s, 600s});
   settings.wal_file_bytes = random.draw_element({4 << 10, 16 << 10, 64 << 10, 32 << 20});
   settings.cache_bytes = random.draw_element({1 << 10, 8 << 10, 256 << 20});
   if (is_chaos) {
@@ -77,6 +84,7 @@ Scenario draw_scenario(Random& random, Topology topology) {
       is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
   // Simulated segments are a few hundred bytes long.
   settings.min_chunk_push_bytes = random.draw_element({1, 1, 200, 16 << 10});
+  if (scenario.profile == Profile::kSmallDisks) configure_small_disks(random, scenario);
   return scenario;
 }
 
@@ -107,7 +115,7 @@ std::string format_scenario(const Scenario& scenario) {
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
       scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
-      to_seconds(settings.retention), settings.wal_file_bytes, settings.cache_bytes,
+      to_seconds(scenario.retention), settings.wal_file_bytes, settings.cache_bytes,
       to_seconds(settings.max_backfill_lag), settings.min_chunk_push_bytes,
       to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
       to_seconds(scenario.disk_latency), scenario.uplink_loss.probability,

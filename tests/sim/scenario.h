@@ -19,6 +19,7 @@ enum class Profile : std::uint8_t {
   kPermanentLoss,
   kDoubleDiskLoss,
   kChaos,
+  kSmallDisks,
   kMaintenance,    // Only on request: no seed draws it.
   kDegradedLink,   // The same.
   kSecondFailure,  // The same.
@@ -51,7 +52,8 @@ struct Scenario {
   std::vector<Rendition> renditions;  // The source rendition, then the ladder.
   std::uint32_t fps = 0;
   std::size_t frame_padding_bytes = 0;
-  Settings node_settings;  // Without `self` and `controllers`.
+  Duration retention = 600s;  // The setting of every node but one.
+  Settings node_settings;     // Without `self` and `controllers`.
   control::ControllerSettings controller_settings;
   Duration network_delay{};  // One way. Jitter adds up to half as much.
   Duration disk_latency{};

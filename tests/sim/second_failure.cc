@@ -68,7 +68,7 @@ bool SecondFailure::run() {
   environment_.run_for(kCatchUpTimeout);
   if (cluster_.get_context().event_counts.contains("unmerged_frames_found") &&
       cluster_.get_cabinets().size() == 3) {
-    environment_.run_for(cluster_.get_scenario().node_settings.retention);
+    environment_.run_for(cluster_.get_scenario().retention);
   }
   return true;
 }

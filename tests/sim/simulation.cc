@@ -6,6 +6,7 @@
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/second_failure.h"
+#include "sim/small_disks.h"
 
 namespace vmesh::sim {
 namespace {
@@ -51,6 +52,9 @@ class Simulation {
         return run_double_disk_loss();
       case Profile::kChaos:
         run_chaos();
+        break;
+      case Profile::kSmallDisks:
+        run_small_disks();
         break;
       case Profile::kMaintenance:
         run_maintenance();
@@ -194,6 +198,23 @@ class Simulation {
     environment_.run_for(12s);
     require(history_.count_acknowledged_frames(config.name()) == frame_count, "P7",
             "channel={} acknowledged frames after two replicas lost their disks", config.name());
+  }
+
+  void run_small_disks() {
+    fill_retention_windows(cluster_, workload_);
+    const Cabinet& cabinet = random_.draw_element(cluster_.get_cabinets());
+    limit_disks(cluster_, cabinet);
+    std::uint64_t lost_count = 0;
+    for (const NodeHost* node : cabinet.nodes) lost_count += node->create_report().replicas_size();
+    faults_.cut_power(faults_.create_cabinet_target(*cabinet.nodes.front()), 30s);
+    environment_.run_for(30s);
+    wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    const std::uint64_t replaced_count = cluster_.get_context().event_counts["replica_replaced"];
+    require(replaced_count <= lost_count, "P19", "{} replicas were replaced, expected at most {}",
+            replaced_count, lost_count);
+    auto& channels = workload_.get_channels();
+    run_fast_publisher(cluster_, history_, channels[random_.draw_index(channels.size())]);
+    wait_for_live_edge("P14", kCatchUpTimeout);
   }
 
   void run_maintenance() {

@@ -75,6 +75,7 @@ void Workload::set_limits(std::optional<LivenessLimits> limits) {
 
 std::string Workload::find_lagging_client() const {
   for (const ChannelClients& channel : channels_) {
+    if (channel.exceeds_limits) continue;
     const Duration delay = channel.broadcaster.compute_acknowledgement_delay();
     if (delay > kNormalDelay || channel.competitor.is_active()) {
       return fmt::format("channel={}: acknowledgement_delay={:.3f} s", channel.name,
@@ -99,6 +100,7 @@ void Workload::check_liveness() {
   if (!limits_ || !is_on_air_) return;
   const LivenessLimits limits = *limits_;
   for (const ChannelClients& channel : channels_) {
+    if (channel.exceeds_limits) continue;
     require(channel.broadcaster.compute_stall_duration() <= limits.acknowledgement_stall, "P13",
             "channel={}: no acknowledgement for {} s", channel.name,
             to_seconds(limits.acknowledgement_stall));

@@ -24,8 +24,9 @@ struct ChannelClients {
 
   std::string name;
   Broadcaster broadcaster;
-  Broadcaster competitor;    // Idle unless a fault starts it.
-  std::deque<Probe> probes;  // One per rendition, the source first.
+  Broadcaster competitor;       // Idle unless a fault starts it.
+  std::deque<Probe> probes;     // One per rendition, the source first.
+  bool exceeds_limits = false;  // Its publisher is promised no liveness.
 };
 
 // The channels and their clients. Checks liveness while it has limits.

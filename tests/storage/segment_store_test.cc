@@ -57,7 +57,8 @@ TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
 TEST_F(SegmentStoreTest, RecoversKeysAndDeletesIncompleteFiles) {
   ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
   test::write_file(root / "segments" / (format_segment_file_name(kOtherKey) + ".tmp"), "partial");
-  EXPECT_EQ(SegmentStore(disk, create_handlers()).recover_keys(), std::vector{kKey});
+  EXPECT_THAT(SegmentStore(disk, create_handlers()).recover_sizes(),
+              testing::ElementsAre(testing::Pair(kKey, testing::Gt(4))));
   EXPECT_EQ(list_directory(root / "segments").size(), 1);
 }
 

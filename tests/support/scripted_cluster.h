@@ -108,7 +108,9 @@ class ScriptedCluster {
   void restart_process(const NodeId& node_id) {
     ScriptedNode& node = nodes.at(node_id);
     RecoveredState recovered{.wal_entries = node.wal_entries, .evidence = node.evidence};
-    for (const auto& [key, segment] : node.segments) recovered.segment_keys.push_back(key);
+    for (const auto& [key, segment] : node.segments) {
+      recovered.segment_sizes[key] = segment ? segment->body().size() : 0;
+    }
     node.unsynced_entries.clear();
     node.wal_file_start = node.wal_entries.size();
     node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);

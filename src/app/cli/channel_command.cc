@@ -22,6 +22,7 @@ struct ChannelOptions : ClusterOptions {
   std::string codec = "synthetic";
   bool divergent = false;
   std::string idempotency_key;
+  std::optional<Duration> retention;
 };
 
 void print_urls(const ChannelOptions& options, const Json& credentials) {
@@ -53,9 +54,11 @@ void print_urls(const ChannelOptions& options, const Json& credentials) {
 
 void run_create(const ChannelOptions& options) {
   const Json ladder = options.ladder ? client::parse_ladder(*options.ladder) : Json();
+  const Json retention_s = options.retention ? Json(to_seconds(*options.retention)) : Json();
   const Json result = options.create_client().create_channel({{"channel", options.name},
                                                               {"ladder", ladder},
                                                               {"codec", options.codec},
+                                                              {"retention_s", retention_s},
                                                               {"divergent", options.divergent}},
                                                              options.idempotency_key);
   if (options.prints_json) return print_json(result);
@@ -217,6 +220,8 @@ void add_channel_command(CLI::App& app) {
   create->add_option("--codec", options->codec, "h264 for real video, as from OBS or ffmpeg")
       ->check(CLI::IsMember({"synthetic", "h264"}))
       ->capture_default_str();
+  add_duration_option(*create, "--retention", options->retention,
+                      "How long a segment stays after it leaves the playlist (default: 600s)");
   create->add_flag("--divergent", options->divergent,
                    "Make each owner of a rendition produce different valid bytes");
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/channel.h"
 #include "core/host.h"
 
 namespace vmesh::node {
@@ -74,11 +75,11 @@ void read_durations(TomlTable& table, Settings& settings) {
       std::pair{"progress_timeout", &Settings::progress_timeout},
       std::pair{"chunk_duration", &Settings::chunk_duration},
       std::pair{"session_timeout", &Settings::session_timeout},
-      std::pair{"retention", &Settings::retention},
       std::pair{"max_backfill_lag", &Settings::max_backfill_lag}};
   for (const auto& [key, field] : kFields) {
     settings.*field = table.get_duration(key, settings.*field);
   }
+  settings.self.set_default_retention_ms(table.get_duration("retention", kDefaultRetention) / 1ms);
   if (settings.lease_duration < 3 * settings.heartbeat_interval) {
     table.reject_value("lease_duration", fmt::format("at least 3 times heartbeat_interval ({}ms)",
                                                      settings.heartbeat_interval / 1ms));

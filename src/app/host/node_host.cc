@@ -101,13 +101,13 @@ storage::Handlers NodeHost::create_storage_handlers() {
 }
 
 NodeCore NodeHost::create_core(const Settings& settings) {
-  const RecoveredState recovered{wal_.take_recovered_entries(), segment_store_.recover_keys(),
+  const RecoveredState recovered{wal_.take_recovered_entries(), segment_store_.recover_sizes(),
                                  directory_store_.load_snapshot(),
                                  evidence_file_.get_recovered_evidence()};
   process_.report_event(
       {.name = "storage_recovered",
        .detail = fmt::format("wal_entry_count={}, segment_count={}, directory_size={}",
-                             recovered.wal_entries.size(), recovered.segment_keys.size(),
+                             recovered.wal_entries.size(), recovered.segment_sizes.size(),
                              recovered.directory.size())});
   return {settings, recovered, generate_seed(), MonotonicClock::now()};
 }

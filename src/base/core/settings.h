@@ -21,8 +21,6 @@ struct Settings {
   Duration chunk_duration = 200ms;
   // A session ends this long after its last frame.
   Duration session_timeout = 10s;
-  // Time that a segment stays stored after it leaves the playlist.
-  Duration retention = 600s;
   // A rendition that lags by more than this cannot backfill, and returns under a new name.
   Duration max_backfill_lag = 20s;
 
@@ -32,7 +30,7 @@ struct Settings {
   // fit into TCP's initial congestion window, and would gain nothing.
   std::uint64_t min_chunk_push_bytes = 16 << 10;
   std::uint64_t wal_file_bytes = 32 << 20;
-  // With less free space than this, a replica refuses new frames.
+  // The replicas' shares of the disk leave this much free. See log::DiskBudget.
   std::uint64_t disk_reserve_bytes = 64 << 20;
 };
 

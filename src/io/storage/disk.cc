@@ -14,12 +14,6 @@
 namespace vmesh::storage {
 namespace {
 
-std::uint64_t get_file_size(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::uint64_t size = std::filesystem::file_size(path, error);
-  return error ? 0 : size;
-}
-
 // Counts an unreadable part as empty.
 std::uint64_t get_tree_size(const std::filesystem::path& path) {
   std::uint64_t size = get_file_size(path);

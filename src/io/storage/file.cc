@@ -112,6 +112,12 @@ std::optional<std::string> read_optional_file(const std::filesystem::path& path)
   });
 }
 
+std::uint64_t get_file_size(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uint64_t size = std::filesystem::file_size(path, error);
+  return error ? 0 : size;
+}
+
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
   if (std::rename(source.c_str(), target.c_str()) != 0) throw_file_error("rename", source, errno);
 }

@@ -73,6 +73,8 @@ class File {
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 // For startup, with retry_file_operation. Returns nothing if `path` does not exist.
 [[nodiscard]] std::optional<std::string> read_optional_file(const std::filesystem::path& path);
+// For accounting: returns 0 after any error.
+[[nodiscard]] std::uint64_t get_file_size(const std::filesystem::path& path);
 // Replaces `target` atomically. Syncs nothing.
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
 

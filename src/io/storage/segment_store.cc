@@ -1,6 +1,5 @@
 #include "storage/segment_store.h"
 
-#include <algorithm>
 #include <boost/asio/post.hpp>
 
 #include "core/error.h"
@@ -16,20 +15,19 @@ SegmentStore::~SegmentStore() {
   for (Worker& writer : writers_) writer.join();
 }
 
-std::vector<SegmentKey> SegmentStore::recover_keys() {
+std::map<SegmentKey, std::uint64_t> SegmentStore::recover_sizes() {
   return retry_file_operation([this] {
-    std::vector<SegmentKey> keys;
+    std::map<SegmentKey, std::uint64_t> sizes;
     for (const std::filesystem::path& path : list_directory(directory_)) {
       if (const auto key = parse_segment_file_name(path.filename().string())) {
-        keys.push_back(*key);
+        sizes[*key] = get_file_size(path);
       } else if (path.extension() == Disk::kTemporarySuffix) {
         disk_.remove_file(path);
       }
     }
     // After a process crash, a rename may be only in the page cache.
-    if (!keys.empty()) disk_.sync_directory(directory_);
-    std::sort(keys.begin(), keys.end());
-    return keys;
+    if (!sizes.empty()) disk_.sync_directory(directory_);
+    return sizes;
   });
 }
 

@@ -7,7 +7,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <vector>
 
 #include "storage/disk.h"
 #include "storage/handlers.h"
@@ -17,7 +16,7 @@ namespace vmesh::storage {
 // Executes the segment effects on its own threads, one file per segment. Effects on one segment run
 // in order, and a load waits for no write of another segment. Reports SegmentStored and
 // SegmentLoaded. A load quarantines a corrupt file. No method waits for the disk, except
-// recover_keys and the destructor, which completes the queued effects.
+// recover_sizes and the destructor, which completes the queued effects.
 class SegmentStore {
  public:
   // A store fails at once while this many bytes wait for the disk.
@@ -28,8 +27,8 @@ class SegmentStore {
   SegmentStore(const SegmentStore&) = delete;
   SegmentStore& operator=(const SegmentStore&) = delete;
 
-  // Call before any effect. Deletes incomplete files, and returns the other keys in order.
-  [[nodiscard]] std::vector<SegmentKey> recover_keys();
+  // Call before any effect. Deletes incomplete files, and returns the sizes of the others.
+  [[nodiscard]] std::map<SegmentKey, std::uint64_t> recover_sizes();
 
   void execute(StoreSegment effect);
   void execute(const LoadSegment& effect);

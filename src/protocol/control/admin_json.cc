@@ -35,6 +35,7 @@ Json convert_channel(const pb::ChannelConfig& config) {
           {"generation", config.generation()},
           {"codec", get_codec_name(config.codec())},
           {"divergent", config.divergent()},
+          {"retention_s", to_seconds(get_retention(config))},
           {"initialized", config.initialized()},
           {"membership_number", membership.number()},
           {"replicas", convert_node_ids(membership.replicas())},

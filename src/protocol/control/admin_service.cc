@@ -243,6 +243,7 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
   }
   // This also replaces an unfinished creation, whose stream key no client has.
   target.mutable_config()->set_generation(get_next_generation(stored));
+  std::ignore = assign_retention(*target.mutable_config(), state_.get_load_model());
   return write_placement(operation, target);
 }
 

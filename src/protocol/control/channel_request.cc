@@ -22,6 +22,7 @@ constexpr std::size_t kMaxLadderSize = 8;
 constexpr std::uint64_t kMinBitrateBps = 1000;
 constexpr std::uint64_t kMaxBitrateBps = 100'000'000;
 constexpr std::uint64_t kMaxCpuUsPerFrame = 1'000'000;
+constexpr double kMaxRetentionSeconds = 7 * 24 * 3600;
 constexpr std::size_t kMaxQuotedLength = 80;
 constexpr std::string_view kDefaultLadder = R"([
     {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
@@ -135,6 +136,16 @@ pb::Codec parse_codec(const Json& value) {
   throw Error("bad_request", R"(codec={}, expected "synthetic" or "h264")", format_value(value));
 }
 
+// Returns 0, which selects the cluster's default, for null.
+std::uint64_t parse_retention_ms(const Json& value) {
+  if (value.is_null()) return 0;
+  if (!value.is_number() || value < 1 || value > kMaxRetentionSeconds) {
+    throw Error("bad_request", "retention_s={}, expected a number from 1 to {}",
+                format_value(value), kMaxRetentionSeconds);
+  }
+  return from_seconds(value.get<double>()) / 1ms;
+}
+
 Json parse_body(std::string_view body, std::initializer_list<std::string_view> keys) {
   if (body.size() > kMaxBodyBytes) {
     throw Error("bad_request", "body has {} bytes, expected at most {}", body.size(),
@@ -153,8 +164,8 @@ void check_rotation_request(std::string_view body) {
 }
 
 pb::ChannelConfig parse_channel_request(std::string_view body) {
-  const Json request =
-      parse_body(body, {"channel", "ladder", "divergent", "codec", "idempotency_key"});
+  const Json request = parse_body(
+      body, {"channel", "ladder", "divergent", "codec", "retention_s", "idempotency_key"});
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {
@@ -170,6 +181,7 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   config.set_name(name.get<std::string>());
   config.set_divergent(divergent.is_boolean() && divergent.get<bool>());
   config.set_codec(parse_codec(get_field(request, "codec")));
+  config.set_retention_ms(parse_retention_ms(get_field(request, "retention_s")));
   const bool is_h264 = config.codec() == pb::CODEC_H264;
   config.add_renditions()->set_name(std::string(kSourceRenditionName));
   const Json& ladder = get_field(request, "ladder");

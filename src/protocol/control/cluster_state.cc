@@ -37,7 +37,8 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
   }
   const bool is_leaving = info.lifecycle() >= pb::LIFECYCLE_REMOVING;  // It gets no replica.
   const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
-  model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token());
+  model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token(),
+                  summary.disk_offer());
 }
 
 void ClusterState::apply_store_changes() {

@@ -24,8 +24,9 @@ struct ControllerSettings {
   Duration replica_timeout = 20s;
   // After this long, two replicas that wait for such a node continue without it, under new names.
   Duration merge_timeout = 60s;
-  // The survivors of a recovered channel keep their segments for this long.
-  Duration archive_retention = 660s;
+  // The survivors of a recovered channel keep their segments for this long, and in any case for a
+  // minute more than the channel's retention.
+  Duration archive_retention{};
   // A node takes part in rebalancing once it has been stable for this long.
   Duration rebalance_delay = 600s;
 };

@@ -62,6 +62,7 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_egress_bps(report.egress_bps());
   summary.set_viewer_connection_count(report.viewer_connection_count());
   summary.set_disk_unavailable(report.disk_unavailable());
+  *summary.mutable_disk_offer() = report.disk_offer();
   summary.set_cpu_overloaded(report.cpu_overloaded());
   summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());

@@ -39,7 +39,7 @@ Microcores LoadModel::Node::get_max_takeover_load() const {
 }
 
 void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
-                         std::uint64_t process_token) {
+                         std::uint64_t process_token, const pb::DiskOffer& disk_offer) {
   const auto [node_index, is_new] = node_indexes_.try_emplace(info.id(), nodes_.size());
   if (is_new) nodes_.push_back({.id = info.id(), .id_hash = compute_hash(info.id())});
   Node& node = nodes_[node_index->second];
@@ -55,6 +55,9 @@ void LoadModel::set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_
   node.health = health;
   node.disk_unavailable = disk_unavailable;
   node.process_token = process_token;
+  node.default_retention_ms = info.default_retention_ms();
+  node.is_removed = info.lifecycle() == pb::LIFECYCLE_REMOVED;
+  node.disk_offer = disk_offer;
   node.is_draining = info.lifecycle() != pb::LIFECYCLE_ACTIVE;
   ++cabinets_[node.cabinet_index].node_counts[get_takeover_health(node)];
 }
@@ -77,7 +80,8 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
     add_role(node_id, {Role::Kind::kReplica});
     if (!contains_node(config.membership().replicas(), node_id) ||
         contains_node(record.backfilling_replicas(), node_id)) {
-      add_role(node_id, {Role::Kind::kRepair});
+      add_role(node_id, {.kind = Role::Kind::kRepair,
+                         .byte_count = static_cast<std::int64_t>(record.repair_bytes())});
     }
   }
   for (const pb::RenditionConfig& rendition : config.renditions()) {
@@ -126,6 +130,7 @@ void LoadModel::apply_role(const Role& role, int sign) {
       break;
     case Role::Kind::kRepair:
       node.repair_count += sign;
+      node.repair_bytes += sign * role.byte_count;
       break;
   }
 }

@@ -45,20 +45,32 @@ class LoadModel {
     bool disk_unavailable = false;
     bool is_draining = false;  // An operator has drained it, or is removing it.
     std::uint64_t process_token = 0;
+    std::uint64_t default_retention_ms = 0;  // 0 until the node has registered with one.
+    bool is_removed = false;
+    pb::DiskOffer disk_offer;
 
     Microcores primary_load = 0;
     int standby_count = 0;
     int replica_count = 0;
-    int repair_count = 0;  // Replicas that are still copying data to this node.
+    int repair_count = 0;           // Replicas that are still copying data to this node.
+    std::int64_t repair_bytes = 0;  // Reserved for those. disk_offer may not count them yet.
     // By cabinet index: the renditions that move here if that cabinet is lost. No zero counts.
     std::map<std::size_t, Takeover> takeovers;
 
+    // True if a further replica of `byte_count` bytes fits now.
+    [[nodiscard]] bool has_space(std::int64_t byte_count) const {
+      return disk_offer.spare_bytes() - repair_bytes >= byte_count;
+    }
+    // True if it also fits once every replica has a whole retention period.
+    [[nodiscard]] bool has_unreserved_space(std::int64_t byte_count) const {
+      return disk_offer.unreserved_bytes() - repair_bytes >= byte_count;
+    }
     [[nodiscard]] Takeover get_takeover(std::size_t lost_cabinet_index) const;
     [[nodiscard]] Microcores get_max_takeover_load() const;
   };
 
   void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
-                std::uint64_t process_token = 0);
+                std::uint64_t process_token = 0, const pb::DiskOffer& disk_offer = {});
   // Replaces the roles of the channel with this name. Ignores roles on unknown nodes.
   void set_channel(const pb::ChannelRecord& record);
   void remove_channel(const std::string& name);
@@ -81,6 +93,7 @@ class LoadModel {
     std::uint32_t cabinet_index = 0;
     std::uint32_t primary_cabinet_index = 0;  // kFirstStandby only.
     Microcores cost = 0;
+    std::int64_t byte_count = 0;  // kRepair only.
   };
   struct Cabinet {
     std::map<NodeHealth, int> node_counts;  // No zero counts.

@@ -69,6 +69,7 @@ struct Constraints {
   std::vector<std::size_t> excluded_cabinet_indexes;
   NodeHealth worst_health = NodeHealth::kSuppressed;
   bool requires_disk = false;
+  std::optional<std::int64_t> required_bytes;
   const Node* excluded_node = nullptr;
   const std::set<NodeId>* avoided_nodes = nullptr;
   // For a first standby. Its bound outranks suppression.
@@ -102,6 +103,7 @@ const Node* choose_node(const LoadModel& model, const Constraints& constraints,
   for (const Node& node : model.get_nodes()) {
     if (node.health > constraints.worst_health || &node == constraints.excluded_node ||
         (constraints.requires_disk && node.disk_unavailable) ||
+        (constraints.required_bytes && !node.has_space(*constraints.required_bytes)) ||
         std::ranges::count(constraints.excluded_cabinet_indexes, node.cabinet_index) != 0) {
       continue;
     }
@@ -193,7 +195,8 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
       .requires_disk = true, .avoided_nodes = &avoided_nodes, .seed = config.id()};
   for (int index = 0; index < kReplicaCount; ++index) {
     const Node* replica = choose_node(model, constraints, [&](const Node& node) {
-      return std::tuple(node.slot != config.slot(), node.replica_count);
+      return std::tuple(!node.has_unreserved_space(0), node.slot != config.slot(),
+                        node.replica_count);
     });
     if (replica == nullptr) return false;
     config.mutable_membership()->add_replicas(replica->id);
@@ -240,16 +243,18 @@ std::optional<NodeId> choose_candidate(const LoadModel& model, const pb::Channel
 
 std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
                                                  const pb::ChannelConfig& config,
-                                                 const NodeId& old_member) {
+                                                 const NodeId& old_member, ReplicaSize size) {
   std::vector<NodeId> remaining(config.membership().replicas().begin(),
                                 config.membership().replicas().end());
   std::erase(remaining, old_member);
   const Constraints constraints{.excluded_cabinet_indexes = get_cabinet_indexes(model, remaining),
                                 .requires_disk = true,
+                                .required_bytes = size.stored_bytes,
                                 .excluded_node = model.find_node(old_member),
                                 .seed = compute_hash({}, config.id() + config.version())};
   return get_id(choose_node(model, constraints, [&](const Node& node) {
-    return std::tuple(node.repair_count, node.slot != config.slot(), node.replica_count);
+    return std::tuple(!node.has_unreserved_space(size.demand_bytes), node.repair_count,
+                      node.slot != config.slot(), node.replica_count);
   }));
 }
 

@@ -26,10 +26,18 @@ inline constexpr int kCandidateCount = 3;
                                                      const pb::RenditionConfig& rendition,
                                                      NodeHealth worst_health);
 
-// Returns a node to replace the replica `old_member`, in neither other replica's cabinet.
+// The disk space that one replica of a channel takes.
+struct ReplicaSize {
+  std::int64_t stored_bytes = 0;
+  std::int64_t demand_bytes = 0;  // After a whole retention period.
+};
+
+// Returns a node to replace the replica `old_member`, in neither other replica's cabinet. It has
+// space for size.stored_bytes, and if any such node has, for size.demand_bytes.
 [[nodiscard]] std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
                                                                const pb::ChannelConfig& config,
-                                                               const NodeId& old_member);
+                                                               const NodeId& old_member,
+                                                               ReplicaSize size);
 
 // Chooses new candidates for each rendition of a newly placed channel whose primary is busy, and
 // above the mean utilization even without it, because other controllers chose it at the same time.

@@ -49,7 +49,7 @@ void Rebalancer::handle_tick() {
     }
     pb::ChannelRecord record = entry.record;
     std::optional<RepairStep> step = plan_primary_move(record, fleet);
-    if (!step) step = plan_replica_move(*record.mutable_config(), fleet);
+    if (!step) step = plan_replica_move(record, fleet);
     if (step) return state_.write_channel(record, *std::move(step));
   }
 }
@@ -120,9 +120,10 @@ std::optional<RepairStep> Rebalancer::plan_primary_move(pb::ChannelRecord& recor
   return std::nullopt;
 }
 
-std::optional<RepairStep> Rebalancer::plan_replica_move(pb::ChannelConfig& config,
+std::optional<RepairStep> Rebalancer::plan_replica_move(pb::ChannelRecord& record,
                                                         const Fleet& fleet) {
   const LoadModel& model = state_.get_load_model();
+  const pb::ChannelConfig& config = record.config();
   const auto& replicas = config.membership().replicas();
   const auto get_node = [&](const NodeId& node_id) { return model.find_node(node_id); };
   const Node& source = *get_node(*std::ranges::max_element(
@@ -138,7 +139,7 @@ std::optional<RepairStep> Rebalancer::plan_replica_move(pb::ChannelConfig& confi
            });
   });
   if (target == fleet.nodes.end()) return std::nullopt;
-  return move_replica(config, model, state_.get_reports(), source.id, (*target)->id);
+  return move_replica(record, model, state_.get_reports(), source.id, (*target)->id);
 }
 
 std::optional<RepairStep> clear_handovers(pb::ChannelRecord& record, const ChannelReports& reports,

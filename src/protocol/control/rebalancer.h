@@ -30,7 +30,7 @@ class Rebalancer {
   [[nodiscard]] bool is_stable(const NodeId& node_id) const;
   [[nodiscard]] std::optional<RepairStep> plan_primary_move(pb::ChannelRecord& record,
                                                             const Fleet& fleet);
-  [[nodiscard]] std::optional<RepairStep> plan_replica_move(pb::ChannelConfig& config,
+  [[nodiscard]] std::optional<RepairStep> plan_replica_move(pb::ChannelRecord& record,
                                                             const Fleet& fleet);
 
   ControllerContext& context_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <vector>
 
 #include "control/placement.h"
@@ -83,9 +84,22 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
 
-std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const LoadModel& model,
+ReplicaSize get_replica_size(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t demand_bytes = 0;
+  for (const NodeId& node_id : config.membership().replicas()) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+    stored_bytes = std::max(stored_bytes, report.stored_bytes());
+    demand_bytes = std::max(demand_bytes, report.demand_bytes());
+  }
+  return {static_cast<std::int64_t>(stored_bytes), static_cast<std::int64_t>(demand_bytes)};
+}
+
+// A `target` must have space for the channel in the long run, so that the move causes no other one.
+std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
                                             const ChannelReports& reports, const NodeId& old_member,
                                             const NodeId& target = {}) {
+  pb::ChannelConfig& config = *record.mutable_config();
   for (const NodeId& node_id : config.membership().replicas()) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
     if (node_id != old_member &&
@@ -93,9 +107,14 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelConfig& config, const Loa
       return std::nullopt;
     }
   }
+  const ReplicaSize size = get_replica_size(config, reports);
   const std::optional<NodeId> new_member =
-      target.empty() ? choose_replacement_replica(model, config, old_member) : target;
-  if (!new_member) return std::nullopt;
+      target.empty() ? choose_replacement_replica(model, config, old_member, size) : target;
+  if (!new_member ||
+      (!target.empty() && !model.find_node(target)->has_unreserved_space(size.demand_bytes))) {
+    return std::nullopt;
+  }
+  record.set_repair_bytes(size.stored_bytes);
   pb::Membership& membership = *config.mutable_membership();
   RepairStep step =
       advance_membership(membership, "replica_replacement_started", old_member, *new_member);
@@ -233,9 +252,10 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
   return create_node_step(record, "node_stable", penalty);
 }
 
-std::optional<RepairStep> move_replica(pb::ChannelConfig& config, const LoadModel& model,
+std::optional<RepairStep> move_replica(pb::ChannelRecord& record, const LoadModel& model,
                                        const ChannelReports& reports, const NodeId& old_member,
                                        const NodeId& new_member) {
+  const pb::ChannelConfig& config = record.config();
   const pb::Membership& membership = config.membership();
   const bool is_complete = std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
     return reports.get_replica(config.id(), node_id).backfilled();
@@ -244,7 +264,7 @@ std::optional<RepairStep> move_replica(pb::ChannelConfig& config, const LoadMode
       !membership.retiring_replicas().empty()) {
     return std::nullopt;
   }
-  return enter_joint_phase(config, model, reports, old_member, new_member);
+  return enter_joint_phase(record, model, reports, old_member, new_member);
 }
 
 std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const LoadModel& model,
@@ -259,11 +279,18 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
   for (const NodeId& node_id : membership.replicas()) {
     if (!observation.is_lost(node_id) && !reports.get_replica(config.id(), node_id).stopped())
       continue;
-    if (auto step = enter_joint_phase(config, model, reports, node_id)) return step;
+    if (auto step = enter_joint_phase(record, model, reports, node_id)) return step;
   }
   for (const NodeId& node_id : membership.replicas()) {
     if (!observation.is_leaving(node_id)) continue;
-    if (auto step = move_replica(config, model, reports, node_id)) return step;
+    if (auto step = move_replica(record, model, reports, node_id)) return step;
+  }
+  for (const NodeId& node_id : membership.replicas()) {
+    if (!reports.get_replica(config.id(), node_id).lacks_space()) continue;
+    const std::optional<NodeId> target =
+        choose_replacement_replica(model, config, node_id, get_replica_size(config, reports));
+    if (!target) continue;
+    if (auto step = enter_joint_phase(record, model, reports, node_id, *target)) return step;
   }
   const auto has_backfilled = [&](const NodeId& node_id) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
@@ -277,6 +304,7 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
                   fmt::format("released=[{}]", fmt::join(membership.retiring_replicas(), ","))};
   membership.clear_retiring_replicas();
   record.clear_backfilling_replicas();
+  record.clear_repair_bytes();
   return step;
 }
 
@@ -294,6 +322,20 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
   }
   if (changes.empty()) return std::nullopt;
   return RepairStep{"candidates_changed", fmt::to_string(fmt::join(changes, ", "))};
+}
+
+std::optional<RepairStep> assign_retention(pb::ChannelConfig& config, const LoadModel& model) {
+  if (config.retention_ms() != 0) return std::nullopt;
+  constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
+  std::vector<std::uint64_t> values;
+  for (const LoadModel::Node& node : model.get_nodes()) {
+    if (node.is_removed) continue;
+    values.push_back(node.default_retention_ms == 0 ? kUnknown : node.default_retention_ms);
+  }
+  std::ranges::sort(values);
+  if (values.size() < kReplicaCount || values[values.size() / 2] == kUnknown) return std::nullopt;
+  config.set_retention_ms(values[values.size() / 2]);
+  return RepairStep{"retention_assigned", fmt::format("retention_ms={}", config.retention_ms())};
 }
 
 std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,

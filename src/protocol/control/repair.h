@@ -55,8 +55,8 @@ struct MembershipObservation {
                                                           const MembershipObservation& observation);
 
 // Starts replacing a replica that works, if all three are active and hold every segment. An empty
-// `new_member` is chosen as for a repair.
-[[nodiscard]] std::optional<RepairStep> move_replica(pb::ChannelConfig& config,
+// `new_member` is chosen as for a repair. Any other needs unreserved disk space.
+[[nodiscard]] std::optional<RepairStep> move_replica(pb::ChannelRecord& record,
                                                      const LoadModel& model,
                                                      const ChannelReports& reports,
                                                      const NodeId& old_member,
@@ -67,6 +67,11 @@ struct MembershipObservation {
 [[nodiscard]] std::optional<RepairStep> update_candidates(pb::ChannelRecord& record,
                                                           LoadModel& model,
                                                           const ChannelReports& reports);
+
+// Gives a channel without a retention the median of the nodes' settings, which no single node can
+// decide. Nodes that have not registered theirs count as the highest.
+[[nodiscard]] std::optional<RepairStep> assign_retention(pb::ChannelConfig& config,
+                                                         const LoadModel& model);
 
 // Records the frame rate that the primaries' reported CPU cost implies.
 [[nodiscard]] std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,

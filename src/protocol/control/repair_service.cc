@@ -20,6 +20,7 @@ constexpr Duration kRepairStagger = 500ms;
 constexpr std::ptrdiff_t kMaxStaggerCount = 16;
 // By then every controller has stopped placing roles on the node, and its clients have left.
 constexpr Duration kMinRemovalDuration = 4s;
+constexpr Duration kArchiveMargin = 60s;
 
 }  // namespace
 
@@ -149,9 +150,12 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
          .membership_age = membership_age,
          .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);
+  if (!step) step = assign_retention(*record.mutable_config(), model);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
-  if (!step && !config.archives().empty() && membership_age >= settings.archive_retention) {
+  if (!step && !config.archives().empty() &&
+      membership_age >=
+          std::max(settings.archive_retention, get_retention(config) + kArchiveMargin)) {
     record.mutable_config()->clear_archives();
     step = RepairStep{"archives_expired"};
   }

@@ -12,8 +12,8 @@ namespace vmesh::ingest {
 // new connection or session grants no new burst. A wrong wall clock only changes the burst.
 class Pacer {
  public:
-  static constexpr Duration kMaxLead = 10s;     // Of media time over real time.
-  static constexpr Duration kMaxBacklog = 60s;  // The delay that a publisher can make up.
+  static constexpr Duration kMaxLead = 10s;      // Of media time over real time.
+  static constexpr Duration kMaxBacklog = 120s;  // The delay that a publisher can make up.
   static constexpr double kMaxBytesPerSecond = 100e6 / 8;
   static constexpr double kBurstBytes = 8 << 20;
 

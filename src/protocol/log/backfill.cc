@@ -92,7 +92,7 @@ void Backfill::handle_tick() {
   });
   if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
   if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
-      !environment_.wal.has_spare_space()) {
+      !environment_.disk_share.allows_backfill) {
     return;
   }
   needs_scan_ = false;
@@ -107,6 +107,24 @@ void Backfill::handle_tick() {
       context_.send(missing->source, std::move(message));
     }
   }
+}
+
+bool Backfill::are_peers_active(const pb::Membership& membership) const {
+  return std::ranges::all_of(get_members(membership), [&](const NodeId& peer) {
+    const auto inventory = inventories_.find(peer);
+    return peer == context_.get_node_id() ||
+           (inventory != inventories_.end() && inventory->second.status.active());
+  });
+}
+
+bool Backfill::is_ahead_of_full_quorum(const pb::Membership& membership) const {
+  return has_quorum(membership, [&](const NodeId& peer) {
+    const auto inventory = inventories_.find(peer);
+    if (inventory == inventories_.end()) return false;
+    const pb::ReplicaStatus& status = inventory->second.status;
+    return status.active() && !status.disk_error().empty() &&
+           get_position(status.logs(kFrameLog).tail()) < logs_[kFrameLog]->get_records().get_tail();
+  });
 }
 
 bool Backfill::has_outdated_inventory(const pb::Membership& membership, LogNumber number) const {

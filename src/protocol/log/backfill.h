@@ -21,7 +21,7 @@ class RepairBudget {
 };
 
 // Copies the retained segments that a peer has and this replica lacks, newest first. It serves new
-// members, replicas that were down, and segments that failed their digest.
+// members, replicas that were down, and segments that failed their digest or cannot be read.
 class Backfill {
  public:
   Backfill(ReplicaEnvironment& environment, ReplicaLogs& logs, RepairBudget& budget)
@@ -31,6 +31,12 @@ class Backfill {
   void handle_request(const NodeId& source, LogNumber number, const pb::BackfillRequest& request);
   void handle_reply(LogNumber number, pb::BackfillReply reply);
   void handle_tick();
+  // True if every other member has recently reported that it votes.
+  [[nodiscard]] bool are_peers_active(const pb::Membership& membership) const;
+  // True if a quorum of peers lacks disk space, and this replica's last frames. Those are not
+  // committed, and a writer that adopted them could commit nothing, so this replica grants no
+  // lease.
+  [[nodiscard]] bool is_ahead_of_full_quorum(const pb::Membership& membership) const;
   // Call at a membership change. A retiring replica may have saved segments since its last status.
   void clear_inventories() { inventories_.clear(); }
 

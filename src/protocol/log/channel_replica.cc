@@ -1,10 +1,13 @@
 #include "log/channel_replica.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/merges.h"
+#include "log/disk_usage.h"
 #include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
@@ -44,6 +47,7 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
 }
 
 void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
+  environment_.retention = get_retention(config);
   if (!lifecycle_.handle_config(config)) return;
   earlier_tails_.clear();
   backfill_.clear_inventories();
@@ -132,7 +136,9 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
   } else if (body.has_lease_request() &&
-             !(body.lease_request().has_claim() && must_end_session())) {
+             !(body.lease_request().has_claim() && must_end_session()) &&
+             !(message.log_number() == kFrameLog &&
+               backfill_.is_ahead_of_full_quorum(config_.membership()))) {
     log.handle_lease_request(source, body.lease_request());
   } else if (body.has_tail_request()) {
     publishers_.handle_tail_request(source, body.tail_request(), log);
@@ -149,6 +155,8 @@ void ChannelReplica::handle_reconcile_request(const NodeId& source,
 
 void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
   backfill_.handle_peer_status(source, status);
+  if (backfill_.are_peers_active(config_.membership()))
+    environment_.active_peers_time = context_.get_time();
   if (status.logs(kFrameLog).lease_live()) {
     vacant_peer_tail_.reset();  // This replica may only be cut off from the ingest node.
   } else if (status.active()) {
@@ -299,6 +307,10 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   status.set_stop_reason(environment_.stop_reason);
   status.set_request_token(request_token);
   status.set_disk_error(environment_.wal.describe_error());
+  if (status.disk_error().empty() && environment_.disk_share.is_exhausted()) {
+    status.set_disk_error(fmt::format("disk_full: the channel exceeds its share by {} bytes",
+                                      -environment_.disk_share.remaining_bytes));
+  }
   *status.mutable_incarnations() = environment_.incarnations;
   for (const auto& log : logs_) {
     pb::LogStatus& log_status = *status.add_logs() = log->create_status();
@@ -321,6 +333,18 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
     }
   }
   return status;
+}
+
+bool ChannelReplica::is_leaving() const {
+  const pb::Membership& membership = config_.membership();
+  const auto& future_members =
+      membership.next_replicas().empty() ? membership.replicas() : membership.next_replicas();
+  return !contains_node(future_members, context_.get_node_id());
+}
+
+DiskUsage ChannelReplica::get_disk_usage() const {
+  return measure_disk_usage(logs_, config_, environment_.wal.get_byte_count(config_.id()),
+                            is_member(config_.membership(), context_.get_node_id()));
 }
 
 void ChannelReplica::handle_wal_rotation() {
@@ -350,6 +374,13 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
   lifecycle_.fill_report(report);
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
+  const DiskUsage usage = get_disk_usage();
+  const DiskShare& share = environment_.disk_share;
+  report.set_stored_bytes(usage.get_short_term_bytes());
+  report.set_demand_bytes(usage.demand_bytes);
+  report.set_lacks_space(is_active() && !share.is_disk_full &&
+                         ((share.is_exhausted() && usage.bytes_per_second > 0) ||
+                          (!share.allows_backfill && !report.backfilled())));
   const ReplicaLog& log = *logs_[kFrameLog];
   const RecordLog& records = log.get_records();
   const pb::FrameState& state = records.get_state(records.get_tail().index).frames();

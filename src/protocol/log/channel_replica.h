@@ -35,6 +35,11 @@ class ChannelReplica {
                         pb::Heartbeat::Lease& lease);
   void handle_tick();
 
+  // True from the joint phase that replaces this replica until it is dropped.
+  [[nodiscard]] bool is_leaving() const;
+  [[nodiscard]] DiskUsage get_disk_usage() const;
+  void set_disk_share(const DiskShare& share) { environment_.disk_share = share; }
+
   void handle_wal_rotation();
   void write_snapshot();
   // Deletes everything that the replica stores.

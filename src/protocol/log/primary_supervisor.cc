@@ -34,6 +34,7 @@ void PrimarySupervisor::check_progress() {
   }
   // A replica that cannot store the primary's output cannot judge its progress.
   if (checkpoint.paused() || !environment_.wal.accepts_records() ||
+      environment_.disk_share.is_exhausted() ||
       checkpoint.input_index() >= frames_.get_commit_index()) {
     idle_time_ = now;
   }

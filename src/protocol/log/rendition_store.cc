@@ -13,13 +13,13 @@ constexpr std::size_t kMaxConfirmations = 4096;
 }  // namespace
 
 RenditionStore::RenditionStore(Context& context, LogId log_id, RecordLog& records,
-                               const std::vector<Sequence>& stored_sequences,
+                               std::map<Sequence, std::uint64_t> stored_sizes,
                                Sequence retention_floor)
     : context_(context),
       log_id_(log_id),
       records_(records),
       assembler_(context.get_directory(), log_id, records.get_base()),
-      archive_(context, log_id, stored_sequences, retention_floor) {
+      archive_(context, log_id, std::move(stored_sizes), retention_floor) {
   publish_live_edge({}, nullptr);
 }
 
@@ -84,8 +84,8 @@ bool RenditionStore::is_archived() const {
   return archive_.is_synced_from(records_.get_base().live_edge().next_sequence());
 }
 
-void RenditionStore::handle_tick() {
-  archive_.handle_tick();
+void RenditionStore::handle_tick(Duration retention) {
+  archive_.handle_tick(retention);
   while (!boundaries_.empty() &&
          archive_.is_synced_below(boundaries_.front().live_edge.next_sequence())) {
     records_.trim(boundaries_.front().index, std::move(boundaries_.front().live_edge));

@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <functional>
-#include <vector>
+#include <map>
 
 #include "log/record_log.h"
 #include "log/segment_archive.h"
@@ -17,13 +17,13 @@ class RenditionStore {
   using ConfirmCallback = std::function<void(const pb::LiveEdge&)>;
 
   RenditionStore(Context& context, LogId log_id, RecordLog& records,
-                 const std::vector<Sequence>& stored_sequences, Sequence retention_floor);
+                 std::map<Sequence, std::uint64_t> stored_sizes, Sequence retention_floor);
 
   // Call after each change of the log. Calls the functions of `listener` that are set.
   void apply_committed(const SavedSegments::Listener& listener);
   // See SavedSegments::confirm_live_edge.
   void confirm_live_edge(ConfirmCallback callback);
-  void handle_tick();
+  void handle_tick(Duration retention);
 
   // True if the archive has synced every segment that the committed records hold.
   [[nodiscard]] bool is_archived() const;

@@ -135,7 +135,7 @@ void ReplicaLifecycle::handle_peer_status(const pb::ReplicaStatus& status) {
 
 bool ReplicaLifecycle::advance() {
   if (is_stopped() && !expiry_time_) {
-    expiry_time_ = context_.get_time() + context_.get_settings().retention;
+    expiry_time_ = context_.get_time() + get_retention(config_);
     enter_state(State::kInactive);
   }
   if (reconciler_ &&

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kCopyBatchBytes = 2 << 20;
 constexpr Duration kCopyTimeout = 300ms;
+constexpr Duration kPeerAbsenceTimeout = 2s;  // Several status intervals.
 constexpr std::size_t kMaxEarlyRecords = 32;
 constexpr std::size_t kMaxFrameLogBytes = 128 << 20;
 constexpr std::size_t kMaxRenditionLogBytes = 512 << 20;  // Two segments of the largest size.
@@ -47,8 +48,9 @@ ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig&
       persisted_retention_floor_(get_header(config, number, stored).retention_floor()) {
   for (const auto& [index, record] : stored.records) records_.append(record);
   if (number != kFrameLog) {
-    store_.emplace(context_, log_id_, records_, stored.segment_sequences,
-                   persisted_retention_floor_);
+    store_.emplace(context_, log_id_, records_, stored.segment_sizes, persisted_retention_floor_);
+  } else {
+    environment_.budgeted_index = records_.get_tail().index;
   }
   handle_wal_rotation();
 }
@@ -56,7 +58,9 @@ ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig&
 void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseRequest& request) {
   pb::Message message = context_.create_message(log_id_);
   pb::LeaseReply& reply = *message.mutable_log()->mutable_lease_reply();
-  if (!environment_.wal.is_healthy()) {
+  // A publisher that cannot commit frames would keep a replica from ending its session.
+  if (!environment_.wal.is_healthy() ||
+      (request.has_claim() && environment_.disk_share.is_exhausted())) {
     reply.set_result(pb::LeaseReply::RESULT_DISK_UNAVAILABLE);
     reply.set_token(request.token());
     return context_.send(source, std::move(message));
@@ -114,17 +118,27 @@ pb::AppendReply::Result ReplicaLog::accept_records(const pb::AppendRequest& requ
 
 bool ReplicaLog::has_space_for(const pb::Record& record) const {
   if (!environment_.wal.accepts_records()) return false;
-  // The disk reserve is for the segments of frames that were already acknowledged.
-  if (record.has_frame()) {
-    return environment_.wal.has_spare_space() && records_.get_byte_count() < kMaxFrameLogBytes;
-  }
-  return records_.get_byte_count() < kMaxRenditionLogBytes;
+  const std::size_t max_bytes = store_ ? kMaxRenditionLogBytes : kMaxFrameLogBytes;
+  if ((store_ || record.has_frame()) && records_.get_byte_count() >= max_bytes) return false;
+  const DiskShare& share = environment_.disk_share;
+  const bool is_budgeted =
+      record.has_chunk() ? record.state().checkpoint().input_index() <= environment_.budgeted_index
+                         : !record.has_frame();
+  if (is_budgeted || !share.is_exhausted()) return true;
+  if (record.has_frame() && share.is_disk_full) return false;
+  if (!environment_.active) return true;
+  // The other two replicas had space for this record. If one of them has failed since, it may be
+  // needed to list acknowledged frames, unless it is a new frame.
+  return context_.get_time() - environment_.active_peers_time >= kPeerAbsenceTimeout &&
+         (record.has_chunk() || record.epoch() < lease_.get_promised_epoch());
 }
 
 bool ReplicaLog::append_record(const pb::Record& record) {
   switch (records_.append(record)) {
     case RecordLog::AppendResult::kAppended:
       append_time_ = context_.get_time();
+      if (!store_) environment_.budgeted_index = record.index();
+      if (record.has_frame()) environment_.disk_share.charge_frame(record);
       write_record(record);
       return true;
     case RecordLog::AppendResult::kDuplicate:
@@ -263,7 +277,7 @@ void ReplicaLog::merge_fence(const pb::Fence& fence) {
 
 void ReplicaLog::handle_tick() {
   if (!store_) return;
-  store_->handle_tick();
+  store_->handle_tick(environment_.retention);
   if (!deferred_copy_source_.empty() && store_->is_archived()) {
     copy_deadline_ = kDistantPast;
     request_copy(std::exchange(deferred_copy_source_, {}));

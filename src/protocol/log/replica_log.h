@@ -4,7 +4,9 @@
 #include <map>
 #include <optional>
 
+#include "core/channel.h"
 #include "log/commit_tracker.h"
+#include "log/disk_budget.h"
 #include "log/lease_grantor.h"
 #include "log/record_log.h"
 #include "log/rendition_store.h"
@@ -23,6 +25,11 @@ struct ReplicaEnvironment {
   std::string stop_reason;  // Once this is set, the replica is never active again.
   // Returns the nodes that get a copy of each acknowledgement of a log.
   std::function<std::vector<NodeId>(LogNumber)> get_learners;
+  Duration retention = kDefaultRetention;
+  DiskShare disk_share;
+  LogIndex budgeted_index;  // disk_share counts the output of the frame log up to this record.
+  MonotonicTime active_peers_time =
+      kDistantPast;  // When all other members were last known to vote.
 };
 
 // One replica of one fenced log. The frame log and the rendition logs differ only in what consumes

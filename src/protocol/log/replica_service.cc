@@ -7,10 +7,10 @@
 namespace vmesh::log {
 namespace {
 
-// By this time after a rotation, live logs have trimmed the records of the older files, so the
-// snapshot repeats only headers.
-constexpr Duration kSnapshotDelay = 3s;
 constexpr Duration kRecoveryInterval = 1s;
+constexpr Duration kShareInterval = 250ms;
+// A playlist's window, after which a replica's demand reflects a new bitrate.
+constexpr Duration kMinShortageDuration = 12s;
 constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
 
 }  // namespace
@@ -20,7 +20,7 @@ ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered
       wal_(context, recovered),
       repair_budget_(context),
       scrubber_(context, *this, [this](SegmentKey key) { return find_stored_key(key); }),
-      unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_keys)),
+      unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_sizes)),
       start_time_(context.get_time()),
       snapshot_time_(start_time_ + kSnapshotDelay) {
   std::vector<ChannelId> deleted_channels;
@@ -71,7 +71,7 @@ void ReplicaService::drop_unclaimed(ChannelId channel_id) {
   entry.set_channel_dropped(true);
   wal_.append({channel_id, kFrameLog}, std::move(entry));
   for (const auto& [number, log] : stored.mapped().logs) {
-    for (const Sequence sequence : log.segment_sequences) {
+    for (const auto& [sequence, size] : log.segment_sizes) {
       context_.emit(DeleteSegment{{{channel_id, number}, sequence}});
     }
   }
@@ -119,10 +119,41 @@ void ReplicaService::handle_tick() {
   }
   maintain_wal();
   scrubber_.handle_tick();
-  while (!unclaimed_.empty() &&
-         context_.get_time() - start_time_ > context_.get_settings().retention) {
-    drop_unclaimed(unclaimed_.begin()->first);
+  expire_unclaimed();
+  if (share_throttle_.try_acquire(context_.get_time(), kShareInterval)) {
+    assign_disk_shares(list_disk_usages());
   }
+}
+
+void ReplicaService::expire_unclaimed() {
+  for (auto entry = unclaimed_.begin(); entry != unclaimed_.end();) {
+    const ChannelId channel_id = (entry++)->first;
+    const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+    const Duration retention = config == nullptr ? kDefaultRetention : get_retention(*config);
+    if (context_.get_time() - start_time_ > retention) drop_unclaimed(channel_id);
+  }
+}
+
+void ReplicaService::handle_disk_sample(std::uint64_t free_bytes) {
+  const std::vector<DiskUsage> usages = list_disk_usages();
+  disk_budget_.handle_sample(free_bytes, wal_.get_byte_count(), usages);
+  assign_disk_shares(usages);
+}
+
+std::vector<DiskUsage> ReplicaService::list_disk_usages() const {
+  std::vector<DiskUsage> usages;
+  usages.reserve(replicas_.size());
+  for (const auto& [channel_id, replica] : replicas_) usages.push_back(replica->get_disk_usage());
+  return usages;
+}
+
+void ReplicaService::assign_disk_shares(const std::vector<DiskUsage>& usages) {
+  auto replica = replicas_.begin();
+  for (const DiskShare& share : disk_budget_.assign_shares(usages)) {
+    (replica++)->second->set_disk_share(share);
+  }
+  if (disk_budget_.get_offer().unreserved_bytes() >= 0)
+    sufficient_space_time_ = context_.get_time();
 }
 
 void ReplicaService::maintain_wal() {
@@ -134,7 +165,7 @@ void ReplicaService::maintain_wal() {
     // After a failed write or sync the file cannot be trusted, but memory has the whole state.
     std::uint64_t required_bytes = kRecoverySpareBytes;
     for (const auto& [channel_id, replica] : replicas_) required_bytes += replica->get_byte_count();
-    if (wal_.get_disk_free_bytes() < required_bytes ||
+    if (disk_budget_.get_free_bytes() < required_bytes ||
         !recovery_throttle_.try_acquire(now, kRecoveryInterval)) {
       return;
     }
@@ -183,12 +214,33 @@ std::optional<ChannelId> ReplicaService::find_reconciling_channel() const {
   return std::nullopt;
 }
 
+// Leaves lacks_space set for the largest replica at most, and for none while another one is
+// leaving: the space of one may be enough for the rest.
+void ReplicaService::select_replica_to_move(pb::NodeReport& report) const {
+  pb::ReplicaReport* largest = nullptr;
+  bool is_replica_leaving = false;
+  for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
+    if (replica.lacks_space() &&
+        (largest == nullptr || replica.demand_bytes() > largest->demand_bytes())) {
+      largest = &replica;
+    }
+    replica.clear_lacks_space();
+    is_replica_leaving |= replicas_.at(replica.channel_id())->is_leaving();
+  }
+  if (largest != nullptr && !is_replica_leaving &&
+      context_.get_time() - sufficient_space_time_ >= kMinShortageDuration) {
+    largest->set_lacks_space(true);
+  }
+}
+
 void ReplicaService::fill_report(pb::NodeReport& report) const {
   for (const auto& [channel_id, replica] : replicas_) {
     *report.add_replicas() = replica->create_report();
   }
-  report.set_disk_free_bytes(wal_.get_disk_free_bytes());
-  report.set_disk_unavailable(!wal_.describe_error().empty());
+  select_replica_to_move(report);
+  report.set_disk_free_bytes(disk_budget_.get_free_bytes());
+  *report.mutable_disk_offer() = disk_budget_.get_offer();
+  report.set_disk_unavailable(!wal_.is_healthy() || disk_budget_.is_full());
 }
 
 ChannelReplica* ReplicaService::find_replica(ChannelId channel_id) const {

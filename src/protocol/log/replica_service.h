@@ -23,6 +23,7 @@ class ReplicaService : public SavedSegments {
   void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat);
   void handle_segment_stored(const SegmentStored& stored);
   void handle_segment_loaded(const SegmentLoaded& loaded);
+  void handle_disk_sample(std::uint64_t free_bytes);
   void handle_tick();
 
   [[nodiscard]] WalQueue& get_wal() { return wal_; }
@@ -31,7 +32,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] std::size_t count_stalled_renditions() const;
   // Returns a channel whose quorum includes this node, but whose replica does not vote yet.
   [[nodiscard]] std::optional<ChannelId> find_reconciling_channel() const;
-  // Sets replicas, disk_free_bytes and disk_unavailable.
+  // Sets replicas, disk_free_bytes, disk_offer and disk_unavailable.
   void fill_report(pb::NodeReport& report) const;
 
   void set_listener(Listener listener) override { listener_ = std::move(listener); }
@@ -46,12 +47,17 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
   void drop_replica(ChannelId channel_id);
   void drop_unclaimed(ChannelId channel_id);
+  void expire_unclaimed();
+  [[nodiscard]] std::vector<DiskUsage> list_disk_usages() const;
+  void assign_disk_shares(const std::vector<DiskUsage>& usages);
+  void select_replica_to_move(pb::NodeReport& report) const;
   void maintain_wal();
   void write_snapshots();
 
   Context& context_;
   WalQueue wal_;
   RepairBudget repair_budget_;
+  DiskBudget disk_budget_{context_.get_settings()};
   Scrubber scrubber_;
   Listener listener_;
   std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
@@ -59,7 +65,9 @@ class ReplicaService : public SavedSegments {
   std::map<ChannelId, StoredChannel> unclaimed_;
   MonotonicTime start_time_;
   std::optional<MonotonicTime> snapshot_time_;  // Set while older write-ahead log files exist.
+  MonotonicTime sufficient_space_time_ = start_time_;  // When all demands last fitted the disk.
   Throttle recovery_throttle_;
+  Throttle share_throttle_;
 };
 
 }  // namespace vmesh::log

@@ -9,28 +9,32 @@ namespace vmesh::log {
 namespace {
 
 constexpr Duration kWriteRetryDelay = 1s;
-// A delivery node's playlist trails the replica's, and peers adopt the earliest expiry.
-constexpr Duration kRetentionMargin = 10s;
 constexpr std::size_t kMaxReadsPerSegment = 1024;
 
 }  // namespace
 
 SegmentArchive::SegmentArchive(Context& context, LogId log_id,
-                               const std::vector<Sequence>& stored_sequences,
+                               std::map<Sequence, std::uint64_t> stored_sizes,
                                Sequence retention_floor)
-    : context_(context),
-      log_id_(log_id),
-      sequences_(stored_sequences.begin(), stored_sequences.end()) {
+    : context_(context), log_id_(log_id), sizes_(std::move(stored_sizes)) {
+  for (const auto& [sequence, size] : sizes_) byte_count_ += size;
   expire_below(retention_floor);
 }
 
 void SegmentArchive::add(const SegmentPointer& segment) {
   const Sequence sequence = segment->info().sequence();
   if (sequence < retention_floor_ || unsynced_.contains(sequence)) return;
-  sequences_.insert(sequence);
-  unreadable_.erase(sequence);
+  erase_segment(sequence);
+  sizes_[sequence] = segment->body().size();
+  byte_count_ += segment->body().size();
   unsynced_[sequence] = {segment};
   context_.emit(StoreSegment{{log_id_, sequence}, segment});
+}
+
+void SegmentArchive::erase_segment(Sequence sequence) {
+  if (const auto entry = sizes_.extract(sequence)) byte_count_ -= entry.mapped();
+  unsynced_.erase(sequence);
+  unreadable_.erase(sequence);
 }
 
 void SegmentArchive::read(Sequence sequence, ReadCallback callback) {
@@ -70,7 +74,7 @@ void SegmentArchive::handle_loaded(const SegmentLoaded& loaded) {
   if (loaded.may_be_intact) {
     unreadable_.insert(sequence);
   } else {
-    sequences_.erase(sequence);
+    erase_segment(sequence);
     context_.report({.severity = Severity::kWarning,
                      .name = "segment_corrupt",
                      .log_id = log_id_,
@@ -85,7 +89,7 @@ void SegmentArchive::complete_reads(Sequence sequence, const SegmentRead& result
   for (const ReadCallback& callback : reads.mapped()) callback(result);
 }
 
-void SegmentArchive::handle_tick() {
+void SegmentArchive::handle_tick(Duration retention) {
   const MonotonicTime now = context_.get_time();
   for (auto& [sequence, unsynced] : unsynced_) {
     if (unsynced.retry_time && now >= *unsynced.retry_time) {
@@ -93,36 +97,33 @@ void SegmentArchive::handle_tick() {
       context_.emit(StoreSegment{{log_id_, sequence}, unsynced.segment});
     }
   }
-  for (; !expiries_.empty() && now >= expiries_.front().time; expiries_.pop_front()) {
+  const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;
+  for (; !expiries_.empty() && now >= expiries_.front().start_time + delay; expiries_.pop_front()) {
     expire_below(expiries_.front().floor);
   }
 }
 
 void SegmentArchive::handle_window_change(Sequence first_listed) {
   if (first_listed <= (expiries_.empty() ? retention_floor_ : expiries_.back().floor)) return;
-  const Duration retention = context_.get_settings().retention;
-  const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;
-  expiries_.push_back({context_.get_time() + delay, first_listed});
+  expiries_.push_back({context_.get_time(), first_listed});
 }
 
 void SegmentArchive::expire_below(Sequence floor) {
   retention_floor_ = std::max(retention_floor_, floor);
-  while (!sequences_.empty() && *sequences_.begin() < retention_floor_) {
-    context_.emit(DeleteSegment{{log_id_, *sequences_.begin()}});
-    unsynced_.erase(*sequences_.begin());
-    unreadable_.erase(*sequences_.begin());
-    sequences_.erase(sequences_.begin());
+  while (!sizes_.empty() && sizes_.begin()->first < retention_floor_) {
+    context_.emit(DeleteSegment{{log_id_, sizes_.begin()->first}});
+    erase_segment(sizes_.begin()->first);
   }
 }
 
 void SegmentArchive::drop() {
-  if (!sequences_.empty()) expire_below(*sequences_.rbegin() + 1);
+  if (!sizes_.empty()) expire_below(sizes_.rbegin()->first + 1);
   while (!pending_reads_.empty()) complete_reads(pending_reads_.begin()->first, {});
 }
 
 std::optional<Sequence> SegmentArchive::find_first_from(Sequence sequence) const {
-  const auto entry = sequences_.lower_bound(sequence);
-  return entry == sequences_.end() ? std::nullopt : std::optional(*entry);
+  const auto entry = sizes_.lower_bound(sequence);
+  return entry == sizes_.end() ? std::nullopt : std::optional(entry->first);
 }
 
 bool SegmentArchive::is_synced_below(Sequence sequence) const {
@@ -133,10 +134,16 @@ bool SegmentArchive::is_synced_from(Sequence sequence) const {
   return unsynced_.lower_bound(sequence) == unsynced_.end();
 }
 
+std::uint64_t SegmentArchive::get_synced_byte_count() const {
+  std::uint64_t byte_count = byte_count_;
+  for (const auto& [sequence, unsynced] : unsynced_) byte_count -= sizes_.at(sequence);
+  return byte_count;
+}
+
 void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
   pb::SequenceRange* range = nullptr;
-  for (const Sequence sequence : sequences_) {
+  for (const auto& [sequence, size] : sizes_) {
     if (range == nullptr || range->end() != sequence) {
       range = status.add_stored_segments();
       range->set_begin(sequence);
@@ -150,9 +157,9 @@ std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
   for (const auto& range : boost::adaptors::reverse(peer.stored_segments())) {
     const Sequence begin = std::max<Sequence>(range.begin(), retention_floor_);
     Sequence end = std::min<Sequence>(range.end(), limit);
-    auto held = std::make_reverse_iterator(sequences_.lower_bound(end));
+    auto held = std::make_reverse_iterator(sizes_.lower_bound(end));
     for (; end > begin; --end, ++held) {
-      if (held == sequences_.rend() || *held != end - 1 || unreadable_.contains(end - 1)) {
+      if (held == sizes_.rend() || held->first != end - 1 || unreadable_.contains(end - 1)) {
         return end - 1;
       }
     }

@@ -13,13 +13,16 @@
 
 namespace vmesh::log {
 
+// A delivery node's playlist trails the replica's, and peers adopt the earliest expiry.
+inline constexpr Duration kRetentionMargin = 10s;
+
 // The saved segments of one rendition on one replica's disk, and their expiry. A segment is
 // immutable and carries its digest, so a copy from any source is the right one.
 class SegmentArchive {
  public:
   using ReadCallback = std::function<void(const SegmentRead&)>;
 
-  SegmentArchive(Context& context, LogId log_id, const std::vector<Sequence>& stored_sequences,
+  SegmentArchive(Context& context, LogId log_id, std::map<Sequence, std::uint64_t> stored_sizes,
                  Sequence retention_floor);
 
   // Stores `segment`, unless it has expired.
@@ -29,8 +32,8 @@ class SegmentArchive {
   // Deletes nothing. A segment whose file is damaged or missing is forgotten. An unreadable one
   // stays. Backfill replaces both.
   void handle_loaded(const SegmentLoaded& loaded);
-  // Retries failed writes and expires segments.
-  void handle_tick();
+  // Retries failed writes, and expires segments after the channel's `retention`.
+  void handle_tick(Duration retention);
 
   // Starts the retention period of the segments below `first_listed`.
   void handle_window_change(Sequence first_listed);
@@ -40,7 +43,7 @@ class SegmentArchive {
   void drop();
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
-  [[nodiscard]] bool contains(Sequence sequence) const { return sequences_.contains(sequence); }
+  [[nodiscard]] bool contains(Sequence sequence) const { return sizes_.contains(sequence); }
   [[nodiscard]] bool is_readable(Sequence sequence) const {
     return contains(sequence) && !unreadable_.contains(sequence);
   }
@@ -51,6 +54,8 @@ class SegmentArchive {
   // The same for the segments that are not below `sequence`.
   [[nodiscard]] bool is_synced_from(Sequence sequence) const;
   [[nodiscard]] std::size_t get_unsynced_count() const { return unsynced_.size(); }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::uint64_t get_synced_byte_count() const;
 
   // Sets retention_floor and stored_segments.
   void fill_status(pb::LogStatus& status) const;
@@ -65,17 +70,19 @@ class SegmentArchive {
     std::optional<MonotonicTime> retry_time;  // Set after a failed write.
   };
   struct Expiry {
-    MonotonicTime time;
+    MonotonicTime start_time;  // Of the retention period of the segments below `floor`.
     Sequence floor = 0;
   };
 
+  void erase_segment(Sequence sequence);
   void complete_reads(Sequence sequence, const SegmentRead& result);
 
   Context& context_;
   LogId log_id_;
   Sequence retention_floor_ = 0;
-  std::set<Sequence> sequences_;   // Includes the keys of unsynced_.
-  std::set<Sequence> unreadable_;  // Those of sequences_ whose last load had an I/O error.
+  std::map<Sequence, std::uint64_t> sizes_;  // Includes the keys of unsynced_.
+  std::uint64_t byte_count_ = 0;             // The sum of sizes_.
+  std::set<Sequence> unreadable_;            // Those of sizes_ whose last load had an I/O error.
   std::map<Sequence, UnsyncedSegment> unsynced_;
   std::map<Sequence, std::vector<ReadCallback>> pending_reads_;
   std::deque<Expiry> expiries_;

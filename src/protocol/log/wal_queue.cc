@@ -1,7 +1,5 @@
 #include "log/wal_queue.h"
 
-#include <fmt/core.h>
-
 #include "core/defects.h"
 
 namespace vmesh::log {
@@ -21,6 +19,9 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   unsynced_sizes_.push_back(bytes.size());
   unsynced_byte_count_ += bytes.size();
   file_byte_count_ += bytes.size();
+  ChannelBytes& channel_bytes = channel_bytes_[log_id.channel_id];
+  channel_bytes.total += bytes.size();
+  channel_bytes.in_file += bytes.size();
   context_.emit(AppendWal{++last_entry_number_, std::move(bytes)});
 }
 
@@ -40,12 +41,16 @@ void WalQueue::report_after_sync(Event event) {
 }
 
 void WalQueue::rotate() {
-  file_byte_count_ = 0;
+  old_byte_count_ += std::exchange(file_byte_count_, 0);
+  for (auto& [channel_id, bytes] : channel_bytes_) bytes.in_file = 0;
   file_entry_number_ = last_entry_number_ + 1;
   context_.emit(RotateWal{});
 }
 
 void WalQueue::trim() {
+  old_byte_count_ = 0;
+  for (auto& [channel_id, bytes] : channel_bytes_) bytes.total = bytes.in_file;
+  std::erase_if(channel_bytes_, [](const auto& entry) { return entry.second.total == 0; });
   lineage_.set_first_required_entry(file_entry_number_);
   // Records that the older files are not required. Its sync also proves the disk of a node without
   // replicas healthy.
@@ -99,15 +104,11 @@ bool WalQueue::accepts_records() const {
   return is_healthy() && unsynced_byte_count_ < kMaxUnsyncedBytes;
 }
 
-bool WalQueue::has_spare_space() const {
-  return disk_free_bytes_ >= context_.get_settings().disk_reserve_bytes;
+std::uint64_t WalQueue::get_byte_count(ChannelId channel_id) const {
+  const auto entry = channel_bytes_.find(channel_id);
+  return entry == channel_bytes_.end() ? 0 : entry->second.total;
 }
 
-std::string WalQueue::describe_error() const {
-  if (!is_healthy()) return failure_reason_;
-  if (has_spare_space()) return {};
-  return fmt::format("disk_free_bytes={}, expected at least {}", disk_free_bytes_,
-                     context_.get_settings().disk_reserve_bytes);
-}
+std::string WalQueue::describe_error() const { return is_healthy() ? "" : failure_reason_; }
 
 }  // namespace vmesh::log

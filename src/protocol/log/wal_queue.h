@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -10,6 +11,10 @@
 #include "runtime/inputs.h"
 
 namespace vmesh::log {
+
+// By this time after a rotation, live logs have trimmed the records of the older files, so the
+// snapshot repeats only headers.
+inline constexpr Duration kSnapshotDelay = 3s;
 
 // The state machines' view of the node's write-ahead log. Replicas change their state in memory,
 // append the change here, and pass the replies that depend on it to send_after_sync. All logs of
@@ -39,7 +44,6 @@ class WalQueue {
 
   void handle_synced(const WalSynced& synced);
   void handle_failed(const WalFailed& failed);
-  void set_disk_free_bytes(std::uint64_t byte_count) { disk_free_bytes_ = byte_count; }
 
   [[nodiscard]] std::uint64_t get_lineage_id() const { return lineage_.get_id(); }
   [[nodiscard]] std::uint64_t get_last_entry_number() const { return last_entry_number_; }
@@ -50,15 +54,20 @@ class WalQueue {
   [[nodiscard]] bool needs_recovery() const { return state_ == State::kFailed; }
   // False while the disk has failed, or lags so far that more records would exhaust memory.
   [[nodiscard]] bool accepts_records() const;
-  // False while less than Settings::disk_reserve_bytes is free.
-  [[nodiscard]] bool has_spare_space() const;
-  [[nodiscard]] std::uint64_t get_disk_free_bytes() const { return disk_free_bytes_; }
   [[nodiscard]] std::uint64_t get_file_byte_count() const { return file_byte_count_; }
-  // Returns why the disk takes no new work, or an empty string.
+  // Of all files that this process has written and not trimmed.
+  [[nodiscard]] std::uint64_t get_byte_count() const { return old_byte_count_ + file_byte_count_; }
+  [[nodiscard]] std::uint64_t get_byte_count(ChannelId channel_id) const;
+  // Returns why the disk has failed, or an empty string.
   [[nodiscard]] std::string describe_error() const;
 
  private:
   enum class State : std::uint8_t { kHealthy, kFailed, kRecovering };
+
+  struct ChannelBytes {
+    std::uint64_t total = 0;
+    std::uint64_t in_file = 0;  // The current one.
+  };
 
   Context& context_;
   DiskLineage lineage_;
@@ -71,7 +80,8 @@ class WalQueue {
   std::deque<std::size_t> unsynced_sizes_;  // Of the entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
   std::uint64_t file_byte_count_ = 0;
-  std::uint64_t disk_free_bytes_ = ResourceSample{}.disk_free_bytes;
+  std::uint64_t old_byte_count_ = 0;
+  std::map<ChannelId, ChannelBytes> channel_bytes_;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
   std::deque<std::pair<std::uint64_t, Event>> waiting_events_;
 };

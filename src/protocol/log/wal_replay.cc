@@ -17,8 +17,9 @@ void replay_record(StoredLog& log, pb::Record&& record) {
 
 }  // namespace
 
-std::map<ChannelId, StoredChannel> replay_wal(const std::vector<std::string>& wal_entries,
-                                              const std::vector<SegmentKey>& segment_keys) {
+std::map<ChannelId, StoredChannel> replay_wal(
+    const std::vector<std::string>& wal_entries,
+    const std::map<SegmentKey, std::uint64_t>& segment_sizes) {
   std::map<ChannelId, StoredChannel> channels;
   for (const std::string& bytes : wal_entries) {
     pb::WalEntry entry;
@@ -37,9 +38,8 @@ std::map<ChannelId, StoredChannel> replay_wal(const std::vector<std::string>& wa
       channels.erase(entry.channel_id());
     }
   }
-  for (const SegmentKey& key : segment_keys) {
-    channels[key.log_id.channel_id].logs[key.log_id.number].segment_sequences.push_back(
-        key.sequence);
+  for (const auto& [key, size] : segment_sizes) {
+    channels[key.log_id.channel_id].logs[key.log_id.number].segment_sizes[key.sequence] = size;
   }
   return channels;
 }

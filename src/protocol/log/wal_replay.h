@@ -14,7 +14,7 @@ struct StoredLog {
   std::optional<pb::LogHeader> header;
   // May hold records that do not continue the header's base. RecordLog::append refuses those.
   std::map<LogIndex, pb::Record> records;
-  std::vector<Sequence> segment_sequences;
+  std::map<Sequence, std::uint64_t> segment_sizes;
 };
 
 struct StoredChannel {
@@ -24,6 +24,7 @@ struct StoredChannel {
 
 // Returns the latest stored state of each channel.
 [[nodiscard]] std::map<ChannelId, StoredChannel> replay_wal(
-    const std::vector<std::string>& wal_entries, const std::vector<SegmentKey>& segment_keys);
+    const std::vector<std::string>& wal_entries,
+    const std::map<SegmentKey, std::uint64_t>& segment_sizes);
 
 }  // namespace vmesh::log

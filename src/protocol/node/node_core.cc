@@ -152,7 +152,7 @@ class NodeCore::Services {
             [&](ChannelStatusRequest& request) { channel_status_.handle_request(request); },
             [&](ResourceSample& sample) {
               context_.set_unix_time_ms(sample.unix_time_ms);
-              replicas_.get_wal().set_disk_free_bytes(sample.disk_free_bytes);
+              replicas_.handle_disk_sample(sample.disk_free_bytes);
               delivery_.handle_resource_sample(sample);
             }},
         input);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -16,8 +17,8 @@ namespace vmesh {
 // What a node finds on its disk at startup.
 struct RecoveredState {
   std::vector<std::string> wal_entries;  // In order. Empty if the write-ahead log was corrupt.
-  std::vector<SegmentKey> segment_keys;  // Not yet verified.
-  std::string directory;                 // Empty if missing or corrupt.
+  std::map<SegmentKey, std::uint64_t> segment_sizes;  // Of files that are not yet verified.
+  std::string directory;                              // Empty if missing or corrupt.
   DiskEvidence evidence;
 };
 
