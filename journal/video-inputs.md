@@ -61,3 +61,17 @@ for 1080i, which only the 720p rendition notices.
 x264 refills its VBV by a fixed amount per picture. 0.2.0 took that amount from the previous segment's mean frame duration, so a segment
 at 30 fps after one at 2 fps had 3.86 Mbit against a cap of 0.54. The encoder is now reconfigured whenever the interval differs from the
 nominal one by over an eighth: 0.56 Mbit, of which 0.09 is credit for the interval before the segment's first picture.
+
+## A random sweep
+
+Sixty random combinations of frame rate (1/2 to 60), dropped frames, B-frames, open GOPs, intra refresh, audio and container ran once
+through the same comparison, with a takeover every 47 and then every 13 records. Eighteen failed at first, although every chosen case passed:
+
+- A short last segment in a pause had no picture at all.
+- A keyframe that is decoded before a pause and shown after it moved the replay's start past the picture that the pause repeats.
+- A discontinuity for a pause took the encoder's nominal frame rate from the pause, which changed the initialization segment.
+- `skip_frame` from a replay also skipped the end-of-sequence unit that pushes out delayed pictures.
+- libavcodec loses the first picture of an intra refresh if its `frame_num` is 0, since it then invents no reference. One column was
+  wrong for a whole period after such a takeover. Decoding that packet twice gives it a reference.
+
+All sixty pass now.

@@ -156,6 +156,12 @@ INSTANTIATE_TEST_SUITE_P(
          0, "in.ts"},
         {"AudioGapInMpegTs", kBothTracks + kAudioGap + "-g 30 -pes_payload_size 0", 0, "in.ts"},
         {"GapInBothTracksOfMpegTs", kBothTracks + kVideoGap + kAudioGap + "-bf 0", 0, "in.ts"},
+        {"KeyframeIsDecodedBeforeThePause",
+         create_video_input(5, "30") + create_audio_input(5) +
+             "-vf \"select='lt(mod(t,2.5),0.4)'\" -g 12 -x264-params "
+             "scenecut=0:bframes=1:b-adapt=0",
+         2},
+        {"ShortLastSegmentInAPause", create_video_input(1) + create_audio_input(2.2) + "-bf 0", 1},
         {"VideoGap", kBothTracks + kVideoGap + "-g 300 -bf 0", 1},
         {"VideoGapWithBFrames", kBothTracks + kVideoGap + "-g 300 -sc_threshold 0", 1},
         {"VideoGapBeforeAKeyframe", kBothTracks + kVideoGap + "-g 15", 2},
@@ -178,6 +184,8 @@ INSTANTIATE_TEST_SUITE_P(
         {"RateRisesFrom1To15", kBothTracks + "-vf \"select='gte(t,5)+not(mod(n,15))'\" -bf 0"},
         {"OpenGop", kBothTracks + "-g 30 -x264-params open-gop=1:b-adapt=0:scenecut=0"},
         {"ShortOpenGop", kBothTracks + "-g 11 -x264-params open-gop=1:b-adapt=0:scenecut=0"},
+        {"IntraRefreshFromFrameNumber0",
+         create_video_input(5) + "-g 16 -bf 0 -x264-params intra-refresh=1:scenecut=0"},
         {"IntraRefresh", kBothTracks + "-g 20 -x264-params intra-refresh=1:scenecut=0"},
     }),
     ::testing::PrintToStringParamName());

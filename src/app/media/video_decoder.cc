@@ -46,6 +46,7 @@ void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only, P
 }
 
 void VideoDecoder::advance_output(Pictures& pictures) {
+  context_->skip_frame = AVDISCARD_DEFAULT;  // It would skip this unit too.
   send_packet(kEndOfSequence, AV_NOPTS_VALUE, pictures);
 }
 

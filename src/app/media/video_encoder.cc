@@ -25,6 +25,8 @@ constexpr double kFirstRateGain = 6;
 constexpr double kRateGain = 3;
 // One thread decodes 1080p30, and scales and encodes this many pixels per second.
 constexpr double kPixelRatePerThread = 1280 * 720 * 32;
+// For the level and the threads. A session that starts with a still picture may speed up.
+constexpr double kMinPeakFps = 30;
 constexpr double kAcceleration = 3;
 constexpr double kMaxThreadCount = 8;
 // x264 would enlarge a VBV buffer that one frame overfills.
@@ -87,7 +89,8 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, boo
                             kTicksPerSecond),
       frame_interval_(state.format().frame_duration()) {
   if (state.rate_factor() == 0) state.set_rate_factor(kInitialRateFactor);
-  const double fps = static_cast<double>(kTicksPerSecond) / state.format().frame_duration();
+  const double fps =
+      std::max(kMinPeakFps, static_cast<double>(kTicksPerSecond) / state.format().frame_duration());
   const double buffer_bits = codec::kRateBufferSeconds * static_cast<double>(bitrate_bps);
   x264_param_t parameters;
   x264_param_default_preset(&parameters, "veryfast", "zerolatency");

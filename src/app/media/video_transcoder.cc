@@ -60,9 +60,8 @@ pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest reque
   state_.Swap(request_.mutable_state());
   if (!scaler_) scaler_.emplace(request_.width(), request_.height());
   if (request_.has_packet()) add_packet(request_.packet());
-  if (request_.has_due_interval()) encode_due_pictures(request_.due_interval());
+  if (request_.has_due_time() || request_.ends_segment()) encode_due_pictures();
   if (request_.ends_segment()) {
-    if (!request_.has_due_interval()) flush_pictures(kEndOfTime);
     encoder_.reset();
     VideoEncoder::finish_segment(request_.bitrate_bps(), request_.frame_duration(), state_);
   }
@@ -80,8 +79,15 @@ void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
     times.Add(time);
     std::ranges::sort(times);
   }
-  if ((packet.keyframe() || (packet.recovery_point() && !decoder_)) && !request_.conceal()) {
+  // A keyframe discards the decoder's delayed pictures.
+  if (packet.keyframe() && is_needed(state_.picture_time())) force_output(state_.picture_time());
+  if (packet.keyframe() && !request_.conceal()) {
     open_decoder();
+  } else if (packet.recovery_point() && !decoder_ && !request_.conceal()) {
+    open_decoder();
+    // libavcodec invents no reference for a first picture with frame_num 0, and so loses its part
+    // of an intra refresh. This failed attempt becomes the reference.
+    decoder_->decode(packet, /*references_only=*/true, pictures_);
   }
   if (decoder_) decoder_->decode(packet, !is_needed(time), pictures_);
   if (request_.replay()) return;
@@ -104,11 +110,13 @@ void VideoTranscoder::open_decoder() {
   }
 }
 
-void VideoTranscoder::encode_due_pictures(const pb::TranscodeRequest::Interval& interval) {
-  flush_pictures(interval.end_time());
+void VideoTranscoder::encode_due_pictures() {
+  flush_pictures(request_.has_due_time() ? request_.due_time() : kEndOfTime);
   if (state_.segment_frame_count() > 0 ||
-      (!request_.ends_segment() && interval.end_time() - interval.start_time() <= kMaxHoleDuration))
+      (!request_.ends_segment() &&
+       request_.due_time() - request_.segment_start_time() <= kMaxHoleDuration)) {
     return;
+  }
   if (!state_.has_picture_time() && !state_.pending_times().empty()) {
     return flush_pictures(state_.pending_times(0) + 1);  // The session's first picture.
   }
@@ -116,7 +124,7 @@ void VideoTranscoder::encode_due_pictures(const pb::TranscodeRequest::Interval& 
     force_output(state_.picture_time());
     draw_picture(state_.picture_time());
   }
-  encode_canvas(interval.start_time(), {});
+  encode_canvas(request_.segment_start_time(), {});
 }
 
 void VideoTranscoder::flush_pictures(std::int64_t end_time) {
@@ -168,7 +176,7 @@ void VideoTranscoder::encode_canvas(std::int64_t time, std::string_view captions
 // True for the pending times, and for a picture that a predecessor drew and a pause may repeat.
 bool VideoTranscoder::is_needed(std::int64_t time) const {
   return std::ranges::binary_search(state_.pending_times(), time) ||
-         (time == state_.picture_time() && canvas_time_ != time);
+         (state_.has_picture_time() && time == state_.picture_time() && canvas_time_ != time);
 }
 
 void run_transcode_worker() {

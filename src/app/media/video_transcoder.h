@@ -19,7 +19,7 @@ class VideoTranscoder {
  private:
   void add_packet(const pb::VideoPacket& packet);
   void open_decoder();
-  void encode_due_pictures(const pb::TranscodeRequest::Interval& interval);
+  void encode_due_pictures();
   // Encodes the pending times before `end_time`.
   void flush_pictures(std::int64_t end_time);
   void force_output(std::int64_t time);

@@ -12,6 +12,8 @@ namespace {
 using codec::kMaxFrameDuration;
 
 constexpr Ticks kTrackTimeout = kTicksPerSecond;  // For the second track of a new session.
+// B-frames at a low frame rate are decoded seconds before the audio starts.
+constexpr Ticks kMaxStartDelay = 5 * kTicksPerSecond;
 constexpr Ticks kKeyframeTimeout = 20 * kTicksPerSecond;
 // A takeover replays the frames since the last keyframe, hold frames too.
 constexpr Ticks kMaxHoldDuration = 60 * kTicksPerSecond;
@@ -79,7 +81,7 @@ void FrameBuilder::add_audio(Audio audio) {
 void FrameBuilder::finish() {
   if (mode_ == Mode::kStarting) try_start(true);
   if (mode_ != Mode::kVideo || pending_audio_.empty()) return;
-  emit_hold_frames(pending_audio_.back().time + frame_duration_);
+  emit_hold_frames(pending_audio_.back().time);
 }
 
 void FrameBuilder::try_start(bool is_finished) {
@@ -99,7 +101,7 @@ void FrameBuilder::try_start(bool is_finished) {
   // The second picture gives the duration of the first.
   const bool has_both_tracks = pending_video_.size() > 1 && !pending_audio_.empty();
   if (!is_finished && !has_both_tracks && size < kMaxPendingVideoSize &&
-      time - first.time < kTrackTimeout + std::min(first.composition_offset, kMaxSkew)) {
+      time - first.time < kTrackTimeout + std::min(first.composition_offset, kMaxStartDelay)) {
     return;
   }
   first.duration = pending_video_.back().duration;

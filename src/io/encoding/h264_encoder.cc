@@ -81,10 +81,11 @@ class H264Encoder final : public Encoder {
   void begin_frame(const EncoderJob& job, const pb::MediaFrame& frame) {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
       state_.set_discontinuity_sequence(job.frame->discontinuity_sequence);
-      state_.mutable_transcode()->clear_format();
+      if (frame.video().keyframe()) state_.mutable_transcode()->clear_format();
       state_.clear_audio_end_time();
       state_.set_audio_arrival_time(job.media.frame_time());
     }
+    if (frame.has_video()) state_.set_frame_duration(frame.duration());
     // The pictures that a pause deferred have no segment if the video never continues.
     if (job.frame->frame_index == 0 || !job.media.config().has_video()) {
       state_.mutable_transcode()->clear_pending_times();
@@ -116,11 +117,11 @@ class H264Encoder final : public Encoder {
     request.set_avc_decoder_configuration(job.media.config().video().avc_decoder_configuration());
     *request.mutable_display() = resolve_aspect_ratio(job.media.config().video()).display();
     if (job.media.awaits_picture() && (job.ends_segment || frame.has_hold_time())) {
-      request.mutable_due_interval()->set_start_time(job.media.segment_start_time());
-      request.mutable_due_interval()->set_end_time(job.media.end_time());
+      request.set_due_time(job.media.end_time());
     }
+    request.set_segment_start_time(job.media.segment_start_time());
     if (frame.has_video()) request.mutable_packet()->Swap(frame.mutable_video());
-    request.set_frame_duration(clamp_duration(job.media.end_time() - job.media.frame_time()));
+    request.set_frame_duration(clamp_duration(state_.frame_duration()));
     request.set_replay(job.replay);
     request.set_has_backlog(job.has_backlog);
     request.set_conceal(state_.has_failure_time());

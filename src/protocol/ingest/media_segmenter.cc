@@ -241,7 +241,11 @@ class FrameStep {
 
   void add_to_gop() {
     const pb::VideoPacket& video = frame_.video();
-    media_.set_is_recovery_point(video.recovery_point() && !video.keyframe());
+    // A keyframe can be decoded before a pause and shown after it. The pause repeats a picture.
+    media_.set_needs_previous_gop(video.keyframe()
+                                      ? media_.gop_frame_count() > 0 &&
+                                            video.composition_offset() > codec::kMaxFrameDuration
+                                      : video.recovery_point());
     if (video.keyframe() || video.recovery_point()) {
       media_.set_gop_frame_count(0);
       media_.set_gop_byte_count(0);

@@ -39,7 +39,7 @@ inline void add_random_access_point(pb::Checkpoint& checkpoint, LogIndex index,
                                     const pb::MediaState& media) {
   const LogIndex previous_index =
       std::max(checkpoint.keyframe_index(), checkpoint.recovery_point_index());
-  checkpoint.set_keyframe_index(media.is_recovery_point() ? previous_index : index);
+  checkpoint.set_keyframe_index(media.needs_previous_gop() ? previous_index : index);
   checkpoint.set_recovery_point_index(index);
 }
 
