@@ -258,19 +258,29 @@ TEST(LinkTest, BulkTrafficAdaptsToAQueueOrAPolicer) {
     end.sent_count = end.overflow_count = 0;
     EXPECT_GT(run_bulk_transfer(path, 5s), 14 * kMegabit);
     EXPECT_LT(end.overflow_count, end.sent_count / 10);
-    EXPECT_LT(measure_delay(path, Lane::kDatagram, 100), 100ms);
+    EXPECT_LT(end.drain_time - path.now, 100ms);
   }
 }
 
+TEST(LinkTest, QueueOfOtherTrafficDoesNotStarveEitherLane) {
+  TestPath path({.delay = 1ms, .rate = 200 * kMegabit});
+  run_bulk_transfer(path, 1s);
+  path.options.delay = 16ms;
+  EXPECT_GT(run_bulk_transfer(path, 1s), 30 * kMegabit);
+
+  TestPath full_path({.rate = 60 * kMegabit, .cross_rate = 62 * kMegabit});
+  const LiveResult result = run_live_stream(full_path, 10s);
+  EXPECT_EQ(result.frame_delays.size(), result.frame_count);
+}
+
 TEST(LinkTest, DoesNotFloodALinkThatCannotCarryTheStream) {
-  for (const PathOptions& options :
-       {PathOptions{.rate = 3 * kMegabit}, {.rate = 60 * kMegabit, .cross_rate = 56 * kMegabit}}) {
+  for (const PathOptions& options : {PathOptions{.rate = 3 * kMegabit}, {.rate = 5 * kMegabit}}) {
     TestPath path(options);
-    run_live_stream(path, 4s);
+    run_live_stream(path, 10s);
     TestPath::End& end = path.ends[0];
     end.sent_count = end.overflow_count = 0;
     run_live_stream(path, 20s);
-    EXPECT_LT(end.overflow_count, end.sent_count / 4);
+    EXPECT_LT(end.overflow_count, end.sent_count / 10);
     EXPECT_GT(path.ends[0].link->get_estimate(path.now).queue_delay, 1s);
     EXPECT_LT(path.ends[0].link->get_queued_bytes(), 3'000'000);
   }

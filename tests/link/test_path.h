@@ -114,8 +114,9 @@ class TestPath {
 
   void add_cross_traffic(End& end) {
     if (options.cross_rate == 0) end.cross_time = now;
+    std::exponential_distribution<double> seconds(std::max(options.cross_rate, 1.0) / 1500);
     for (end.cross_time = std::max(end.cross_time, now - 1s); end.cross_time < now;
-         end.cross_time += from_seconds(1500 / options.cross_rate)) {
+         end.cross_time += from_seconds(seconds(random_))) {
       try_enqueue(end, 1500, end.cross_time);
     }
   }

@@ -25,7 +25,6 @@ constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kMaxBatchCount = 16;  // Per system call.
 constexpr std::size_t kInputSlotSize = 1 << 16;
 constexpr int kMaxReadsPerWakeup = 4;
-constexpr Duration kMaxInputAge = 10s;  // Bounds the effect of a step of the wall clock.
 
 template <int kLevel, int kName>
 using Option = asio::detail::socket_option::integer<kLevel, kName>;
@@ -65,8 +64,8 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endp
     // This socket does not share, so it detects another process on the port.
     local_endpoint = udp::socket(io_context, local_endpoint).local_endpoint();
     while (sockets_.size() < kSocketCount) {
-      udp::socket& socket = *sockets_.emplace_back(
-          std::make_shared<udp::socket>(io_context, local_endpoint.protocol()));
+      udp::socket& socket =
+          *sockets_.emplace_back(std::make_shared<Socket>(io_context, local_endpoint.protocol()));
       socket.set_option(Option<SOL_SOCKET, SO_REUSEPORT>(1));
       socket.set_option(Option<SOL_SOCKET, SO_TIMESTAMPNS>(1));
       socket.set_option(Option<SOL_UDP, UDP_GRO>(1));
@@ -86,7 +85,7 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endp
                 error.code().message());
   }
   port_ = local_endpoint.port();
-  for (const Socket& socket : sockets_) wait_for_input(socket);
+  for (const SocketPointer& socket : sockets_) wait_for_input(socket);
 }
 
 void DatagramSocket::queue_datagram(std::string_view datagram, const Endpoint& destination) {
@@ -138,20 +137,20 @@ void DatagramSocket::flush_datagrams() {
   output_.clear();
 }
 
-void DatagramSocket::wait_for_input(const Socket& socket) {
+void DatagramSocket::wait_for_input(const SocketPointer& socket) {
   socket->async_wait(udp::socket::wait_read,
                      [this, weak_socket = std::weak_ptr(socket)](boost::system::error_code) {
                        // Only this object owns the socket.
-                       const Socket live_socket = weak_socket.lock();
+                       const SocketPointer live_socket = weak_socket.lock();
                        if (!live_socket) return;
                        for (int count = 0; count < kMaxReadsPerWakeup; ++count) {
-                         if (!read_datagrams(live_socket->native_handle())) break;
+                         if (!read_datagrams(*live_socket)) break;
                        }
                        wait_for_input(live_socket);
                      });
 }
 
-bool DatagramSocket::read_datagrams(int descriptor) {
+bool DatagramSocket::read_datagrams(Socket& socket) {
   std::array<mmsghdr, kMaxBatchCount> messages{};
   std::array<iovec, kMaxBatchCount> buffers{};
   std::array<ControlBuffer, kMaxBatchCount> controls{};
@@ -166,7 +165,8 @@ bool DatagramSocket::read_datagrams(int descriptor) {
     message.msg_control = &controls[index];
     message.msg_controllen = sizeof(ControlBuffer);
   }
-  const int count = ::recvmmsg(descriptor, messages.data(), kMaxBatchCount, MSG_DONTWAIT, nullptr);
+  const int count =
+      ::recvmmsg(socket.native_handle(), messages.data(), kMaxBatchCount, MSG_DONTWAIT, nullptr);
   const MonotonicTime now = MonotonicClock::now();
   const Duration unix_time = std::chrono::system_clock::now().time_since_epoch();
   for (std::size_t index = 0; std::cmp_less(index, count); ++index) {
@@ -174,7 +174,9 @@ bool DatagramSocket::read_datagrams(int descriptor) {
     const timespec stamp = read_control_value(message, SOL_SOCKET, SCM_TIMESTAMPNS, timespec{});
     const Duration age =
         unix_time - std::chrono::seconds(stamp.tv_sec) - std::chrono::nanoseconds(stamp.tv_nsec);
-    const MonotonicTime arrival_time = now - std::clamp(age, Duration::zero(), kMaxInputAge);
+    // Any other age results from a step of the wall clock.
+    const bool is_plausible = age >= Duration::zero() && age <= now - socket.drain_time;
+    const MonotonicTime arrival_time = is_plausible ? now - age : now;
     const std::string_view bytes(input_.get() + index * kInputSlotSize, messages[index].msg_len);
     const auto segment_size = static_cast<std::size_t>(
         read_control_value(message, SOL_UDP, UDP_GRO, static_cast<int>(bytes.size())));
@@ -182,7 +184,9 @@ bool DatagramSocket::read_datagrams(int descriptor) {
       on_datagram_(bytes.substr(offset, segment_size), sources[index], arrival_time);
     }
   }
-  return std::cmp_equal(count, kMaxBatchCount);
+  if (std::cmp_equal(count, kMaxBatchCount)) return true;
+  socket.drain_time = now;
+  return false;
 }
 
 }  // namespace vmesh::net

@@ -37,7 +37,11 @@ class DatagramSocket {
   void flush_datagrams();
 
  private:
-  using Socket = std::shared_ptr<boost::asio::ip::udp::socket>;
+  struct Socket : boost::asio::ip::udp::socket {
+    using basic_datagram_socket::basic_datagram_socket;
+    MonotonicTime drain_time = MonotonicClock::now();  // When no input was last waiting.
+  };
+  using SocketPointer = std::shared_ptr<Socket>;
   // Datagrams to one destination, of one size except for a shorter last one.
   struct Batch {
     Endpoint destination;
@@ -46,11 +50,11 @@ class DatagramSocket {
     std::size_t segment_size = 0;
   };
 
-  void wait_for_input(const Socket& socket);
+  void wait_for_input(const SocketPointer& socket);
   // Returns true if more may be waiting.
-  bool read_datagrams(int descriptor);
+  bool read_datagrams(Socket& socket);
 
-  std::vector<Socket> sockets_;
+  std::vector<SocketPointer> sockets_;
   std::uint16_t port_ = 0;
   DatagramHandler on_datagram_;
   std::unique_ptr<char[]> input_;

@@ -21,6 +21,7 @@ std::size_t get_lane_index(Lane lane) { return lane == Lane::kBulk ? 1 : 0; }
 }  // namespace
 
 bool Link::queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now) {
+  if (lane == Lane::kStream) rate_controller_.record_demand(bytes.size(), now);
   bool is_queued = false;
   if (lane != Lane::kDatagram) {
     is_queued = senders_[get_lane_index(lane)].queue_message(log_id, std::move(bytes), now);
@@ -57,8 +58,9 @@ void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
     rate_controller_.discard_round(arrival_time);
   }
   if (!round_trip) return;
-  rate_controller_.record_round_trip(*round_trip, estimator_.get_isolated_loss_ratio(),
-                                     arrival_time);
+  rate_controller_.record_round_trip(
+      *round_trip, {estimator_.get_isolated_loss_ratio(), get_live_backlog(arrival_time)},
+      arrival_time);
   if (rate_controller_.is_congested()) estimator_.record_congestion(arrival_time);
 }
 
@@ -73,7 +75,7 @@ void Link::reset_peer_state() {
 void Link::handle_delivery(const SentPacket& packet) {
   if (packet.size == kLargePacketSize) passes_large_packets_ = true;
   if (packet.shards.empty()) return;
-  rate_controller_.record_delivery(packet.size, packet.shards.front().lane == Lane::kStream);
+  rate_controller_.record_delivery(packet.size);
   for (const ShardId& shard : packet.shards) senders_[get_lane_index(shard.lane)].handle_ack(shard);
 }
 
@@ -182,10 +184,13 @@ std::size_t Link::get_queued_bytes() const {
   return senders_[0].get_queued_bytes() + senders_[1].get_queued_bytes();
 }
 
+Duration Link::get_live_backlog(MonotonicTime now) const {
+  return now - senders_[0].find_oldest_queue_time().value_or(now);
+}
+
 LinkEstimate Link::get_estimate(MonotonicTime now) const {
   LinkEstimate estimate = estimator_.get_estimate(now);
-  estimate.queue_delay = rate_controller_.get_queue_delay() +
-                         (now - senders_[0].find_oldest_queue_time().value_or(now));
+  estimate.queue_delay = rate_controller_.get_queue_delay() + get_live_backlog(now);
   return estimate;
 }
 

@@ -17,16 +17,18 @@ constexpr Duration kBurstDuration = 2ms;
 constexpr Duration kMinRoundDuration = 10ms;
 
 constexpr Duration kMaxQueueDelay = 20ms;
-// A longer queue takes the live lane's reservation away.
+// Beyond either, the path cannot carry the live lane, which then loses its reservation.
+constexpr Duration kMaxLiveBacklog = 1s;
 constexpr Duration kOverloadQueueDelay = 100ms;
 // A delay that outlasts this much slowing down belongs to the path or to other traffic.
 constexpr Duration kBaseLifetime = 2s;
 constexpr double kMaxLossRatio = 0.1;
 constexpr double kMaxRandomLossRatio = 0.15;  // The most that random loss adds to it.
 constexpr int kMinLossRunCount = 3;
-constexpr double kDecreaseFactor = 0.85;
+constexpr double kDecreaseFactor = 0.75;
+constexpr double kDeliveryRateDecay = 0.85;
 constexpr double kReservationFactor = 2;
-constexpr double kReservedIncreaseFactor = 1.05;
+constexpr Duration kDemandDecayTime = 1s;
 constexpr double kIncreaseStep = 0.02;
 constexpr double kMaxIncreaseFactor = 1.4;
 // An unused rate doubles in this time, up to the initial rate.
@@ -34,10 +36,19 @@ constexpr Duration kRecoveryTime = 2s;
 
 }  // namespace
 
-void RateController::record_delivery(std::size_t size, bool is_live) {
+void RateController::record_demand(std::size_t size, MonotonicTime now) {
+  live_rate_ = get_live_rate(now) + static_cast<double>(size) / to_seconds(kDemandDecayTime);
+  demand_time_ = now;
+}
+
+double RateController::get_live_rate(MonotonicTime now) const {
+  return live_rate_ * std::exp(-to_seconds(std::max(now, demand_time_) - demand_time_) /
+                               to_seconds(kDemandDecayTime));
+}
+
+void RateController::record_delivery(std::size_t size) {
   ++round_.delivered_count;
   round_.delivered_bytes += static_cast<double>(size);
-  if (is_live) round_.live_bytes += static_cast<double>(size);
 }
 
 void RateController::record_loss(MonotonicTime send_time, bool begins_run) {
@@ -46,7 +57,7 @@ void RateController::record_loss(MonotonicTime send_time, bool begins_run) {
   if (begins_run) ++round_.loss_run_count;
 }
 
-void RateController::record_round_trip(Duration round_trip, double random_loss_ratio,
+void RateController::record_round_trip(Duration round_trip, const Traffic& traffic,
                                        MonotonicTime now) {
   if (!base_round_trip_) {
     base_round_trip_ = round_trip;
@@ -57,7 +68,7 @@ void RateController::record_round_trip(Duration round_trip, double random_loss_r
   round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
   if (now - round_.start_time >= std::max(*base_round_trip_, kMinRoundDuration)) {
     const bool follows_decrease = now - round_trip < decrease_time_;
-    if (!follows_decrease) finish_round(random_loss_ratio, now);
+    if (!follows_decrease) finish_round(traffic, now);
     round_ = {.start_time = now};
   }
 }
@@ -67,27 +78,34 @@ void RateController::discard_round(MonotonicTime now) {
   round_ = {.start_time = now};
 }
 
-void RateController::finish_round(double random_loss_ratio, MonotonicTime now) {
+void RateController::finish_round(const Traffic& traffic, MonotonicTime now) {
   update_base_round_trip(now);
   const double seconds = to_seconds(now - round_.start_time);
-  delivery_rate_ = std::max(round_.delivered_bytes / seconds, delivery_rate_ * kDecreaseFactor);
-  live_rate_ = std::lerp(live_rate_, round_.live_bytes / seconds, std::min(seconds, 1.0));
-  const bool has_heavy_loss =
-      round_.lost_count > (kMaxLossRatio + std::min(2 * random_loss_ratio, kMaxRandomLossRatio)) *
-                              (round_.lost_count + round_.delivered_count);
+  delivery_rate_ = std::max(round_.delivered_bytes / seconds, delivery_rate_ * kDeliveryRateDecay);
   // A full queue or a policer passes some packets between those that it drops. A burst does not.
-  if ((has_heavy_loss && round_.loss_run_count >= kMinLossRunCount) ||
-      queue_delay_ > kMaxQueueDelay) {
+  const bool has_heavy_loss =
+      round_.loss_run_count >= kMinLossRunCount &&
+      round_.lost_count >
+          (kMaxLossRatio + std::min(2 * traffic.random_loss_ratio, kMaxRandomLossRatio)) *
+              (round_.lost_count + round_.delivered_count);
+  if (has_heavy_loss || queue_delay_ > kMaxQueueDelay) {
     clear_round_count_ = 0;
     // Traffic that the pacer has not held back is too light to be the cause.
     if (++congested_round_count_ < 2 || now - limit_time_ > 3 * round_.min_round_trip) return;
-    const bool is_overloaded = has_heavy_loss || queue_delay_ > kOverloadQueueDelay;
-    const double reserved_rate = is_overloaded ? 0 : kReservationFactor * live_rate_;
-    rate_ = std::max({kDecreaseFactor * std::min(rate_, delivery_rate_),
-                      std::min(rate_ * kReservedIncreaseFactor, reserved_rate), kMinRate});
-    decrease_time_ = now;
+    const bool is_overloaded =
+        traffic.live_backlog > kMaxLiveBacklog || queue_delay_ > kOverloadQueueDelay;
+    const double reserved_rate = is_overloaded ? 0 : kReservationFactor * get_live_rate(now);
+    double rate = rate_;
+    // A queue that no longer grows is draining, or belongs to other traffic.
+    if (has_heavy_loss || queue_delay_ > decrease_queue_delay_ + decrease_queue_delay_ / 4) {
+      rate = kDecreaseFactor * std::min(rate_, delivery_rate_);
+      decrease_time_ = now;
+      decrease_queue_delay_ = queue_delay_;
+    }
+    rate_ = std::max({rate, reserved_rate, kMinRate});
     return;
   }
+  decrease_queue_delay_ = {};
   congested_round_count_ = 0;
   const double factor =
       std::min(1 + kIncreaseStep * static_cast<double>(++clear_round_count_), kMaxIncreaseFactor);

@@ -13,12 +13,17 @@ namespace vmesh::link {
 // Rates are in bytes per second. See journal/link-rate-control.md.
 class RateController {
  public:
-  // `is_live` marks Lane::kStream, whose rate a queue of other traffic must not take away.
-  void record_delivery(std::size_t size, bool is_live);
+  struct Traffic {
+    double random_loss_ratio = 0;  // What the path loses without congestion.
+    Duration live_backlog{};       // The wait of the oldest unsent message of Lane::kStream.
+  };
+
+  // For each message of Lane::kStream, whose rate a queue of other traffic must not take away.
+  void record_demand(std::size_t size, MonotonicTime now);
+  void record_delivery(std::size_t size);
   // `begins_run` is true if the preceding packet was delivered.
   void record_loss(MonotonicTime send_time, bool begins_run);
-  // `random_loss_ratio` is what the path loses without congestion.
-  void record_round_trip(Duration round_trip, double random_loss_ratio, MonotonicTime now);
+  void record_round_trip(Duration round_trip, const Traffic& traffic, MonotonicTime now);
   // Disregards the fate of the packets sent so far, as after an outage.
   void discard_round(MonotonicTime now);
   void record_transmission(std::size_t size, MonotonicTime now);
@@ -36,15 +41,15 @@ class RateController {
     MonotonicTime start_time = kDistantPast;
     Duration min_round_trip = Duration::max();
     double delivered_bytes = 0;
-    double live_bytes = 0;
     double delivered_count = 0;
     double lost_count = 0;
     int loss_run_count = 0;
   };
 
-  void finish_round(double random_loss_ratio, MonotonicTime now);
+  void finish_round(const Traffic& traffic, MonotonicTime now);
   void update_base_round_trip(MonotonicTime now);
   [[nodiscard]] double get_initial_rate() const;
+  [[nodiscard]] double get_live_rate(MonotonicTime now) const;
 
   std::optional<Duration> base_round_trip_;  // Without a queue.
   MonotonicTime base_time_;                  // When a round last confirmed it.
@@ -54,8 +59,10 @@ class RateController {
   Round round_;
   MonotonicTime decrease_time_ = kDistantPast;  // Earlier packets say nothing about rate_.
   Duration queue_delay_{};
-  double delivery_rate_ = 0;                // A decaying maximum.
-  double live_rate_ = 0;                    // An average.
+  Duration decrease_queue_delay_{};  // At the last decrease, while the congestion lasts.
+  double delivery_rate_ = 0;         // A decaying maximum.
+  double live_rate_ = 0;             // Decays exponentially from demand_time_.
+  MonotonicTime demand_time_ = kDistantPast;
   std::int64_t congested_round_count_ = 0;  // Consecutive, like clear_round_count_.
   std::int64_t clear_round_count_ = 0;
 };
