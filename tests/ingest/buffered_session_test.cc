@@ -354,6 +354,19 @@ TEST_F(BufferedSessionTest, SessionEndsWhenBothPublishersEnd) {
   expect_seamless_log();
 }
 
+TEST_F(BufferedSessionTest, BackupThatHasDisconnectedSavesTheFramesThatALostMainMissed) {
+  Publisher& main = connect({"d"});
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(3s);
+  lose_node(main);
+  run_event(200ms);
+  send(backup, ingest::kEnd);
+  deliver_input("y", IngestClosed{backup.connection_id});
+  advance_time(2s);
+  EXPECT_FALSE(read_log().state.open());
+  expect_seamless_log();
+}
+
 TEST_F(BufferedSessionTest, DrainHandsTheSessionToTheBackup) {
   const Publisher& main = connect({"d"});
   connect({"y", "backup"});

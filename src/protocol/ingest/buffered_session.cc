@@ -210,11 +210,9 @@ void BufferedSession::advance_wait(const TailWatcher& watcher) {
   }
   if (get_context().is_draining()) return abort_session(create_draining_error());
   // After END, the last frames are still saved if the log's publisher has failed.
-  if (!get_client().is_open() ||
-      (has_input_ended() &&
-       (!takeover_->can_continue(state) || now - get_frame_time() >= kHandoverTimeout))) {
-    return close_session();
-  }
+  const bool has_unsaved_frames = get_phase() == Phase::kEnded && takeover_->can_continue(state) &&
+                                  now - get_frame_time() < kHandoverTimeout;
+  if (has_input_ended() && !has_unsaved_frames) return close_session();
   if (takeover_->should_take_over(state, watcher.is_lease_vacant())) claim_log(watcher.get_tail());
 }
 
@@ -258,8 +256,9 @@ void BufferedSession::take_over(pb::Record& first_record, Entry entry) {
     log::continue_session(first_record, session.id);
     std::uint64_t index = session.entry.frame_index;
     while (index > buffer_.get_begin_index() &&
-           splicer->has_new_audio(buffer_.get_frame(index - 1).position))
+           splicer->has_new_audio(buffer_.get_frame(index - 1).position)) {
       --index;
+    }
     for (; index < session.entry.frame_index; ++index) {
       session.leading_audio.MergeFrom(parse_media_frame(buffer_.get_frame(index).payload).audio());
     }
