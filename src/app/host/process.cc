@@ -42,10 +42,12 @@ std::optional<storage::File> create_pid_file(const std::filesystem::path& path) 
 }
 
 storage::File lock_data_directory(const std::filesystem::path& path) {
-  storage::ensure_directory(path);
-  storage::File directory(path, O_RDONLY | O_DIRECTORY);
-  lock_file(directory, "data_directory");
-  return directory;
+  return storage::retry_file_operation([&] {
+    storage::ensure_directory(path);
+    storage::File directory(path, O_RDONLY | O_DIRECTORY);
+    lock_file(directory, "data_directory");
+    return directory;
+  });
 }
 
 }  // namespace

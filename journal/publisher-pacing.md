@@ -1,0 +1,31 @@
+# Pacing publishers
+
+## Problem
+
+Nothing limited a publisher. At 20 times real time it filled its replicas' disks, and dated the next session 593 s ahead. But after an outage, a
+publisher must send its backlog at once, and both look the same on one connection.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A fixed catch-up speed, such as 1.25 | Dates run ahead without bound, and 4 s of backlog take 16 s |
+| A token bucket per connection | Each reconnection or new session gets a new burst, and a resumed session does not know its backlog |
+| The dates of H.264 segments as the state | Synthetic channels have none, and a channel that 0.2.0 left 593 s ahead would block for that long |
+| **The publisher's schedule in the frame log, as a wall-clock time** | Chosen. The outage itself is the credit |
+
+Only the wall clock is comparable between nodes. It may be wrong, so a stored lead that no pacer permits is ignored, and so is a step
+backwards. A wrong clock changes the burst, and never slows a publisher below real time. The refill is 0.2% fast, or a sender's
+quartz that is 100 ppm fast would use up the 10 s in 28 hours.
+
+A new session has no schedule, yet a native client that could not connect for 30 s has a real backlog. `attempt > 1` is the evidence for that.
+The backlog limit began at 60 s; the simulator's second-failure profile then showed a permanent delay after longer stalls, so it is 120 s.
+
+A step of media time counts as 2 s at most, so that a timestamp jump does not stall a live stream. A publisher can therefore still move its own dates
+ahead with jumps, or with frames that are over 2 s apart; so can a native client that starts each session with a high `attempt`.
+
+## Wrong guess
+
+"Backpressure loses nothing." A test with a tiny clip passed. With 24 s at 3 Mbit/s, ffmpeg without `-re` saved 9 of 12 segments: it had
+exited with seconds of video in its socket, and the next RTMP acknowledgement caused a reset that discarded them. RTMP replies now wait while input is unread.
+Dropping them instead could deadlock a sender that waits for its window.
