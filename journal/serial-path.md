@@ -51,6 +51,22 @@ thus costs one needless copy of its frames. The standby does not decode: for H.2
 plus one. The last condition matters. With "promised + 1", a client that tried two nodes of a cut-off cabinet would raise that cabinet's
 replica twice, above the real successor, and depose it when the cabinet returned.
 
+## Each change by itself
+
+Each row removes one change from the build that has all four. `failover_worst_phase` ran on the reference network (1% loss, packet emulator) on one 8-core virtual machine with timer
+encoders, three times per row. Figures are in ms.
+
+| Build | Primary lost, median | Ingest node lost, median | Maximum | Steady p50 | Steady p99 |
+| --- | --- | --- | --- | --- | --- |
+| All | 727, 732, 748 | 762, 774, 743 | 890, 873, 838 | 96, 106, 97 | 157, 155, 148 |
+| Without notices and early frames | 769, 754, 749 | 816, 785, 801 | 985, 884, 873 | **147, 144, 134** | 199, 184, 192 |
+| Without the early offer | **773, 754, 762** | 777, 781, 778 | 897, 934, 968 | 102, 84, 101 | 174, 129, 144 |
+| Without prefetch | 745, 737, 763 | 752, 760, 758 | 932, 862, 887 | 95, 87, 105 | 126, 124, 178 |
+| With a probe before a resumption | 729, 735, 731 | **793, 783, 779** | 897, 901, 878 | 102, 83, 106 | 149, 122, 154 |
+
+Notices gain 42 ms of the predicted 52, and the offer and the resumption about 26 ms of a 35 ms round trip each. Prefetch gains 13 ms, within the spread. I had expected 35 and a transfer. With four cabinets, though, most standbys
+are replicas and read from themselves; in a fleet of 60 few are. That case was not measured.
+
 ## Not built
 
 - **Encoding uncommitted frames.** It hides the 16 ms only if the ingest node sends to the primaries itself, which more than doubles its upload. A mismatch would also restart an
