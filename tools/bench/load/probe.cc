@@ -10,6 +10,20 @@ constexpr Seconds kRequestTimeout = 8;
 constexpr Seconds kRetention = 600;
 constexpr Seconds kListingInterval = 0.5;
 constexpr Seconds kListingTimeout = 2;
+// A recovery skips a thousand suffixes that were never used.
+constexpr std::size_t kMaxGapNameCount = 8;
+
+// Returns "720p.2" for "720p", and "720p.3" for "720p.2".
+std::string get_next_name(const std::string& name) {
+  const std::string base_name(get_base_name(name));
+  const int suffix = name == base_name ? 1 : std::stoi(name.substr(base_name.size() + 1));
+  return base_name + "." + std::to_string(suffix + 1);
+}
+
+// A later name is longer or greater.
+bool is_later_name(std::string_view name, std::string_view other) {
+  return std::pair(name.size(), name) > std::pair(other.size(), other);
+}
 
 }  // namespace
 
@@ -30,7 +44,8 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
       newest_requester_(requesters_.data()),
       hedge_timer_(context.loop, [this] { handle_hedge_timer(); }),
       listing_client_(context.loop, context.plan.source_address),
-      listing_timer_(context.loop, [this] { poll_listing(); }) {
+      listing_timer_(context.loop, [this] { poll_listing(); }),
+      gap_fetcher_(context, query_, std::bind_front(&Probe::record_arrival, this)) {
   listing_timer_.schedule_after(kListingInterval);
   start_requester(requesters_[0], {});
   requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
@@ -39,9 +54,12 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
 
 void Probe::handle_offer(std::string_view name, const std::string& query) {
   query_ = query;
-  const std::string& current = stream_->rendition;
-  // A later generation has a longer or greater name. A lagging node may offer an earlier one.
-  if (std::pair(name.size(), name) <= std::pair(current.size(), std::string_view(current))) return;
+  // A lagging node may offer an earlier name.
+  if (!is_later_name(name, stream_->rendition)) return;
+  if (next_sequence_ >= 0) {
+    gap_name_ = stream_->rendition;
+    gap_sequence_ = next_sequence_;
+  }
   stream_ = &context_.history.get_stream(channel_.name, name);
   playlist_ = nullptr;
   next_sequence_ = -1;
@@ -105,6 +123,7 @@ void Probe::handle_playlist(Requester& requester, const HttpResponse& response, 
   requester.endpoint = response.url.endpoint;
   if (next_sequence_ < 0 && playlist_) {
     next_sequence_ = playlist_->first_sequence;
+    fetch_gap();
   }
   if (!has_listed_segment()) return requester.retry_timer.schedule_after(0.02);
   request_segment(requester);
@@ -122,13 +141,7 @@ void Probe::request_segment(Requester& requester) {
 void Probe::handle_segment(Requester& requester, HttpResponse& response) {
   if (response.status != 200) return handle_failure(requester, "segment", response);
   const Seconds now = context_.loop.get_time();
-  context_.history.write_record("arrival", {{"time_s", now},
-                                            {"channel", channel_.name},
-                                            {"rendition", stream_->rendition},
-                                            {"sequence", next_sequence_},
-                                            {"host", response.url.endpoint.host}});
-  fetched_segments_.push_back({stream_, next_sequence_, now});
-  const auto metadata = verify_segment(*stream_, next_sequence_++, response);
+  const auto metadata = record_arrival(*stream_, next_sequence_++, response);
   for (const Session& session : sessions_) {
     if (metadata && session.schedule.session_id == metadata->session_id) {
       media_time_ = session.get_send_time(metadata->first_frame_index + metadata->salts.size() - 1);
@@ -142,6 +155,33 @@ void Probe::handle_segment(Requester& requester, HttpResponse& response) {
   newest_requester_ = &requester;
   request_playlist(requester);
   hedge_timer_.schedule_at(std::max(get_due_time(), now) + kHedgeDelay);
+}
+
+std::optional<SegmentMetadata> Probe::record_arrival(Stream& stream, std::int64_t sequence,
+                                                     HttpResponse& response) {
+  const Seconds now = context_.loop.get_time();
+  context_.history.write_record("arrival", {{"time_s", now},
+                                            {"channel", channel_.name},
+                                            {"rendition", stream.rendition},
+                                            {"sequence", sequence},
+                                            {"host", response.url.endpoint.host}});
+  fetched_segments_.push_back({&stream, sequence, now});
+  return verify_segment(stream, sequence, response);
+}
+
+// Numbers continue across names, so each skipped number may exist under any name of that time.
+void Probe::fetch_gap() {
+  std::vector<std::string> names{stream_->rendition};
+  for (std::string name = gap_name_;
+       is_later_name(stream_->rendition, name) && names.size() < kMaxGapNameCount;
+       name = get_next_name(name)) {
+    names.push_back(name);
+  }
+  for (const std::string& name : names) {
+    for (std::int64_t sequence = gap_sequence_; sequence < next_sequence_; ++sequence) {
+      gap_fetcher_.add_candidate(context_.history.get_stream(channel_.name, name), sequence);
+    }
+  }
 }
 
 void Probe::handle_failure(Requester& requester, std::string_view request,
@@ -187,16 +227,16 @@ void Probe::poll_listing() {
 // A rendition may return for so short a time that viewers are offered its new name, but the
 // channel's periodic join is not.
 void Probe::poll_next_name(const Endpoint& endpoint) {
-  const std::string& name = stream_->rendition;
-  const std::string base_name(get_base_name(name));
-  const int suffix = name == base_name ? 1 : std::stoi(name.substr(base_name.size() + 1));
-  const std::string next_name = base_name + "." + std::to_string(suffix + 1);
+  const std::string next_name = get_next_name(stream_->rendition);
   Url url{endpoint, "/live/" + channel_.name + "/" + next_name + "/playlist.m3u8", query_};
-  listing_client_.fetch({.url = std::move(url), .timeout = kListingTimeout},
-                        [this, next_name](HttpResponse& response) {
-                          if (response.status == 200) handle_offer(next_name, query_);
-                          listing_timer_.schedule_after(kListingInterval);
-                        });
+  listing_client_.fetch(
+      {.url = std::move(url), .timeout = kListingTimeout},
+      [this, next_name](HttpResponse& response) {
+        if (response.status == 200 || get_error_code(response) == "rendition_shed") {
+          handle_offer(next_name, query_);
+        }
+        listing_timer_.schedule_after(kListingInterval);
+      });
 }
 
 // True if playlist_ proves that segment next_sequence_ exists.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "context.h"
+#include "gap_fetcher.h"
 #include "verifier.h"
 
 namespace vmesh::bench {
@@ -53,6 +54,9 @@ class Probe {
   void handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor);
   void request_segment(Requester& requester);
   void handle_segment(Requester& requester, HttpResponse& response);
+  std::optional<SegmentMetadata> record_arrival(Stream& stream, std::int64_t sequence,
+                                                HttpResponse& response);
+  void fetch_gap();
   void handle_failure(Requester& requester, std::string_view request, const HttpResponse& response);
   void handle_hedge_timer();
   void poll_listing();
@@ -76,10 +80,14 @@ class Probe {
   Timer hedge_timer_;
   HttpClient listing_client_;
   Timer listing_timer_;
+  GapFetcher gap_fetcher_;
   std::optional<Endpoint> shed_endpoint_;  // Answered `rendition_shed` since the last poll.
   std::shared_ptr<const MediaPlaylist> playlist_;
   std::int64_t next_sequence_ = 0;  // Negative until the first playlist of a new name.
-  Seconds media_time_ = -kNever;    // Scheduled send time of the last fetched frame.
+  // The first name and number that may be unfetched, while next_sequence_ is negative.
+  std::string gap_name_;
+  std::int64_t gap_sequence_ = 0;
+  Seconds media_time_ = -kNever;  // Scheduled send time of the last fetched frame.
   Seconds hedge_time_ = -kNever;
   std::deque<FetchedSegment> fetched_segments_;
 };

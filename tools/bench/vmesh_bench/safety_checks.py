@@ -153,7 +153,8 @@ def check_failed_requests(history: History) -> Violations:
         if failure["request"] == "segment":
             # A segment exists once it or a later one is listed. A probe may ask before that.
             times_s = [item for number, item in streams[key[:2]].items() if number >= key[2]]
-            if times_s and min(times_s) <= time_s < min(times_s) + RETENTION_S:
+            exists = bool(times_s) and key[2] >= min(streams[key[:2]])
+            if exists and min(times_s) <= time_s < min(times_s) + RETENTION_S:
                 yield Violation("P3", time_s, f"{message}: status={status} while retained")
         elif time_s > first_list_times.get(key[:2], time_s) + CLOCK_TOLERANCE_S:
             yield Violation("P8", time_s, f"{message}: status={status} after a segment was listed")

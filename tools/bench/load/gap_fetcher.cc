@@ -1,0 +1,43 @@
+#include "gap_fetcher.h"
+
+#include <fmt/format.h>
+
+namespace vmesh::bench {
+namespace {
+
+constexpr Seconds kRequestTimeout = 1;
+constexpr Seconds kRetryDelay = 0.25;
+
+}  // namespace
+
+GapFetcher::GapFetcher(const Context& context, const std::string& query, Handler handler)
+    : context_(context),
+      query_(query),
+      handler_(std::move(handler)),
+      client_(context.loop, context.plan.source_address),
+      timer_(context.loop, [this] { request_candidate(); }) {}
+
+void GapFetcher::add_candidate(Stream& stream, std::int64_t sequence) {
+  if (candidates_.empty()) timer_.schedule_after(0);
+  candidates_.emplace_back(&stream, sequence);
+}
+
+void GapFetcher::request_candidate() {
+  const auto [stream, sequence] = candidates_.front();
+  const NodePlan& node = context_.draw_node({});
+  Url url{{node.host, node.http_port},
+          fmt::format("/live/{}/{}/{}.seg", stream->channel, stream->rendition, sequence),
+          query_};
+  client_.fetch({.url = std::move(url), .timeout = kRequestTimeout},
+                [this](HttpResponse& response) {
+                  const int status = response.status;
+                  if (status != 200 && status != 404 && status != 410)
+                    return timer_.schedule_after(kRetryDelay);
+                  if (status == 200)
+                    handler_(*candidates_.front().first, candidates_.front().second, response);
+                  candidates_.pop_front();
+                  if (!candidates_.empty()) timer_.schedule_after(0);
+                });
+}
+
+}  // namespace vmesh::bench
