@@ -4,7 +4,7 @@ import json
 from datetime import datetime, timezone
 
 import pytest
-from history_builder import DELAY_S, HistoryBuilder
+from history_builder import DELAY_S, RENDITIONS, HistoryBuilder
 
 from vmesh_bench.history import History, read_remote_logs
 from vmesh_bench.node_logs import AUDITED_EVENTS
@@ -76,6 +76,11 @@ def kill_replica_before_its_sync(kill_s):
     return modify_history
 
 
+def repeat_frames_under_new_name(history):
+    for record_type in ("segment", "body"):
+        copy_record(record_type, rendition="720p.2")(history)
+
+
 def refuse_join(history, time_s):
     history.add_failure("join", 503, time_s, code="overloaded", has_retry_after=True)
 
@@ -142,6 +147,7 @@ DAMAGES = {
     "P6 unverified body": update_record("body", hash=99),
     "P6 unframed body": add_failure("segment", -2),
     "P7 repeated frames": update_record("segment", first_frame_index=0),
+    "P7 frames repeated under a new name": repeat_frames_under_new_name,
     "P7 acknowledged frames missing": remove_segment("source", 19),
     "P7 frames lost in an untimed fault": lose_frames_in_untimed_fault,
     "P7 last GOP cut short": lambda h: h.find_record("segment", 19, "source").update(frame_count=9),
@@ -152,6 +158,7 @@ DAMAGES = {
     "P8 start falls": add_record("playlist_step", to=[0, 6], **{"from": [1, 5]}, **STREAM),
     "P8 entries differ": copy_record("entry", duration_s=1),
     "P8 playlist disappears": add_failure("playlist", 404),
+    "P8 playlist continues after its end": add_record("playlist_end", sequence=5, **STREAM),
     "P9 stall": lambda history: history.delay_arrivals(11, 14.5),
     "P9 last segment never arrives": remove_segment("720p", 19),
     "P10 refusal without Retry-After": add_failure("join", 503),
@@ -176,6 +183,7 @@ DAMAGES = {
     "P18 churn": add_moves(2, ["n2", "n1", "n2"], times=3),
     "P20 unaligned renditions": update_record("segment", frame_count=30),
     "P20 discontinuity within a session": update_record("entry", discontinuity=1),
+    "P20 playlist ends without a merge": add_record("playlist_end", sequence=19, **STREAM),
     "P20 target duration changes": update_record("entry", target_duration_s=3),
     "P21 resume point below served frames": add_record(
         "ingest", event="ready", next_frame_index=60, **INGEST
@@ -244,6 +252,16 @@ def test_channel_with_two_intact_replicas_resumes_after_power_loss(lost_nodes, v
     history.add_fault(10, 1, kind="power_loss", liveness="after_heal", node="n2")
     history.delay_arrivals(10, 135, "360p")
     assert ("P23" in history.create_report()["violation_counts"]) == violates
+
+
+@pytest.mark.parametrize(("kind", "is_excused"), [("power_loss", True), ("crash", False)])
+def test_only_power_loss_beside_lost_replica_excuses_long_stall(history, kind, is_excused):
+    history.add_fault(4, None, kind="power_loss")
+    history.add_fault(10, 1, kind=kind, liveness="after_heal", node="n2")
+    for rendition in RENDITIONS:
+        history.delay_arrivals(10, 30, rendition)
+    history.add_record("playlist_end", 41, sequence=19, **STREAM)
+    assert history.create_report()["passed"] == is_excused
 
 
 @pytest.mark.parametrize("is_segment_lost", [False, True])

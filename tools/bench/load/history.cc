@@ -42,11 +42,17 @@ std::shared_ptr<const MediaPlaylist> History::record_playlist(Stream& stream,
   if (!stream.playlist || stream.playlist_hash != response.body_hash) {
     std::optional<MediaPlaylist> playlist = parse_media_playlist(response.body);
     if (!playlist) {
-      record_failure("any", "playlist", stream, -1,
-                     {.status = kStatusMalformed, .url = response.url});
+      record_failure(
+          "any", "playlist", stream, -1,
+          {.status = kStatusMalformed, .url = response.url, .start_time = response.start_time});
       return nullptr;
     }
     record_entries(stream, *playlist, host);
+    if (playlist->has_ended) {
+      write_record("playlist_end", {{"channel", stream.channel},
+                                    {"rendition", stream.rendition},
+                                    {"sequence", playlist->get_end_sequence() - 1}});
+    }
     stream.playlist = std::make_shared<const MediaPlaylist>(std::move(*playlist));
     stream.playlist_hash = response.body_hash;
   }

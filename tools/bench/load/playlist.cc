@@ -38,7 +38,7 @@ std::optional<MediaPlaylist> parse_media_playlist(std::string_view text) {
   PlaylistEntry entry;
   while (!text.empty()) {
     const std::string_view line = consume_line(text);
-    if (line == "#EXT-X-ENDLIST") return std::nullopt;
+    if (line == "#EXT-X-ENDLIST") playlist.has_ended = true;
     if (line == "#EXT-X-DISCONTINUITY") ++entry.discontinuity_sequence;
     parse_tag(line, "#EXT-X-DISCONTINUITY-SEQUENCE:", entry.discontinuity_sequence);
     parse_tag(line, "#EXT-X-MEDIA-SEQUENCE:", playlist.first_sequence);

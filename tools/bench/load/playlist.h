@@ -20,6 +20,7 @@ struct MediaPlaylist {
   std::int64_t first_sequence = 0;
   std::int64_t target_duration = 0;
   std::vector<PlaylistEntry> entries;
+  bool has_ended = false;
 
   // Returns one more than the last listed sequence.
   [[nodiscard]] std::int64_t get_end_sequence() const {

@@ -136,6 +136,10 @@ void Viewer::send_next_request() {
     return request_segment();
   }
   if (playlist && now < reload_time_) return request_timer_.schedule_at(reload_time_);
+  if (playlist && playlist->has_ended) {
+    reload_time_ = now + kSegmentDuration / 2;
+    return request_join();
+  }
   request_playlist();
 }
 

@@ -7,7 +7,7 @@ from .audit_checks import index_events
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
 from .history import get_base_name, get_segment_key
 from .plan import get_mean_bitrate_bps
-from .timeline import OVERLOAD_CODES, OVERLOAD_THRESHOLD, IntervalSet, Timeline
+from .timeline import OVERLOAD_CODES, OVERLOAD_THRESHOLD, RESUME_LIMIT_S, IntervalSet, Timeline
 from .violations import Violation, Violations, format_segment
 
 LISTING_LIMIT_S, ENDED_LISTING_LIMIT_S, ABANDONED_LISTING_LIMIT_S = 6, 4, 15
@@ -18,7 +18,6 @@ CATCH_UP_S = 10
 NORMAL_DELAY_S = 1
 OVERLOAD_RETURN_S = 15
 MIN_AUDIENCE_FRACTION = 0.9
-RESUME_LIMIT_S = 120
 MAX_INITIAL_BUFFER_S = 3 * SEGMENT_S
 STATUS_TIMEOUT, STATUS_CLOSED = -1, 0
 
@@ -257,11 +256,20 @@ def check_resumption(timeline: Timeline) -> Violations:
             replicas = set(roles["replicas"] if roles else [])
             if not is_on_air or not replicas & fault.targets or len(replicas - impaired) < 2:
                 continue
-            # The lowest rendition is never withdrawn.
-            lowest = timeline.segments[channel, timeline.get_lowest_name(channel)]
-            if not any(start_s < item.arrival_s <= end_s for item in lowest):
+            if timeline.find_resume_time(channel, start_s) > end_s:
                 message = f"{channel} did not resume within {limit_s} s of {fault.get_name()}"
                 yield Violation("P23", start_s, message)
+
+
+def check_playlist_ends(timeline: Timeline) -> Violations:
+    """P8 and P20: a playlist ends only after a merge, and then for good."""
+    list_times = timeline.history.get_first_times("entry")
+    for end in timeline.history["playlist_end"]:
+        key, time_s = get_segment_key(end), end["time_s"]
+        if not any(key[0] in f.merged_channels and f.end_s < time_s for f in timeline.faults):
+            yield Violation("P20", time_s, f"the playlist ended at {format_segment(key)}")
+        if (*key[:2], key[2] + 1) in list_times:
+            yield Violation("P8", time_s, f"{format_segment(key)} ended a playlist that went on")
 
 
 def check_audience(timeline: Timeline) -> Violations:
@@ -298,5 +306,6 @@ CHECKS = (
     check_catch_up,
     check_shedding,
     check_resumption,
+    check_playlist_ends,
     check_audience,
 )

@@ -4,7 +4,7 @@ import hashlib
 from collections import defaultdict
 
 from .common import CLOCK_TOLERANCE_S, RETENTION_S, SEGMENT_S, Json
-from .history import History, SegmentKey, get_segment_key
+from .history import History, SegmentKey, get_base_name, get_segment_key
 from .violations import Violation, Violations, format_segment
 
 MALFORMED_STATUS = -2
@@ -45,7 +45,8 @@ def check_continuity(history: History) -> Violations:
     for key, segment in sorted(segments.items()):
         channel, rendition, sequence = key
         name, time_s = format_segment(key), segment["time_s"]
-        frames = channel, rendition, segment["session_id"], segment["first_frame_index"]
+        start = segment["session_id"], segment["first_frame_index"]
+        frames = channel, get_base_name(rendition), *start
         if (owner := frame_owners.setdefault(frames, key)) != key:
             yield Violation("P7", time_s, f"{name} repeats the frames of {format_segment(owner)}")
         previous = segments.get((channel, rendition, sequence - 1))

@@ -17,6 +17,7 @@ OVERLOAD_CODES = ("overloaded", "rendition_shed")
 WITHDRAWAL_MARGIN_S = 1 + SEGMENT_S
 # Demand below this fraction of the surviving capacity is no overload.
 OVERLOAD_THRESHOLD = 0.7
+RESUME_LIMIT_S = 120
 
 
 class IntervalSet:
@@ -74,6 +75,9 @@ class Fault:
     end_s: float  # Infinite if permanent.
     window: Interval
     targets: set[str]
+    # Channels whose second replica returned from a power loss while a third stayed lost. They may
+    # stall for RESUME_LIMIT_S, and continue under new names. The value is when each resumed.
+    merged_channels: dict[str, float] = field(default_factory=dict)
     affected_channels: set[str] = field(default_factory=set)
     affected_renditions: set[RenditionKey] = field(default_factory=set)
 
@@ -97,10 +101,12 @@ class Timeline:
         self.moves = self._list_moves()
         latest = {(item["id"], item["repeat_index"]): item for item in history["fault"]}
         self.faults = [self._create_fault(record) for record in latest.values()]
+        for fault in self.faults:
+            self._find_merged_channels(fault)
         self.fault_windows = IntervalSet([fault.window for fault in self.faults])
         # From each onset until the cluster has had time to absorb the end of the fault.
         self.disturbances = IntervalSet(
-            [(fault.onset_s, fault.end_s + FAULT_WINDOW_S) for fault in self.faults]
+            [(f.onset_s, max(f.end_s + FAULT_WINDOW_S, f.window[1])) for f in self.faults]
         )
         self._exemptions = self._find_exemptions()
 
@@ -125,6 +131,12 @@ class Timeline:
         cores = sum(sum(channel["encode_cores"]) for channel in self.history.channels.values())
         node_cores = self.history.scenario["topology"]["node_cores"] or math.inf
         return bool(cores / node_cores >= OVERLOAD_THRESHOLD * self.count_surviving_nodes(time_s))
+
+    def find_resume_time(self, channel: str, time_s: float) -> float:
+        """Return the next arrival in the lowest rendition, which is never withdrawn."""
+        segments = self.segments[channel, self._get_lowest_name(channel)]
+        arrivals_s = (item.arrival_s for item in segments if item.arrival_s > time_s)
+        return min(arrivals_s, default=math.inf)
 
     def get_liveness_start(self, channel: str, start_s: float, end_s: float) -> float:
         """Return when a wait from `start_s` to `end_s` starts to count.
@@ -192,12 +204,12 @@ class Timeline:
             if item["request"] != "playlist" or item["code"] not in OVERLOAD_CODES:
                 continue
             # The lowest rendition is never withdrawn, so a refusal does not excuse its delay.
-            if get_base_name(item["rendition"]) != self.get_lowest_name(item["channel"]):
+            if get_base_name(item["rendition"]) != self._get_lowest_name(item["channel"]):
                 margins = item["time_s"] - WITHDRAWAL_MARGIN_S, item["time_s"] + WITHDRAWAL_MARGIN_S
                 intervals[item["channel"], get_base_name(item["rendition"])].append(margins)
         return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
 
-    def get_lowest_name(self, channel: str) -> str:
+    def _get_lowest_name(self, channel: str) -> str:
         return str(self.history.channels[channel]["renditions"][-1])
 
     def _find_overload(self) -> IntervalSet:
@@ -303,9 +315,25 @@ class Timeline:
                 fault.affected_renditions.add(rendition)
         return fault
 
+    def _find_merged_channels(self, fault: Fault) -> None:
+        """Also extends the window of `fault` until they have resumed."""
+        if fault.record["kind"] != "power_loss" or fault.end_s == math.inf:
+            return
+        deadline_s = fault.end_s + MAX_RECOVERY_S
+        lost = {n for f in self.faults if f.onset_s <= deadline_s < f.end_s for n in f.targets}
+        for channel in fault.affected_channels:
+            roles = self.get_roles(channel, fault.onset_s) or {"replicas": []}
+            if all(nodes.intersection(roles["replicas"]) for nodes in (lost, fault.targets - lost)):
+                limit_s = fault.end_s + RESUME_LIMIT_S
+                resume_s = min(self.find_resume_time(channel, fault.end_s), limit_s)
+                fault.merged_channels[channel] = resume_s
+                fault.window = fault.onset_s, max(fault.window[1], resume_s + FAULT_WINDOW_S)
+
     def _find_exemptions(self) -> dict[str, IntervalSet]:
         intervals: dict[str, list[Interval]] = {name: [] for name in self.history.channels}
         for fault in self.faults:
+            for channel, resume_s in fault.merged_channels.items():
+                intervals[channel].append((fault.onset_s, resume_s))
             liveness = fault.record["liveness"]
             if liveness == "bounded":
                 continue
