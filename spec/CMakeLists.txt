@@ -20,6 +20,8 @@ endfunction()
 
 set(replacement REPLACEMENT=1 INITIAL_HOLDER=1)
 set(replacement_with_restart ${replacement} WRITERS=1 RESTARTS=1)
+set(merge MERGE=1 INITIAL_HOLDER=1 RESTARTS=1)
+set(merge_with_takeover ${merge} WRITERS=3 RESTARTING_SET=1)
 
 add_model_test(three_writers safe WRITERS=3)
 add_model_test(two_records safe RECORDS=2)
@@ -29,12 +31,20 @@ add_model_test(replacement_with_takeover safe ${replacement})
 add_model_test(replacement_with_restart safe ${replacement_with_restart})
 add_model_test(replacement_with_two_restarts safe
   ${replacement} WRITERS=1 RESTARTS=2 RESTARTING_SET=1 CAN_ABORT=0)
+add_model_test(rollback_under_evidence safe RESTARTS=1 KEEPS_EVIDENCE=1)
+add_model_test(stale_evidence safe RESTARTS=1 STALE_EVIDENCE=1)
+add_model_test(merge safe ${merge})
+add_model_test(merge_with_takeover safe ${merge_with_takeover})
 
 add_safeguard_tests(WRITERS=3 STRICT_GRANT FENCING PREDECESSOR_CHECK EPOCH_START)
 add_safeguard_tests("WRITERS=3;RECORDS=2;INITIAL_HOLDER=1" EPOCH_ORDER RECENT_SOURCE)
 add_safeguard_tests(RESTARTS=1
   RECONCILIATION SECOND_PEER RECONCILED_PROMISE RECONCILED_TAIL INCARNATION_CHECK)
-add_safeguard_tests(RESTARTS=2 SINGLE_LOSS)
+add_safeguard_tests(RESTARTS=2 SINGLE_LOSS LINEAGE)
+add_safeguard_tests("RESTARTS=1;KEEPS_EVIDENCE=1" EVIDENCE_OF_RECORDS EVIDENCE_OF_PROMISE)
+add_safeguard_tests("${merge}" SEAL MERGED_TAIL)
+add_safeguard_tests("MERGE=1;RESTARTS=1;RESTARTING_SET=1" EPOCH_GAP)
+add_safeguard_tests("${merge_with_takeover}" NEW_NAME SAME_PROMISE PROMISE_BEFORE_COPY)
 add_safeguard_tests("${replacement};WRITERS=1;CAN_ABORT=0" JOINT_QUORUM MEMBERSHIP_CHECK)
 add_safeguard_tests("${replacement_with_restart};CAN_ABORT=0;RESTARTING_SET=1"
   NEW_MEMBER_REPORT ACTIVE_SOURCES RECONCILIATION_INCARNATION_CHECK)

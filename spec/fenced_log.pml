@@ -1,6 +1,6 @@
 /*
- * The fenced log: acquire, append, recovery, peer copy, restart reconciliation and replica
- * replacement. docs/verification.md lists the abstractions and the bounds.
+ * The fenced log: acquire, append, recovery, peer copy, restarts, replica replacement and the
+ * merge of two tails. docs/verification.md lists the abstractions and the bounds.
  *
  * A request and its reply are one step. A step may happen at any time, repeatedly or never, and its
  * reply may be lost, which covers delay, duplication and reordering. Leases are absent: any writer
@@ -20,6 +20,15 @@
 #endif
 #ifndef REPLACEMENT
 #define REPLACEMENT 0 /* 1 replaces replica 2 with replica 3. */
+#endif
+#ifndef MERGE
+#define MERGE 0 /* 1 continues without replica 2. The last writer then runs only after the merge. */
+#endif
+#ifndef STALE_EVIDENCE
+#define STALE_EVIDENCE 0 /* 1 lets a replica return to a host that has its earlier disk and evidence. */
+#endif
+#ifndef KEEPS_EVIDENCE
+#define KEEPS_EVIDENCE 0 /* 1 also rolls disks back under evidence that survives. */
 #endif
 #ifndef CAN_ABORT
 #define CAN_ABORT 1 /* 0 never returns from the joint phase to the old set. */
@@ -46,8 +55,26 @@
 #define INITIAL 1
 #define JOINT 2
 #define FINAL 3
+#if MERGE
+#define SEALED JOINT
+#define SURVIVORS 3
+#ifdef WITHOUT_SEAL
+#define SEALED_SET OLD_SET
+#else
+#define SEALED_SET 0
+#endif
+#define CURRENT_SET(number) \
+  ((number) == FINAL -> SURVIVORS : ((number) == SEALED -> SEALED_SET : OLD_SET))
+#define NEXT_SET(number) CURRENT_SET(number)
+#else
 #define CURRENT_SET(number) ((number) == FINAL -> final_set : OLD_SET)
 #define NEXT_SET(number) ((number) == JOINT -> NEW_SET : CURRENT_SET(number))
+#endif
+#ifdef WITHOUT_EPOCH_GAP
+#define MERGE_EPOCH 0
+#else
+#define MERGE_EPOCH 6
+#endif
 #define MEMBERS(number) (CURRENT_SET(number) | NEXT_SET(number))
 #define HAS_TWO(mask) (((mask) & ((mask) - 1)) != 0)
 #ifdef WITHOUT_JOINT_QUORUM
@@ -96,17 +123,28 @@ bool is_named_process; /* Replica 3 has not restarted since the joint membership
 bool was_new_member_active; /* The controller may act on an old report. */
 byte restart_count;
 byte damaged_replicas; /* Those that lost synced data and have not reconciled since. */
+Replica earlier_replica;  /* STALE_EVIDENCE: what the earlier host has kept. */
+byte earlier_replica_set; /* The replica that it belongs to. */
+byte outranked_replicas;  /* Those that have returned to it and not reconciled since. */
+
+/* MERGE: the reports of replicas 0 and 1, and the controller's decision. */
+byte reported_tail[2];
+byte reported_promise[2];
+byte merged_tail;
+byte first_renamed_index; /* Lower records keep their name. */
 
 /* History, which only the assertions read. */
 int committed_log;
 byte committed_length;
 byte held_epochs;
+bool has_lost_suffix; /* A survivor of the merge was rolled back, so only one disk was intact. */
 
 hidden byte i;
 hidden byte synced_replicas;
 hidden byte best_voter;
 hidden byte stored_index;
 hidden byte copied_epoch;
+hidden byte is_proven;
 
 inline record_commit(new_log, new_length) {
   if
@@ -204,7 +242,9 @@ inline restart_reconciliation(r) {
 #endif
 
 #define RECORD_INDEX (writer[w].adopted_length + offset)
-#define CAN_REQUEST (offset == 1 && !writer[w].is_holder && IS_VOTER(r) && CAN_GRANT(w, r))
+#define HAS_STARTED (!MERGE || w < WRITERS - 1 || replica[r].membership == FINAL)
+#define CAN_REQUEST \
+  (offset == 1 && !writer[w].is_holder && IS_VOTER(r) && HAS_STARTED && CAN_GRANT(w, r))
 #define CAN_APPEND \
   (writer[w].is_holder && IS_VOTER(r) && IS_UNFENCED(w, r) && \
    HAS_PREDECESSOR(w, r, RECORD_INDEX))
@@ -240,7 +280,11 @@ end:
        }
        if
        :: IS_QUORUM(synced_replicas, writer[w].membership) ->
-          record_commit(writer[w].log, RECORD_INDEX);
+          /* After a rollback, records with a new name may differ from the lost ones. */
+          stored_index = (has_lost_suffix && writer[w].membership == FINAL &&
+                          RECORD_INDEX >= first_renamed_index -> first_renamed_index - 1
+                                                               : RECORD_INDEX);
+          record_commit(writer[w].log, stored_index);
           writer[w].commit_count = offset;
           discard_votes(w);
           writer[w].membership = INITIAL
@@ -288,6 +332,32 @@ end:
 #define CAN_COPY (REPLICA_TAIL(peer) > REPLICA_TAIL(r))
 #endif
 
+#ifdef WITHOUT_NAMED_PROCESS
+#define CAN_JOIN(r) HAS_TWO(replica[r].reconciled_peers)
+#else
+#define CAN_JOIN(r) (is_named_process && HAS_TWO(replica[r].reconciled_peers))
+#endif
+
+#if defined(WITHOUT_RECONCILIATION)
+#define HAS_RECONCILED(r) true
+#elif defined(WITHOUT_SECOND_PEER)
+#define HAS_RECONCILED(r) (replica[r].reconciled_peers != 0)
+#else
+#define HAS_RECONCILED(r) \
+  (IS_JOINING(r) -> CAN_JOIN(r) : replica[r].reconciled_peers == RECONCILIATION_PEERS(r))
+#endif
+
+/* A merge relies on a replica having its peers' promises before it copies their records. */
+#if !MERGE
+#define MAY_COPY true
+#elif defined(WITHOUT_PROMISE_BEFORE_COPY)
+#define MAY_COPY IS_PEER_A_MEMBER
+#else
+#define MAY_COPY (IS_PEER_A_MEMBER && (replica[r].is_active || HAS_RECONCILED(r)))
+#endif
+#define IS_PEER_A_MEMBER \
+  (replica[peer].membership == replica[r].membership && (MEMBERS(replica[r].membership) & BIT(peer)))
+
 /* A new member counts only the answers of active replicas. */
 #ifdef WITHOUT_ACTIVE_SOURCES
 #define CAN_ANSWER true
@@ -300,7 +370,7 @@ proctype PeerRequests(byte r; byte peer) {
 end:
   do
   :: d_step { /* Copies one record after the longest common prefix. */
-       (MEMBERS(replica[r].membership) & BIT(r)) && CAN_COPY ->
+       (MEMBERS(replica[r].membership) & BIT(r)) && MAY_COPY && CAN_COPY ->
        stored_index = 1;
        do
        :: EPOCH_AT(replica[r].log, stored_index) == EPOCH_AT(replica[peer].log, stored_index) ->
@@ -347,21 +417,6 @@ end:
   od
 }
 
-#ifdef WITHOUT_NAMED_PROCESS
-#define CAN_JOIN(r) HAS_TWO(replica[r].reconciled_peers)
-#else
-#define CAN_JOIN(r) (is_named_process && HAS_TWO(replica[r].reconciled_peers))
-#endif
-
-#if defined(WITHOUT_RECONCILIATION)
-#define HAS_RECONCILED(r) true
-#elif defined(WITHOUT_SECOND_PEER)
-#define HAS_RECONCILED(r) (replica[r].reconciled_peers != 0)
-#else
-#define HAS_RECONCILED(r) \
-  (IS_JOINING(r) -> CAN_JOIN(r) : replica[r].reconciled_peers == RECONCILIATION_PEERS(r))
-#endif
-
 #ifdef WITHOUT_SINGLE_LOSS
 #define CAN_LOSE_DATA true
 #else
@@ -370,36 +425,95 @@ end:
 
 #define CAN_RESTART (restart_count < RESTARTS && (RESTARTING_SET & BIT(r)))
 
+/* A restart without a proof. With one, the replica continues as if it had been paused. */
 inline restart_replica() {
   restart_count++;
   is_named_process = is_named_process && r != 3;
   replica[r].is_active = false;
   replica[r].incarnation[r] = restart_count; /* It retries until no peer knows a higher one. */
+  outranked_replicas = outranked_replicas & ~BIT(r);
   restart_reconciliation(r)
 }
 
-inline roll_back_disk(remaining_length) {
+/* The evidence describes the state before the rollback, since each step syncs before its reply. */
+#ifdef WITHOUT_EVIDENCE_OF_RECORDS
+#define HAS_SAME_RECORDS(length_on_disk) true
+#else
+#define HAS_SAME_RECORDS(length_on_disk) ((length_on_disk) == replica[r].length)
+#endif
+#ifdef WITHOUT_EVIDENCE_OF_PROMISE
+#define HAS_SAME_PROMISE true
+#else
+#define HAS_SAME_PROMISE (replica[r].promised_epoch == EPOCH_AT(replica[r].log, replica[r].length))
+#endif
+
+inline roll_back_disk(remaining_length, keeps_evidence) {
+  is_proven = keeps_evidence && HAS_SAME_RECORDS(remaining_length) && HAS_SAME_PROMISE &&
+              replica[r].membership == INITIAL;
   damaged_replicas = damaged_replicas | BIT(r);
   replica[r].length = remaining_length;
   replica[r].log = PREFIX(replica[r].log, replica[r].length);
   replica[r].promised_epoch = EPOCH_AT(replica[r].log, replica[r].length);
   replica[r].membership = INITIAL;
-  for (i : 0 .. REPLICAS - 1) { replica[r].incarnation[i] = 0 }
-  restart_replica()
+  for (i : 0 .. REPLICAS - 1) {
+    is_proven = is_proven && replica[r].incarnation[i] == 0;
+    replica[r].incarnation[i] = 0
+  }
+  if
+  :: is_proven && replica[r].is_active -> restart_count++
+  :: else -> restart_replica()
+  fi
 }
+
+inline copy_replica(target, source) {
+  target.log = source.log;
+  target.length = source.length;
+  target.promised_epoch = source.promised_epoch;
+  target.membership = source.membership;
+  for (i : 0 .. REPLICAS - 1) { target.incarnation[i] = source.incarnation[i] }
+  skip
+}
+
+#ifdef WITHOUT_MERGED_TAIL
+#define HAS_MERGED_TAIL true
+#else
+#define HAS_MERGED_TAIL (replica[r].membership != FINAL || REPLICA_TAIL(r) >= merged_tail)
+#endif
 
 proctype Lifecycle(byte r) {
 end:
   do
   :: d_step { CAN_RESTART -> restart_replica() }
-  :: d_step { CAN_RESTART && CAN_LOSE_DATA -> roll_back_disk(0) }
+  :: d_step { CAN_RESTART && CAN_LOSE_DATA -> roll_back_disk(0, false) }
   :: d_step {
        CAN_RESTART && CAN_LOSE_DATA && replica[r].length > 1 ->
-       roll_back_disk(replica[r].length - 1)
+       roll_back_disk(replica[r].length - 1, false)
+     }
+  :: d_step { CAN_RESTART && CAN_LOSE_DATA && KEEPS_EVIDENCE -> roll_back_disk(0, true) }
+#ifdef WITHOUT_LINEAGE
+  /* The evidence of a process that never reconciled would pass for a proof. */
+  :: d_step { CAN_RESTART && !replica[r].is_active -> restart_count++; replica[r].is_active = true }
+#endif
+#if STALE_EVIDENCE
+  :: d_step { /* The node moves to another host, with a copy of its disk. */
+       CAN_RESTART && replica[r].is_active && earlier_replica_set == 0 ->
+       earlier_replica_set = BIT(r);
+       copy_replica(earlier_replica, replica[r]);
+       restart_replica()
      }
   :: d_step {
+       earlier_replica_set == BIT(r) && CAN_LOSE_DATA ->
+       earlier_replica_set = OLD_SET;
+       damaged_replicas = damaged_replicas | BIT(r);
+       outranked_replicas = BIT(r);
+       copy_replica(replica[r], earlier_replica);
+       restart_reconciliation(r);
+       replica[r].is_active = true
+     }
+#endif
+  :: d_step {
        !replica[r].is_active && (MEMBERS(replica[r].membership) & BIT(r)) && HAS_RECONCILED(r) &&
-       REPLICA_TAIL(r) >= replica[r].required_tail ->
+       REPLICA_TAIL(r) >= replica[r].required_tail && HAS_MERGED_TAIL ->
        replica[r].is_active = true;
        was_new_member_active = was_new_member_active || r == 3;
        damaged_replicas = damaged_replicas & ~BIT(r);
@@ -408,6 +522,11 @@ end:
   :: d_step {
        replica[r].membership < controller_membership ->
        replica[r].membership++;
+#if MERGE
+       replica[r].is_active = replica[r].is_active && (MEMBERS(replica[r].membership) & BIT(r)) &&
+                              replica[r].membership == SEALED;
+       RAISE(replica[r].promised_epoch, (replica[r].membership == FINAL -> MERGE_EPOCH : 0));
+#endif
        restart_reconciliation(r)
      }
   od
@@ -430,9 +549,45 @@ end:
 }
 #endif
 
+#if MERGE
+#define REPORTED_EPOCH(r) (reported_tail[r] / 16)
+#define LOWER_REPORT (reported_tail[0] < reported_tail[1] -> reported_tail[0] : reported_tail[1])
+#ifdef WITHOUT_SAME_PROMISE
+#define HAS_ACCEPTED(r) true
+#else
+#define HAS_ACCEPTED(r) (reported_promise[r] == REPORTED_EPOCH(r))
+#endif
+
+inline read_report(r) {
+  reported_tail[r] = REPLICA_TAIL(r);
+  reported_promise[r] = replica[r].promised_epoch;
+  has_lost_suffix = has_lost_suffix || (damaged_replicas & BIT(r))
+}
+
+/* Replicas 0 and 1 are symmetric, so one order of the reports suffices. */
+proctype Controller() {
+  controller_membership = SEALED;
+end_first:
+  d_step { replica[0].membership == SEALED -> read_report(0) }
+end_second:
+  d_step {
+    replica[1].membership == SEALED ->
+    read_report(1);
+    merged_tail = reported_tail[0] + reported_tail[1] - LOWER_REPORT;
+#ifdef WITHOUT_NEW_NAME
+    first_renamed_index = merged_tail % 16 + 1;
+#else
+    first_renamed_index = (REPORTED_EPOCH(0) == REPORTED_EPOCH(1) && HAS_ACCEPTED(0) &&
+                           HAS_ACCEPTED(1) -> LOWER_REPORT % 16 + 1 : 1);
+#endif
+    controller_membership = FINAL
+  }
+}
+#endif
+
 /* No quorum may lack a committed record. This needs no second writer to expose a loss. */
 #define LACKS_COMMIT(r, number) \
-  (replica[r].is_active && replica[r].membership == (number) && \
+  (replica[r].is_active && !(outranked_replicas & BIT(r)) && replica[r].membership == (number) && \
    PREFIX(replica[r].log, committed_length) != committed_log)
 #define LACKING_SET(number) \
   (LACKS_COMMIT(0, number) | (LACKS_COMMIT(1, number) << 1) | (LACKS_COMMIT(2, number) << 2) | \
@@ -462,6 +617,7 @@ init {
       :: writer[w].epoch = (w == 0 -> 1 : writer[w - 1].epoch + 1)
       :: w > INITIAL_HOLDER -> writer[w].epoch = writer[w - 1].epoch
       fi;
+      RAISE(writer[w].epoch, (MERGE && w == WRITERS - 1 -> MERGE_EPOCH + 1 : 0));
       writer[w].membership = INITIAL;
       run Recovery(w);
       for (r : 0 .. REPLICAS - 1) {
@@ -477,6 +633,8 @@ init {
 #if REPLACEMENT
     run DurabilityMonitor(JOINT);
     run DurabilityMonitor(FINAL);
+#endif
+#if REPLACEMENT || MERGE
     run Controller()
 #endif
   }

@@ -5,8 +5,11 @@ import signal
 
 import pytest
 from support.codec import Segment
+from support.video import decode_indexes, fetch_playlist, generate_clip, join_segments
 from support.viewer import fetch_definitive, get_listed_range
 from support.waiting import wait_until
+
+FAST_MERGE = ("--controller-option", "merge_timeout=1s")
 
 
 @pytest.fixture
@@ -37,7 +40,7 @@ def test_channel_continues_under_its_urls_after_a_process_restart(cluster, strea
 
 @pytest.mark.parametrize(
     "cluster, needs_command",
-    [(("--controller-option", "merge_timeout=1s"), False), ((), True)],
+    [(FAST_MERGE, False), ((), True)],
     ids=["by_itself", "by_channel_recover"],
     indirect=["cluster"],
 )
@@ -66,14 +69,16 @@ def test_every_acknowledged_frame_survives_a_power_loss(cluster, stream, needs_c
 
     def read_source(node):
         """Return the session and the payload of each frame, under both names."""
-        frames = []
+        frames, first_sequence = [], 0
         for rendition, has_ended in (("source", True), ("source.2", False)):
             playlist = fetch_definitive(node, f"{name}/{rendition}/playlist.m3u8").body
             if (b"#EXT-X-ENDLIST" in playlist) != has_ended:
                 return None
-            for sequence in get_listed_range(playlist):
+            end_sequence = get_listed_range(playlist).stop
+            for sequence in range(first_sequence, end_sequence):
                 segment = Segment(fetch_definitive(node, f"{name}/{rendition}/{sequence}.seg").body)
                 frames += [(segment.session_id, payload) for _, payload in segment.frames]
+            first_sequence = end_sequence
         return frames
 
     expected = [(first.session_id, item) for item in first.payloads[:frame_count]]
@@ -84,3 +89,29 @@ def test_every_acknowledged_frame_survives_a_power_loss(cluster, stream, needs_c
     assert b"/source.2/playlist.m3u8" in fetch_definitive(survivor, f"{name}/index.m3u8").body
     cluster.wait_for_active_replicas(stream.channel)
     assert cluster.read_events(lost["id"], "replica_excluded")
+
+
+@pytest.mark.parametrize("cluster", [FAST_MERGE], indirect=True)
+def test_h264_pictures_continue_under_the_new_names(cluster, channel, clip_path, start_ffmpeg):
+    generate_clip(clip_path, 34, b_frames=0)
+    lost, restarted, survivor = cluster.get_replicas(channel)
+    child = start_ffmpeg("rtmp", survivor, channel)
+    fetch_playlist(survivor, "final/source", 0)
+    cluster.run_command("fault", "power-loss", "--cabinet", lost["cabinet"])
+    cluster.run_command("fault", "power-loss", "--node", restarted["id"], "--for", "1ms")
+    assert "session_closed" in cluster.vmesh.wait_for_command(child, expected_status=1)
+    generate_clip(clip_path, 1, b_frames=0)
+    cluster.vmesh.wait_for_command(start_ffmpeg("rtmp", survivor, channel))
+
+    def fetch_indexes(names):
+        if fetch_definitive(survivor, f"final/{names[1]}/playlist.m3u8").status != 200:
+            return []
+        segments = [item for name in names for item in fetch_playlist(survivor, f"final/{name}", 0)]
+        return [index for item in segments for index in decode_indexes(join_segments([item]))]
+
+    def has_both_sessions():
+        source = fetch_indexes(["source", "source.2"])
+        expected = [*range(len(source) - 30), *range(30)]
+        return source == expected == fetch_indexes(["72p", "72p.1001"])
+
+    wait_until(has_both_sessions, "each picture of both sessions")

@@ -381,11 +381,19 @@ void FaultInjector::lose_synced_data(NodeHost& node, Duration downtime) {
     return replace_image(node, std::move(image), downtime);
   }
   const Duration age = draw_fault_duration();
+  // The node runs on another host for a while, and then returns to its earlier disk and evidence.
+  std::optional<DiskEvidence> evidence;
+  if (percentile >= 90 && node.is_running()) {
+    crash(create_node_target(node), 0s);
+    image = node.get_disk().get_image();
+    evidence = std::exchange(node.get_disk().get_evidence(), {});
+  }
   schedule_fault(age, [=, this, &node] {
     if (!is_data_loss_repaired()) return;
     environment_.trace(TraceLevel::kEvents, "FAULT", "disk of {} rolled back by {:.3f} s",
                        node.get_id(), to_seconds(age));
     replace_image(node, image, downtime);
+    if (evidence) node.get_disk().get_evidence() = *evidence;
   });
 }
 

@@ -125,7 +125,7 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
                                                     config_.membership());
   } else if (body.has_copy_request()) {
     logs_[message.log_number()]->handle_copy_request(source, body.copy_request());
-  } else if (body.has_copy_reply()) {
+  } else if (body.has_copy_reply() && lifecycle_.accepts_copies()) {
     logs_[message.log_number()]->handle_copy_reply(source, body.copy_reply());
   }
 }

@@ -145,6 +145,7 @@ bool Reconciler::advance() {
   const bool is_joining = !contains_node(config_.membership().replicas(), context_.get_node_id());
   const std::vector<NodeId> sources =
       is_joining ? select_sources_for_joining() : select_sources_after_restart();
+  is_copying_ |= !sources.empty();
   if (!sources.empty() && copy_missing_records(sources)) return true;
   if (request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) {
     for (const NodeId& peer : get_members(config_.membership())) {

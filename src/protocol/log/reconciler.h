@@ -32,6 +32,8 @@ class Reconciler {
   void handle_peer_request(const NodeId& peer);
   // Sends due requests. Returns true once the logs hold everything that the peers reported.
   [[nodiscard]] bool advance();
+  // False until the logs have adopted the fences of enough peers.
+  [[nodiscard]] bool is_copying() const { return is_copying_; }
 
  private:
   struct PeerReply {
@@ -55,6 +57,7 @@ class Reconciler {
   ReplicaLogs& logs_;
   const pb::ChannelConfig& config_;
   bool intact_;
+  bool is_copying_ = false;
   std::uint64_t incarnation_ = 0;
   std::map<NodeId, PeerReply> replies_;
   Throttle request_throttle_;

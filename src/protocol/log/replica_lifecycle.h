@@ -33,6 +33,8 @@ class ReplicaLifecycle {
   [[nodiscard]] bool has_expired() const;
   // True if neither the logs nor their commit indexes may change.
   [[nodiscard]] bool is_frozen() const { return is_stopped() || config_.membership().sealed(); }
+  // A record that is copied under an outdated promise would later pass for an accepted one.
+  [[nodiscard]] bool accepts_copies() const { return !reconciler_ || reconciler_->is_copying(); }
   void fill_report(pb::ReplicaReport& report) const;
 
  private:

@@ -1,0 +1,60 @@
+# Continuing on two unproven disks
+
+## The problem
+
+After a power loss no disk is provably current. With one cabinet not returning, 3 of 6 channels stalled for good in an
+outside run, and `channel recover` then lost 10 to 50 acknowledged frames in 4 of 4 runs: it kept only finished segments.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Trust the two disks | If one was rolled back, it and the lost replica committed segments whose URLs then get a second body |
+| A new channel generation, seeded with the remaining frames | The first frames of the segment in progress are already trimmed, and exist only as chunks. Records would have to cross channel ids, and the old segments would keep two copies |
+| The survivors rewrite their uncertain suffix under a new name | The first rewritten record truncates the only copy of the others, so a power loss in between loses frames |
+| One extra record that renames the records before it | A replica that copies in batches can apply those before it has the record |
+| **Seal, report, and record the decision in the configuration** | Chosen. etcd's compare-and-swap makes it the only decision, no log is rewritten, and the merge is the existing reconciler with a set of two |
+
+The name of a record's output is a pure function of the record and `ChannelConfig.merges`. The segment in progress keeps its chunks
+and its encoder state, so `source.2` chains from the last segment of `source`. `channel recover` seals at once if two disks
+are intact, and otherwise starts a generation as before. The lost replica stays in the set by name, so the ordinary
+replacement follows, and no other code meets a set of two. Only what it stored before the merge is void.
+
+## Which segments keep their name
+
+My first plan renamed everything after the merged tail. That is unsafe. Replica B can hold the last chunk of a deposed primary, while A and C
+commit another version and A is then rolled back. From A's and B's disks this cannot be told from B and C having committed
+B's version while A lagged. So a segment keeps its name only with a proof:
+
+1. a survivor's commit index, or a segment file, since a restart forgets the commit index; or
+2. both survivors hold it, and both have promised exactly its epoch.
+
+Without the second rule, a power loss in the few milliseconds between a commit and the file's sync would rename a listed segment. With
+it, one survivor must also lack the record. Such a segment moves to the new name. Its old URL and playlist answer 503 for good, because
+404 or an earlier `EXT-X-ENDLIST` could contradict what a viewer saw. Closing that window would put a second sync before every listing.
+
+Writing the model showed a hole in rule 2, which a search confirms: a rolled-back replica that copies a record before it has its peers' promises
+makes the record look accepted. The code requested copies only afterwards, but accepted a delayed reply at any time. It no longer does.
+
+## Names and epochs
+
+The lost history may have used `720p.2` after a pause, and any nearby epoch. A merge therefore adds 1,000 to the generation of a
+transcoded rendition, and 1,000,000 to the epoch. The source never pauses, so it becomes `source.2`. A jump of the segment numbers would also
+have been safe, but the contract says that they continue.
+
+If a rendition has consumed frames that neither survivor holds, a rollback is proven, and only one disk is intact. The channel stays sealed
+until the third replica returns or an operator recovers it.
+
+## What the simulator found
+
+| Failure | Cause |
+| --- | --- |
+| 404 for a listed segment of `high.1001` | The returning node had the old configuration, fetched its own void segment of that number, and took the other name for a proof. A newer name now needs a read barrier |
+| No third copy for 600 s, in 1% of the seeds | The excluded replica kept unmerged frames, and its node was the only spare of three. Nobody can tell whether those frames were acknowledged, so this stays, and the profile waits for the expiry |
+| A delay that never ends, in 1 of 300 seeds | The cabinet returned just before the merge, so the session continued with a backlog above the 60 s that the pacer let it make up. That is now 120 s |
+
+## Evidence
+
+- The model is safe in 32.8 million states, with two writers before the merge, one after it, and a rollback of any replica. ctest runs the 15.1 million
+  in which only one survivor restarts. Six safeguards each have a counterexample.
+- With the defect `merge_keeps_names`, 4 of 100 `--second-failure` seeds give a segment two bodies.
