@@ -312,8 +312,10 @@ TEST_F(SessionTest, FastPublisherIsPausedUntilRealTimeFollows) {
     send_ingest(ingest::kFrame, ingest::encode_frame_index(index) + "payload");
   }
   EXPECT_EQ(index, 10 * kFps + 1);
+  send_hello("y", create_hello(2, 1));
+  EXPECT_EQ(nodes["y"].paused_connections.size(), 1);  // Before the new session's first frame.
   advance_time(110ms);
-  EXPECT_TRUE(nodes["d"].paused_connections.empty());
+  EXPECT_TRUE(nodes["y"].paused_connections.empty());
 }
 
 TEST_F(SessionTest, ChannelDeletionEndsSessionAndDeletesSegments) {

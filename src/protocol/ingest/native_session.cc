@@ -85,6 +85,7 @@ void NativeSession::begin_stream(const pb::FrameState& committed) {
   }
   start_pacing(committed, /*is_retry=*/get_hello().attempt > 1);
   send_ready(committed.next_frame_index());
+  get_client().set_paused(!get_pacer().accepts_frame());
 }
 
 Duration NativeSession::compute_input_lag(const log::Writer& writer) const {
