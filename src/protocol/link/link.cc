@@ -85,8 +85,9 @@ void Link::handle_loss(const SentPacket& packet) {
     ++group_.statistics.lost_packet_count;
     rate_controller_.record_loss(packet.send_time, packet.follows_delivery);
   }
-  for (const ShardId& shard : packet.shards)
+  for (const ShardId& shard : packet.shards) {
     senders_[get_lane_index(shard.lane)].handle_loss(shard);
+  }
 }
 
 bool Link::write_packet(std::string& packet, MonotonicTime now) {
@@ -98,16 +99,16 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   }
   SentPacket sent{.send_time = now};
   const bool is_clean = !estimator_.has_recent_loss();
-  // Large packets save CPU time, but parity could not replace one.
+  // Large packets save CPU time, but parity could not replace one. No datagram risks one.
+  const bool may_be_large = is_clean && packet.size() == kPacketHeaderSize;
   const std::size_t max_size =
-      is_clean && passes_large_packets_ && packet.size() == kPacketHeaderSize ? kLargePacketSize
-                                                                              : kBasePacketSize;
-  if (base_packet_count_ >= kPacketsPerMtuProbe && packet.size() == kPacketHeaderSize) {
+      may_be_large && passes_large_packets_ ? kLargePacketSize : kBasePacketSize;
+  if (may_be_large && base_packet_count_ >= kPacketsPerMtuProbe) {
     base_packet_count_ = 0;
     pad_packet(packet, kLargePacketSize);
   } else if (rate_controller_.can_send(now) && can_send_shards()) {
     write_shards(packet, max_size, sent.shards);
-    if (is_clean && !passes_large_packets_ && !sent.shards.empty()) ++base_packet_count_;
+    if (!passes_large_packets_ && !sent.shards.empty()) ++base_packet_count_;
   }
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
