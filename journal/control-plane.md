@@ -158,8 +158,8 @@ controller whose summaries nobody gets.
 | **Ask a late node directly, and write a suspicion to etcd a second before the mark** | Chosen. Whoever can write the mark has first given every controller that hears the node the time to clear it |
 
 The simulator first showed nothing in 600 seeds, because its lossy link also cut the controller off from the store, which TCP does not. With the
-store spared, 1 of 600 seeds marked a healthy node down, and none does now; 163 of 177 suspicions were cleared. With all summaries dropped and one link
-cut, the deterministic test had 1 or 2 false marks in each of 3 layouts, and now has none. A real loss costs one more write per node. The 2 s wait
+store spared, 1 of 600 seeds marked a healthy node down, and none does now; 163 of 177 suspicions were cleared. Removing the query or the
+clearing alone fails one deterministic test each. Twelve real nodes, with one cabinet's datagrams policed to 60, 20 and 5 kB/s for 20 s each, had no mark (one run; the old code was not run). A real loss costs one more write per node. The 2 s wait
 after a change of owners no longer applies to nodes, so the mark comes no later.
 
 The agent's and the isolation monitor's timeouts do not use the link estimate. They wait for a controller's process, which a link's round trip

@@ -22,6 +22,9 @@ are derived again. So a backup is needed only when the nodes' disks are lost too
 
 ## Details that the first sketch got wrong
 
+All were found by reasoning, before any run. I then removed six guards one at a time. Without the wait for the fleet, 16 tests failed, and without
+withholding entries, 3. No test noticed the other four (the wait for uploads, the random era, the write's comparisons, the membership number), so each now has its own.
+
 - **Any write can hide a rollback**, by raising the revision to the fleet's. So nothing is written before verification, not even a
   node's registration. But a controller must register to receive the summaries with which it verifies. Its key therefore counts neither for the
   store's version nor for the nodes' cursors.
@@ -37,7 +40,10 @@ are derived again. So a backup is needed only when the nodes' disks are lost too
 
 Steady state: two integers in a report, two comparisons in a write. After every controller restarts with a cabinet silent but not yet marked down,
 admin requests wait `node_timeout`. With most cabinets lost, they wait for `cluster accept-store`: a timeout there would
-trade safety for time. A rollback makes each node upload and download its directory once.
+trade safety for time. A rollback makes each node upload and download its directory once. With 4 nodes and 400 channels on two shared cores
+(loopback, one run), `channel list` answered 3.9 s after an empty etcd and the controllers were started, with all 400 keys. It was not measured on a large fleet.
+
+Revocations are not in etcd. Controllers accept none from nodes, since a stolen node could then revoke everyone, so a backup includes them.
 
 ## Repeated creations and rotations
 

@@ -106,9 +106,10 @@ def test_restore_replaces_etcd_without_quorum_while_a_channel_is_live(cluster, s
     stream.verify()
 
 
-def test_backup_gives_its_keys_to_a_cluster_that_lost_every_disk(cluster, tmp_path):
+def test_backup_gives_its_keys_and_revocations_to_a_cluster_that_lost_every_disk(cluster, tmp_path):
     channel = cluster.create_channel("final")
     backup, damaged = tmp_path / "backup.json", tmp_path / "damaged.json"
+    cluster.run_command("credentials", "revoke", "bob", "--unregistered")
     cluster.run_command("cluster", "backup", "--out", backup)
     text = backup.read_text()
     assert channel.stream_key not in text and backup.stat().st_mode & 0o077 == 0
@@ -131,6 +132,9 @@ def test_backup_gives_its_keys_to_a_cluster_that_lost_every_disk(cluster, tmp_pa
     cluster.start()
     result = cluster.run_json_command("cluster", "restore", "--from", backup)
     assert result["restored_channels"] == ["final"]
+    for controller in list_processes(cluster, "controller"):
+        revocations = json.loads(cluster.fetch_admin(controller, "/v1/revocations").body)
+        assert revocations == {"revoked_ids": ["bob"]}
     cluster.run_command("channel", "recover", "final")
     check_only_last_key_works(cluster, [channel])
     assert get_generation(cluster, "final") == 1

@@ -265,14 +265,25 @@ TEST(FailureDetectionTest, DeclaresOnlyFailedNodeDownInPartialPartition) {
   }
 }
 
-TEST(FailureDetectionTest, DeclaresNoNodeDownThatAnyControllerHears) {
-  for (int index = 1; index <= 3; ++index) {
-    TestCluster cluster(3, 2, 3);
-    const std::string cabinet = "c" + std::to_string(index);
-    cluster.set_summaries_lost(true);
-    cluster.cut_link(cabinet, "c" + std::to_string(index % 3 + 1));
+TEST(FailureDetectionTest, DeclaresNoNodeDownThatOnlyAnotherControllerHears) {
+  for (const std::string owner_cabinet : {"c1", "c2"}) {
+    for (const char* cabinet : {"c3", "c4", "c5", "c6"}) {
+      TestCluster cluster(6, 2, 2);
+      cluster.drop_summaries(owner_cabinet == "c1" ? "c2-controller" : "c1-controller");
+      cluster.cut_link(cabinet, owner_cabinet);
+      cluster.run_for(30s);
+      EXPECT_EQ(cluster.get_event_count("node_down"), 0) << cabinet << " to " << owner_cabinet;
+    }
+  }
+}
+
+TEST(FailureDetectionTest, DeclaresNoNodeDownWhoseControllerCannotPassItsReportsOn) {
+  for (const char* controller_id : {"c1-controller", "c2-controller"}) {
+    TestCluster cluster(6, 2, 2);
+    cluster.drop_summaries(controller_id);
+    cluster.fail_store_writes(controller_id);
     cluster.run_for(30s);
-    EXPECT_EQ(cluster.get_event_count("node_down"), 0) << cabinet;
+    EXPECT_EQ(cluster.get_event_count("node_down"), 0) << controller_id;
   }
 }
 

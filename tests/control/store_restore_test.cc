@@ -173,6 +173,32 @@ TEST(StoreVerifierTest, ReplacesChangeThatOnlyTheLostCabinetKnew) {
   expect_key_at_every_node(cluster, "final", "new");
 }
 
+TEST(StoreVerifierTest, WaitsForUploadOfEveryNodeThatItHears) {
+  TestCluster cluster(6, 1, 3);
+  cluster.get_node("c6-n1").uploads = false;
+  cluster.set_store({});
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.create_channel("final").status, 503);
+  cluster.get_node("c6-n1").uploads = true;
+  EXPECT_EQ(send_with_retries(cluster, create_creation("final")).status, 200);
+}
+
+TEST(StoreVerifierTest, RepeatsNoEraWhenItFirstHearsNodeThatMissedIt) {
+  TestCluster cluster(6, 1, 3);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(2s);
+  std::set<std::string> eras;
+  for (const bool hears_only_c1 : {false, true}) {
+    for (const auto& [id, node] : cluster.get_nodes())
+      cluster.set_isolated(id, (id == "c1-n1") != hears_only_c1);
+    cluster.set_store({});
+    cluster.restart_controllers();
+    cluster.run_for(15s);
+    eras.insert(cluster.get_store().get_entries().at(std::string(kEraKey)).value);
+  }
+  EXPECT_EQ(eras.size(), 2);
+}
+
 class BackupTest : public testing::Test {
  protected:
   void SetUp() override {

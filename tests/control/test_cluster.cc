@@ -123,7 +123,8 @@ void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) 
           },
           [&](StoreWrite& write) {
             StoreWriteResult result{write.request_id};
-            if (is_store_available_) result = store_.execute(write);
+            if (is_store_available_ && !read_only_ids_.contains(source))
+              result = store_.execute(write);
             if (are_write_results_lost_) result.revision = 0;
             inputs_.emplace_back(source, result);
           },
@@ -157,7 +158,8 @@ void TestCluster::execute_node_effects(Node& node) {
 void TestCluster::send_message(const NodeId& source, SendMessage send) {
   if (isolated_ids_.contains(source) || isolated_ids_.contains(send.destination)) return;
   if (cut_links_.contains({get_cabinet(source), get_cabinet(send.destination)})) return;
-  if (are_summaries_lost_ && send.message.control().has_fleet_summary()) return;
+  if (send.message.control().has_upload_request() && !nodes_.at(source).uploads) return;
+  if (muted_ids_.contains(source) && send.message.control().has_fleet_summary()) return;
   if (nodes_.contains(source)) nodes_.at(source).contacted_ids.insert(send.destination);
   if (send.message.control().has_report_request()) ++report_counts_[send.destination];
   inputs_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});

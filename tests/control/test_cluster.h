@@ -29,6 +29,7 @@ class TestCluster {
     bool activates = true;
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
+    bool uploads = true;
     bool disk_unavailable = false;
     bool lacks_space = false;
     std::int64_t disk_offer_bytes = 0;
@@ -55,12 +56,13 @@ class TestCluster {
   void cut_link(const std::string& source_cabinet, const std::string& destination_cabinet) {
     cut_links_.emplace(source_cabinet, destination_cabinet);
   }
-  void set_summaries_lost(bool lost) { are_summaries_lost_ = lost; }
+  void drop_summaries(const NodeId& source) { muted_ids_.insert(source); }
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
   void set_store(MemoryStore store) { store_ = std::move(store); }
   void restart_controllers();
+  void fail_store_writes(const NodeId& controller_id) { read_only_ids_.insert(controller_id); }
   // Writes commit, but their results report an error.
   void set_write_results_lost(bool lost) { are_write_results_lost_ = lost; }
 
@@ -99,13 +101,14 @@ class TestCluster {
   MemoryStore store_;
   bool is_store_available_ = true;
   bool are_write_results_lost_ = false;
-  bool are_summaries_lost_ = false;
   std::map<NodeId, Node> nodes_;
   std::map<NodeId, std::unique_ptr<ControllerCore>> controllers_;
   std::map<LogId, Lease> leases_;
   std::set<NodeId> isolated_ids_;
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::set<NodeId> paused_ids_;
+  std::set<NodeId> read_only_ids_;
+  std::set<NodeId> muted_ids_;  // Controllers whose summaries are lost.
   std::deque<std::pair<NodeId, ControllerInput>> inputs_;
   std::map<RequestId, Reply> replies_;
   std::map<std::string, int> event_counts_;

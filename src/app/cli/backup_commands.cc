@@ -95,7 +95,7 @@ void add_backup_commands(CLI::App& cluster_command) {
     add_cluster_options(*command, *options);
     return command->callback([options, run_action] { run_action(*options); });
   };
-  add_action("backup", "Save the nodes, the channels and the hashes of their keys", run_backup)
+  add_action("backup", "Save the nodes, channels, key hashes and revocations", run_backup)
       ->add_option("--out", options->path, "The file to write")
       ->required();
   add_action("restore", "Add what a backup has and the cluster lacks", run_restore)

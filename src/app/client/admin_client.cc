@@ -133,12 +133,19 @@ Json AdminClient::rotate_stream_key(const std::string& name,
 }
 
 Json AdminClient::get_backup() const {
-  return fetch_from_controllers({.target = "/v1/backup",
-                                 .timeout = kMutationTimeout,
-                                 .server_role = security::Role::kController});
+  const auto fetch_state = [&](const char* target) {
+    return fetch_from_controllers({.target = target,
+                                   .timeout = kMutationTimeout,
+                                   .server_role = security::Role::kController});
+  };
+  Json backup = fetch_state("/v1/backup");
+  backup.update(fetch_state("/v1/revocations"));
+  return backup;
 }
 
 Json AdminClient::restore_backup(const Json& backup) const {
+  for (const Json& id : backup.value("revoked_ids", Json::array()))
+    std::ignore = revoke_credentials(id);
   Json result = Json::object();
   // A channel is refused until the store has its nodes.
   for (const std::string kind : {"nodes", "channels"}) {

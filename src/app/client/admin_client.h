@@ -43,7 +43,7 @@ class AdminClient {
   // As create_channel.
   [[nodiscard]] Json rotate_stream_key(const std::string& name,
                                        const std::string& idempotency_key = {}) const;
-  // Returns {"nodes", "channels"}.
+  // Returns {"nodes", "channels", "revoked_ids"}.
   [[nodiscard]] Json get_backup() const;
   // Returns {"restored_nodes", "restored_channels"}.
   [[nodiscard]] Json restore_backup(const Json& backup) const;

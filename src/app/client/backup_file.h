@@ -7,7 +7,7 @@
 
 namespace vmesh::client {
 
-// Replaces the file atomically. `state` is the body of GET /v1/backup.
+// Replaces the file atomically. `state` comes from AdminClient::get_backup.
 void write_backup_file(const std::filesystem::path& path, const nlohmann::json& state);
 // Returns the state. Throws Error("bad_backup").
 [[nodiscard]] nlohmann::json read_backup_file(const std::filesystem::path& path);
