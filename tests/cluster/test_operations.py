@@ -78,13 +78,22 @@ def test_status_names_the_lost_etcd_members_without_a_quorum(unstarted_cluster):
     wait_until(lambda: list_etcd_health() == ["down", "down", "up"], "only c3-etcd up")
 
 
-def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster):
+def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster, stream):
     exported = set()
-    for process_id in ("c1-n1", "c1-controller"):
-        text = cluster.fetch_metrics(cluster.get_process(process_id))
-        exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
-        exported.update(re.findall(r'\w+="\w+"', text))
-        assert set(re.findall(r'(\w+)="', text)) <= {"event", "cause", "le"}
+
+    def has_metric(name):
+        for process in cluster.processes:
+            text = cluster.fetch_metrics(process) if process["role"] != "etcd" else ""
+            exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
+            exported.update(re.findall(r'\w+="\w+"', text))
+            fixed_series = re.sub(r"^vmesh_(link|channel)_.*", "", text, flags=re.MULTILINE)
+            assert set(re.findall(r'(\w+)="', fixed_series)) <= {"event", "cause", "le"}
+        return name in exported
+
+    broadcaster = stream.start_broadcaster()
+    wait_until(lambda: has_metric("vmesh_channel_viewers"), "the series of a live channel")
+    broadcaster.finish()
+    wait_until(lambda: has_metric("vmesh_channel_end_time_seconds"), "the series of an end")
     rules = (REPOSITORY / "deploy/alerts.yml").read_text()
     expressions = "\n".join(re.findall(r"expr: (.*)", rules))
     assert set(re.findall(r'vmesh_\w+|(?:event|cause)="\w+"', expressions)) - exported == set()
