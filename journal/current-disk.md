@@ -43,3 +43,5 @@ next peer status, at most 500 ms later. The simulator has this fault and has not
   counterexample if the evidence omits records or promises, without the lineage, and for stale evidence without the incarnation check.
 - With the defect `unchecked_evidence`, none of the first 400 ordinary seeds failed: both peers are usually up, and repair the replica before it
   matters. With `--second-failure`, 9 of 100 fail, one with two bodies for a segment. Random faults rarely line up, so the profile does it.
+- On loopback, on a shared machine, one run each: a SIGTERM 5 s and 21 s after another replica's cabinet was lost stopped acknowledgements until 0.17 s
+  and 0.16 s after the start command.

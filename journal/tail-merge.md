@@ -58,3 +58,7 @@ until the third replica returns or an operator recovers it.
 - The model is safe in 32.8 million states, with two writers before the merge, one after it, and a rollback of any replica. ctest runs the 15.1 million
   in which only one survivor restarts. Six safeguards each have a counterexample.
 - With the defect `merge_keeps_names`, 4 of 100 `--second-failure` seeds give a segment two bodies.
+- `vmesh-sim --second-failure --seeds 1..3000` has no violation. Of 2,452 seals, 2,211 ended in a merge and 120 in the third replica's return. The
+  profile allows a channel to stay sealed only after a rollback.
+- On loopback, on a shared machine, with six cabinets and default settings, in one run: after a power loss of all cabinets with one not returning,
+  `source.2` was listed after 67.9 s, and the session closed at its last acknowledged frame.
