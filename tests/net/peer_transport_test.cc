@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 #include <numeric>
+#include <thread>
 
 #include "link/lane_sender.h"
 #include "net/handshake_thread.h"
@@ -181,6 +182,28 @@ TEST_P(PeerHandshakeTest, CompletesDespiteOneLostDatagram) {
   connect_peers();
   EXPECT_EQ(sender.transport.get_statistics().handshake_count, 1);
   EXPECT_THAT(sender.event_text, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, DatagramOvertakesMessagesThatWaitForABusyReceiver) {
+  constexpr std::size_t kCount = 100;
+  std::vector<std::uint64_t> numbers;
+  PeerTransportOptions options = create_peer_options("c", test::kLoopbackHost);
+  PeerTransport busy_peer(
+      io_context, options,
+      [&](const NodeId&, const pb::Message& message) {
+        if (numbers.empty())
+          sender.transport.send("c", Lane::kDatagram, create_numbered_message(0));
+        numbers.push_back(message.config_version());
+        std::this_thread::sleep_for(2ms);
+      },
+      [](const Event&) {});
+  options.self.set_peer_port(busy_peer.get_port());
+  sender.transport.update_peer(options.self);
+  for (std::uint64_t number = 1; number <= kCount; ++number) {
+    sender.transport.send("c", Lane::kStream, create_numbered_message(number));
+  }
+  ASSERT_TRUE(run_until(io_context, [&] { return numbers.size() == kCount + 1; }));
+  EXPECT_LT(std::ranges::find(numbers, 0) - numbers.begin(), 10);
 }
 
 TEST_F(PeerTransportTest, DeliversBothWaysAfterSimultaneousOpen) {

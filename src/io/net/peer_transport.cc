@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -22,6 +23,18 @@ constexpr Duration kMaxSweepInterval = 2s;
 constexpr Duration kWarningInterval = 1s;
 constexpr Duration kRevocationInterval = 500ms;
 constexpr Duration kDialInterval = 250ms;
+// The event loop reads its sockets, and so handles heartbeats, between slices of other messages.
+constexpr Duration kDeliverySlice = 1ms;
+constexpr Duration kMaxInboxAge = 3s;
+constexpr std::size_t kMaxInboxBytes = std::size_t{64} << 20;
+
+struct ReceivedMessage {
+  security::Identity source;
+  std::string bytes;
+  MonotonicTime time;
+
+  [[nodiscard]] std::size_t get_size() const { return sizeof(ReceivedMessage) + bytes.size(); }
+};
 
 struct Peer {
   NodeId id;
@@ -159,9 +172,34 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
           std::make_unique<link::Link>(static_cast<link::LinkId>(generate_seed()), link_group_);
     }
     peer.last_use_time = now;
-    if (flush_queue_.empty()) post_action([this] { flush_links(); });
+    schedule_turn();
     queue_flush(peer);
     return *peer.link;
+  }
+
+  void schedule_turn() {
+    if (std::exchange(is_turn_scheduled_, true)) return;
+    post_action([this] {
+      deliver_messages();
+      is_turn_scheduled_ = false;
+      flush_links();
+      if (!inbox_.empty()) schedule_turn();
+    });
+  }
+
+  void deliver_messages() {
+    const MonotonicTime start_time = MonotonicClock::now();
+    for (MonotonicTime now = start_time; !inbox_.empty() && now - start_time < kDeliverySlice;
+         now = MonotonicClock::now()) {
+      const ReceivedMessage message = std::move(inbox_.front());
+      inbox_.pop_front();
+      inbox_bytes_ -= message.get_size();
+      if (now - message.time > kMaxInboxAge) {
+        ++statistics_.dropped_message_count;
+      } else {
+        handle_message(message.source, message.bytes);
+      }
+    }
   }
 
   void queue_flush(Peer& peer) {
@@ -232,15 +270,27 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     if (is_revoked(source.id)) return;
     Peer& peer = peers_.at(source.id);
     std::vector<std::string> messages;
+    std::size_t datagram_count = 0;
     try {
-      use_link(peer, arrival_time).handle_packet(packet, arrival_time, messages);
+      datagram_count = use_link(peer, arrival_time).handle_packet(packet, arrival_time, messages);
     } catch (const Error& error) {
       reject_input("peer_datagram_rejected", source, error.what());
     }
-    for (const std::string& bytes : messages) handle_message(peer, source, bytes);
+    for (std::size_t index = 0; index < messages.size(); ++index) {
+      if (index < datagram_count) {
+        handle_message(source, messages[index]);
+      } else if (inbox_bytes_ < kMaxInboxBytes) {
+        inbox_.push_back({source, std::move(messages[index]), MonotonicClock::now()});
+        inbox_bytes_ += inbox_.back().get_size();
+      } else {
+        ++statistics_.dropped_message_count;
+      }
+    }
   }
 
-  void handle_message(Peer& peer, const security::Identity& source, const std::string& bytes) {
+  void handle_message(const security::Identity& source, const std::string& bytes) {
+    const auto peer = peers_.find(source.id);
+    if (peer == peers_.end() || is_revoked(source.id)) return;
     pb::Message message;
     // The library would block on standard error to report each invalid string field.
     if (const google::protobuf::LogSilencer silencer; !message.ParseFromString(bytes)) {
@@ -253,7 +303,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                                       static_cast<int>(message.control().body_case())));
     }
     if (message.has_revocations()) return merge_revocations(message.revocations());
-    if (message.has_control()) send_missing_revocations(peer, message.revocation_digest());
+    if (message.has_control()) send_missing_revocations(peer->second, message.revocation_digest());
     on_message_(source.id, std::move(message));
   }
 
@@ -337,6 +387,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   // Learned peers are bounded by AssociationTable::kMaxAssociationCount.
   std::unordered_map<NodeId, Peer> peers_;
   AssociationTable associations_;
+  std::deque<ReceivedMessage> inbox_;  // Of the reliable lanes.
+  std::size_t inbox_bytes_ = 0;
+  bool is_turn_scheduled_ = false;
   std::vector<Peer*> flush_queue_;
   std::set<std::pair<MonotonicTime, Peer*>> wake_times_;
   MonotonicTime timer_time_ = MonotonicTime::max();

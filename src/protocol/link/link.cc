@@ -33,8 +33,8 @@ bool Link::queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTi
   return is_queued;
 }
 
-void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
-                         std::vector<std::string>& messages) {
+std::size_t Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                                std::vector<std::string>& messages) {
   Packet& packet = group_.parsed_packet;
   parse_packet(bytes, packet);
   if (peer_id_ && peer_id_ != packet.header.link_id) reset_peer_state();
@@ -47,6 +47,7 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
     is_stored &= receivers_[get_lane_index(shard.lane)].handle_shard(shard, messages);
   }
   if (is_stored) ack_tracker_.record_packet(packet.header, bytes.size(), arrival_time);
+  return packet.datagrams.size();
 }
 
 void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {

@@ -47,9 +47,10 @@ class Link final : private LossDetector::Listener {
 
   // Requires bytes.size() <= get_max_message_size(lane). Returns false if the queue is full.
   bool queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now);
-  // Appends the messages that the packet makes deliverable. Throws Error("bad_message").
-  void handle_packet(std::string_view bytes, MonotonicTime arrival_time,
-                     std::vector<std::string>& messages);
+  // Appends the messages that the packet makes deliverable, first those of Lane::kDatagram, whose
+  // count it returns. Throws Error("bad_message").
+  std::size_t handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                            std::vector<std::string>& messages);
   // Replaces `packet` with the next one that is due. Returns false if there is none.
   [[nodiscard]] bool write_packet(std::string& packet, MonotonicTime now);
   // Drops stale messages. Call it instead of write_packet while no packet can be sent.
