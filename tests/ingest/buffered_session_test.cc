@@ -20,11 +20,12 @@ constexpr std::int64_t kFrameSampleCount = 1920;
 // An encoder's connection. Pictures and audio packets contain their index in the event.
 struct Publisher {
   NodeId node;
-  std::string role = "main";
+  std::string role = "main";  // Empty for a client that resumes its session.
   char bitstream = 'm';
   int keyframe_phase = 0;
   int delay = 0;        // In frames.
   int audio_delay = 0;  // Behind the video, in frames.
+  std::uint64_t session_id = 1;
 
   bool is_sending = true;  // Otherwise its frames wait, as in a socket.
   ConnectionId connection_id = 0;
@@ -74,8 +75,9 @@ class PublisherCluster : public ScriptedCluster {
     publisher.next_packet = (publisher.first_picture * kFrameSampleCount + 1023) / 1024;
     send(publisher, ingest::kHello,
          fmt::format(R"({{"version":1,"channel":"live","stream_key":"key","codec":"h264",)"
-                     R"("attempt":0,"session_id":{},"role":"{}"}})",
-                     publisher.connection_id, publisher.role));
+                     R"("attempt":{},"session_id":{}{}}})",
+                     publisher.connection_id, publisher.session_id,
+                     publisher.role.empty() ? "" : R"(,"role":")" + publisher.role + '"'));
     return publisher;
   }
 
@@ -246,6 +248,31 @@ TEST_F(BufferedSessionTest, NewerPublisherFencesOneThatIsCutOff) {
   run_event(1s);
   EXPECT_THAT(get_last_reply(old).body, HasSubstr("fenced"));
   EXPECT_EQ(read_log().bitstreams, "mn");
+}
+
+TEST_F(BufferedSessionTest, PublisherThatReconnectsWithItsSessionIdFencesItsOldConnection) {
+  Publisher& old = connect({"d"});
+  run_event(2s);
+  old.is_sending = false;
+  connect({.node = "y", .bitstream = 'n', .session_id = old.session_id});
+  run_event(1s);
+  EXPECT_THAT(get_last_reply(old).body, HasSubstr("fenced"));
+  EXPECT_EQ(read_log().bitstreams, "mn");
+  EXPECT_EQ(read_log().pictures, create_range(0, picture_count));
+}
+
+TEST_F(BufferedSessionTest, PublisherWaitsIfAClientResumesItsSession) {
+  Publisher& old = connect({"d"});
+  run_event(1s);
+  old.is_sending = false;
+  Publisher& client =
+      connect({.node = "y", .role = "", .session_id = read_log().state.session_id()});
+  client.first_picture = 0;
+  client.next_picture = old.next_picture;
+  client.next_packet = old.next_packet;
+  run_event(1s);
+  EXPECT_THAT(show_channel(), HasSubstr(R"("waiting_ingest":["d"])"));
+  expect_seamless_log();
 }
 
 TEST_F(BufferedSessionTest, StatusWarnsOfPublishersThatKeepReplacingEachOther) {

@@ -236,6 +236,8 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
     cause = pb::CAUSE_PUBLISH;
     log_session_ = {.id = get_hello().session_id};
     log::begin_session(record, get_hello().session_id, 1);
+    record.mutable_state()->mutable_frames()->mutable_takeover()->set_main_session_id(
+        main_session_id_);
     start_pacing(record.state().frames(), /*is_retry=*/false);
   } else if (std::optional<Entry> entry = takeover_ ? takeover_->find_entry(state) : std::nullopt) {
     cause = pb::CAUSE_PUBLISHER_TAKEOVER;

@@ -49,7 +49,7 @@ class BufferedSession : public Session {
   void take_over(pb::Record& first_record, Entry entry);
 
   [[nodiscard]] bool is_own_session(const pb::FrameState& state) const {
-    return log_session_ && log_session_->id == state.session_id();
+    return log_session_ && log_session_->id == state.session_id() && state.has_takeover();
   }
   [[nodiscard]] bool has_input_ended();
   [[nodiscard]] Error create_fenced_error() const;

@@ -42,6 +42,8 @@ void IngestService::open_session(const IngestMessage& message) {
     sessions_[message.connection_id] =
         std::make_unique<NativeSession>(client, context_, refusals_, hello);
   } else {
+    // Such a session never resumes on another connection, even one that repeats its session_id.
+    hello.session_id = derive_session_id(context_.generate_token());
     sessions_[message.connection_id] =
         std::make_unique<BufferedSession>(client, context_, refusals_, hello);
   }

@@ -33,7 +33,10 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
   record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_PUBLISH));
   const pb::FrameState& state = grant.tail.state().frames();
   session_end_ = log::find_session_end(grant.tail, get_hello().session_id);
-  if (!session_end_ && !(state.open() && state.session_id() == get_hello().session_id)) {
+  if (state.open() && state.session_id() == get_hello().session_id) {
+    // A BufferedSession that began the session lacks this client's frames, and must not resume it.
+    record.mutable_state()->mutable_frames()->clear_takeover();
+  } else if (!session_end_) {
     log::begin_session(record, get_hello().session_id, std::max(get_hello().fps, 1U));
   }
   return record;
