@@ -25,7 +25,7 @@ class MergeTest : public testing::Test, public ScriptedCluster {
   }
 
   // Returns the name of the step, or "none".
-  std::string_view run_controller_step() {
+  std::string_view run_controller_step(Duration duration = 3s) {
     control::ChannelReports reports;
     for (const auto& [node_id, node] : nodes) {
       if (!node.core) continue;
@@ -35,7 +35,7 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     const auto step =
         control::update_merge(config, reports, [&](const NodeId& id) { return !nodes[id].core; });
     publish_config();
-    advance_time(3s);
+    advance_time(duration);
     return step ? step->name : "none";
   }
 
@@ -88,6 +88,22 @@ TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 404);
   send_hello("y", create_hello(1, 2));
   EXPECT_THAT(describe_last_reply(), HasSubstr(R"("next_frame_index":25)"));
+}
+
+// The finalizer of b's uncommitted tail starts before the merge, and gets its grant after it.
+TEST_F(MergeTest, EndsSessionThroughAFinalizerThatPrecedesIt) {
+  send_frames(5);
+  send_ingest(ingest::kFrame, ingest::encode_frame_index(5) + "payload");
+  nodes["y"].core.reset();
+  fail_replicas();
+  advance_time(1s);
+  drop_filter = [](const NodeId& source, const SendMessage& send) {
+    return source == "a" && send.message.log().has_lease_request();
+  };
+  ASSERT_EQ(run_controller_step(50ms), "membership_sealed");
+  ASSERT_EQ(run_controller_step(), "tails_merged");
+  send_hello("d", create_hello(1, 2));
+  EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
 }
 
 TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {

@@ -21,6 +21,11 @@ Epoch get_first_epoch(const pb::ChannelConfig& config) {
   return std::max<Epoch>(get_initial_epoch(config), get_last_merge(config).epoch());
 }
 
+bool is_session_open_at_merge(const pb::ChannelConfig& config, Epoch epoch,
+                              const pb::FrameState& state) {
+  return state.open() && epoch < get_last_merge(config).epoch();
+}
+
 std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number) {
   return number == kSourceLog ? merge_number : merge_number * kGenerationsPerMerge;
 }

@@ -6,6 +6,7 @@
 
 #include "core/ids.h"
 #include "proto/directory.pb.h"
+#include "proto/log.pb.h"
 
 namespace vmesh {
 
@@ -14,6 +15,11 @@ namespace vmesh {
 
 // Returns the epoch of the last merge, or the initial one. Both begin a new history of the logs.
 [[nodiscard]] Epoch get_first_epoch(const pb::ChannelConfig& config);
+
+// True if `state`, of a frame record of `epoch`, has the session that was open at the last merge.
+// That session may have had acknowledgements beyond the merged tail, and so must end.
+[[nodiscard]] bool is_session_open_at_merge(const pb::ChannelConfig& config, Epoch epoch,
+                                            const pb::FrameState& state);
 
 // Returns what `merge_number` merges add to Checkpoint.generation in the name of a rendition.
 [[nodiscard]] std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number);

@@ -1,6 +1,7 @@
 #include "ingest/orphan_finalizer.h"
 
 #include "core/cause.h"
+#include "core/merges.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
@@ -18,9 +19,11 @@ OrphanFinalizer::OrphanFinalizer(Context& context, const log::OrphanedFrameLog& 
 
 pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
+  const pb::ChannelConfig& config = *get_context().get_directory().find_channel(get_channel_id());
   // Another tail means that the broadcaster has resumed since, or that this replica was behind.
   const bool ends_session =
-      orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail;
+      (orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail) ||
+      is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
   if (ends_session) {
     log::end_session(*record.mutable_state()->mutable_frames(), pb::SessionEnd::CAUSE_DISCONNECTED,
                      get_context().get_unix_time_ms());

@@ -268,11 +268,10 @@ void ChannelReplica::track_session() {
   }
 }
 
-// The session that was open at a merge may have had acknowledgements beyond the merged tail.
 bool ChannelReplica::must_end_session() const {
   const RecordLog& frames = logs_[kFrameLog]->get_records();
-  return frames.get_tail().epoch < get_last_merge(config_).epoch() &&
-         frames.get_state(frames.get_tail().index).frames().open();
+  const Position tail = frames.get_tail();
+  return is_session_open_at_merge(config_, tail.epoch, frames.get_state(tail.index).frames());
 }
 
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
