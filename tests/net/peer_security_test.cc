@@ -159,6 +159,15 @@ TEST_F(PeerSecurityTest, AcceptsControllerMessagesOnlyFromControllers) {
   EXPECT_THAT(revocations.get_ids(), ElementsAre("other"));
 }
 
+TEST_F(PeerSecurityTest, CarriesMessageWithoutRevealingIt) {
+  const auto sender = create_sender("a");
+  UdpRelay relay(io_context, *sender, *receiver);
+  sender->transport.send("b", Lane::kStream, create_numbered_message(1, 5000));
+  ASSERT_TRUE(wait_for_messages(1));
+  EXPECT_THAT(relay.datagrams,
+              testing::Each(testing::Not(testing::HasSubstr(std::string(16, 'x')))));
+}
+
 TEST_F(PeerSecurityTest, DropsReplayedForgedAndMalformedDatagrams) {
   const auto sender = create_sender("a");
   UdpRelay relay(io_context, *sender, *receiver);

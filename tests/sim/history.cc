@@ -202,7 +202,6 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
   const std::string name = format_segment(key, segment.sequence);
   const std::uint64_t end_index = segment.first_frame_index + segment.frames.size();
   SessionHistory& session = sessions_[segment.session_id];
-  if (session.has_lost_suffix) return;
   require(session.channel == key.channel && end_index <= session.payloads.size(), "P21",
           "{} has frames up to {} of session_id={}, expected at most {}", name, end_index,
           segment.session_id, session.payloads.size());
@@ -218,6 +217,7 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
   require(segment.first_frame_index % gop_frames == 0 && segment.frames.size() <= gop_frames, "P20",
           "{} has first_frame_index={}, frame_count={}, expected one GOP", name,
           segment.first_frame_index, segment.frames.size());
+  if (session.has_lost_suffix) return;
   const std::pair gop_key(segment.session_id, segment.first_frame_index);
   const std::pair gop(segment.sequence, segment.frames.size());
   require(gops_.try_emplace(gop_key, gop).first->second == gop, "P7",

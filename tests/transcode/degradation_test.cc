@@ -140,7 +140,7 @@ TEST_F(DegradationTest, IngestNodeKeepsClientThatCannotResume) {
   EXPECT_EQ(describe_last_reply(), "READY 30");
 }
 
-TEST_F(DegradationTest, LossThatFollowsLeaseStopsMovingIt) {
+TEST_F(DegradationTest, LossThatFollowsLeaseDelaysTheThirdMove) {
   for (int index = 0; index < 3; ++index) {
     drop_packets({get_epoch_start().holder()}, 30, true);
     send_frames(10);
@@ -155,6 +155,16 @@ TEST_F(DegradationTest, LossAfterSuccessorWasHealthyMovesLeaseAgain) {
   send_frames(10);
   EXPECT_EQ(get_epoch(), 3);
   EXPECT_EQ(get_epoch_start().cause(), "degraded_link");
+}
+
+TEST_F(DegradationTest, PrimaryThatLeftDegradedLinkReturnsIfNoStandbyAnswers) {
+  isolated_nodes = {"y", "z"};
+  drop_packets({"x"}, 30, true);
+  while (get_log_status("b", kSourceLog).lease_live()) send_frames(1);
+  heal_links();
+  send_frames(12);
+  EXPECT_EQ(get_epoch(), 2);
+  EXPECT_EQ(get_epoch_start().holder(), "x");
 }
 
 TEST_F(DegradationTest, LossOnAllLinksMovesNoWriter) {
