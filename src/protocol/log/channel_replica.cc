@@ -31,6 +31,15 @@ ReplicaLogs create_logs(ReplicaEnvironment& environment, const pb::ChannelConfig
   return logs;
 }
 
+// True if `state` is at a segment boundary, or at most `margin` before the next one.
+bool is_near_segment_end(const pb::LogState& state, Duration margin) {
+  const auto is_near = [&](const auto& progress) {
+    return progress.segment_frame_count() == 0 || progress.segment_frame_count() * Duration(1s) >=
+                                                      progress.fps() * (kSegmentDuration - margin);
+  };
+  return state.has_frames() ? is_near(state.frames()) : is_near(state.checkpoint());
+}
+
 }  // namespace
 
 ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
@@ -212,12 +221,21 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   supervisors_.at(number).handle_tick(get_rendition(config_, number));
 }
 
-// Only primaries wait for the commit of a frame. Replicas learn it from the next append.
+// Only the commit of a segment's last records delays viewers. Other commits, and at a replica
+// those of all frames, become known with the writer's next append or heartbeat.
 std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
   const RecordLog& records = logs_[number]->get_records();
-  const bool is_frame = !records.get_records().empty() && records.get_records().back().has_frame();
+  // The last committed record counts too, since a peer may still need this acknowledgement of it.
+  bool is_awaited = records.get_commit().epoch != records.get_tail().epoch;
+  for (LogIndex index = records.get_commit_index(); index <= records.get_tail().index; ++index) {
+    is_awaited |=
+        is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration);
+  }
+  if (!is_awaited) return {};
   std::vector<NodeId> learners;
-  if (!is_frame) learners = get_members(config_.membership());
+  if (records.get_records().empty() || !records.get_records().back().has_frame()) {
+    learners = get_members(config_.membership());
+  }
   if (number != kFrameLog) return learners;
   for (LogNumber reader_log = kSourceLog; reader_log < logs_.size(); ++reader_log) {
     const LeaseGrantor& lease = logs_[reader_log]->get_lease();
