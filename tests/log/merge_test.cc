@@ -45,7 +45,8 @@ class MergeTest : public testing::Test, public ScriptedCluster {
   }
 
   // Replicas a and c commit `frame_count` frames that b lacks, and then a is rolled back.
-  void roll_back_frames(int frame_count) {
+  // Returns the process of c.
+  std::unique_ptr<node::NodeCore> roll_back_frames(int frame_count) {
     const ScriptedNode& node = nodes["a"];
     const auto [wal_entries, segments] = std::pair(node.wal_entries, node.segments);
     isolated_nodes = {"b"};
@@ -54,10 +55,11 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     nodes["a"].segments = segments;
     nodes["x"].core.reset();
     nodes["y"].core.reset();
-    nodes["c"].core.reset();
+    std::unique_ptr<node::NodeCore> core = std::move(nodes["c"].core);
     isolated_nodes.clear();
     fail_replicas();
     start_node("x");
+    return core;
   }
 
   const ViewerResponse& fetch(ViewerRequest::Kind kind, const std::string& rendition,
@@ -104,6 +106,22 @@ TEST_F(MergeTest, EndsSessionThroughAFinalizerThatPrecedesIt) {
   ASSERT_EQ(run_controller_step(), "tails_merged");
   send_hello("d", create_hello(1, 2));
   EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
+}
+
+TEST_F(MergeTest, PrimaryReadsNoFrameOfAnExcludedReplicaThatHasNotLearnedOfTheMerge) {
+  send_frames(25);
+  nodes["x"].core.reset();  // No replica trims the next frames.
+  std::unique_ptr<node::NodeCore> paused_core = roll_back_frames(10);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.has_config() ||
+           (send.message.log_number() == kFrameLog && send.message.log().has_lease_request());
+  };
+  merge_tails();
+  nodes["c"].core = std::move(paused_core);
+  advance_time(500ms);
+  drop_filter = nullptr;
+  advance_time(2s);
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
 }
 
 TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {

@@ -92,7 +92,10 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_backfill_reply() && number != kFrameLog) {
     backfill_.handle_reply(number, std::move(*message.mutable_log()->mutable_backfill_reply()));
   } else if (body.has_read_request()) {
-    if (is_active()) frame_feed_.handle_request(source, number, body.read_request());
+    // A later membership may follow a merge that has voided this replica's last frames.
+    if (is_active() && message.membership_number() <= config_.membership().number()) {
+      frame_feed_.handle_request(source, number, body.read_request());
+    }
   } else if (body.has_ingest_refusal()) {
     publishers_.handle_refusal(body.ingest_refusal());
   } else if (body.has_lease_release()) {
