@@ -429,6 +429,17 @@ TEST_F(ReplicaTest, AcknowledgedFramesAreListedWhileTwoReplicasLackSpace) {
   EXPECT_EQ(nodes["b"].segments.at(kFirstSegment)->body(), "0,1,2,3,4,");
 }
 
+TEST_F(ReplicaTest, BackfillIsIncompleteUntilItsNewestSegmentIsSynced) {
+  start_stream(25);
+  nodes["a"].fails_segment_writes = true;
+  restart_with_empty_disk("a");
+  advance_time(3s);
+  EXPECT_FALSE(nodes["a"].core->create_report().replicas(0).backfilled());
+  nodes["a"].fails_segment_writes = false;
+  advance_time(2s);
+  EXPECT_TRUE(nodes["a"].core->create_report().replicas(0).backfilled());
+}
+
 TEST_F(ReplicaTest, BackfillWaitsForDiskSpace) {
   start_stream(25);
   restart_with_empty_disk("a");

@@ -1,0 +1,54 @@
+# Independent review of the 0.3.0 protocol changes and changed tests
+
+The reviewer wrote none of the changes. The base is 0.2.0 (7225405). Each defect was found by reading, and then shown by a scripted-cluster
+test that fails without its fix.
+
+## Defects
+
+| Defect | Trigger | Fix | Test |
+| --- | --- | --- | --- |
+| A node crashed with `std::out_of_range` | An H.264 client with a `role` reconnected with its `session_id`. The new session restarted the frame index, and the old connection took that log for its own | The node chooses a buffered session's id | `PublisherThatReconnectsWithItsSessionIdFencesItsOldConnection` |
+| The older publisher fenced the newer one | A native client resumed a buffered session's id, and the buffered session claimed the log back | `FrameState.takeover` marks the ownership, and a native resumption clears it | `PublisherWaitsIfAClientResumesItsSession` |
+| A merge left the session open, so a client could get `READY` below its `ACK` after a rollback | A finalizer that began before the merge got the first grant after it, and only committed the tail | The finalizer applies the replica's rule to the granted tail | `EndsSessionThroughAFinalizerThatPrecedesIt` |
+| A primary encoded frames that a merge had voided, and skipped the log's real records at those indexes | After a rollback and a merge, the excluded replica answered a read before it learned the configuration | A replica serves no reader with a later membership | `PrimaryReadsNoFrameOfAnExcludedReplicaThatHasNotLearnedOfTheMerge` |
+
+The simulator has no buffered sessions, and 3,000 `--second-failure` seeds had found neither merge defect.
+My first tests of both passed: another finalizer won the race, and the excluded replica had already trimmed the frames.
+
+Read without a finding: the commit rule at learners across epochs, memberships and incarnations; the reader's chain of uncommitted records; the prefetch against
+trimming; grants to a probe; `has_quorum` preemption; `Duration::max()` for an archive's empty membership; channel deletion in each role; the bounds of each new map.
+
+Found by reading, not tested, and left because they only cost time:
+
+- The excluded replica's heartbeat reply can still raise a primary's commit index. That looks like lag until the log reaches the index, or the lease moves.
+- Two candidates on one node can ask for one epoch. The loser's release then ends the winner's renewals at one replica.
+
+## Changed tests
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `WritersMoveIfOnlySingleHeartbeatsAreAnswered` | Checks the holder instead of the cause | Equal. The lease now expires by its old echo, within the same 900 ms |
+| `LossAtSuccessorDoesNotMoveLeaseAgain` | The second move is now allowed | Looser, justified: the 10 s hold is gone. Its replacement claimed that moves stop, but 20 s of such faults make 14. Renamed `LossThatFollowsLeaseDelaysTheThirdMove` |
+| `PrimaryThatLeftDegradedLinkIsCandidateOnlyAfter1Second` | Removed with the hold-down | **Wrongly loosened**: it also showed that the lease returns if no standby answers. That half is restored |
+| `OutagesFollowedByStalledStreamsMoveNoWriter` | The stall after a 500 ms outage fell from 400 to 200 ms | Looser, justified: it modelled TCP's backoff. At 300 ms the ingest node moves, and at 400 ms the primary too. `ResumesAtFullRateAfterAnOutageThatCountsAsNoLoss` and the simulator's `short_outages` cover the transport |
+| `DegradationTest::drop_packets` | Also sets the link estimates | Equal. The simulator runs the real estimator |
+| `LearnsReleaseFromAnotherReplicaButNotFromOtherNode` | Lost its first half | Justified: forwarding is gone, and `ReleaseIsRepeatedUntilEachReplicaConfirmsIt` replaces it |
+| `OlderTailIsCommittedOnlyWithEpochStartRecord`, `SegmentExpiresAfterRetention` | Drops notices too; the channel's retention | Equal |
+| Simulator, `check_frames` | Skipped for a session that lost a suffix | **Wrongly loosened**: P6, P21 and the GOP rule still hold. Restored; 300 `--second-failure` seeds pass |
+| Simulator, other uses of `has_lost_suffix` | No check of playlists, 404s or listing | Looser, justified: only after a merge with a rolled-back survivor. P5 stays. P8 is not kept there |
+| Simulator, ended playlists and probes that rejoin | New answers are accepted | Equal. A playlist that continues after its end is a new violation |
+| Simulator, network and faults | Packets instead of streams; loss on every path; crashes beside power losses | Stricter, except that a limited link queues at most 500 ms. `HeartbeatsFromGrowingQueueDoNotExtendLease` covers longer queues |
+| `regression_seeds.h`, degraded-link seeds 32056 and 55714 | Unchanged, but the random draws have changed | **Weaker**: with each of three old bugs put back, all 8 default regression seeds passed. Unit tests caught two; `BackfillIsIncompleteUntilItsNewestSegmentIsSynced` now catches the third. The other bugs were not put back |
+| Checker, P1, P2, P3, P7, P12 | By epoch; narrower excuses for lost logs | Stricter |
+| Checker, P16, P17, P18 | Estimated encoder overload excuses a move, instead of a refusal | Stricter, except in `cpu_overload.json`, the one scenario that reaches the threshold. Justified there |
+| Checker, liveness during a merge | Exempt for up to 120 s | Justified by P23, which is now checked. 0.2.0 stalled for good |
+| `scenarios/`, `spec/` | No existing scenario or model test changed | Equal |
+| `test_session_ends_promptly_when_the_publisher_is_killed` | 8 to 9 s | Justified: SRT's idle timeout rose from 2 to 6 s for P25. Still below the session timeout |
+| `test_rendition_returns_inside_a_gop_after_a_long_pause` | A later second clip | Equal: the publisher is now paced |
+| Single-track sessions, track pauses and a 3 s jump (`test_video.py`, `normalizer_test.cc`) | Placeholder tracks and held pictures | Justified by new behavior, with exact expectations |
+| SRT key mask tests | Replaced by tests of the derived credentials | Stricter |
+| `peer_datagram_test.cc` | Removed with the custom cipher | **Wrongly loosened**: nothing checked that datagrams hide their message. Restored. Bit flips and the replay window are now OpenSSL's, with one case each |
+| `peer_framing_test.cc`, redial tests, `LinkEmulatorTest`, `RecordBatch` tests | Removed with their code | Justified. `link_test` and two fuzz targets cover the new transport |
+| `RejectsNodeThatClaimsAnotherId` | Messages are attributed to the certificate | Equal: no claim is sent any more |
+| Peer isolation, message order, idle close | One lane; 1 MiB messages; only the dialer's state | Slightly looser, justified: isolation acts on packets, and each side has its own idle timeout |
+| Admin connection limit, `/play/` names, audience, `cpu_us_per_frame`, metric labels | Follow new behavior | Justified |
