@@ -273,6 +273,18 @@ TEST(LinkTest, QueueOfOtherTrafficDoesNotStarveEitherLane) {
   EXPECT_EQ(result.frame_delays.size(), result.frame_count);
 }
 
+TEST(LinkTest, KeepsItsRateWhenItsProcessWakesLate) {
+  LinkGroup group;
+  Link link(1, group);
+  const MonotonicTime start_time{1h};
+  link.queue_message(Lane::kBulk, {}, std::string(1'000'000, 'x'), start_time);
+  std::size_t sent_bytes = 0;
+  for (const MonotonicTime time : {start_time, start_time + 10ms}) {
+    for (std::string packet; link.write_packet(packet, time);) sent_bytes += packet.size();
+  }
+  EXPECT_NEAR(static_cast<double>(sent_bytes), 200 * kMegabit * 0.012, 3000);
+}
+
 TEST(LinkTest, DoesNotFloodALinkThatCannotCarryTheStream) {
   for (const PathOptions& options : {PathOptions{.rate = 3 * kMegabit}, {.rate = 5 * kMegabit}}) {
     TestPath path(options);

@@ -118,6 +118,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     // On a clean link, most acknowledgements can wait for a message to ride on.
     sent.urgency = is_clean ? AckUrgency::kDelayed : AckUrgency::kPrompt;
   } else if (packet.size() == kPacketHeaderSize && ack_tracker_.get_deadline() > now) {
+    rate_controller_.set_waiting(can_send_shards());
     return false;
   }
   ack_tracker_.write_ack(packet, max_size, now);

@@ -14,6 +14,8 @@ constexpr double kMaxRate = 10'000 * kMegabit;
 // Fits into the receive buffer that Linux grants with the default net.core.rmem_max.
 constexpr double kMinWindow = 192 << 10;
 constexpr Duration kBurstDuration = 2ms;
+// A process that wakes late, as under a CPU quota, may send what it has missed.
+constexpr Duration kMaxLateness = 100ms;
 constexpr Duration kMinRoundDuration = 10ms;
 
 constexpr Duration kMaxQueueDelay = 20ms;
@@ -125,7 +127,7 @@ void RateController::update_base_round_trip(MonotonicTime now) {
 }
 
 void RateController::record_transmission(std::size_t size, MonotonicTime now) {
-  next_send_time_ = std::max(next_send_time_, now - kBurstDuration) +
+  next_send_time_ = std::max(next_send_time_, now - (is_waiting_ ? kMaxLateness : kBurstDuration)) +
                     from_seconds(static_cast<double>(size) / rate_);
   if (next_send_time_ > now) limit_time_ = now;
 }

@@ -27,6 +27,8 @@ class RateController {
   // Disregards the fate of the packets sent so far, as after an outage.
   void discard_round(MonotonicTime now);
   void record_transmission(std::size_t size, MonotonicTime now);
+  // Call after each flush, with whether packets wait for the pacer alone.
+  void set_waiting(bool is_waiting) { is_waiting_ = is_waiting; }
 
   [[nodiscard]] bool can_send(MonotonicTime now) const { return next_send_time_ <= now; }
   // When to continue after can_send was false. Several packets are due by then.
@@ -56,6 +58,7 @@ class RateController {
   double rate_ = get_initial_rate();
   MonotonicTime next_send_time_ = kDistantPast;
   MonotonicTime limit_time_ = kDistantPast;  // When the pacer last held a packet back.
+  bool is_waiting_ = false;
   Round round_;
   MonotonicTime decrease_time_ = kDistantPast;  // Earlier packets say nothing about rate_.
   Duration queue_delay_{};
