@@ -20,7 +20,7 @@ Pacing alone would not have been enough: the paced channel used up its share aft
 | --- | --- | --- | --- |
 | 0.2.0 | 9.4 s, and over 3 s in every later 10 s | 19, still rising | 100% |
 | 0.2.0 with 30 MiB | 1.1 s | 14 | 98% |
-| Reservations (the first version below) | Under 0.1 s | 2 | 79% |
+| Reservations | Under 0.1 s | 3 | 85% |
 
 The cause has two parts. Placement counted replicas and not bytes, so it overfilled nodes. Such a node reported its disk as unavailable, so 20 s later
 the controllers moved *all* of its replicas (its use fell from 98% to 1%) and overfilled the next nodes. The price of the fix is in the last row: channels
