@@ -45,6 +45,9 @@ The simulator's `small_disks` profile failed 23 of the first 1,000 seeds, about 
 | An exhausted replica takes only what a quorum needs | 2 |
 | A move waits for 12 s of shortage, since the demand of a burst is unknown; established channels are limited by the physical remainder | 0 |
 
+Of 6,000 further seeds, about 120 drew the profile, and one failed: a full window whose bitrate had just risen 48 times still counted as full, and took the
+reserve. The segment in progress now shows that rise.
+
 ## What a replica without space does
 
 Refusing frames is not enough: the other two replicas commit them, and the renditions' output keeps arriving. One design followed the rendition logs, but

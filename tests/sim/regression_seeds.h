@@ -9,6 +9,7 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
     3815,    // A hung encoder was taken for CPU starvation.
     4143,    // The same.
     5822,    // The first frame of each session bypassed the pacer, which delayed a later session.
+    11320,   // A channel whose bitrate had just risen used the disk reserve of the others.
     13893,   // A backfill counted as complete before its newest segment was synced.
     18665,   // A controller unassigned a live primary that was still marked down.
     104130,  // Replicas adopted a peer's base, and discarded the records of a saved segment.

@@ -12,7 +12,8 @@ namespace {
 constexpr std::int64_t kWalSeconds = 2 * 2 * (kSnapshotDelay / 1s);
 // A segment is written before the oldest one expires, and its records stay a moment longer.
 constexpr Duration kSegmentPhase = 2s;
-constexpr double kFullWindowFraction = 0.8;  // Allows for a bitrate that varies.
+constexpr double kFullWindowFraction = 0.8;     // Allows for a bitrate that varies.
+constexpr std::int64_t kMaxSegmentSeconds = 6;  // Three times the usual size.
 
 }  // namespace
 
@@ -54,8 +55,11 @@ DiskUsage measure_disk_usage(const ReplicaLogs& logs, const pb::ChannelConfig& c
     retained_bytes +=
         window_bytes + rate * to_seconds(get_retention(config) + kRetentionMargin + kSegmentPhase);
   }
+  // The segment in progress shows a rise of the bitrate before any window does.
   usage.is_window_full =
-      static_cast<double>(archived_bytes) >= kFullWindowFraction * retained_bytes;
+      static_cast<double>(archived_bytes) >= kFullWindowFraction * retained_bytes &&
+      static_cast<std::int64_t>(state.segment_byte_count()) <=
+          kMaxSegmentSeconds * usage.bytes_per_second;
   usage.used_bytes = static_cast<std::int64_t>(archived_bytes + pending_bytes + wal_bytes);
   const std::uint64_t max_wal_bytes =
       std::max<std::uint64_t>(wal_bytes, usage.bytes_per_second * kWalSeconds);
