@@ -273,6 +273,19 @@ TEST(LinkTest, QueueOfOtherTrafficDoesNotStarveEitherLane) {
   EXPECT_EQ(result.frame_delays.size(), result.frame_count);
 }
 
+TEST(LinkTest, NeitherRepeatsItsWindowToALatePeerNorBlamesThePath) {
+  TestPath path({.delay = 1ms});
+  run_live_stream(path, 1s);
+  path.is_dropped = [](const Packet& packet) { return packet.shards.empty(); };
+  path.ends[0].sent_bytes = 0;
+  path.send_message(Lane::kStream, std::string(100'000, 'x'));
+  path.run_for(100ms);
+  EXPECT_LT(path.ends[0].sent_bytes, 115'000);
+  path.send_message(Lane::kStream, std::string(1'000'000, 'x'));
+  path.run_for(1s);
+  EXPECT_LT(path.ends[0].link->get_estimate(path.now).queue_delay, 50ms);
+}
+
 TEST(LinkTest, KeepsItsRateWhenItsProcessWakesLate) {
   LinkGroup group;
   Link link(1, group);
@@ -309,7 +322,7 @@ TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
   };
   EXPECT_LE(count_packets_per_frame(), 5);
   path.options.mtu = 1500;
-  EXPECT_LT(measure_delay(path, Lane::kStream, 23'000), 120ms);
+  EXPECT_LT(measure_delay(path, Lane::kStream, 23'000), 150ms);  // A timeout, a probe, a repair.
   EXPECT_GE(count_packets_per_frame(), 20);
   EXPECT_EQ(path.ends[0].link->get_estimate(path.now).loss_ratio, 0);
   path.options.mtu = 9000;

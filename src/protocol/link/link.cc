@@ -60,7 +60,9 @@ void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
   }
   if (!round_trip) return;
   rate_controller_.record_round_trip(
-      *round_trip, {estimator_.get_isolated_loss_ratio(), get_live_backlog(arrival_time)},
+      *round_trip,
+      {estimator_.get_isolated_loss_ratio(),
+       arrival_time - senders_[0].find_oldest_queue_time().value_or(arrival_time)},
       arrival_time);
   if (rate_controller_.is_congested()) estimator_.record_congestion(arrival_time);
 }
@@ -187,13 +189,12 @@ std::size_t Link::get_queued_bytes() const {
   return senders_[0].get_queued_bytes() + senders_[1].get_queued_bytes();
 }
 
-Duration Link::get_live_backlog(MonotonicTime now) const {
-  return now - senders_[0].find_oldest_queue_time().value_or(now);
-}
-
 LinkEstimate Link::get_estimate(MonotonicTime now) const {
   LinkEstimate estimate = estimator_.get_estimate(now);
-  estimate.queue_delay = rate_controller_.get_queue_delay() + get_live_backlog(now);
+  // The age of the backlog would also count the wait for a peer that is short of CPU time.
+  const auto unsent_bytes = static_cast<double>(senders_[0].get_unsent_bytes());
+  estimate.queue_delay =
+      rate_controller_.get_queue_delay() + from_seconds(unsent_bytes / get_send_rate());
   return estimate;
 }
 

@@ -77,7 +77,6 @@ class Link final : private LossDetector::Listener {
   void write_shards(std::string& packet, std::size_t max_size, ShardIds& shards);
   [[nodiscard]] bool can_send_shards() const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
-  [[nodiscard]] Duration get_live_backlog(MonotonicTime now) const;
 
   const LinkId id_;
   LinkGroup& group_;

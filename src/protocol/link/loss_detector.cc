@@ -91,7 +91,10 @@ MonotonicTime LossDetector::get_loss_time(PacketNumber number) const {
   const MonotonicTime time =
       packet.send_time + estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
   if (number < acked_limit_) return time;
-  if (timeout_count_ >= kMaxTimeoutCount) return packet.send_time + kMaxPacketAge;
+  // On a clean link, the peer is more likely late than the packets lost.
+  if (timeout_count_ >= (estimator_.has_recent_loss() ? kMaxTimeoutCount : 1)) {
+    return packet.send_time + kMaxPacketAge;
+  }
   return time + 4 * estimator_.get_round_trip_variation() + get_max_ack_delay(packet.urgency);
 }
 
