@@ -46,7 +46,9 @@ The simulator's `small_disks` profile failed 23 of the first 1,000 seeds, about 
 | A move waits for 12 s of shortage, since the demand of a burst is unknown; established channels are limited by the physical remainder | 0 |
 
 Of 6,000 further seeds, about 120 drew the profile, and one failed: a full window whose bitrate had just risen 48 times still counted as full, and took the
-reserve. The segment in progress now shows that rise.
+reserve. The segment in progress now shows that rise. A run of 60,000 seeds before that fix had nine failures in this profile. Three remained, from
+a full quorum that was taken for a degraded link, a new member's first 250 ms without a share, backfill that was not charged between
+two assignments, and two overlapping moves of one channel. These were fixed together, so their separate gains are not known.
 
 ## What a replica without space does
 

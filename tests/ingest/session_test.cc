@@ -303,6 +303,9 @@ TEST_F(SessionTest, FullDisksRefuseFrames) {
   send_frames(25);
   EXPECT_EQ(get_ingest_replies().size(), 3);  // READY, one ACK and ERROR.
   EXPECT_THAT(describe_last_reply(), HasSubstr("overloaded"));
+  send_hello("y", create_hello(1, 2));
+  advance_time(2s);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("no disk space"));
 }
 
 TEST_F(SessionTest, FastPublisherIsPausedUntilRealTimeFollows) {

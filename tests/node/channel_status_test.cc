@@ -61,6 +61,13 @@ TEST_F(ChannelStatusTest, NamesEachReplicaThatQuorumLacks) {
               ElementsAre("stalled", "replica_unreachable", "replica_reconciling", "no_quorum"));
 }
 
+TEST_F(ChannelStatusTest, DistinguishesFullDisksFromLostQuorum) {
+  start_stream();
+  for (const char* node_id : {"a", "b"}) deliver_input(node_id, ResourceSample{1000});
+  EXPECT_THAT(list_diagnosis(),
+              ElementsAre("stalled", "replica_disk", "replica_disk", "no_disk_space"));
+}
+
 TEST_F(ChannelStatusTest, DistinguishesSilentFromDisconnectedBroadcaster) {
   start_stream();
   advance_time(3s);

@@ -286,7 +286,12 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
     if (auto step = move_replica(record, model, reports, node_id)) return step;
   }
   for (const NodeId& node_id : membership.replicas()) {
-    if (!reports.get_replica(config.id(), node_id).lacks_space()) continue;
+    // One move at a time, unless that one cannot finish.
+    if (!reports.get_replica(config.id(), node_id).lacks_space() ||
+        !(record.backfilling_replicas().empty() ||
+          contains_node(record.backfilling_replicas(), node_id))) {
+      continue;
+    }
     const std::optional<NodeId> target =
         choose_replacement_replica(model, config, node_id, get_replica_size(config, reports));
     if (!target) continue;

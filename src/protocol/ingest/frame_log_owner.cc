@@ -45,6 +45,7 @@ void FrameLogOwner::handle_tick() {
 }
 
 bool FrameLogOwner::try_leave_link(Duration input_lag) {
+  if (writer_->is_quorum_full()) return false;  // Another link would be no faster.
   move_policy_->record_lag(std::max(input_lag, writer_->get_commit_lag()));
   if (writer_->has_ended() || !move_policy_->should_leave_link()) return false;
   move_policy_->raise_penalty();

@@ -61,6 +61,8 @@ void NativeSession::advance() {
 void NativeSession::advance_acquisition(const log::Candidate& candidate) {
   if (const std::optional<std::uint64_t> end = candidate.get_session_end()) {
     refuse_closed(*end);
+  } else if (!candidate.is_probing() && candidate.is_quorum_full()) {
+    refuse(create_full_error());
   } else if (!candidate.is_probing()) {
     refuse(Error("unavailable", "no quorum of replicas granted channel {} to attempt={}: {}",
                  get_hello().channel, get_hello().attempt, candidate.describe_replies()));

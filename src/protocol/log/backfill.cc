@@ -61,6 +61,7 @@ void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
   }
   needs_scan_ = true;
   budget_.charge(segment.body().size());
+  environment_.disk_share.remaining_bytes -= std::ssize(segment.body());
   SegmentArchive& archive = logs_[number]->get_store().get_archive();
   if (valid && !archive.is_readable(reply.sequence())) {
     archive.add(std::make_shared<pb::Segment>(std::move(*reply.mutable_segment())));
@@ -92,7 +93,7 @@ void Backfill::handle_tick() {
   });
   if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
   if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
-      !environment_.disk_share.allows_backfill) {
+      !environment_.disk_share.allows_backfill || environment_.disk_share.is_exhausted()) {
     return;
   }
   needs_scan_ = false;

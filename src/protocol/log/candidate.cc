@@ -201,6 +201,14 @@ void Candidate::withdraw() {
   replies_.clear();
 }
 
+bool Candidate::is_quorum_full() const {
+  return !has_quorum(get_membership(), [&](const NodeId& replica) {
+    const auto entry = replies_.find(replica);
+    return entry == replies_.end() ||
+           entry->second.reply.result() != pb::LeaseReply::RESULT_DISK_UNAVAILABLE;
+  });
+}
+
 std::string Candidate::describe_replies() const {
   std::vector<std::string> parts;
   for (const NodeId& replica : get_members(get_membership())) {

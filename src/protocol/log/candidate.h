@@ -47,6 +47,8 @@ class Candidate {
   [[nodiscard]] std::optional<std::uint64_t> get_session_end() const { return session_end_; }
   // Returns each replica's last answer, for error messages.
   [[nodiscard]] std::string describe_replies() const;
+  // True if so many replicas have refused for their disks that the others are no quorum.
+  [[nodiscard]] bool is_quorum_full() const;
 
  private:
   struct Reply {

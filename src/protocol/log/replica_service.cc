@@ -55,6 +55,7 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
         stored == unclaimed_.end() ? StoredChannel{}
                                    : std::move(unclaimed_.extract(stored).mapped()));
     if (!assigned) handle_channel_change(channel_id);
+    assign_disk_shares(list_disk_usages());  // Before its first frame.
   } else if (has_header) {
     // Without a header, the directory may be older than the segments.
     drop_unclaimed(channel_id);

@@ -291,6 +291,13 @@ Duration Writer::get_stall_duration() const {
   return uncommitted_.empty() ? Duration::zero() : context_.get_time() - progress_time_;
 }
 
+bool Writer::is_quorum_full() const {
+  return !has_quorum(get_membership(), [&](const NodeId& node_id) {
+    const auto replica = replicas_.find(node_id);
+    return replica == replicas_.end() || !replica->second.full;
+  });
+}
+
 bool Writer::is_replica_full() const {
   return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.full; });
 }

@@ -55,6 +55,8 @@ class Writer {
   [[nodiscard]] Duration get_commit_lag() const;
   // True if a replica's last answer was that it has no memory or disk space.
   [[nodiscard]] bool is_replica_full() const;
+  // True if the other replicas are no quorum.
+  [[nodiscard]] bool is_quorum_full() const;
 
  private:
   struct Replica {

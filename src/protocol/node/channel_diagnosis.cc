@@ -52,6 +52,7 @@ class Diagnosis {
   // Returns true if a quorum can accept frames.
   bool check_replicas() {
     std::set<NodeId> usable;
+    std::set<NodeId> voting;  // Also those whose disks take no frames.
     for (const NodeId& node_id : get_members(config_.membership())) {
       const auto reply = replies_.find(node_id);
       if (reply == replies_.end()) {
@@ -62,8 +63,10 @@ class Diagnosis {
       } else if (!reply->second.disk_error().empty()) {
         add_problem(kDegraded, Error("replica_disk", "the disk of replica {} is unavailable: {}",
                                      node_id, reply->second.disk_error()));
+        if (reply->second.active()) voting.insert(node_id);
       } else if (reply->second.active()) {
         usable.insert(node_id);
+        voting.insert(node_id);
       } else {
         add_problem(kDegraded,
                     Error(reply->second.intact() ? "replica_reconciling" : "replica_empty",
@@ -73,6 +76,13 @@ class Diagnosis {
     }
     if (has_quorum(config_.membership(), [&](const NodeId& id) { return usable.contains(id); })) {
       return true;
+    }
+    if (has_quorum(config_.membership(), [&](const NodeId& id) { return voting.contains(id); })) {
+      add_problem(kStalled, Error("no_disk_space",
+                                  "{} replicas can store frames, expected at least 2; no data is "
+                                  "lost; lower the bitrate, or add or repair disks",
+                                  usable.size()));
+      return false;
     }
     add_problem(kStalled, Error("no_quorum",
                                 "{} replicas are usable, expected at least 2; two intact disks "
