@@ -78,3 +78,21 @@ as a `chaos` fault that bypasses the link: the link hides all three, and the pro
 ## Fuzzing
 
 The `link` target feeds packets to a link that has messages in flight. 164,000 runs under ASan and UBSan, in one minute, found nothing.
+
+## Nodes that are short of CPU time: partly open
+
+`small_disks.json` (0.25 cores per node) collapsed on some VMs, where 0.2.0 did not. I reproduced that at 0.15 cores, with two or three clusters at once on four shared cores.
+Each row is one run unless it lists several, and adds to the row before it. The runs are noisy, and other commits landed between them.
+
+| Version | Violations | Leases expired | Released for `degraded_link` |
+| --- | --- | --- | --- |
+| 0.2.0, with its own checker | 53, 3, 5, 7 | 10, 0, 0, 0 | 4, 0, 0, 2 |
+| Messages handled as they are read | 515 | 334 | 233 |
+| Heartbeats at once, other messages from an inbox in slices of 1 ms | 362, 321 | 0, 14 | 110, 257 |
+| The pacer makes up for a late wakeup | 300 | 7 | 133 |
+| One timeout instead of 48 on a clean link; the backlog counts by bytes, not by age | 291, 348, 297, 314 | 2, 4, 6, 3 | 87, 86, 155, 129 |
+| The inbox's delay lengthens the reply timeout | 71, 313 | 2, 5 | 40, 109 |
+
+0.2.0 had a separate socket for heartbeats, which I had not counted as a feature. The estimator ignores a busy process on purpose, so retry intervals stayed at 50 ms while
+replies waited for seconds, and one run logged 6,945 lease requests. Slices of 10 ms changed nothing, and dropping messages after 300 ms in the inbox was worse (434 violations).
+Two causes remain. A node needs about a fifth more CPU time than in 0.2.0, so it saturates earlier. And frames that wait in the inbox count as input delay, which the move policy attributes to the link.

@@ -184,9 +184,10 @@ TEST_P(PeerHandshakeTest, CompletesDespiteOneLostDatagram) {
   EXPECT_THAT(sender.event_text, IsEmpty());
 }
 
-TEST_F(PeerTransportTest, DatagramOvertakesMessagesThatWaitForABusyReceiver) {
+TEST_F(PeerTransportTest, BusyReceiverHandlesDatagramsFirstAndExpectsLateReplies) {
   constexpr std::size_t kCount = 100;
   std::vector<std::uint64_t> numbers;
+  Duration reply_timeout{};
   PeerTransportOptions options = create_peer_options("c", test::kLoopbackHost);
   PeerTransport busy_peer(
       io_context, options,
@@ -194,6 +195,7 @@ TEST_F(PeerTransportTest, DatagramOvertakesMessagesThatWaitForABusyReceiver) {
         if (numbers.empty())
           sender.transport.send("c", Lane::kDatagram, create_numbered_message(0));
         numbers.push_back(message.config_version());
+        reply_timeout = std::max(reply_timeout, busy_peer.get_link("a").get_reply_timeout());
         std::this_thread::sleep_for(2ms);
       },
       [](const Event&) {});
@@ -204,6 +206,7 @@ TEST_F(PeerTransportTest, DatagramOvertakesMessagesThatWaitForABusyReceiver) {
   }
   ASSERT_TRUE(run_until(io_context, [&] { return numbers.size() == kCount + 1; }));
   EXPECT_LT(std::ranges::find(numbers, 0) - numbers.begin(), 10);
+  EXPECT_GT(reply_timeout, 400ms);
 }
 
 TEST_F(PeerTransportTest, DeliversBothWaysAfterSimultaneousOpen) {

@@ -135,7 +135,11 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   [[nodiscard]] LinkEstimate get_link(const NodeId& id) const {
     const auto entry = peers_.find(id);
     if (entry == peers_.end() || !entry->second.link) return {};
-    return entry->second.link->get_estimate(MonotonicClock::now());
+    const MonotonicTime now = MonotonicClock::now();
+    LinkEstimate estimate = entry->second.link->get_estimate(now);
+    // A reply also waits in the inbox, so a busy process must repeat its requests less often.
+    if (!inbox_.empty()) estimate.round_trip_variation += now - inbox_.front().time;
+    return estimate;
   }
 
   [[nodiscard]] std::vector<LinkStatus> list_links() const {
