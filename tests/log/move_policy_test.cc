@@ -15,7 +15,7 @@ class MovePolicyTest : public testing::Test {
     context.get_directory().update_channel(config);
     pb::Heartbeat::Lease lease;
     lease.set_best_link_delay_ms(30);
-    policy.handle_heartbeat_reply("a", lease);
+    for (const char* replica : {"a", "b"}) policy.handle_heartbeat_reply(replica, lease);
   }
 
   // Records a lag that starts at `lag`, and changes by `slope` seconds per second.
@@ -72,6 +72,19 @@ TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
   });
   record_lags(200ms, 300ms, 0);
   EXPECT_TRUE(policy.should_leave_link());
+}
+
+TEST_F(MovePolicyTest, DelayThatOtherLinksHadMomentsAgoIsNoReasonToMove) {
+  pb::Heartbeat::Lease lease;
+  for (const std::uint32_t delay_ms : {600, 30}) {
+    lease.set_best_link_delay_ms(delay_ms);
+    policy.handle_heartbeat_reply("a", lease);
+    record_lags(200ms, 700ms, 0);
+  }
+  EXPECT_FALSE(policy.should_leave_link({}, 700ms));
+  record_lags(2s, 700ms, 0);
+  policy.handle_heartbeat_reply("a", lease);
+  EXPECT_TRUE(policy.should_leave_link({}, 700ms));
 }
 
 TEST_F(MovePolicyTest, PenaltyGrowsWithEachMoveAndHalvesIn10Seconds) {

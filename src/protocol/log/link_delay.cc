@@ -27,7 +27,7 @@ Duration get_session_delay(const Context& context, const NodeId& replica) {
 }
 
 Duration get_quorum_delay(const Context& context, const pb::Membership& membership,
-                          Duration (&get_delay)(const Context&, const NodeId&)) {
+                          const std::function<Duration(const Context&, const NodeId&)>& get_delay) {
   Duration quorum_delay = Duration::max();
   for (const NodeId& replica : get_members(membership)) {
     const Duration delay = get_delay(context, replica);

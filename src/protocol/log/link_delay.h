@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/context.h"
 
 namespace vmesh::log {
@@ -11,8 +13,9 @@ namespace vmesh::log {
 [[nodiscard]] Duration get_session_delay(const Context& context, const NodeId& replica);
 
 // Returns the lowest bound on `get_delay` that holds for a quorum of `membership`.
-[[nodiscard]] Duration get_quorum_delay(const Context& context, const pb::Membership& membership,
-                                        Duration (&get_delay)(const Context&, const NodeId&));
+[[nodiscard]] Duration get_quorum_delay(
+    const Context& context, const pb::Membership& membership,
+    const std::function<Duration(const Context&, const NodeId&)>& get_delay);
 
 // True if `alternative` is lower than `delay` by more than links of equal quality differ.
 [[nodiscard]] bool is_measurably_lower(const Context& context, Duration alternative,

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMinPenalty = 500ms;
 constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kPenaltyHalfLife = 10s;
+constexpr int kPeakDecayDivisor = 4;
 constexpr std::size_t kMaxSampleCount = 256;
 
 Duration get_round_trip(const Context& context, const NodeId& peer) {
@@ -41,7 +42,12 @@ void MovePolicy::record_lag(Duration network_lag, Duration backlog) {
 
 void MovePolicy::handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease) {
   if (!lease.has_best_link_delay_ms()) return;
-  best_link_delays_[replica] = std::chrono::milliseconds(lease.best_link_delay_ms());
+  // A fault that all nodes share comes in waves, which reach them at different times. A peak
+  // therefore falls only slowly.
+  auto& [delay, time] = best_link_delays_[replica];
+  const Duration decay = (context_.get_time() - time) / kPeakDecayDivisor;
+  delay = std::max<Duration>(std::chrono::milliseconds(lease.best_link_delay_ms()), delay - decay);
+  time = context_.get_time();
 }
 
 bool MovePolicy::is_lagging(Duration period) const {
@@ -72,12 +78,10 @@ pb::Membership MovePolicy::get_voters() const {
 }
 
 Duration MovePolicy::get_best_link_delay() const {
-  const pb::Membership voters = get_voters();
-  Duration best_delay = Duration::max() / 4;
-  for (const auto& [replica, delay] : best_link_delays_) {
-    if (is_member(voters, replica)) best_delay = std::min(best_delay, delay);
-  }
-  return best_delay;
+  return get_quorum_delay(context_, get_voters(), [&](const Context&, const NodeId& replica) {
+    const auto entry = best_link_delays_.find(replica);
+    return entry == best_link_delays_.end() ? Duration::max() / 4 : entry->second.first;
+  });
 }
 
 Duration MovePolicy::get_penalty() const {

@@ -40,7 +40,7 @@ class MovePolicy {
 
  private:
   [[nodiscard]] pb::Membership get_voters() const;
-  // Exceeds every delay until a replica has reported one.
+  // Exceeds every delay until a quorum has reported one.
   [[nodiscard]] Duration get_best_link_delay() const;
 
   const Context& context_;
@@ -50,7 +50,8 @@ class MovePolicy {
   Duration network_lag_{};
   // Samples since the lag was last within the budget, oldest first.
   std::deque<std::pair<MonotonicTime, Duration>> lags_;
-  std::map<NodeId, Duration> best_link_delays_;  // By replica.
+  // The recent peak of each replica's reports, and the time of its last one.
+  std::map<NodeId, std::pair<Duration, MonotonicTime>> best_link_delays_;
 };
 
 }  // namespace vmesh::log
