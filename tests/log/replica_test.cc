@@ -80,6 +80,14 @@ TEST_F(ReplicaTest, GrantsOnlyAfterExpiry) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
+TEST_F(ReplicaTest, RepeatsNoGrantAfterReconciliation) {
+  ASSERT_TRUE(is_granted(1, 11));
+  start_node("a");
+  advance_time(300ms);
+  ASSERT_TRUE(get_status("a").active());
+  EXPECT_FALSE(is_granted(1, 11));
+}
+
 TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
   ASSERT_TRUE(is_granted(1, 11));
   pb::Message message = create_message();

@@ -106,6 +106,10 @@ void LeaseGrantor::observe_epoch(Epoch epoch, const NodeId& holder) {
 }
 
 void LeaseGrantor::merge_fence(const pb::Fence& fence) {
+  // An outdated incarnation may have granted an epoch a second time. Repeating that grant under
+  // the new incarnation would make it count.
+  fence_changed_ |= fence_.holder_token() != 0;
+  fence_.clear_holder_token();
   if (fence.promised_epoch() > get_promised_epoch()) {
     begin_epoch(fence.promised_epoch(), fence.holder(), 0);
   }

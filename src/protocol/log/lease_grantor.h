@@ -27,7 +27,8 @@ class LeaseGrantor {
 
   // Raises the fence to `epoch`, which others granted. `holder` is empty if it is not known.
   void observe_epoch(Epoch epoch, const NodeId& holder);
-  // Raises the fence and the session claims to those of a peer.
+  // Raises the fence and the session claims to those of a peer. No earlier grant is repeated
+  // afterwards.
   void merge_fence(const pb::Fence& fence);
 
   // Extends the lease of `epoch` to one lease duration after `renewal_time`. Returns false if that
