@@ -249,6 +249,18 @@ TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {
   EXPECT_EQ(get_cause(), "no_progress");
 }
 
+TEST_F(TranscodeTest, HungPrimaryThatIsFencedAtOneReplicaDoesNotAcquireLeaseAgain) {
+  start_stream();
+  nodes["x"].encoder_hangs = true;
+  nodes["x"].events.clear();
+  drop_filter = [](const NodeId& source, const SendMessage& send) {
+    return source != "x" && send.destination != "a" && send.message.log().has_lease_request();
+  };
+  send_frames(17);
+  EXPECT_EQ(std::ranges::count(nodes["x"].events, "lease_lost", &Event::name), 3);
+  EXPECT_EQ(std::ranges::count(nodes["x"].events, "lease_acquired", &Event::name), 0);
+}
+
 TEST_F(TranscodeTest, StoppingPrimaryHandsOverAtKeyframeAndThenMayExit) {
   start_stream();
   deliver_input("x", StopRequest{});

@@ -32,10 +32,7 @@ void LivenessSessions::handle_reply(const NodeId& replica, const pb::Heartbeat& 
   const auto entry = sessions_.find(replica);
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
-  if (!session.reply_time_ns || reply.send_time_ns() >= session.answered_send_time_ns) {
-    session.answered_send_time_ns = reply.send_time_ns();
-    session.reply_time_ns = reply.reply_time_ns();
-  }
+  session.reply_time_ns = reply.reply_time_ns();
   for (const pb::Heartbeat::Lease& lease : reply.leases()) {
     if (!lease.has_release()) continue;
     std::erase_if(session.releases, [&](const Release& release) {

@@ -37,7 +37,6 @@ class LivenessSessions {
     std::vector<pb::Heartbeat::Lease> leases;  // Of the current tick.
     bool is_overdue = false;
     std::vector<Release> releases;
-    std::int64_t answered_send_time_ns = 0;
     std::optional<std::int64_t> reply_time_ns;
   };
 

@@ -128,7 +128,9 @@ void Transcoder::handle_tick() {
   if (status == log::Writer::Status::kExpired) {
     become_standby();
   } else if (status == log::Writer::Status::kSuperseded) {
-    // If the higher epoch belongs to a failed candidate, this node still has a quorum's lease.
+    // If the higher epoch belongs to a failed candidate, this node still has a quorum's lease. It
+    // keeps that only if it was doing its work.
+    if (primary_->get_move_policy().is_lagging({})) return release(pb::CAUSE_NO_PROGRESS);
     become_standby();
     candidate_->probe_until(context_.get_time() + kReacquireTimeout);
   } else if (const std::optional<NodeId> standby = find_standby_with_better_link()) {
