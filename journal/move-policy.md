@@ -51,6 +51,29 @@ and 130 ms in transit already counted as a worse link. The network must now have
 One `cpu_overload` move per run showed a flaw in the trend: at the first moment that a period had passed, the only older sample was the one at which the rising burst crossed
 the budget, so a backlog that fell from its peak looked constant. The comparison is now with the whole first half of the period.
 
+## Nodes at their CPU quota
+
+`small_disks` with 0.15 cores per node is past its capacity. 0.2.0 degrades there: 8, 9 and 19 moves in 30 s, and no rebuffering. The new build collapsed. Each row adds one change, in single runs on a shared machine
+unless three are given.
+
+| Change | Moves | Rebuffering |
+| --- | --- | --- |
+| Heartbeats overtake other messages at the receiver | 63, 53, 44 | 27, 13, 27% |
+| The reference link is a quorum's recent peak, not the best of the moment | 50, 61, 49 | 21, 14, 24% |
+| The transport does not count a late peer as a queue | 32 | 31% |
+| Probes, lease requests and vacancy notices back off | 36 | 14% |
+| A frame that is late to arrive is no evidence against the link | 19 | 7% |
+
+I first blamed the selection of the best link, which changed nothing measurable. Counting messages by type showed the real loop: a starved node's reliable messages wait in its inbox while its heartbeats and transport acknowledgements are on time. Every
+timeout that derives from the link then fires at once: 61,000 lease replies in 30 s, and four times the frames. The link estimate does not include that inbox delay, which is what the overload controller should add.
+
+## Faults of my own that 60,000 seeds found
+
+- **Two holders of one epoch** (38514). A replica that started from stale evidence granted an epoch twice. Its old incarnation voided the grant, but after reconciling it *repeated* the grant, as a replica does for a lost
+  reply. The model never repeats a grant, so it could not see this. A reconciliation now forgets the token.
+- **A frozen echo** (13923, 51771). The session kept the reply with the highest send time, and a delayed reply to a previous boot had a higher one than any new heartbeat. It now keeps the last to arrive.
+- **A hung primary won its own succession** (28675, 38917), since a holder that one replica has fenced asks again at once. A lagging one no longer does.
+
 ## The release
 
 Copies of a release were a guess at the loss rate. The liveness session repeats it in each 10 ms heartbeat until the replica echoes it. Forwarding

@@ -18,6 +18,13 @@ class MovePolicyTest : public testing::Test {
     for (const char* replica : {"a", "b"}) policy.handle_heartbeat_reply(replica, lease);
   }
 
+  void set_link(LinkEstimate link) {
+    context.set_link_source([this, link](const NodeId&) mutable {
+      link.last_receive_time = context.get_time();
+      return link;
+    });
+  }
+
   // Records a lag that starts at `lag`, and changes by `slope` seconds per second.
   void record_lags(Duration duration, Duration lag, double slope) {
     for (Duration elapsed{}; elapsed <= duration; elapsed += 10ms) {
@@ -57,34 +64,39 @@ TEST_F(MovePolicyTest, BacklogThatFallsSlowlyFromItsPeakIsNeverLagging) {
 }
 
 TEST_F(MovePolicyTest, BacklogOfTakeoverDoesNotBlameLink) {
+  set_link({.queue_delay = 300ms});
   for (Duration input_delay{}; input_delay < 300ms; input_delay += 10ms) {
     context.set_time(context.get_time() + 10ms);
     policy.record_lag(input_delay, 800ms);
-    EXPECT_FALSE(policy.should_leave_link({}, input_delay));
+    EXPECT_FALSE(policy.should_leave_link());
   }
 }
 
 TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
   record_lags(200ms, 300ms, 0);
   EXPECT_FALSE(policy.should_leave_link());
-  context.set_link_source([&](const NodeId&) {
-    return LinkEstimate{.round_trip = 500ms, .last_receive_time = context.get_time()};
-  });
+  set_link({.round_trip = 500ms});
   record_lags(200ms, 300ms, 0);
   EXPECT_TRUE(policy.should_leave_link());
 }
 
 TEST_F(MovePolicyTest, DelayThatOtherLinksHadMomentsAgoIsNoReasonToMove) {
+  set_link({.queue_delay = 700ms});
   pb::Heartbeat::Lease lease;
   for (const std::uint32_t delay_ms : {600, 30}) {
     lease.set_best_link_delay_ms(delay_ms);
     policy.handle_heartbeat_reply("a", lease);
     record_lags(200ms, 700ms, 0);
   }
-  EXPECT_FALSE(policy.should_leave_link({}, 700ms));
+  EXPECT_FALSE(policy.should_leave_link());
   record_lags(2s, 700ms, 0);
   policy.handle_heartbeat_reply("a", lease);
-  EXPECT_TRUE(policy.should_leave_link({}, 700ms));
+  EXPECT_TRUE(policy.should_leave_link());
+}
+
+TEST_F(MovePolicyTest, LagOnHealthyLinksIsNoReasonToLeaveThem) {
+  record_lags(2s, 700ms, 1);
+  EXPECT_FALSE(policy.should_leave_link());
 }
 
 TEST_F(MovePolicyTest, PenaltyGrowsWithEachMoveAndHalvesIn10Seconds) {

@@ -175,7 +175,9 @@ void Candidate::handle_tick() {
   }
   if (!request_ && !is_probing()) return;
   request_busy_tick(context_);
-  if (send_throttle_.try_acquire(context_.get_time(), get_resend_interval())) send_request();
+  const Duration wait = context_.get_time() - (request_ ? request_->start_time : probe_start_time_);
+  if (send_throttle_.try_acquire(context_.get_time(), back_off(get_resend_interval(), wait)))
+    send_request();
 }
 
 void Candidate::send_request() {

@@ -69,8 +69,8 @@ bool FrameReader::store_record(pb::Record record) {
 void FrameReader::commit_through(LogIndex index) {
   committed_count_ = index + 1 - first_index_;
   while (!due_times_.empty() && due_times_.front().first <= index) due_times_.pop_front();
-  if (due_times_.empty()) backoff_factor_ = 1;
   progress_time_ = context_.get_time();
+  if (due_times_.empty() && progress_time_ - rewind_time_ >= kRenewalInterval) backoff_factor_ = 1;
   restart_index_.reset();
 }
 

@@ -79,7 +79,7 @@ class FrameReader {
   MonotonicTime progress_time_;  // Of the last committed record or rewind.
   MonotonicTime rewind_time_;
   MonotonicTime request_time_;
-  int backoff_factor_ = 1;  // Doubles with each rewind until the reader has caught up.
+  int backoff_factor_ = 1;  // Doubles with each rewind, until they stop and the reader catches up.
 };
 
 }  // namespace vmesh::log

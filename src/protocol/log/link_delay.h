@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "runtime/context.h"
@@ -21,7 +22,13 @@ namespace vmesh::log {
 [[nodiscard]] bool is_measurably_lower(const Context& context, Duration alternative,
                                        Duration delay);
 
-// Returns the interval at which to repeat a request that `peer` has not answered.
+// Returns the interval at which to repeat a request that has been unanswered for `wait`. It grows,
+// because a peer that is short of CPU time has every copy still to handle.
+[[nodiscard]] inline Duration back_off(Duration retry_interval, Duration wait) {
+  return std::max(retry_interval, wait / 4);
+}
+
+// Returns the time after which to first repeat a request that `peer` has not answered.
 [[nodiscard]] Duration get_retry_interval(const Context& context, const NodeId& peer);
 
 }  // namespace vmesh::log

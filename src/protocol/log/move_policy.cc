@@ -58,16 +58,15 @@ bool MovePolicy::is_lagging(Duration period) const {
   });
 }
 
-bool MovePolicy::should_leave_link(Duration alternative_delay, Duration input_delay) const {
+bool MovePolicy::should_leave_link(Duration alternative_delay) const {
   // Two heartbeats' replies show whether the lag shrinks.
   if (!is_lagging(2 * context_.get_settings().heartbeat_interval) ||
       !is_worth_moving(lags_.back().second) ||
       network_lag_ < context_.get_settings().lease_duration / 2) {
     return false;
   }
-  return is_measurably_lower(
-      context_, std::max(alternative_delay, get_best_link_delay()),
-      std::max(input_delay, get_quorum_delay(context_, get_voters(), get_session_delay)));
+  return is_measurably_lower(context_, std::max(alternative_delay, get_best_link_delay()),
+                             get_quorum_delay(context_, get_voters(), get_session_delay));
 }
 
 // A new member that does not vote yet would delay every other node too.

@@ -29,10 +29,8 @@ class MovePolicy {
   [[nodiscard]] bool is_lagging(Duration period) const;
   [[nodiscard]] bool is_worth_moving(Duration gain) const { return gain > get_penalty(); }
   // True if a node whose links have `alternative_delay` should take over, which requires that the
-  // network has used half of the budget. No node counts as better
-  // than the best link between two replicas. `input_delay` is how long input has been in transit.
-  [[nodiscard]] bool should_leave_link(Duration alternative_delay = {},
-                                       Duration input_delay = {}) const;
+  // network has used half of the budget. No node counts as better than the replicas' own links.
+  [[nodiscard]] bool should_leave_link(Duration alternative_delay = {}) const;
 
   [[nodiscard]] Duration get_penalty() const;
   // Counts a move that did not solve its problem, or that is about to happen.

@@ -62,12 +62,10 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys) {
   const Settings& settings = context_.get_settings();
   MonotonicTime wake_time = lease.get_offer_time(standbys.front());
   // A lease that stays vacant has no reachable standby or no quorum.
-  const bool is_urgent = context_.get_time() - wake_time < settings.progress_timeout;
-  if (is_urgent) request_busy_tick(context_);
-  if (!vacancy_throttle_.try_acquire(context_.get_time(),
-                                     is_urgent ? kBusyTickInterval : settings.heartbeat_interval)) {
-    return;
-  }
+  const Duration interval = std::clamp((context_.get_time() - wake_time) / 4, kBusyTickInterval,
+                                       2 * settings.heartbeat_interval);
+  if (interval < settings.heartbeat_interval) request_busy_tick(context_);
+  if (!vacancy_throttle_.try_acquire(context_.get_time(), interval)) return;
   for (const NodeId& standby : standbys) {
     if (context_.get_time() < wake_time) return;
     send_notice(standby, lease.create_vacancy_notice(standby));

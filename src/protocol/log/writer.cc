@@ -215,12 +215,15 @@ void Writer::handle_tick() {
   const pb::Heartbeat::Lease lease = create_lease();
   for (auto& [node_id, replica] : replicas_) {
     context_.get_liveness_sessions().renew_lease(node_id, lease, is_overdue);
-    if (uncommitted_.empty()) continue;
+    if (!replica.needs_retransmission &&
+        get_stall_duration() < context_.get_settings().heartbeat_interval) {
+      continue;
+    }
     const Duration retry_interval = get_retry_interval(context_, node_id);
     const bool waiting =
         get_stall_duration() >= retry_interval && get_synced_index(node_id) < tail_.index;
     if ((!replica.needs_retransmission && !waiting) ||
-        !replica.retry_throttle.try_acquire(now, retry_interval)) {
+        !replica.retry_throttle.try_acquire(now, back_off(retry_interval, get_stall_duration()))) {
       continue;
     }
     if (replica.needs_retransmission) {

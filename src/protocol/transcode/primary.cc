@@ -146,7 +146,8 @@ void Primary::handle_tick() {
   if (reader_) reader_->handle_tick();
   // One frame in the encoder is no lag.
   const Duration backlog = reader_ ? get_backlog() - Duration(1s) / fps_ : Duration::zero();
-  move_policy_.record_lag(std::max(get_input_delay(), writer_.get_commit_lag()), backlog);
+  const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
+  move_policy_.record_lag(std::max(input_lag, writer_.get_commit_lag()), backlog);
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
   if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
   if (encoded_.paused() &&

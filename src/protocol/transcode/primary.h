@@ -51,10 +51,6 @@ class Primary {
   // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
   // says nothing about the CPU.
   [[nodiscard]] bool is_waiting_for_encoder() const;
-  // How long the next committed frame has been in transit.
-  [[nodiscard]] Duration get_input_delay() const {
-    return reader_ ? reader_->get_lag() : Duration::zero();
-  }
   [[nodiscard]] bool has_failed() const { return failed_; }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;

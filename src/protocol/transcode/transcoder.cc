@@ -248,7 +248,7 @@ std::optional<NodeId> Transcoder::find_standby_with_better_link() const {
         offer == offers_.end() ? pb::StandbyStatus::default_instance() : offer->second.status;
     if (standby != context_.get_node_id() && !status.draining() &&
         primary_->get_move_policy().should_leave_link(
-            std::chrono::milliseconds(status.link_delay_ms()), primary_->get_input_delay())) {
+            std::chrono::milliseconds(status.link_delay_ms()))) {
       return standby;
     }
   }
