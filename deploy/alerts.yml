@@ -89,6 +89,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No controller can repair channels"
+      - alert: VmeshSecondEtcdCluster
+        expr: vmesh_controller_store_fenced == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reads an etcd cluster that the nodes do not use"
       - alert: VmeshEtcdMemberDown
         expr: max(vmesh_etcd_members_up) < 3
         for: 5m

@@ -55,3 +55,25 @@ A creation that committed and lost its response left a channel whose key nobody 
 | The client chooses the stream key | Simple, but a client may choose `final-2027`, and a late retry of a rotation revives a replaced key |
 | Key = hash of the idempotency key | The same two faults |
 | **Key = HKDF(random salt, request); the record keeps the salt** | Chosen. Neither the store nor the idempotency key gives the key alone, and a replaced salt never returns |
+
+## Two stores at once
+
+An outside run followed the runbook literally. Two former members returned with deleted data and their old settings, and formed a second, empty etcd.
+Nodes carried each store's era to the other, and each store took that for its own rollback: 88 `store_rolled_back` in 3 minutes, and
+a creation took 61 s. The 4,095 eras would have lasted about 45 minutes. I had assumed that a store which is behind is the only store.
+
+| Option | Assessment |
+| --- | --- |
+| Only correct the runbook | A host that is off cannot be disabled before it returns |
+| Controllers compare their stores | An empty store lists no other controller, so only nodes connect the two |
+| Start no era while a node was recently served by a verified store | A timer, which delays every restore, and an outage of the right store hands the fleet to the wrong one |
+| Record each era's parent, and stop at a child of one's own era | Stops the right store about half of the time, and refuses an ordinary restore of a copy |
+| **Nodes remember the `cluster_id` of each verified store, and report those that they left** | Chosen. The former members have the original id, so the right store wins. Verification hears most cabinets, and so a node that knows |
+| **At most four eras without a lost write** | Chosen as well, for two stores with one id, such as a kept token. It bounds the era, but either store may win |
+
+Only the last two were built. At first only reports had the ids. With real processes the eras stopped, but no fence was set: the nodes had left the degraded
+controllers before they knew the new id. Probes, which a node sends to its preferred controllers every 5 s, now have them too. A controller that no node
+contacts stays unverified, and raises no alert.
+ Nodes record only verified stores: otherwise a stray empty etcd could fence the right one. `accept-store` does not lift a
+fence, because a new token always does, and the nodes rebuild that store. A node also kept the pages of an unfinished upload for a higher era, which no
+store would accept after a fence. It now uploads for the era of its controller.

@@ -36,6 +36,11 @@ it, one survivor must also lack the record. Such a segment moves to the new name
 Writing the model showed a hole in rule 2, which a search confirms: a rolled-back replica that copies a record before it has its peers' promises
 makes the record look accepted. The code requested copies only afterwards, but accepted a delayed reply at any time. It no longer does.
 
+An outside run with three faults showed what remains. One replica lagged by 5 s, a second was lost, and the third was restored from a 7 s older copy. Neither
+survivor knew of segments 5 and 6, so the old playlist went from [1,7) to [0,5) and ended. Answering 503 whenever a disk is unproven was rejected: a merge
+happens only then, so no old playlist would ever end, and every player would wait on 503 after an ordinary power loss, to be right in a case with one intact disk.
+The survivors hold no evidence that tells the two cases apart. The limit is in `docs/guarantees.md`.
+
 ## Names and epochs
 
 The lost history may have used `720p.2` after a pause, and any nearby epoch. A merge therefore adds 1,000 to the generation of a

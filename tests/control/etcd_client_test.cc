@@ -133,6 +133,7 @@ TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
     const StoreRead read{.after_revision = random() % (expected_store.get_revision() + 1)};
     const StoreReadResult actual = execute(read);
     const StoreReadResult expected = expected_store.execute(read);
+    EXPECT_NE(actual.store_id, 0);
     ASSERT_EQ(actual.revision, expected.revision) << actual.error;
     EXPECT_EQ(actual.entries, expected.entries);
   }

@@ -199,6 +199,76 @@ TEST(StoreVerifierTest, RepeatsNoEraWhenItFirstHearsNodeThatMissedIt) {
   EXPECT_EQ(eras.size(), 2);
 }
 
+// Cabinets c1 and c2 are lost, the others continue on a new store, and c1 and c2 return with an
+// empty one. The parameter is the delay of their return in ticks, which varies the eras and the
+// order of the reports.
+class SecondStoreTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr StoreId kOriginalId = 1;
+
+  void start_two_stores(StoreId new_id, StoreId second_id) {
+    ASSERT_EQ(cluster.create_channel("final").status, 200);
+    cluster.run_for(2s);
+    for (const char* cabinet : {"c1", "c2"}) cluster.set_cabinet_isolated(cabinet, true);
+    cluster.start_second_store(second_id, {"c1-controller", "c2-controller"});
+    cluster.set_store(MemoryStore(new_id));
+    for (int index = 0; index <= GetParam(); ++index) cluster.restart_controllers();
+    cluster.run_for(20s + GetParam() * kControllerTickInterval);
+    ASSERT_EQ(rotate_key("c4-controller", "second").status, 200);
+    cluster.run_for(2s);
+    for (const char* cabinet : {"c1", "c2"}) cluster.set_cabinet_isolated(cabinet, false);
+  }
+  // A node that starts reports to its preferred controller, so eras pass between the stores.
+  void run_with_node_restarts() {
+    for (int round = 0; round < 10; ++round) {
+      cluster.run_for(8s);
+      for (const auto& [id, node] : cluster.get_nodes()) cluster.start_node(id);
+    }
+    cluster.run_for(8s);
+  }
+  TestCluster::Reply rotate_key(const NodeId& controller_id, const std::string& key) {
+    return cluster.wait_for_reply(cluster.start_request(
+        controller_id, {.kind = Kind::kRotateKey, .channel = "final", .stream_key = key}));
+  }
+  void expect_no_further_era() {
+    const int rollback_count = cluster.get_event_count("store_rolled_back");
+    run_with_node_restarts();
+    EXPECT_EQ(cluster.get_event_count("store_rolled_back"), rollback_count);
+  }
+
+  TestCluster cluster{5, 1, 5};
+};
+
+TEST_P(SecondStoreTest, FencesStoreOfFormerMembers) {
+  ASSERT_NO_FATAL_FAILURE(start_two_stores(2, kOriginalId));
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_event_count("store_fenced"), 2);
+  expect_no_further_era();
+  cluster.start_controller("c1-controller");
+  cluster.run_for(8s);
+  EXPECT_THAT(rotate_key("c1-controller", "fenced").body["message"], HasSubstr("etcd_endpoints"));
+  EXPECT_EQ(cluster.create_channel("added").status, 503);
+  ASSERT_EQ(rotate_key("c4-controller", "third").status, 200);
+  cluster.run_for(3s);
+  expect_key_at_every_node(cluster, "final", "third");
+
+  cluster.start_second_store(kOriginalId, {});
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.create_channel("added").status, 200);
+}
+
+TEST_P(SecondStoreTest, StartsFinitelyManyErasWhenStoresHaveOneId) {
+  ASSERT_NO_FATAL_FAILURE(start_two_stores(kOriginalId, kOriginalId));
+  run_with_node_restarts();
+  expect_no_further_era();
+  EXPECT_NE(rotate_key("c1-controller", "third").status == 200,
+            rotate_key("c4-controller", "third").status == 200);
+  cluster.run_for(3s);
+  expect_key_at_every_node(cluster, "final", "third");
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SecondStoreTest, testing::Range(0, 6));
+
 class BackupTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -54,6 +54,11 @@ void TestCluster::restart_controllers() {
   for (const auto& [id, controller] : controllers_) start_controller(id);
 }
 
+void TestCluster::start_second_store(StoreId id, std::set<NodeId> controller_ids) {
+  second_store_ = MemoryStore(id);
+  second_store_user_ids_ = std::move(controller_ids);
+}
+
 void TestCluster::set_isolated(const NodeId& id, bool isolated) {
   isolated_ids_.erase(id);
   if (isolated) isolated_ids_.insert(id);
@@ -112,19 +117,20 @@ void TestCluster::deliver_input(const NodeId& destination, ControllerInput input
 }
 
 void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) {
+  MemoryStore& store = second_store_user_ids_.contains(source) ? second_store_ : store_;
   std::visit(
       Overloaded{
           [&](SendMessage& send) { send_message(source, std::move(send)); },
           [&](UpdatePeer&) {},
           [&](StoreRead& read) {
             inputs_.emplace_back(source, is_store_available_
-                                             ? store_.execute(read)
+                                             ? store.execute(read)
                                              : StoreReadResult{read.request_id, "unavailable"});
           },
           [&](StoreWrite& write) {
             StoreWriteResult result{write.request_id};
             if (is_store_available_ && !read_only_ids_.contains(source))
-              result = store_.execute(write);
+              result = store.execute(write);
             if (are_write_results_lost_) result.revision = 0;
             inputs_.emplace_back(source, result);
           },

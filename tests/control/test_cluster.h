@@ -61,6 +61,8 @@ class TestCluster {
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
   void set_store(MemoryStore store) { store_ = std::move(store); }
+  // Gives these controllers a new, empty store. All others use the first store.
+  void start_second_store(StoreId id, std::set<NodeId> controller_ids);
   void restart_controllers();
   void fail_store_writes(const NodeId& controller_id) { read_only_ids_.insert(controller_id); }
   // Writes commit, but their results report an error.
@@ -99,6 +101,8 @@ class TestCluster {
   MonotonicTime now_;
   std::uint64_t next_seed_ = 1;
   MemoryStore store_;
+  MemoryStore second_store_;
+  std::set<NodeId> second_store_user_ids_;
   bool is_store_available_ = true;
   bool are_write_results_lost_ = false;
   std::map<NodeId, Node> nodes_;

@@ -265,7 +265,7 @@ TEST_F(PeerSecurityTest, ControllerSendsRevocationsToNodeThatLacksThem) {
   const auto controller = create_sender(options);
   receiver->transport.update_peer(controller->info);
   pb::Message probe;
-  probe.mutable_control()->set_probe(true);
+  probe.mutable_control()->mutable_probe();
   receiver->transport.send("c", Lane::kStream, probe);
   ASSERT_TRUE(run_until(io_context, [&] { return revocations.contains("stolen"); }));
   receiver->transport.send("c", Lane::kStream, probe);

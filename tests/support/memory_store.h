@@ -11,8 +11,11 @@ namespace vmesh::control {
 // request or a result, and answer with an error instead.
 class MemoryStore {
  public:
+  MemoryStore() = default;
+  explicit MemoryStore(StoreId id) : id_(id) {}
+
   [[nodiscard]] StoreReadResult execute(const StoreRead& read) const {
-    StoreReadResult result{.request_id = read.request_id, .revision = revision_};
+    StoreReadResult result{.request_id = read.request_id, .revision = revision_, .store_id = id_};
     if (read.after_revision >= revision_) {
       const auto era = entries_.find(std::string(kEraKey));
       if (era != entries_.end()) result.entries.push_back(era->second);
@@ -43,6 +46,7 @@ class MemoryStore {
     return entry == entries_.end() ? 0 : entry->second.revision;
   }
 
+  StoreId id_ = 1;
   std::map<std::string, StoreEntry> entries_;
   Revision revision_ = 1;  // As in a new etcd cluster.
 };

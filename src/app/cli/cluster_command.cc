@@ -178,6 +178,8 @@ void print_status(const Json& status) {
   print_table(rows);
   if (status.contains("error")) {
     fmt::print("HEALTH is unknown: {}\n", format_value(status["error"]["message"]));
+  } else if (status.at("store_fenced") == true) {
+    fmt::print("This controller reads a second etcd cluster: correct its etcd_endpoints.\n");
   } else if (status.at("store_available") != true) {
     fmt::print("etcd does not answer: live channels continue, but nothing can be changed.\n");
   } else if (status.at("store_verified") != true) {

@@ -112,6 +112,9 @@ void ControllerServer::add_metrics() {
   metrics.add_gauge("vmesh_controller_store_verified",
                     "1 if etcd answers, and no node knows newer state.",
                     [this] { return core_.is_store_verified() ? 1 : 0; });
+  metrics.add_gauge("vmesh_controller_store_fenced",
+                    "1 if this controller has stopped, because the nodes use another etcd cluster.",
+                    [this] { return core_.is_store_fenced() ? 1 : 0; });
   metrics.add_gauge("vmesh_controller_repair_enabled",
                     "1 if this controller hears enough of the fleet to declare failures.",
                     [this] { return core_.can_declare_failures() ? 1 : 0; });

@@ -50,12 +50,15 @@ Json create_comparison(std::string_view key, std::string_view result, Revision r
           {"mod_revision", std::to_string(revision)}};
 }
 
-Revision get_revision(const Json& body) {
-  return body.contains("header") ? get_etcd_integer(body["header"], "revision") : 0;
+std::uint64_t get_header_field(const Json& body, const char* key) {
+  return body.contains("header") ? get_etcd_integer(body["header"], key) : 0;
 }
+
+Revision get_revision(const Json& body) { return get_header_field(body, "revision"); }
 
 StoreReadResult parse_range(RequestId request_id, const EtcdClient::Response& response) {
   StoreReadResult result{request_id, response.error, get_revision(response.body)};
+  result.store_id = get_header_field(response.body, "cluster_id");
   if (result.error.empty() && result.revision == 0) result.error = "etcd returned no revision";
   if (!result.error.empty() || !response.body.contains("kvs")) return result;
   try {

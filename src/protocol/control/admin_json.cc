@@ -113,6 +113,7 @@ std::string format_cluster(const ClusterState& state) {
                     {"controllers", std::move(controllers)},
                     {"store_available", state.get_mirror().is_fresh()},
                     {"store_verified", state.get_mirror().is_verified()},
+                    {"store_fenced", state.get_mirror().is_fenced()},
                     {"store_era", state.get_mirror().get_era()},
                     {"store_revision", state.get_mirror().get_revision()}});
 }

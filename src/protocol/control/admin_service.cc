@@ -185,6 +185,14 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   if (request.kind == Kind::kListPrimaries) {
     return Reply{200, format_primaries(state_, context_.get_time())};
   }
+  if (mirror.is_fenced()) {
+    return Reply{
+        503, format_error(
+                 Error("unavailable",
+                       "this controller reads a second etcd cluster (cluster_id={:x}), which the "
+                       "nodes do not use; correct its etcd_endpoints, or ask another controller",
+                       mirror.get_store_id()))};
+  }
   if (!is_current) {
     if (age < kBarrierTimeout) return std::nullopt;
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",

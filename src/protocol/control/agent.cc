@@ -31,12 +31,6 @@ constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
 
-pb::Message create_probe() {
-  pb::Message probe;
-  probe.mutable_control()->set_probe(true);
-  return probe;
-}
-
 }  // namespace
 
 Agent::Agent(Context& context, const std::string& directory_snapshot,
@@ -120,6 +114,17 @@ bool Agent::is_registered() const {
   return context_.get_directory().find_node(context_.get_node_id()) != nullptr;
 }
 
+StoreIds Agent::get_replaced_store_ids() const {
+  return store_ids_.empty() ? StoreIds() : StoreIds(store_ids_.begin(), store_ids_.end() - 1);
+}
+
+pb::Message Agent::create_probe() const {
+  pb::Message probe;
+  *probe.mutable_control()->mutable_probe()->mutable_replaced_store_ids() =
+      get_replaced_store_ids();
+  return probe;
+}
+
 pb::Message Agent::create_report_message(Revision revision) const {
   pb::Message message;
   pb::ReportRequest* request = message.mutable_control()->mutable_report_request();
@@ -128,6 +133,7 @@ pb::Message Agent::create_report_message(Revision revision) const {
   request->mutable_report()->set_store_era(era_);
   request->mutable_report()->set_highest_version(
       std::max(context_.get_directory().get_highest_version(), create_version(era_, revision_)));
+  *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
   request->set_revision(revision);
   return message;
 }
@@ -151,6 +157,10 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
   const bool advances = response.store_era() == era_ && response.from_revision() <= revision_ &&
                         response.to_revision() > revision_;
   if (advances) revision_ = response.to_revision();
+  if (response.store_era() == era_ && response.store_id() != 0 &&
+      std::ranges::find(store_ids_, response.store_id()) == store_ids_.end()) {
+    store_ids_.push_back(response.store_id());
+  }
 
   if (!response.degraded()) {
     if (failover_count_ >= kSearchFailoverCount) controllers_.select(source);
@@ -197,6 +207,7 @@ void Agent::load_snapshot(const std::string& directory_snapshot) {
     return;
   }
   era_ = snapshot.store_era();
+  store_ids_.assign(snapshot.store_ids().begin(), snapshot.store_ids().end());
   revision_ = snapshot.revision();
   saved_version_sum_ = sum_versions();
 }
@@ -218,7 +229,7 @@ bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
 }
 
 std::uint64_t Agent::sum_versions() const {
-  std::uint64_t sum = context_.get_directory().get_change_count() + era_;
+  std::uint64_t sum = context_.get_directory().get_change_count() + era_ + store_ids_.size();
   for (const auto& [id, controller] : controllers_.get_learned()) sum += controller.version();
   return sum;
 }
@@ -231,6 +242,7 @@ void Agent::save_snapshot_if_changed() {
   pb::DirectorySnapshot snapshot;
   snapshot.set_format_version(kSnapshotFormatVersion);
   snapshot.set_store_era(era_);
+  snapshot.mutable_store_ids()->Add(store_ids_.begin(), store_ids_.end());
   snapshot.set_revision(revision_);
   pb::DirectorySnapshot::Entries* entries = snapshot.mutable_entries();
   const Directory& directory = context_.get_directory();

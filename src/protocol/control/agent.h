@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "control/channel_lookup.h"
 #include "control/controller_selector.h"
@@ -48,6 +49,8 @@ class Agent : public ChannelResolver {
   void leave_degraded_controller();
   void apply_entries(const pb::DirectoryEntries& entries);
   void send_report();
+  [[nodiscard]] StoreIds get_replaced_store_ids() const;
+  [[nodiscard]] pb::Message create_probe() const;
   [[nodiscard]] pb::Message create_report_message(Revision revision) const;
   void handle_report_response(const NodeId& source, const pb::ReportResponse& response);
 
@@ -59,6 +62,7 @@ class Agent : public ChannelResolver {
 
   StoreEra era_ = 0;       // The store of this era has every entry of the directory.
   Revision revision_ = 0;  // The directory has every change up to this revision of that store.
+  std::vector<StoreId> store_ids_;  // The verified stores that it has followed, oldest first.
   MonotonicTime next_report_time_ = kDistantPast;
   std::optional<MonotonicTime> unanswered_since_;  // Of a report to the selected controller.
   std::size_t failover_count_ = 0;                 // Since the last response.

@@ -30,11 +30,12 @@ class ControllerCore::Services {
         admin_(context_, state_, verifier_),
         repair_(context_, state_, admin_) {}
 
-  // Returns services with an empty mirror, which know the highest version that these did.
+  // Returns services with an empty mirror, which know what these did of the stores' history.
   std::unique_ptr<Services> create_successor() {
     admin_.abort_operations();
     auto successor = std::make_unique<Services>(context_);
-    successor->state_.get_monitor().record_version(state_.get_monitor().get_highest_version());
+    successor->state_.get_monitor().inherit_history(state_.get_monitor());
+    successor->verifier_.inherit_history(verifier_);
     return successor;
   }
 
@@ -78,7 +79,7 @@ class ControllerCore::Services {
       case pb::ControlMessage::kUploadRequest:
         return nodes_.handle_upload(source, message.upload_request());
       case pb::ControlMessage::kProbe:
-        return nodes_.handle_probe(source);
+        return nodes_.handle_probe(source, message.probe());
       case pb::ControlMessage::kLookupRequest:
         return nodes_.handle_lookup(source, message.lookup_request());
       case pb::ControlMessage::kFleetSummary:
@@ -149,6 +150,10 @@ bool ControllerCore::is_ready() const {
 bool ControllerCore::is_store_verified() const {
   const StoreMirror& mirror = services_->get_state().get_mirror();
   return mirror.is_fresh() && mirror.is_verified();
+}
+
+bool ControllerCore::is_store_fenced() const {
+  return services_->get_state().get_mirror().is_fenced();
 }
 
 HealthCounts ControllerCore::count_health() const {

@@ -93,6 +93,8 @@ class ControllerCore {
   // True if this controller has heard most of the fleet for long enough to declare failures.
   [[nodiscard]] bool can_declare_failures() const;
   [[nodiscard]] bool is_store_verified() const;
+  // True if this controller has stopped using its store, because the fleet uses another.
+  [[nodiscard]] bool is_store_fenced() const;
   [[nodiscard]] HealthCounts count_health() const;
   // Of the channels that this controller owns, by name.
   [[nodiscard]] std::map<std::string, ChannelActivity> list_activities() const;

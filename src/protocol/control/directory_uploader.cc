@@ -12,7 +12,7 @@ constexpr int kMaxPageEntryCount = 256;
 }  // namespace
 
 void DirectoryUploader::continue_upload(StoreEra era) {
-  if (pages_.empty() || pages_.front().store_era() < era) create_pages(era);
+  if (pages_.empty() || pages_.front().store_era() != era) create_pages(era);
   send_page();
 }
 

@@ -31,6 +31,11 @@ FleetMonitor::FleetMonitor(ControllerContext& context, const StoreMirror& mirror
       owners_change_time_(context.get_time()),
       shard_owners_(kShardCount) {}
 
+void FleetMonitor::inherit_history(const FleetMonitor& predecessor) {
+  record_version(predecessor.get_highest_version());
+  replaced_store_ids_ = predecessor.replaced_store_ids_;
+}
+
 void FleetMonitor::detect_pause() {
   const MonotonicTime now = context_.get_time();
   if (now - std::exchange(input_time_, now) > kPauseThreshold) observation_start_time_ = now;
@@ -48,6 +53,7 @@ void FleetMonitor::handle_tick() {
 void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& report) {
   has_heard_node_ = true;
   record_version(report.highest_version());
+  record_replaced_stores(report.replaced_store_ids());
   if (mirror_.find_node(node_id) == nullptr) {
     if (report.store_era() != mirror_.get_era()) other_era_time_ = context_.get_time();
     return;
@@ -78,6 +84,7 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
       now, summary.accepts_ownership(),
       summary.has_verified_era() && summary.verified_era() == mirror_.get_era()};
   record_version(summary.highest_version());
+  record_replaced_stores(summary.replaced_store_ids());
   if (!std::ranges::all_of(summary.heard_controller_ids(),
                            [&](const NodeId& id) { return is_controller_up(id); })) {
     partial_view_time_ = now;
@@ -219,6 +226,8 @@ void FleetMonitor::send_summary() {
   pb::FleetSummary* summary = message.mutable_fleet_summary();
   summary->set_accepts_ownership(accepts_ownership());
   summary->set_highest_version(get_highest_version());
+  summary->mutable_replaced_store_ids()->Add(replaced_store_ids_.begin(),
+                                             replaced_store_ids_.end());
   if (mirror_.is_fresh() && mirror_.is_verified()) summary->set_verified_era(mirror_.get_era());
   for (const auto& [controller_id, state] : controllers_) {
     if (now - state.summary_time < kRecentSummaryAge)

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,7 +57,15 @@ class FleetMonitor {
   [[nodiscard]] Version get_highest_version() const {
     return std::max(highest_version_, mirror_.get_version());
   }
-  void record_version(Version version) { highest_version_ = std::max(highest_version_, version); }
+  void record_replaced_stores(const StoreIds& ids) {
+    replaced_store_ids_.insert(ids.begin(), ids.end());
+  }
+  // True if any node has left the mirror's store for another verified one.
+  [[nodiscard]] bool is_store_replaced() const {
+    return replaced_store_ids_.contains(mirror_.get_store_id());
+  }
+  // Copies the highest version and the replaced stores from the monitor of a discarded mirror.
+  void inherit_history(const FleetMonitor& predecessor);
   // True if a missing report proves something about the node, and not about this controller.
   [[nodiscard]] bool can_declare_failures() const;
 
@@ -73,6 +82,7 @@ class FleetMonitor {
     bool has_verified_store = false;
   };
 
+  void record_version(Version version) { highest_version_ = std::max(highest_version_, version); }
   void update_node(pb::NodeSummary summary, MonotonicTime report_time);
   void count_cabinets();
   // True if this controller has not been degraded or paused for node_timeout, and hears every
@@ -90,6 +100,7 @@ class FleetMonitor {
   bool hears_majority_ = false;
   bool has_heard_node_ = false;
   Version highest_version_ = 0;
+  std::set<StoreId> replaced_store_ids_;
   MonotonicTime other_era_time_ = kDistantPast;  // Of such a report from an unregistered node.
 
   MonotonicTime input_time_;

@@ -40,8 +40,13 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
 
   pb::ControlMessage message;
   pb::ReportResponse& response = *message.mutable_report_response();
+  if (mirror.is_fenced() || state_.get_monitor().is_store_replaced()) {
+    response.set_degraded(true);
+    return context_.send(source, std::move(message));
+  }
   if (mirror.is_verified() && request.report().store_era() == mirror.get_era()) {
     response = mirror.create_delta(request.revision());
+    response.set_store_id(mirror.get_store_id());
   }
   response.set_store_era(mirror.get_era());
   // Before its registration commits, a node stays with any controller that can write it.
@@ -139,7 +144,8 @@ void NodeService::handle_forwarded_reports(const pb::ForwardedReports& forwarded
   }
 }
 
-void NodeService::handle_probe(const NodeId& source) {
+void NodeService::handle_probe(const NodeId& source, const pb::ControllerProbe& probe) {
+  state_.get_monitor().record_replaced_stores(probe.replaced_store_ids());
   pb::ControlMessage message;
   message.mutable_report_response()->set_degraded(state_.get_monitor().is_degraded());
   context_.send(source, std::move(message));

@@ -16,7 +16,7 @@ class NodeService {
 
   void handle_report(const NodeId& source, const pb::ReportRequest& request);
   void handle_upload(const NodeId& source, const pb::DirectoryUpload& upload);
-  void handle_probe(const NodeId& source);
+  void handle_probe(const NodeId& source, const pb::ControllerProbe& probe);
   void handle_lookup(const NodeId& source, const pb::LookupRequest& request);
   void handle_forwarded_reports(const pb::ForwardedReports& forwarded);
   void handle_tick();

@@ -7,6 +7,8 @@
 // A store that was restored or emptied repeats revisions. Controllers then start a new era, and a
 // version is an era and a revision, so no version is issued twice. See StoreVerifier.
 
+#include <google/protobuf/repeated_field.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -19,6 +21,8 @@ namespace vmesh::control {
 using Revision = std::uint64_t;
 using StoreEra = std::uint32_t;
 using Version = std::uint64_t;
+using StoreId = std::uint64_t;  // etcd's cluster_id, which its first members and token determine.
+using StoreIds = google::protobuf::RepeatedField<StoreId>;
 
 inline constexpr int kRevisionBitCount = 36;
 // Its value is the era in decimal. A store without it is in era 0.
@@ -51,6 +55,7 @@ struct StoreReadResult {
   std::string error;  // Empty on success.
   Revision revision = 0;
   std::vector<StoreEntry> entries;
+  StoreId store_id = 0;
 };
 
 // Compare-and-swap: writes `value` if the revision of `key` is `expected_revision`, which is 0 for

@@ -74,11 +74,16 @@ void StoreMirror::handle_read_result(const StoreReadResult& result) {
   is_reading_ = false;
   if (!result.error.empty()) return;  // The next tick retries.
   const StoreEra era = find_era(result.entries);
-  has_diverged_ |= result.revision < min_read_revision_ || (revision_ != 0 && era != era_);
-  if (has_diverged_) return;
+  if (revision_ != 0) {
+    has_lost_write_ |=
+        result.revision < min_read_revision_ || era < era_ || result.store_id != store_id_;
+    has_later_era_ |= era > era_;
+  }
+  if (has_diverged()) return;
 
   if (!is_fresh()) is_verified_ = false;
   era_ = era;
+  store_id_ = result.store_id;
   for (const StoreEntry& entry : result.entries) apply_entry(entry);
   revision_ = result.revision;
   fresh_time_ = read_start_time_;
@@ -93,7 +98,14 @@ std::uint64_t StoreMirror::request_barrier() {
   return requested_barrier_;
 }
 
-bool StoreMirror::is_fresh() const { return context_.get_time() - fresh_time_ < kFreshnessTimeout; }
+void StoreMirror::fence_store() {
+  is_fenced_ = true;
+  is_verified_ = false;
+}
+
+bool StoreMirror::is_fresh() const {
+  return !is_fenced_ && context_.get_time() - fresh_time_ < kFreshnessTimeout;
+}
 
 void StoreMirror::apply_entry(const StoreEntry& entry) {
   Revision& revision = revisions_by_key_[entry.key];
@@ -186,7 +198,7 @@ void StoreMirror::write_controller(const pb::NodeInfo& controller) {
 }
 
 void StoreMirror::write_era(StoreEra era) {
-  enqueue_write(std::string(kEraKey), std::to_string(era), [this] { has_diverged_ = true; });
+  enqueue_write(std::string(kEraKey), std::to_string(era), [this] { has_later_era_ = true; });
 }
 
 Revision StoreMirror::get_key_revision(std::string_view key) const {

@@ -56,15 +56,21 @@ class StoreMirror {
   // The mirror holds every change up to this revision. 0 before the first read.
   [[nodiscard]] Revision get_revision() const { return revision_; }
   [[nodiscard]] StoreEra get_era() const { return era_; }
+  [[nodiscard]] StoreId get_store_id() const { return store_id_; }
   // Of the newest write. Controllers' registrations do not count, since they precede verification.
   [[nodiscard]] Version get_version() const { return create_version(era_, newest_revision_); }
   // True once the store has lost a write that the mirror holds, or has started another era. The
   // mirror must then be discarded.
-  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
+  [[nodiscard]] bool has_diverged() const { return has_lost_write_ || has_later_era_; }
+  [[nodiscard]] bool has_lost_write() const { return has_lost_write_; }
   // True if the fleet knows nothing newer than the store. An interruption of the reads clears it
   // when it ends, since the store may have been restored meanwhile.
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   void set_verified(bool is_verified) { is_verified_ = is_verified; }
+  // A fenced store is never fresh or verified again, so nothing is written to it or taken from it.
+  // Reads continue, and the mirror diverges when they reach another store.
+  [[nodiscard]] bool is_fenced() const { return is_fenced_; }
+  void fence_store();
   // True if a read succeeded recently.
   [[nodiscard]] bool is_fresh() const;
 
@@ -119,7 +125,10 @@ class StoreMirror {
   std::string newest_key_{kEraKey};
   Revision newest_revision_ = 0;
   Revision min_read_revision_ = 0;  // The store had reached it when the last read started.
-  bool has_diverged_ = false;
+  StoreId store_id_ = 0;
+  bool has_lost_write_ = false;
+  bool has_later_era_ = false;
+  bool is_fenced_ = false;
   bool is_verified_ = false;
 
   RequestId read_id_ = 0;

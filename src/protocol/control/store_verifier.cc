@@ -10,11 +10,22 @@ namespace {
 // The low bits of an era are random, so that two restores of one copy start different eras.
 constexpr int kRandomEraBitCount = 16;
 constexpr StoreEra kMaxEra = get_version_era(~Version{0});
+// A restore needs one era, and another whenever a node that is heard late knows a higher one.
+constexpr int kMaxStartedEraCount = 4;
 
 }  // namespace
 
+void StoreVerifier::inherit_history(const StoreVerifier& predecessor) {
+  if (predecessor.state_.get_mirror().has_lost_write()) return;
+  started_era_count_ = predecessor.started_era_count_ + 1;
+}
+
 void StoreVerifier::update_verification() {
   StoreMirror& mirror = state_.get_mirror();
+  if (mirror.is_fenced()) return;
+  if (state_.get_monitor().is_store_replaced()) {
+    return fence_store("the nodes have replaced this etcd cluster with another");
+  }
   if (!mirror.is_fresh() || (check_ && !mirror.has_passed(check_->barrier))) return;
   if (check_ && check_->version > mirror.get_version()) return start_era(check_->version);
   const Version fleet_version = state_.get_monitor().get_highest_version();
@@ -44,7 +55,21 @@ bool StoreVerifier::has_heard_fleet() const {
   return monitor.hears_all_nodes() || monitor.has_observed_majority();
 }
 
+void StoreVerifier::fence_store(std::string_view cause) {
+  StoreMirror& mirror = state_.get_mirror();
+  mirror.fence_store();
+  context_.emit(Event{
+      .severity = Severity::kWarning,
+      .name = "store_fenced",
+      .detail = fmt::format("cluster_id={:x}, era={}, fleet_era={}: {}; check etcd_endpoints",
+                            mirror.get_store_id(), mirror.get_era(),
+                            get_version_era(state_.get_monitor().get_highest_version()), cause)});
+}
+
 void StoreVerifier::start_era(Version fleet_version) {
+  if (started_era_count_ >= kMaxStartedEraCount) {
+    return fence_store("another etcd cluster keeps starting higher eras");
+  }
   StoreMirror& mirror = state_.get_mirror();
   if (!std::exchange(has_found_rollback_, true)) {
     context_.emit(Event{.severity = Severity::kWarning,

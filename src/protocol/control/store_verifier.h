@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "control/cluster_state.h"
 
@@ -12,7 +13,11 @@ namespace vmesh::control {
 //
 // A store that is behind a version that any process knows was restored or emptied. The verifier
 // then starts a new era. Each node uploads its directory when it learns of that era, and the store
-// keeps the highest version of each entry. See journal/etcd-restore.md.
+// keeps the highest version of each entry.
+//
+// Two stores that run at once would each find the other's era, without end. The verifier therefore
+// fences a store that the fleet has replaced, or whose eras are overtaken repeatedly. See
+// journal/etcd-restore.md.
 class StoreVerifier {
  public:
   StoreVerifier(ControllerContext& context, ClusterState& state)
@@ -20,6 +25,8 @@ class StoreVerifier {
 
   // Call after each change of the mirror, and at each tick.
   void update_verification();
+  // Continues the count of eras of the verifier of a discarded mirror.
+  void inherit_history(const StoreVerifier& predecessor);
   // Lets the next verification proceed without most cabinets, on an operator's decision.
   void waive_majority() { is_majority_waived_ = true; }
 
@@ -32,11 +39,13 @@ class StoreVerifier {
 
   [[nodiscard]] bool has_heard_fleet() const;
   void start_era(Version fleet_version);
+  void fence_store(std::string_view cause);
 
   ControllerContext& context_;
   ClusterState& state_;
   const MonotonicTime start_time_;
   std::optional<Check> check_;
+  int started_era_count_ = 0;  // Since the store last lost a write.
   bool has_found_rollback_ = false;
   bool is_majority_waived_ = false;
 };
