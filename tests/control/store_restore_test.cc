@@ -269,6 +269,31 @@ TEST_P(SecondStoreTest, StartsFinitelyManyErasWhenStoresHaveOneId) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, SecondStoreTest, testing::Range(0, 6));
 
+TEST(StoreVerifierTest, KeepsStoreWhenNodeReportsToAnotherThatIsBehind) {
+  TestCluster cluster(6, 1, 2);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(2s);
+  // A node with an empty disk makes the second store look like a new cluster.
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, id != "c1-n1");
+  cluster.set_isolated("c2-controller", true);
+  cluster.start_second_store(2, {"c1-controller"});
+  cluster.start_controller("c1-controller");
+  cluster.get_node("c1-n1").snapshot.clear();
+  cluster.start_node("c1-n1");
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.get_event_source("store_verified"), "c1-controller");
+
+  cluster.set_isolated("c2-n1", false);
+  cluster.get_node("c2-n1").uploads = false;
+  cluster.run_for(3s);
+  cluster.set_isolated("c1-controller", true);
+  cluster.get_node("c2-n1").uploads = true;
+  for (int cabinet = 2; cabinet <= 6; ++cabinet)
+    cluster.set_cabinet_isolated("c" + std::to_string(cabinet), false);
+  cluster.run_for(15s);
+  EXPECT_EQ(send_with_retries(cluster, create_creation("added")).status, 200);
+}
+
 class BackupTest : public testing::Test {
  protected:
   void SetUp() override {

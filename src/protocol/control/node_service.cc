@@ -34,7 +34,8 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   }
   if (!is_known) context_.emit(UpdatePeer{node});
   // A node that is ahead of the store may hold a newer record of itself.
-  if (request.report().highest_version() <= mirror.get_version()) register_node(node);
+  const bool is_ahead = request.report().highest_version() > mirror.get_version();
+  if (!is_ahead) register_node(node);
   state_.get_monitor().handle_report(source, request.report());
   if (is_known) route_channel_reports(source, request.report());
 
@@ -46,7 +47,7 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   }
   if (mirror.is_verified() && request.report().store_era() == mirror.get_era()) {
     response = mirror.create_delta(request.revision());
-    response.set_store_id(mirror.get_store_id());
+    if (!is_ahead) response.set_store_id(mirror.get_store_id());
   }
   response.set_store_era(mirror.get_era());
   // Before its registration commits, a node stays with any controller that can write it.
