@@ -15,7 +15,9 @@ test that fails without its fix.
 The simulator has no buffered sessions, and 3,000 `--second-failure` seeds had found neither merge defect.
 My first tests of both passed: another finalizer won the race, and the excluded replica had already trimmed the frames.
 
-Read without a finding: the commit rule at learners across epochs, memberships and incarnations; the reader's chain of uncommitted records; the prefetch against
+I missed one defect in the grantor, which simulator seed 38514 then found: a grant from stale evidence, repeated after a reconciliation, gave an epoch two holders.
+
+Read without a further finding: the commit rule at learners across epochs, memberships and incarnations; the reader's chain of uncommitted records; the prefetch against
 trimming; grants to a probe; `has_quorum` preemption; `Duration::max()` for an archive's empty membership; channel deletion in each role; the bounds of each new map.
 
 Found by reading, not tested, and left because they only cost time:
@@ -52,3 +54,7 @@ Found by reading, not tested, and left because they only cost time:
 | `RejectsNodeThatClaimsAnotherId` | Messages are attributed to the certificate | Equal: no claim is sent any more |
 | Peer isolation, message order, idle close | One lane; 1 MiB messages; only the dialer's state | Slightly looser, justified: isolation acts on packets, and each side has its own idle timeout |
 | Admin connection limit, `/play/` names, audience, `cpu_us_per_frame`, metric labels | Follow new behavior | Justified |
+| `UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss` (new in 0.3.0) | The first frame after the MTU falls may take 150 ms instead of 120 | Looser, justified: a clean link now probes before it repeats packets. The limit rose in the commit of that change |
+| `MovePolicyTest` (new in 0.3.0) | Two replicas report, and a link estimate replaces `input_delay` | Equal for the new rule. A late frame alone no longer moves a lease, and a new test says so |
+
+The table covers commits up to 195d061.
