@@ -80,6 +80,7 @@ void History::record_ready(std::uint64_t session_id, std::uint64_t frame_count) 
   require(frame_count >= session.saved_count, "P21",
           "session_id={}: READY has next_frame_index={}, but segments hold {} frames", session_id,
           frame_count, session.saved_count);
+  if (frame_count < session.payloads.size()) session.earlier_payloads.push_back(session.payloads);
   session.payloads.resize(frame_count);
 }
 
@@ -202,15 +203,29 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
   const std::string name = format_segment(key, segment.sequence);
   const std::uint64_t end_index = segment.first_frame_index + segment.frames.size();
   SessionHistory& session = sessions_[segment.session_id];
-  require(session.channel == key.channel && end_index <= session.payloads.size(), "P21",
-          "{} has frames up to {} of session_id={}, expected at most {}", name, end_index,
-          segment.session_id, session.payloads.size());
   const auto rendition =
       std::ranges::find(scenario_.renditions, strip_generation(key.rendition), &Rendition::name);
-  run_codec_check("P6", key, [&] {
-    codec::verify_segment(segment, rendition->bitrate_bps, scenario_.fps,
-                          [&](std::uint64_t index) { return session.payloads.at(index); });
-  });
+  const auto check_payloads = [&](const std::vector<std::string>& payloads) {
+    require(session.channel == key.channel && end_index <= payloads.size(), "P21",
+            "{} has frames up to {} of session_id={}, expected at most {}", name, end_index,
+            segment.session_id, payloads.size());
+    run_codec_check("P6", key, [&] {
+      codec::verify_segment(segment, rendition->bitrate_bps, scenario_.fps,
+                            [&](std::uint64_t index) { return payloads.at(index); });
+    });
+  };
+  const auto matches_payloads = [&](const std::vector<std::string>& payloads) {
+    try {
+      check_payloads(payloads);
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  // If the lost suffix includes a later attempt, the survivors hold an earlier attempt's frames.
+  if (!session.has_lost_suffix || std::ranges::none_of(session.earlier_payloads, matches_payloads)) {
+    check_payloads(session.payloads);
+  }
   session.saved_count = std::max(session.saved_count, end_index);
 
   const std::uint64_t gop_frames = 2 * scenario_.fps;

@@ -19,6 +19,7 @@ struct SessionHistory {
   std::string channel;
   MonotonicTime start_time;           // The scheduled send time of frame 0.
   std::vector<std::string> payloads;  // The last content sent for each frame index.
+  std::vector<std::vector<std::string>> earlier_payloads;  // `payloads` before each truncation.
   std::uint64_t acknowledged_count = 0;
   std::optional<std::uint64_t> final_count;  // Known after END or session_closed.
   std::uint64_t saved_count = 0;             // The highest in any segment.
