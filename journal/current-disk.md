@@ -33,9 +33,9 @@ would run an imitation. Stamps in the entries keep it in `protocol/`. Each later
 
 A proven replica keeps its incarnation, so the restart is a pause, which the protocol already tolerated. That also
 handles stale evidence, which I had expected to need a mechanism. If the node runs on another host from a copy and then returns, the
-process in between was unproven, so both peers know a higher incarnation and writers discard the old one's votes. One gap
-remains: read barriers carry no incarnations. The stale replica and a lagging peer could confirm an old live edge until the
-next peer status, at most 500 ms later. The simulator has this fault and has not produced that.
+process in between was unproven, so both peers know a higher incarnation and writers discard the old one's votes. Read barriers
+at first carried no incarnations, so the stale replica and a lagging peer could confirm an old live edge until the next peer status.
+One of 100,000 seeds (96195) produced that, and a playlist went backwards. A barrier now discards a superseded vote as a writer does.
 
 ## Evidence
 

@@ -51,6 +51,19 @@ TEST(ReadBarrierTest, CountsNoReplyUnderOtherMembershipNumber) {
   EXPECT_EQ(network.get_playlist("c3-n2").status, 503);
 }
 
+TEST(ReadBarrierTest, CountsNoReplyOfSupersededIncarnation) {
+  TestNetwork network(4, 1);
+  const auto set_known_incarnation = [&](const NodeId& node_id, std::uint64_t incarnation) {
+    (*network.get_node(node_id).replica.incarnations.mutable_by_node())["c0-n0"] = incarnation;
+  };
+  set_known_incarnation("c0-n0", 1);
+  set_known_incarnation("c1-n0", 2);
+  network.dead_nodes = {"c2-n0"};
+  EXPECT_EQ(network.get_playlist("c3-n0").status, 503);
+  set_known_incarnation("c0-n0", 2);
+  EXPECT_EQ(network.get_playlist("c3-n0").status, 200);
+}
+
 TEST(ReadBarrierTest, RequiresBothMajoritiesInJointPhase) {
   TestNetwork network(5, 1);
   for (const char* node_id : {"c0-n0", "c1-n0", "c3-n0"}) {

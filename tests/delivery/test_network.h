@@ -22,6 +22,7 @@ class FakeReplica : public log::SavedSegments {
   void set_listener(Listener listener) override { listener_ = std::move(listener); }
   [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
   void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
+  [[nodiscard]] pb::Incarnations get_incarnations(ChannelId) const override { return incarnations; }
   void read_segment(SegmentKey key, std::function<void(const log::SegmentRead&)> callback) override;
 
   // `segment` may be null.
@@ -29,6 +30,7 @@ class FakeReplica : public log::SavedSegments {
   void commit_chunks(const PartialSegment& partial) const { listener_.on_chunks(kLogId, partial); }
 
   bool active = false;
+  pb::Incarnations incarnations;
   std::optional<LogNumber> paused_log_number;  // One of the empty renditions.
   Sequence retention_floor = 0;
   std::map<Sequence, SegmentPointer> segments;

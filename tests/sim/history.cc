@@ -223,7 +223,8 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
     }
   };
   // If the lost suffix includes a later attempt, the survivors hold an earlier attempt's frames.
-  if (!session.has_lost_suffix || std::ranges::none_of(session.earlier_payloads, matches_payloads)) {
+  if (!session.has_lost_suffix ||
+      std::ranges::none_of(session.earlier_payloads, matches_payloads)) {
     check_payloads(session.payloads);
   }
   session.saved_count = std::max(session.saved_count, end_index);

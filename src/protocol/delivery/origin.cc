@@ -55,9 +55,12 @@ void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subs
 
 void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request) {
   saved_segments_.confirm_live_edge(
-      log_id, [this, source, log_id, request](const pb::LiveEdge& live_edge) {
+      log_id, [this, source, log_id, request,
+               incarnations = saved_segments_.get_incarnations(log_id.channel_id)](
+                  const pb::LiveEdge& live_edge) {
         pb::DeliveryMessage reply = create_barrier_reply(request, live_edge);
         reply.mutable_barrier_reply()->set_from_origin(true);
+        *reply.mutable_barrier_reply()->mutable_incarnations() = incarnations;
         send_message(context_, source, log_id, std::move(reply));
       });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "log/incarnations.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -40,10 +41,15 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
   });
   if (barrier == barriers_.end()) return;
   if (reply.from_origin()) {
-    barrier->membership_numbers[source] = message.membership_number();
+    barrier->votes[source] = {message.membership_number(),
+                              log::get_incarnation(reply.incarnations(), source)};
+    log::merge_incarnations(barrier->incarnations, reply.incarnations());
+    // A superseded incarnation may lack segments that its successor helped to save.
     const auto has_answered = [&](const NodeId& node_id) {
-      const auto answer = barrier->membership_numbers.find(node_id);
-      return answer != barrier->membership_numbers.end() && answer->second == membership.number();
+      const auto vote = barrier->votes.find(node_id);
+      return vote != barrier->votes.end() &&
+             vote->second.membership_number == membership.number() &&
+             vote->second.incarnation == log::get_incarnation(barrier->incarnations, node_id);
     };
     if (!has_quorum(membership, has_answered)) return;
   }

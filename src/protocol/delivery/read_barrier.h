@@ -34,11 +34,16 @@ class ReadBarrier {
   void update();
 
  private:
+  struct Vote {
+    std::uint64_t membership_number = 0;
+    std::uint64_t incarnation = 0;
+  };
   struct Barrier {
     Ticket number = 0;
     std::uint64_t token = 0;
     MonotonicTime start_time;
-    std::map<NodeId, std::uint64_t> membership_numbers;  // Of the replicas that answered.
+    std::map<NodeId, Vote> votes;
+    pb::Incarnations incarnations;  // The highest that any vote lists.
   };
 
   void start_barrier();

@@ -46,6 +46,9 @@ class ChannelReplica {
   void drop();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
+  [[nodiscard]] const pb::Incarnations& get_incarnations() const {
+    return environment_.incarnations;
+  }
   [[nodiscard]] const ReplicaLifecycle& get_lifecycle() const { return lifecycle_; }
   // Returns null if the replica is stopped, or unless `number` is a rendition log of the channel.
   [[nodiscard]] RenditionStore* find_store(LogNumber number);

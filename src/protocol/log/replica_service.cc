@@ -286,6 +286,11 @@ void ReplicaService::confirm_live_edge(LogId log_id,
   }
 }
 
+pb::Incarnations ReplicaService::get_incarnations(ChannelId channel_id) const {
+  const ChannelReplica* replica = find_replica(channel_id);
+  return replica == nullptr ? pb::Incarnations() : replica->get_incarnations();
+}
+
 void ReplicaService::read_segment(SegmentKey key,
                                   std::function<void(const SegmentRead&)> callback) {
   RenditionStore* store = find_store(key.log_id);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/partial_segment.h"
+#include "proto/log.pb.h"
 #include "runtime/effects.h"
 
 namespace vmesh::log {
@@ -42,9 +43,13 @@ class SavedSegments {
   // One replica's part of a read barrier. Calls `callback` once every record accepted so far that
   // changes the playlist is committed or truncated. Never calls it if that takes over 2 s, or this
   // node is no active replica. The highest live edge from a quorum under one membership number
-  // includes every segment that was saved before the calls.
+  // includes every segment that was saved before the calls, if no member of the quorum knows a
+  // higher incarnation of another.
   virtual void confirm_live_edge(LogId log_id,
                                  std::function<void(const pb::LiveEdge&)> callback) = 0;
+
+  // Returns none if this node has no replica of the channel.
+  [[nodiscard]] virtual pb::Incarnations get_incarnations(ChannelId channel_id) const = 0;
 
   // Calls `callback` exactly once, unless the disk hangs.
   virtual void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) = 0;
