@@ -27,3 +27,9 @@ P25 is not checked: the load generator has no RTMP or SRT client.
 
 Under CPU overload, a rendition returned twice within seconds, and the probe still polled the name before both. Viewers had a segment that no probe verified, which counts as a violation
 of P6. The probe now steps through names that answer `rendition_shed`, and requests every number that it skipped under each name in between. That also fetches the tail of a source that a merge ends.
+
+## A false report of P1
+
+One run of over 200 had five segments listed up to 46 µs before their second sync. All came from one of nine generator processes, whose earliest listings also preceded the serving node's own
+`segment_cached` by 0.1 ms. In the other eight, the least margin was 189 to 271 µs. Each process had converted the start time from the wall clock to the monotonic clock with two
+separate readings, and this one's origin was 0.3 ms off. The runner now passes its own monotonic origin. No tolerance was added.

@@ -13,12 +13,6 @@ namespace {
 
 using Duration = std::chrono::duration<Seconds>;
 
-std::chrono::steady_clock::time_point convert_to_monotonic(double unix_s) {
-  const Duration offset = Duration(unix_s) - std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::steady_clock::now() +
-         std::chrono::duration_cast<std::chrono::steady_clock::duration>(offset);
-}
-
 }  // namespace
 
 void Histogram::add_sample(Seconds value, std::uint64_t weight) {
@@ -37,9 +31,9 @@ void Timer::schedule_at(Seconds deadline) {
 
 void Timer::schedule_after(Seconds delay) { schedule_at(loop_.get_time() + delay); }
 
-EventLoop::EventLoop(double start_unix_s, std::uint64_t seed)
+EventLoop::EventLoop(double start_monotonic_s, std::uint64_t seed)
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
-      start_time_(convert_to_monotonic(start_unix_s)),
+      start_time_(std::chrono::round<std::chrono::nanoseconds>(Duration(start_monotonic_s))),
       random_(seed) {
   if (epoll_descriptor_ < 0) throw std::system_error(errno, std::system_category(), "epoll_create");
 }

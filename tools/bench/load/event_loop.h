@@ -60,7 +60,7 @@ class EventHandler {
 // A single-threaded epoll loop that measures how late its timers fire.
 class EventLoop {
  public:
-  EventLoop(double start_unix_s, std::uint64_t seed);
+  EventLoop(double start_monotonic_s, std::uint64_t seed);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();

@@ -77,13 +77,13 @@ void raise_descriptor_limit() {
 }
 
 void run_plan(const Plan& plan) {
-  EventLoop loop(plan.start_unix_s, plan.seed);
+  EventLoop loop(plan.start_monotonic_s, plan.seed);
   History history(loop, plan);
   {
     const Context context{plan, loop, history};
     Verifier verifier(history);
     Workload workload(context, verifier);
-    if (loop.get_time() > 0) throw std::runtime_error("setup ended after plan.start_unix_s");
+    if (loop.get_time() > 0) throw std::runtime_error("setup ended after plan.start_monotonic_s");
     loop.run_until(plan.end_s);
     workload.finish();
   }

@@ -87,7 +87,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientFaultPlan, role, channel_index, mode, a
 
 struct Plan {
   std::uint64_t seed = 0;
-  double start_unix_s = 0;
+  // Of CLOCK_MONOTONIC, which the nodes' logs use too: P1 compares times that are 0.2 ms apart.
+  double start_monotonic_s = 0;
   Seconds duration_s = 0;  // Viewers leave by then.
   Seconds end_s = 0;
   double zipf_exponent = 0;
@@ -100,7 +101,7 @@ struct Plan {
   std::vector<AudiencePlan> audiences;
   std::vector<ClientFaultPlan> faults;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_unix_s, duration_s, end_s, zipf_exponent,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s, zipf_exponent,
                                    history_path, traffic_path, source_address, nodes, channels,
                                    viewer_groups, audiences, faults)
 

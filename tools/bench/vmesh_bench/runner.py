@@ -183,7 +183,7 @@ class Runner:
                 for item in schedule.channels
             ],
         )
-        common = {"start_unix_s": start_unix_s, "nodes": cluster.nodes}
+        common = {"start_monotonic_s": recorder.start_monotonic_s, "nodes": cluster.nodes}
         generators = [
             self._start_generator(plan | common, directory, index, stack)
             for index, plan in enumerate(plans)
