@@ -77,3 +77,10 @@ contacts stays unverified, and raises no alert.
  Nodes record only verified stores: otherwise a stray empty etcd could fence the right one. `accept-store` does not lift a
 fence, because a new token always does, and the nodes rebuild that store. A node also kept the pages of an unfinished upload for a higher era, which no
 store would accept after a fence. It now uploads for the era of its controller.
+
+## A lost write whose revision was repeated
+
+In one of 100,000 seeds (36308), the store was restored 9 ms after a controller's write. Another controller repeated that revision before the writer's next
+read, so the writer kept a record that the store lacked. Its later writes all failed, and a lost node was never marked down. A read must now
+contain the reader's newest unread write. Still undetected: a write that only one controller had already read, and that no other process heard of, when
+its revision is repeated before that controller's next read. Its writes then fail safely until a later change or its restart.

@@ -13,6 +13,7 @@ inline constexpr std::uint64_t kRegressionSeeds[] = {
     13893,   // A backfill counted as complete before its newest segment was synced.
     18665,   // A controller unassigned a live primary that was still marked down.
     33136,   // A new member accepted a burst of frames before it had a share of the disk.
+    36308,   // A controller kept its own write that a restore had lost, and could write nothing.
     96195,   // A read barrier counted the reply of a superseded incarnation.
     104130,  // Replicas adopted a peer's base, and discarded the records of a saved segment.
     206815,  // A relay kept the refusals of a segment that a viewer had requested early.

@@ -64,9 +64,18 @@ void StoreMirror::start_read() {
   if (std::exchange(is_reading_, true)) return;
   read_start_time_ = context_.get_time();
   min_read_revision_ = std::max(revision_, newest_revision_);
+  min_read_key_ = newest_key_;
   ++read_count_;
   read_id_ = context_.allocate_request_id();
   context_.emit(StoreRead{read_id_, revision_});
+}
+
+// The revision alone does not tell: other controllers may have repeated it since a restore.
+bool StoreMirror::lacks_own_write(const StoreReadResult& result) const {
+  return min_read_revision_ > revision_ &&
+         std::ranges::none_of(result.entries, [&](const StoreEntry& entry) {
+           return entry.key == min_read_key_ && entry.revision >= min_read_revision_;
+         });
 }
 
 void StoreMirror::handle_read_result(const StoreReadResult& result) {
@@ -75,8 +84,8 @@ void StoreMirror::handle_read_result(const StoreReadResult& result) {
   if (!result.error.empty()) return;  // The next tick retries.
   const StoreEra era = find_era(result.entries);
   if (revision_ != 0) {
-    has_lost_write_ |=
-        result.revision < min_read_revision_ || era < era_ || result.store_id != store_id_;
+    has_lost_write_ |= result.revision < min_read_revision_ || era < era_ ||
+                       result.store_id != store_id_ || lacks_own_write(result);
     has_later_era_ |= era > era_;
   }
   if (has_diverged()) return;

@@ -106,6 +106,8 @@ class StoreMirror {
 
   [[nodiscard]] bool can_write(const std::string& key) const;
   void start_read();
+  // True if `result` lacks the newest write that this controller had committed before the read.
+  [[nodiscard]] bool lacks_own_write(const StoreReadResult& result) const;
   // Does nothing unless can_write(key).
   void enqueue_write(std::string key, std::string value, std::function<void()> on_commit = {});
   [[nodiscard]] Revision get_key_revision(std::string_view key) const;
@@ -125,6 +127,7 @@ class StoreMirror {
   std::string newest_key_{kEraKey};
   Revision newest_revision_ = 0;
   Revision min_read_revision_ = 0;  // The store had reached it when the last read started.
+  std::string min_read_key_;        // The key of that revision, if it is above revision_.
   StoreId store_id_ = 0;
   bool has_lost_write_ = false;
   bool has_later_era_ = false;
