@@ -44,9 +44,10 @@ class SegmentSenderTest : public testing::Test {
     for (const Effect& effect : context_.take_effects()) {
       const pb::Message& message = std::get<SendMessage>(effect).message;
       const pb::DeliveryMessage& body = message.delivery();
-      sequences.push_back((body.has_push() ? body.push().segment() : body.fetch_reply().segment())
-                              .info()
-                              .sequence());
+      sequences.emplace_back(
+          (body.has_push() ? body.push().segment() : body.fetch_reply().segment())
+              .info()
+              .sequence());
     }
     return sequences;
   }
