@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(vmesh VERSION 0.2.0 LANGUAGES CXX)
+project(vmesh VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -19,7 +19,7 @@ set(VMESH_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefin
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 # GCC 12 reports false positives for these inside libstdc++ and Boost.
 add_compile_options(
-  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-tsan>")
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-stringop-overread;-Wno-maybe-uninitialized;-Wno-tsan>")
 if(VMESH_TEST_HOOKS)
   add_compile_definitions(VMESH_TEST_HOOKS)
 endif()
