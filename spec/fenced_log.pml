@@ -1,6 +1,6 @@
 /*
  * The fenced log: acquire, append, recovery, peer copy, restarts, replica replacement and the
- * merge of two tails. docs/verification.md lists the abstractions and the bounds.
+ * merge of two tails. tests/sim/README.md lists the abstractions and the bounds.
  *
  * A request and its reply are one step. A step may happen at any time, repeatedly or never, and its
  * reply may be lost, which covers delay, duplication and reordering. Leases are absent: any writer

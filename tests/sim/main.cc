@@ -1,4 +1,4 @@
-// vmesh-sim: runs a range of seeds. See docs/verification.md.
+// vmesh-sim: runs a range of seeds. See tests/sim/README.md.
 
 #include <fmt/format.h>
 #include <unistd.h>

@@ -11,7 +11,7 @@
 
 namespace vmesh::sim {
 
-// docs/verification.md lists the faults and the checks of each profile.
+// tests/sim/README.md lists the faults and the checks of each profile.
 enum class Profile : std::uint8_t {
   kShortOutages,
   kSingleFault,

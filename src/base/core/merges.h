@@ -1,6 +1,6 @@
 #pragma once
 
-// The consequences of ChannelConfig.merges. See docs/architecture.md.
+// The consequences of ChannelConfig.merges. See src/protocol/log/README.md.
 
 #include <cstdint>
 

@@ -9,8 +9,8 @@
 namespace vmesh::source {
 
 // Converts the H.264 and AAC packets of any container to the MediaFrames of one session. See
-// docs/broadcasting.md. Performs no I/O. Methods throw Error "bad_message", "unsupported_codec" or
-// "gop_too_long", after which only finish and pop_frame may be called.
+// src/base/source/README.md. Performs no I/O. Methods throw Error "bad_message",
+// "unsupported_codec" or "gop_too_long", after which only finish and pop_frame may be called.
 class Normalizer {
  public:
   // The container's timestamps, converted to Ticks, are modulo `wrap_period`.

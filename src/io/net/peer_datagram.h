@@ -1,7 +1,7 @@
 #pragma once
 
 // The cleartext prefix of the datagrams between peers, which selects a DTLS association. No I/O.
-// See docs/formats.md.
+// See src/protocol/link/README.md.
 
 #include <cstddef>
 #include <cstdint>

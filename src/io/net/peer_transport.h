@@ -51,7 +51,7 @@ struct LinkStatus {
 // of a message is the id in its sender's certificate, and only controllers can send the messages of
 // controllers. Any message may be lost, and no process receives one twice. Never blocks. Not
 // thread-safe: every call and callback happens on the thread that runs `io_context`. No callback
-// runs inside a call of a method, or after destruction. See docs/transport.md.
+// runs inside a call of a method, or after destruction. See src/protocol/link/README.md.
 class PeerTransport {
  public:
   using MessageHandler = std::function<void(const NodeId& source, pb::Message message)>;

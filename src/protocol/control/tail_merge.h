@@ -1,7 +1,7 @@
 #pragma once
 
 // Continues a channel on two intact disks that cannot prove that they are current, while the third
-// replica is lost. See docs/architecture.md.
+// replica is lost. See src/protocol/log/README.md.
 
 #include <functional>
 #include <optional>

@@ -19,8 +19,8 @@ struct FrameStates {
 [[nodiscard]] pb::MediaFrame parse_media_frame(std::string_view payload);
 
 // Validates `payload`, a serialized MediaFrame, and decides the segment boundaries around it. See
-// docs/video.md for the rules. `unix_time_ms` is used only at the first frame of a session.
-// Throws Error with code bad_message or gop_too_long.
+// src/base/source/README.md for the rules. `unix_time_ms` is used only at the first frame of a
+// session. Throws Error with code bad_message or gop_too_long.
 [[nodiscard]] FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
                                           std::int64_t unix_time_ms);
 

@@ -32,7 +32,7 @@ struct LinkGroup {
 
 // One end of the exchange of messages with one peer, over a network that loses, delays and reorders
 // authenticated packets. It survives a change of keys and a restart of the peer. An idle link sends
-// nothing. Performs no I/O and reads no clock. See docs/transport.md.
+// nothing. Performs no I/O and reads no clock. See src/protocol/link/README.md.
 //
 // After queue_message or handle_packet, and at get_deadline, call write_packet until it is false.
 class Link final : private LossDetector::Listener {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The plaintext of the packets between two peers. See docs/formats.md.
+// The plaintext of the packets between two peers. See src/protocol/link/README.md.
 
 #include <boost/container/static_vector.hpp>
 #include <cstddef>

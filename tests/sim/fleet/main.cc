@@ -1,4 +1,4 @@
-// vmesh-fleet-sim: simulates one large cluster. See docs/verification.md.
+// vmesh-fleet-sim: simulates one large cluster. See tests/sim/README.md.
 
 #include <fmt/core.h>
 #include <malloc.h>

@@ -22,7 +22,7 @@ struct Options {
 };
 
 // Starts a cluster, creates its channels in one burst, lets the viewers join, and then loses the
-// first cabinet. Returns the figures that docs/verification.md describes. Throws Error with a
+// first cabinet. Returns the figures that tests/sim/README.md describes. Throws Error with a
 // promise's name as its code if the run violates it.
 [[nodiscard]] nlohmann::ordered_json run_simulation(const Options& options);
 

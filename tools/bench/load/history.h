@@ -39,8 +39,8 @@ struct Stream {
   std::shared_ptr<const MediaPlaylist> playlist;  // The parsed form of playlist_hash.
 };
 
-// Writes the client history as JSON lines (docs/scenarios.md). Identical observations are written
-// once. Only write_record is thread-safe.
+// Writes the client history as JSON lines (tools/bench/CHECKER.md). Identical observations are
+// written once. Only write_record is thread-safe.
 class History {
  public:
   History(EventLoop& loop, const Plan& plan);
