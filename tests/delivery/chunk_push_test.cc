@@ -52,11 +52,11 @@ TEST(ChunkBufferTest, RestoresBodyOnlyFromBytesThatItHolds) {
   ChunkBuffer buffer;
   buffer.add_chunks(create_chunk_push(7, 0, "abc"));
   for (pb::Push push : {create_push(8, 1, 2), create_push(7, 3, 2), create_push(7, 1, 4)}) {
-    EXPECT_FALSE(buffer.restore_body(push));
+    EXPECT_FALSE(restore_body(push, buffer.get_partial_segment()));
   }
   buffer.release_through(6);
   pb::Push push = create_push(7, 1, 2);
-  ASSERT_TRUE(buffer.restore_body(push));
+  ASSERT_TRUE(restore_body(push, buffer.get_partial_segment()));
   EXPECT_EQ(push.segment().body(), "<ab>");
   buffer.release_through(7);
   EXPECT_EQ(buffer.get_partial_segment().get_size(), 0U);

@@ -34,6 +34,54 @@ TEST(PlaylistTest, MarksDiscontinuityBetweenSessions) {
 )");
 }
 
+void add_part(pb::SegmentInfo& info, std::uint32_t duration_us) {
+  pb::PartInfo& part = *info.add_parts();
+  part.set_duration_us(duration_us);
+  part.set_independent(info.parts_size() == 1);
+}
+
+TEST(PlaylistTest, ListsPartsOfTheLastThreeTargetDurations) {
+  pb::LiveEdge live_edge;
+  for (Sequence sequence = 7; sequence < 11; ++sequence) {
+    add_entry(live_edge, sequence, 2'000'000, 0);
+    add_part(*live_edge.mutable_window()->rbegin(), 320'000);
+  }
+  EXPECT_EQ(format_rendition_report("720p.2", live_edge),
+            "#EXT-X-RENDITION-REPORT:URI=\"../720p.2/playlist.m3u8\",LAST-MSN=10,LAST-PART=0\n");
+  pb::SegmentInfo& open = *live_edge.mutable_open_segment();
+  open.set_sequence(11);
+  open.set_discontinuity_sequence(1);
+  add_part(open, 333'333);
+  add_part(open, 333'334);
+  EXPECT_EQ(format_media_playlist(live_edge, 11, pb::CODEC_SYNTHETIC, true) +
+                format_preload_hint({11, 2}, pb::CODEC_SYNTHETIC) +
+                format_rendition_report("360p", live_edge),
+            R"(#EXTM3U
+#EXT-X-VERSION:3
+#EXT-X-TARGETDURATION:2
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.5
+#EXT-X-PART-INF:PART-TARGET=0.34
+#EXT-X-MEDIA-SEQUENCE:7
+#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXTINF:2.000,
+7.seg
+#EXT-X-PART:DURATION=0.32,URI="8.0.seg",INDEPENDENT=YES
+#EXTINF:2.000,
+8.seg
+#EXT-X-PART:DURATION=0.32,URI="9.0.seg",INDEPENDENT=YES
+#EXTINF:2.000,
+9.seg
+#EXT-X-PART:DURATION=0.32,URI="10.0.seg",INDEPENDENT=YES
+#EXTINF:2.000,
+10.seg
+#EXT-X-DISCONTINUITY
+#EXT-X-PART:DURATION=0.33333,URI="11.0.seg",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.33333,URI="11.1.seg"
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="11.2.seg"
+#EXT-X-RENDITION-REPORT:URI="../360p/playlist.m3u8",LAST-MSN=11,LAST-PART=1
+)");
+}
+
 TEST(PlaylistTest, StartsAtNextSequenceWhenWindowIsEmpty) {
   EXPECT_EQ(format_media_playlist({}, 57), R"(#EXTM3U
 #EXT-X-VERSION:3

@@ -45,6 +45,10 @@ const pb::LiveEdge* FakeReplica::find_live_edge(LogId log_id) const {
   return log_id == kLogId ? &live_edge_ : &pb::LiveEdge::default_instance();
 }
 
+SegmentPointer FakeReplica::find_open_part(LogId /*log_id*/, MediaId media_id) const {
+  return active && open_parts.contains(media_id) ? open_parts.at(media_id) : nullptr;
+}
+
 void FakeReplica::confirm_live_edge(LogId log_id,
                                     std::function<void(const pb::LiveEdge&)> callback) {
   if (active) callback(*find_live_edge(log_id));
@@ -64,7 +68,12 @@ void FakeReplica::read_segment(SegmentKey key,
 
 void FakeReplica::commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment) {
   live_edge_ = live_edge;
-  if (segment) segments[segment->info().sequence()] = segment;
+  if (segment && segment->info().has_part_index()) {
+    open_parts[get_media_id(segment->info())] = segment;
+  } else if (segment) {
+    segments[segment->info().sequence()] = segment;
+    open_parts.clear();
+  }
   listener_.on_live_edge(kLogId, live_edge, segment);
 }
 
@@ -132,6 +141,13 @@ void TestNetwork::save_segments(int count) {
     info.set_duration_us(2'000'000);
     info.set_size(segment->body().size());
     info.set_digest(compute_digest(segment->body()));
+    if (config.low_latency()) {
+      *info.mutable_parts() = live_edge.open_segment().parts();
+      info.set_parts_offset(kBodyPrefix.size());
+      const std::size_t offset = info.parts_offset() + get_parts_size(info, info.parts_size());
+      info.add_parts()->set_size(info.size() - offset);
+      live_edge.clear_open_segment();
+    }
     *live_edge.add_window() = info;
     if (live_edge.window_size() > kWindowSize) live_edge.mutable_window()->DeleteSubrange(0, 1);
     live_edge.set_next_sequence(info.sequence() + 1);
@@ -146,6 +162,16 @@ void TestNetwork::commit_chunk(std::string_view payload) {
     get_node(node_id).replica.commit_chunks({live_edge.next_sequence(), {chunks_}});
     execute_effects(node_id);
   }
+}
+
+void TestNetwork::commit_part(const std::string& body) {
+  chunks_ += body;
+  const SegmentPointer part = create_part(get_next_part(live_edge), body);
+  live_edge.mutable_open_segment()->set_sequence(live_edge.next_sequence());
+  pb::PartInfo& info = *live_edge.mutable_open_segment()->add_parts();
+  info.set_size(body.size());
+  info.set_digest(part->info().digest());
+  commit_live_edge(part);
 }
 
 void TestNetwork::commit_live_edge(const SegmentPointer& segment) {
@@ -164,12 +190,25 @@ void TestNetwork::run_for(Duration duration) {
 RequestId TestNetwork::start_request(const NodeId& node_id, ViewerRequest::Kind kind,
                                      std::optional<Sequence> sequence, const std::string& rendition,
                                      const std::string& channel) {
-  const RequestId request_id = request_times_.size() + 1;
-  request_times_[request_id] = now_;
-  get_node(node_id).service.handle_request(
-      {request_id, kind, channel, rendition, sequence, false, query});
+  return send_request(node_id, {0, kind, channel, rendition, sequence, false, query});
+}
+
+RequestId TestNetwork::start_part_request(const NodeId& node_id, ViewerRequest::Kind kind,
+                                          MediaId part) {
+  return send_request(node_id, {.kind = kind,
+                                .channel = "final",
+                                .rendition = "720p",
+                                .sequence = part.sequence,
+                                .part_index = part.part_index});
+}
+
+RequestId TestNetwork::send_request(const NodeId& node_id, ViewerRequest request) {
+  request.request_id = request_times_.size() + 1;
+  request.omits_parts = query == kNoPartsParameter;
+  request_times_[request.request_id] = now_;
+  get_node(node_id).service.handle_request(request);
   execute_effects(node_id);
-  return request_id;
+  return request.request_id;
 }
 
 TimedResponse TestNetwork::wait_for_response(RequestId request_id) {

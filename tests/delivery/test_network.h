@@ -21,6 +21,7 @@ class FakeReplica : public log::SavedSegments {
  public:
   void set_listener(Listener listener) override { listener_ = std::move(listener); }
   [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
+  [[nodiscard]] SegmentPointer find_open_part(LogId log_id, MediaId media_id) const override;
   void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
   [[nodiscard]] pb::Incarnations get_incarnations(ChannelId) const override { return incarnations; }
   void read_segment(SegmentKey key, std::function<void(const log::SegmentRead&)> callback) override;
@@ -34,6 +35,7 @@ class FakeReplica : public log::SavedSegments {
   std::optional<LogNumber> paused_log_number;  // One of the empty renditions.
   Sequence retention_floor = 0;
   std::map<Sequence, SegmentPointer> segments;
+  std::map<MediaId, SegmentPointer> open_parts;
 
  private:
   Listener listener_;
@@ -88,6 +90,7 @@ class TestNetwork {
   // Each commits at the replicas that are not in `lagging_replicas`.
   void save_segments(int count = 1);
   void commit_chunk(std::string_view payload);  // Of the next segment.
+  void commit_part(const std::string& body);    // Likewise. The segment's own end is its last part.
   void commit_live_edge(const SegmentPointer& segment = nullptr);
 
   void run_for(Duration duration);
@@ -95,6 +98,7 @@ class TestNetwork {
                           std::optional<Sequence> sequence = {},
                           const std::string& rendition = "720p",
                           const std::string& channel = "final");
+  RequestId start_part_request(const NodeId& node_id, ViewerRequest::Kind kind, MediaId part);
   // Throws after 7 s without a response.
   TimedResponse wait_for_response(RequestId request_id);
   TimedResponse get_playlist(const NodeId& node_id, std::optional<Sequence> sequence = {},
@@ -131,6 +135,7 @@ class TestNetwork {
     SendMessage send;
   };
 
+  RequestId send_request(const NodeId& node_id, ViewerRequest request);
   void execute_effects(const NodeId& node_id);
   void transmit_message(const NodeId& source, SendMessage send);
   void run_step();

@@ -128,6 +128,30 @@ TEST_F(RequestCoalescerTest, AnswersBlockingReloadFromNewestRecentPlaylist) {
   EXPECT_EQ(submit_request(get_reload_target(7)), 0);
 }
 
+TEST_F(RequestCoalescerTest, AnswersReloadOfAPartOnlyFromPlaylistThatListsIt) {
+  submit_request(kPlaylist);
+  coalescer_.handle_response({.request_id = take_only_request(),
+                              .status = 200,
+                              .next_sequence = 6,
+                              .part_counts = {.last_segment = 6, .open_segment = 0}},
+                             now_);
+  EXPECT_EQ(submit_request(get_reload_target(5) + "&_HLS_part=5"), 200);
+  EXPECT_EQ(submit_request(get_reload_target(5) + "&_HLS_part=6"), 0);
+  EXPECT_EQ(submit_request(get_reload_target(6) + "&_HLS_part=0"), 0);
+  EXPECT_EQ(submit_request(get_reload_target(5) + "&parts=0"), 0);
+  EXPECT_EQ(coalescer_.take_requests().size(), 3);
+}
+
+TEST_F(RequestCoalescerTest, KeepsPartsApartAndCountsOnlyTheFirstAsASegmentRequest) {
+  for (const char* name : {"5.1.seg", "5.2.seg", "5.0.seg", "5.seg", "5.2.seg"}) {
+    submit_request(fmt::format("/live/a/720p/{}", name));
+  }
+  std::vector<std::uint32_t> counts;
+  for (const ViewerRequest& request : coalescer_.take_requests())
+    counts.push_back(request.request_count);
+  EXPECT_THAT(counts, ElementsAre(0, 0, 1, 1));
+}
+
 TEST_F(RequestCoalescerTest, NeverSharesJoins) {
   submit_request("/live/a/index.m3u8?x", 1);
   submit_request("/live/a/index.m3u8?x", 2);

@@ -32,21 +32,42 @@ TEST(ResourceTest, ParsesJoinPlaylistAndSegment) {
   const Resource segment = parse_resource("http://node:8080/live/a/source/0.seg?token=1");
   EXPECT_EQ(segment.kind, ViewerRequest::Kind::kSegment);
   EXPECT_EQ(segment.sequence, 0);
+  EXPECT_FALSE(segment.part_index);
+
+  const Resource part = parse_resource("/live/a/source/7.3.m4s");
+  EXPECT_EQ(part.sequence, 7);
+  EXPECT_EQ(part.part_index, 3);
+  EXPECT_TRUE(part.fragmented_mp4);
 }
 
 TEST(ResourceTest, RejectsNonCanonicalPaths) {
-  for (const char* target :
-       {"/", "*", "http://node", "/live/", "/live/a", "/live//index.m3u8", "/live/A/index.m3u8",
-        "/live/a/index.m3u8/", "/live/a/../1.seg", "/live/a/b./1.seg", "/live/a/b/01.seg",
-        "/live/a/b/+1.seg", "/live/a/b/-1.seg", "/live/a/b/.seg", "/live/a/b/1.segx",
-        "/live/a/b/c/1.seg", "/live/a/b/18446744073709551616.seg"}) {
+  for (const char* target : {"/",
+                             "*",
+                             "http://node",
+                             "/live/",
+                             "/live/a",
+                             "/live//index.m3u8",
+                             "/live/A/index.m3u8",
+                             "/live/a/index.m3u8/",
+                             "/live/a/../1.seg",
+                             "/live/a/b./1.seg",
+                             "/live/a/b/01.seg",
+                             "/live/a/b/+1.seg",
+                             "/live/a/b/-1.seg",
+                             "/live/a/b/.seg",
+                             "/live/a/b/1.segx",
+                             "/live/a/b/c/1.seg",
+                             "/live/a/b/1.01.seg",
+                             "/live/a/b/1..seg",
+                             "/live/a/b/1.2.3.seg",
+                             "/live/a/b/18446744073709551616.seg"}) {
     EXPECT_EQ(get_error_status(target), 404) << target;
   }
 }
 
 TEST(ResourceTest, RejectsMalformedBlockingReload) {
   for (const char* query : {"_HLS_part=1", "_HLS_msn", "_HLS_msn=", "_HLS_msn=-1", "_HLS_msn=1x",
-                            "_HLS_msn=18446744073709551615"}) {
+                            "_HLS_msn=1&_HLS_part=x", "_HLS_msn=18446744073709551615"}) {
     EXPECT_EQ(get_error_status(std::string("/live/a/b/playlist.m3u8?") + query), 400) << query;
   }
 }

@@ -139,7 +139,12 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
     add_copy(frames_[{state.session_id(), state.next_frame_index() - 1}], record.frame().payload());
   } else if (record.chunk().ends_segment()) {
     add_copy(last_chunks_[{log_id, record.state().checkpoint().next_sequence() - 1}],
-             record.chunk().payload());
+             record.chunk().payload() + record.chunk().part_end().segment_suffix());
+  } else if (record.chunk().has_part_end()) {
+    const pb::Checkpoint& checkpoint = record.state().checkpoint();
+    add_copy(
+        last_part_chunks_[{log_id, {checkpoint.next_sequence(), checkpoint.parts().count() - 1}}],
+        record.chunk().payload());
   }
 }
 
@@ -149,6 +154,12 @@ bool Auditor::is_segment_saved(const RenditionKey& key, Sequence sequence,
   return has_two_copies(last_chunks_, {get_log_id(key), sequence}, [&](const std::string& payload) {
     return body.empty() || body.ends_with(payload);
   });
+}
+
+bool Auditor::is_part_saved(const RenditionKey& key, MediaId part, std::string_view body) const {
+  return has_two_copies(
+      last_part_chunks_, {get_log_id(key), part},
+      [&](const std::string& payload) { return body.empty() || body.ends_with(payload); });
 }
 
 bool Auditor::is_frame_saved(std::uint64_t session_id, std::uint64_t frame_index,

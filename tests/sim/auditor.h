@@ -21,6 +21,8 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   void observe_durable_entry(NodeHost& node, const std::string& entry) override;
   [[nodiscard]] bool is_segment_saved(const RenditionKey& key, Sequence sequence,
                                       std::string_view body) const override;
+  [[nodiscard]] bool is_part_saved(const RenditionKey& key, MediaId part,
+                                   std::string_view body) const override;
   [[nodiscard]] bool is_frame_saved(std::uint64_t session_id, std::uint64_t frame_index,
                                     const std::string& payload) const override;
 
@@ -63,6 +65,7 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   History* history_ = nullptr;
   std::map<LogId, LogAudit> logs_;
   std::map<SegmentKey, Copies> last_chunks_;
+  std::map<std::pair<LogId, MediaId>, Copies> last_part_chunks_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Copies> frames_;  // By session and index.
   std::map<SegmentKey, Cabinets> standby_cabinets_;
   std::map<std::pair<Address, EncoderId>, LogId> encoder_logs_;

@@ -94,11 +94,18 @@ Sequence History::get_next_listed_sequence(const RenditionKey& key) const {
   return rendition == renditions_.end() ? Sequence{} : rendition->second.next_listed_sequence;
 }
 
+MediaId History::get_next_listed_part(const RenditionKey& key) const {
+  const auto rendition = renditions_.find(key);
+  return rendition == renditions_.end() ? MediaId(0, 0) : rendition->second.parts.get_next_part();
+}
+
 void History::record_response(const ViewerRequest& request, MonotonicTime request_time,
                               Sequence listed_sequence, const ViewerResponse& response) {
   require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
   const RenditionKey key{request.channel, request.rendition};
-  if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {
+  if (request.kind == ViewerRequest::Kind::kSegment && request.part_index) {
+    record_part_response(request, request_time, response);
+  } else if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {
     record_segment(key, request.sequence.value_or(0), *response.body);
   } else if (renditions_.contains(key) && renditions_.at(key).has_lost_suffix) {
     return;
@@ -112,6 +119,28 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
             "channel={}, rendition={} exists, but the response is {}", request.channel,
             request.rendition, *response.body);
   }
+}
+
+void History::record_part_response(const ViewerRequest& request, MonotonicTime request_time,
+                                   const ViewerResponse& response) {
+  const RenditionKey key{request.channel, request.rendition};
+  const MediaId part(*request.sequence, *request.part_index);
+  RenditionHistory& rendition = renditions_[key];
+  if (response.status == 200) {
+    return rendition.parts.record_part(part, *response.body, create_saved_predicate(key));
+  }
+  // A rename may abandon the segment in progress.
+  if (!rendition.has_lost_suffix && rendition.parts.was_listed(part, request_time)) {
+    check_segment_error(request, request_time, response.status);
+  }
+}
+
+// PartHistory compares the parts of a saved segment with its body.
+PartHistory::SavedPredicate History::create_saved_predicate(const RenditionKey& key) const {
+  return [this, key](MediaId part, const std::string& body) {
+    return oracle_.is_part_saved(key, part, body) ||
+           oracle_.is_segment_saved(key, part.sequence, {});
+  };
 }
 
 void History::check_segment_error(const ViewerRequest& request, MonotonicTime request_time,
@@ -134,13 +163,18 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   const MediaPlaylist playlist = parse_media_playlist(text);
   const Sequence next_sequence = playlist.first_sequence + playlist.entries.size();
   // Any client's earlier playlist could have been this viewer's.
-  const Sequence minimum =
-      request.sequence && !playlist.has_ended ? Sequence{*request.sequence + 1} : listed_sequence;
+  const Sequence minimum = request.sequence && !playlist.has_ended
+                               ? Sequence{*request.sequence + (request.part_index ? 0 : 1)}
+                               : listed_sequence;
   require(next_sequence >= minimum, "P8", "playlist ends before {}",
           format_segment(key, minimum - 1));
   require(next_sequence <= rendition.end_sequence.value_or(next_sequence), "P8",
           "playlist continues after it ended before {}", format_segment(key, next_sequence - 1));
   if (playlist.has_ended) rendition.end_sequence = next_sequence;
+  require(playlist.part_target_s.has_value() == (scenario_.low_latency && !request.omits_parts),
+          "P27", "expected EXT-X-PART-INF if and only if the playlist has parts: {}", text);
+  rendition.parts.record_playlist(request, request_time, environment_.get_time(), playlist,
+                                  create_saved_predicate(key));
   if (playlist.entries.empty()) return;
 
   auto& first_sequences = rendition.first_sequences;
@@ -195,6 +229,7 @@ void History::record_segment(const RenditionKey& key, Sequence sequence, const s
                               codec::create_initial_state(key.channel, key.rendition),
           "P6", "{} does not start from the initial state", format_segment(key, sequence));
   check_frames(key, segment.parsed);
+  if (scenario_.low_latency) renditions_[key].parts.record_segment(sequence, body);
   check_neighbors(key, sequence);
   if (sequence < get_next_listed_sequence(key)) count_listed_frames(key, sequence);
 }

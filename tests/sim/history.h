@@ -10,6 +10,7 @@
 #include "codec/synthetic_segment.h"
 #include "runtime/viewer.h"
 #include "sim/environment.h"
+#include "sim/part_history.h"
 #include "sim/scenario.h"
 
 namespace vmesh::sim {
@@ -42,6 +43,7 @@ struct RenditionHistory {
   Sequence next_listed_sequence = 0;
   std::map<Sequence, Sequence> first_sequences;  // Of each playlist, by its next sequence.
   std::optional<Sequence> end_sequence;          // Known after EXT-X-ENDLIST.
+  PartHistory parts;
   bool has_lost_suffix = false;
 };
 
@@ -61,6 +63,9 @@ class DurabilityOracle {
   // True if two cabinets have synced the last chunk of `body`, or of any version if it is empty.
   [[nodiscard]] virtual bool is_segment_saved(const RenditionKey& key, Sequence sequence,
                                               std::string_view body) const = 0;
+  // Likewise for a part that is not the last of its segment.
+  [[nodiscard]] virtual bool is_part_saved(const RenditionKey& key, MediaId part,
+                                           std::string_view body) const = 0;
   [[nodiscard]] virtual bool is_frame_saved(std::uint64_t session_id, std::uint64_t frame_index,
                                             const std::string& payload) const = 0;
 };
@@ -98,6 +103,7 @@ class History {
 
   // Returns the value of `listed_sequence` for record_response. Call it when sending the request.
   [[nodiscard]] Sequence get_next_listed_sequence(const RenditionKey& key) const;
+  [[nodiscard]] MediaId get_next_listed_part(const RenditionKey& key) const;
   void record_response(const ViewerRequest& request, MonotonicTime request_time,
                        Sequence listed_sequence, const ViewerResponse& response);
   void record_segment(const RenditionKey& key, Sequence sequence, const std::string& body);
@@ -105,6 +111,9 @@ class History {
  private:
   void record_playlist(const ViewerRequest& request, MonotonicTime request_time,
                        Sequence listed_sequence, const std::string& text);
+  void record_part_response(const ViewerRequest& request, MonotonicTime request_time,
+                            const ViewerResponse& response);
+  [[nodiscard]] PartHistory::SavedPredicate create_saved_predicate(const RenditionKey& key) const;
   void check_segment_error(const ViewerRequest& request, MonotonicTime request_time,
                            int status) const;
   void check_frames(const RenditionKey& key, const codec::SyntheticSegment& segment);

@@ -24,6 +24,14 @@ MediaPlaylist parse_media_playlist(const std::string& text) {
   MediaPlaylist playlist;
   std::uint64_t discontinuity_sequence = 0;
   std::string duration;
+  PartIndex part_count = 0;
+  const auto check_part_uri = [&](const std::string& line) {
+    const MediaId part(playlist.first_sequence + playlist.entries.size(), part_count);
+    require(line.find(fmt::format("URI=\"{}.{}.seg\"", part.sequence, part.part_index)) !=
+                std::string::npos,
+            "P4", "{}, expected sequence={}, part_index={}", line, part.sequence, part.part_index);
+    return part;
+  };
   for (const std::string& line : split_lines(text)) {
     const std::string value = line.substr(line.find(':') + 1);
     if (line.starts_with("#EXT-X-MEDIA-SEQUENCE:")) {
@@ -34,6 +42,15 @@ MediaPlaylist parse_media_playlist(const std::string& text) {
       ++discontinuity_sequence;
     } else if (line == "#EXT-X-ENDLIST") {
       playlist.has_ended = true;
+    } else if (line.starts_with("#EXT-X-PART-INF:")) {
+      playlist.part_target_s = std::stod(value.substr(value.find('=') + 1));
+    } else if (line.starts_with("#EXT-X-PART:DURATION=")) {
+      playlist.parts[check_part_uri(line)] = {std::stod(value.substr(value.find('=') + 1)),
+                                              line.ends_with("INDEPENDENT=YES"),
+                                              discontinuity_sequence};
+      ++part_count;
+    } else if (line.starts_with("#EXT-X-PRELOAD-HINT:")) {
+      check_part_uri(line);
     } else if (line.starts_with("#EXTINF:")) {
       duration = value;
     } else if (!line.empty() && !line.starts_with('#')) {
@@ -42,8 +59,10 @@ MediaPlaylist parse_media_playlist(const std::string& text) {
               "uri={}, expected sequence={}", line, sequence);
       require(!duration.empty(), "P20", "uri={} has no EXTINF", line);
       playlist.entries.push_back({sequence, std::exchange(duration, {}), discontinuity_sequence});
+      part_count = 0;
     }
   }
+  playlist.next_part = {playlist.first_sequence + playlist.entries.size(), part_count};
   return playlist;
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "core/ids.h"
+#include "core/parts.h"
 
 namespace vmesh::sim {
 
@@ -14,10 +16,20 @@ struct PlaylistEntry {
   std::uint64_t discontinuity_sequence = 0;
 };
 
+struct PartEntry {
+  double duration_s = 0;
+  bool independent = false;
+  std::uint64_t discontinuity_sequence = 0;
+  bool operator==(const PartEntry&) const = default;
+};
+
 struct MediaPlaylist {
   Sequence first_sequence = 0;
   std::vector<PlaylistEntry> entries;
   bool has_ended = false;
+  std::optional<double> part_target_s;
+  std::map<MediaId, PartEntry> parts;
+  MediaId next_part;  // The first one that it does not list.
 };
 
 // Throws Error("P20") for invalid HLS, and Error("P4") if a URI does not match its position.

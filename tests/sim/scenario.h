@@ -51,6 +51,7 @@ struct Scenario {
   Topology topology;
   std::vector<Rendition> renditions;  // The source rendition, then the ladder.
   std::uint32_t fps = 0;
+  bool low_latency = false;
   std::size_t frame_padding_bytes = 0;
   Duration retention = 600s;  // The setting of every node but one.
   Settings node_settings;     // Without `self` and `controllers`.

@@ -363,7 +363,8 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                     : options.runs_second_failure ? draw_second_failure_scenario
                     : options.runs_degraded_link  ? draw_degraded_link_scenario
                                                   : draw_scenario;
-  const Scenario scenario = draw(environment.get_plan_random(), options.topology);
+  Scenario scenario = draw(environment.get_plan_random(), options.topology);
+  scenario.low_latency = options.low_latency;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);
   RunResult result{.profile = scenario.profile};

@@ -76,6 +76,18 @@ TEST_P(SecondFailureSeedTest, KeepsEveryPromiseWhenAReplicaFailsDuringACabinetLo
 
 INSTANTIATE_TEST_SUITE_P(FirstSeed, SecondFailureSeedTest, testing::Values(1, 11, 21));
 
+class LowLatencySeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(LowLatencySeedTest, KeepsEveryPromiseForPartsUnderFaults) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    const RunResult result =
+        run_simulation(seed, {.runs_second_failure = seed % 3 == 0, .low_latency = true});
+    EXPECT_EQ(result.violated_promise, "") << format_failure(seed, result);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, LowLatencySeedTest, testing::Values(1, 11, 21, 31));
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryPromiseUnderFaults) { expect_no_violation(GetParam()); }
@@ -93,7 +105,9 @@ struct Defect {
   RunOptions options;
 };
 
-void PrintTo(const Defect& defect, std::ostream* stream) { *stream << defect.name; }
+void PrintTo(const Defect& defect, std::ostream* stream) {
+  *stream << defect.name << (defect.options.low_latency ? "_with_parts" : "");
+}
 
 class DefectTest : public testing::TestWithParam<Defect> {
  protected:
@@ -119,6 +133,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
                     Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
                     Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
+                    Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
+                    Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
                     Defect{"early_expiry", {"P3"}}, Defect{"no_final_segment", {"P7 delay"}}));
 
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {

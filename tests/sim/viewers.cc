@@ -19,6 +19,24 @@ ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<S
           .sequence = sequence};
 }
 
+ViewerRequest create_part_request(Kind kind, const RenditionKey& key, MediaId part) {
+  ViewerRequest request = create_request(kind, key, part.sequence);
+  request.part_index = part.part_index;
+  return request;
+}
+
+// Requests a recent part, a guessed one, or a playlist with or without parts.
+void send_random_part_request(ViewerClient& client, const RenditionKey& key) {
+  Random& random = client.get_cluster().get_environment().get_random();
+  const Sequence next_sequence = client.get_history().get_next_listed_part(key).sequence;
+  const MediaId part(next_sequence - random.draw_index(std::min<Sequence>(next_sequence, 2) + 1),
+                     random.draw_index(kMaxPartCount / 2));
+  ViewerRequest request =
+      create_part_request(random.draw_bool(0.7) ? Kind::kSegment : Kind::kPlaylist, key, part);
+  request.omits_parts = request.kind == Kind::kPlaylist && random.draw_bool(0.3);
+  client.send_request(client.get_cluster().draw_node(), request, {});
+}
+
 bool is_shed(const ViewerResponse& response) {
   return response.status == 503 && response.body->find("rendition_shed") != std::string::npos;
 }
@@ -33,13 +51,14 @@ void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
       history_.get_next_listed_sequence({request.channel, request.rendition});
   node.send_viewer_request(request, [=, this, &node, &environment](const ViewerResponse& response) {
     if (environment.is_tracing(TraceLevel::kClients)) {
-      environment.trace(TraceLevel::kClients, "viewer",
-                        "{} at {:.3f}: kind={} {}/{} sequence={}: status={}, next_sequence={} {}",
-                        node.get_id(), to_seconds(request_time.time_since_epoch()),
-                        static_cast<int>(request.kind), request.channel, request.rendition,
-                        request.sequence ? std::to_string(*request.sequence) : "none",
-                        response.status, response.next_sequence,
-                        response.status >= 400 ? *response.body : "");
+      environment.trace(
+          TraceLevel::kClients, "viewer",
+          "{} at {:.3f}: kind={} {}/{} sequence={} part={}: status={}, next_sequence={} {}",
+          node.get_id(), to_seconds(request_time.time_since_epoch()),
+          static_cast<int>(request.kind), request.channel, request.rendition,
+          request.sequence ? std::to_string(*request.sequence) : "none",
+          request.part_index ? std::to_string(*request.part_index) : "none", response.status,
+          response.next_sequence, response.status >= 400 ? *response.body : "");
     }
     history_.record_response(request, request_time, listed_sequence, response);
     if (callback) callback(response);
@@ -155,10 +174,67 @@ void Probe::rejoin_channel() {
       });
 }
 
+PartProbe::PartProbe(ViewerClient& client, const Probe& probe)
+    : client_(client),
+      environment_(client.get_cluster().get_environment()),
+      probe_(probe),
+      node_(&client.get_cluster().draw_node()),
+      advance_time_(environment_.get_time()) {
+  restart();
+}
+
+void PartProbe::restart() {
+  environment_.schedule(kHedgeInterval, [this] {
+    key_ = probe_.get_key();
+    reload_playlist({});
+  });
+}
+
+void PartProbe::reload_playlist(std::optional<MediaId> awaited) {
+  const ViewerRequest request = awaited ? create_part_request(Kind::kPlaylist, key_, *awaited)
+                                        : create_request(Kind::kPlaylist, key_, {});
+  client_.send_hedged_request(
+      *node_, request, kPartTarget + kHedgeInterval,
+      [this, awaited](NodeHost& node, const ViewerResponse& response) {
+        if (response.status != 200 && key_ == probe_.get_key()) return false;
+        const MediaPlaylist playlist =
+            response.status == 200 ? parse_media_playlist(*response.body) : MediaPlaylist();
+        if (playlist.parts.empty() || playlist.has_ended) {
+          restart();
+          return true;
+        }
+        node_ = &node;
+        // The preload hint.
+        client_.send_request(node, create_part_request(Kind::kSegment, key_, playlist.next_part),
+                             {});
+        const auto next = awaited ? playlist.parts.lower_bound(*awaited) : playlist.parts.end();
+        fetch_part(next != playlist.parts.end() ? next->first : playlist.parts.rbegin()->first);
+        return true;
+      });
+}
+
+void PartProbe::fetch_part(MediaId part) {
+  client_.send_hedged_request(*node_, create_part_request(Kind::kSegment, key_, part),
+                              kHedgeInterval,
+                              [this, part](NodeHost& node, const ViewerResponse& response) {
+                                if (response.status == 503 && key_ == probe_.get_key())
+                                  return false;
+                                if (response.status != 200) {
+                                  restart();
+                                  return true;
+                                }
+                                node_ = &node;
+                                advance_time_ = environment_.get_time();
+                                reload_playlist(MediaId(part.sequence, part.part_index + 1));
+                                return true;
+                              });
+}
+
 void send_random_request(ViewerClient& client, const Probe& probe) {
   Random& random = client.get_cluster().get_environment().get_random();
   const RenditionKey& key = probe.get_key();
   const Sequence next_sequence = client.get_history().get_next_listed_sequence(key);
+  if (client.get_cluster().get_scenario().low_latency) send_random_part_request(client, key);
   const std::size_t percentile = random.draw_index(100);
   ViewerRequest request = create_request(Kind::kPlaylist, key, {});
   if (percentile < 5) {

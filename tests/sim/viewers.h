@@ -74,6 +74,29 @@ class Probe {
   std::size_t shed_count_ = 0;
 };
 
+// Fetches each part of the rendition that `probe` follows, as a low-latency player does.
+class PartProbe {
+ public:
+  PartProbe(ViewerClient& client, const Probe& probe);
+  PartProbe(const PartProbe&) = delete;
+  PartProbe& operator=(const PartProbe&) = delete;
+
+  [[nodiscard]] MonotonicTime get_advance_time() const { return advance_time_; }
+
+ private:
+  // Starts at the live edge.
+  void restart();
+  void reload_playlist(std::optional<MediaId> awaited);
+  void fetch_part(MediaId part);
+
+  ViewerClient& client_;
+  Environment& environment_;
+  const Probe& probe_;
+  RenditionKey key_;
+  NodeHost* node_;
+  MonotonicTime advance_time_;
+};
+
 // Sends one request at a random node: a join, a playlist, a guessed segment URL or a rewind.
 void send_random_request(ViewerClient& client, const Probe& probe);
 

@@ -31,7 +31,11 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
                       {"bitrate_bps", rendition.bitrate_bps},
                       {"cpu_us_per_frame", rendition.cpu_us_per_frame}});
   }
-  return nlohmann::json{{"channel", name}, {"ladder", ladder}, {"divergent", true}}.dump();
+  return nlohmann::json{{"channel", name},
+                        {"ladder", ladder},
+                        {"divergent", true},
+                        {"low_latency", scenario.low_latency}}
+      .dump();
 }
 
 ChannelClients::ChannelClients(ViewerClient& client, const std::string& channel,
@@ -41,6 +45,8 @@ ChannelClients::ChannelClients(ViewerClient& client, const std::string& channel,
       competitor(client.get_cluster(), client.get_history(), channel, stream_key) {
   for (const Rendition& rendition : client.get_cluster().get_scenario().renditions) {
     probes.emplace_back(client, RenditionKey{channel, rendition.name});
+    if (client.get_cluster().get_scenario().low_latency)
+      part_probes.emplace_back(client, probes.back());
   }
   broadcaster.start_session();
 }
@@ -92,6 +98,11 @@ std::string Workload::find_lagging_client() const {
             to_seconds(probe.get_segment_delay()));
       }
     }
+    for (const PartProbe& probe : channel.part_probes) {
+      if (environment_.get_time() - probe.get_advance_time() > kNormalDelay) {
+        return fmt::format("channel={}: a probe gets no parts", channel.name);
+      }
+    }
   }
   return "";
 }
@@ -109,6 +120,10 @@ void Workload::check_liveness() {
               "channel={}, rendition={}: sequence={} is missing {} s after its predecessor",
               channel.name, probe.get_key().rendition, probe.get_next_sequence(),
               to_seconds(limits.live_edge_stall));
+    }
+    for (const PartProbe& probe : channel.part_probes) {
+      require(environment_.get_time() - probe.get_advance_time() <= limits.live_edge_stall, "P9",
+              "channel={}: no part for {} s", channel.name, to_seconds(limits.live_edge_stall));
     }
     // A frame is acknowledged after its send time, so this bound is stricter than the promise.
     const SessionHistory& session = history_.get_session(channel.broadcaster.get_session_id());

@@ -24,9 +24,10 @@ struct ChannelClients {
 
   std::string name;
   Broadcaster broadcaster;
-  Broadcaster competitor;       // Idle unless a fault starts it.
-  std::deque<Probe> probes;     // One per rendition, the source first.
-  bool exceeds_limits = false;  // Its publisher is promised no liveness.
+  Broadcaster competitor;             // Idle unless a fault starts it.
+  std::deque<Probe> probes;           // One per rendition, the source first.
+  std::deque<PartProbe> part_probes;  // Likewise, on a low-latency channel.
+  bool exceeds_limits = false;        // Its publisher is promised no liveness.
 };
 
 // The channels and their clients. Checks liveness while it has limits.

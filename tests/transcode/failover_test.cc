@@ -371,6 +371,21 @@ TEST_F(TranscodeTest, OverloadPausesTopRenditionFirst) {
   EXPECT_FALSE(get_live_edge(kMiddleLog).paused());
 }
 
+TEST_F(TranscodeTest, PauseWaitsForTheEndOfASegmentThatHasAPart) {
+  config.set_low_latency(true);
+  start_stream(4, 0.1);
+  config.mutable_renditions(1)->set_cpu_us_per_frame(2'500'000 / kFps);
+  nodes["x"].frame_cost = 1ms;
+  publish_config();
+  send_frames(8);
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+  send_frames(10);
+  EXPECT_TRUE(get_live_edge(kHighLog).paused());
+  EXPECT_FALSE(get_live_edge(kMiddleLog).paused());
+  EXPECT_EQ(get_log_status("a", kHighLog).tail().state().checkpoint().segment_frame_count(), 0);
+  expect_complete_first_segment();
+}
+
 TEST_F(TranscodeTest, OverloadNeverPausesLowestRendition) {
   start_stream(0.5, 0.1);
   EXPECT_TRUE(get_live_edge(kMiddleLog).paused());

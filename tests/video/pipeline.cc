@@ -13,6 +13,7 @@
 #include "log/record_log.h"
 #include "log/sessions.h"
 #include "net/ingest_framing.h"
+#include "transcode/part_cutter.h"
 
 namespace vmesh::test {
 namespace {
@@ -86,7 +87,7 @@ void Pipeline::publish_session(const std::vector<pb::MediaFrame>& frames) {
 }
 
 Segments Pipeline::encode_rendition(const codec::EncoderParameters& parameters,
-                                    std::size_t takeover_interval) const {
+                                    std::size_t takeover_interval, bool has_parts) const {
   codec::EncoderParameters resumed = parameters;
   std::unique_ptr<codec::Encoder> encoder = codec::create_h264_encoder(parameters);
   pb::Checkpoint checkpoint;
@@ -94,26 +95,36 @@ Segments Pipeline::encode_rendition(const codec::EncoderParameters& parameters,
   std::string payload;
   std::string trailing_payload;
   bool has_frames = false;
+  Sequence sequence = 0;
   for (std::size_t index = 1; index <= records_.size(); ++index) {
     const pb::Record& record = records_[index - 1];
     const pb::FrameState& input = record.state().frames();
-    codec::EncoderJob job = create_job(record, Sequence(segments.size()));
+    codec::EncoderJob job = create_job(record, sequence);
     has_frames = has_frames || record.has_frame();
     if (!has_frames) continue;
     job.ends_segment = input.segment_frame_count() == 0;
+    std::optional<std::uint32_t> duration_us =
+        (input.media().end_time() - input.media().segment_start_time()) * 1'000'000 /
+        codec::kTicksPerSecond;
+    if (has_parts) {
+      const std::uint32_t part_index = checkpoint.parts().count();
+      duration_us = transcode::cut_part(*checkpoint.mutable_parts(), record, *duration_us);
+      if (duration_us) job.part_index = part_index;
+    }
     const codec::EncoderOutput output = encoder->encode(job);
     if (!output.warning.empty()) throw std::runtime_error(output.warning);
     payload += output.payload;
     trailing_payload += output.trailing_payload;
     if (output.segment_media) {
-      const pb::MediaState& media = input.media();
-      segments.push_back(
-          {*output.segment_media,
-           output.segment_prefix + std::exchange(payload, {}) + std::exchange(trailing_payload, {}),
-           static_cast<double>(media.end_time() - media.segment_start_time()) /
-               codec::kTicksPerSecond,
-           input.discontinuity_sequence()});
+      segments.push_back({*output.segment_media,
+                          output.segment_prefix + output.part_prefix + std::exchange(payload, {}) +
+                              std::exchange(trailing_payload, {}),
+                          duration_us.value_or(0) / 1e6, input.discontinuity_sequence(),
+                          job.ends_segment});
+    }
+    if (job.ends_segment) {
       has_frames = false;
+      ++sequence;
     }
     if (record.has_frame() && input.media().gop_frame_count() == 1) {
       log::add_random_access_point(checkpoint, LogIndex(index), input.media());

@@ -23,6 +23,7 @@ struct Segment {
   std::string body;
   double duration_s = 0;
   std::uint64_t discontinuity_sequence = 0;
+  bool is_final = true;  // False for a part before the last one of its segment.
 };
 using Segments = std::vector<Segment>;
 
@@ -43,9 +44,11 @@ class Pipeline {
   // Returns the frames of the file `name`.
   [[nodiscard]] std::vector<pb::MediaFrame> demux_file(const std::string& name) const;
   void publish_session(const std::vector<pb::MediaFrame>& frames);
-  // A new encoder takes over after every `takeover_interval` records, unless that is 0.
+  // A new encoder takes over after every `takeover_interval` records, unless that is 0. With
+  // `has_parts`, the result has one entry for each part.
   [[nodiscard]] Segments encode_rendition(const codec::EncoderParameters& parameters,
-                                          std::size_t takeover_interval = 0) const;
+                                          std::size_t takeover_interval = 0,
+                                          bool has_parts = false) const;
 
   // Writes `segments`, which have one configuration, to the file `name`, and returns that name.
   std::string write_segments(const Segments& segments, const std::string& name = "out.mp4") const;

@@ -144,6 +144,24 @@ TEST_P(TimingTest, EachPictureAndSoundKeepsItsTimeAcrossTakeovers) {
   }
 }
 
+TEST_P(TimingTest, EachPartHasAPictureAndAValidDurationAcrossTakeovers) {
+  const std::string& input = GetParam().file_name;
+  publish_input(GetParam().arguments, input);
+  const std::string source = write_segments(encode_rendition(kSource, 1, /*has_parts=*/true));
+  expect_pictures(decode_pictures(source), decode_pictures(input), 0, 100);
+  const Segments parts = encode_rendition(kTranscoded, 23, /*has_parts=*/true);
+  for (const Segment& part : parts) {
+    EXPECT_LE(part.duration_s, 0.34);
+    if (part.is_final) continue;
+    EXPECT_GE(part.duration_s, 0.289);
+    EXPECT_GT(part.media.video_frame_count(), 0);
+  }
+  const Pictures expected = decode_pictures(input, kFit);
+  const Pictures actual = decode_pictures(write_segments(parts));
+  expect_pictures(actual, expected, actual.size() - expected.size());  // Parts in a pause repeat.
+  if (GetParam().arguments.find("aevalsrc") != std::string::npos) expect_sound("out.mp4", input);
+}
+
 const std::string kBothTracks = create_video_input(10) + create_audio_input(10);
 const std::string kVideoGap = "-vf \"select='not(between(t,3,5.99))'\" ";
 const std::string kAudioGap = "-af \"aselect='not(between(t,3,5.99))'\" ";

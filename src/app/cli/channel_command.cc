@@ -21,6 +21,7 @@ struct ChannelOptions : ClusterOptions {
   std::optional<std::string> ladder;
   std::string codec = "synthetic";
   bool divergent = false;
+  bool low_latency = false;
   std::string idempotency_key;
   std::optional<Duration> retention;
 };
@@ -59,6 +60,7 @@ void run_create(const ChannelOptions& options) {
                                                               {"ladder", ladder},
                                                               {"codec", options.codec},
                                                               {"retention_s", retention_s},
+                                                              {"low_latency", options.low_latency},
                                                               {"divergent", options.divergent}},
                                                              options.idempotency_key);
   if (options.prints_json) return print_json(result);
@@ -222,6 +224,8 @@ void add_channel_command(CLI::App& app) {
       ->capture_default_str();
   add_duration_option(*create, "--retention", options->retention,
                       "How long a segment stays after it leaves the playlist (default: 600s)");
+  create->add_flag("--low-latency", options->low_latency,
+                   "Also list each segment's parts as they are saved (low-latency HLS)");
   create->add_flag("--divergent", options->divergent,
                    "Make each owner of a rendition produce different valid bytes");
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);

@@ -112,11 +112,13 @@ void VideoTranscoder::open_decoder() {
 
 void VideoTranscoder::encode_due_pictures() {
   flush_pictures(request_.has_due_time() ? request_.due_time() : kEndOfTime);
-  if (state_.segment_frame_count() > 0 ||
-      (!request_.ends_segment() &&
-       request_.due_time() - request_.segment_start_time() <= kMaxHoleDuration)) {
-    return;
-  }
+  const bool needs_picture =
+      request_.has_part_start_time()
+          ? response_.packets().empty()
+          : state_.segment_frame_count() == 0 &&
+                (request_.ends_segment() ||
+                 request_.due_time() - request_.segment_start_time() > kMaxHoleDuration);
+  if (!needs_picture) return;
   if (!state_.has_picture_time() && !state_.pending_times().empty()) {
     return flush_pictures(state_.pending_times(0) + 1);  // The session's first picture.
   }
@@ -124,7 +126,7 @@ void VideoTranscoder::encode_due_pictures() {
     force_output(state_.picture_time());
     draw_picture(state_.picture_time());
   }
-  encode_canvas(request_.segment_start_time(), {});
+  encode_canvas(std::max(request_.segment_start_time(), request_.part_start_time()), {});
 }
 
 void VideoTranscoder::flush_pictures(std::int64_t end_time) {

@@ -43,10 +43,13 @@ struct EncoderJob {
   // `frame` precedes EncoderParameters::state. It restores the decoder, and has no output.
   bool replay = false;
   bool has_backlog = false;  // The encoder may use more threads.
+
+  // Low-latency channels only: the job completes this part. Always set with `ends_segment` there.
+  std::optional<std::uint32_t> part_index;
 };
 
 // The body of a segment is its last job's `segment_prefix`, then every job's `payload`, then every
-// job's `trailing_payload`.
+// job's `trailing_payload`. With parts, see pb::PartEnd.
 struct EncoderOutput {
   std::string payload;
   std::string segment_prefix;
@@ -54,6 +57,8 @@ struct EncoderOutput {
   std::string trailing_payload;
   std::optional<pb::SegmentMedia> segment_media;
   std::string warning;  // A failure that the encoder concealed.
+  std::string part_prefix;
+  std::string segment_suffix;
 };
 
 // Encodes one rendition. Two encoders that resume from one state may produce different valid

@@ -160,14 +160,14 @@ std::string create_initialization_segment(const pb::MediaConfig& config) {
          create_box("moov", header + tracks + create_box("mvex", defaults));
 }
 
-std::string create_fragment_header(Sequence sequence, const pb::SampleTable& video,
+std::string create_fragment_header(std::uint64_t index, const pb::SampleTable& video,
                                    const pb::SampleTable& audio) {
   const std::int64_t video_size = get_total_size(video);
   const auto create_moof = [&](std::int64_t data_offset) {
-    return create_box(
-        "moof", create_box("mfhd", encode_u32({0, static_cast<std::uint32_t>(sequence + 1)})) +
-                    create_track_fragment(kVideoTrackId, video, data_offset) +
-                    create_track_fragment(kAudioTrackId, audio, data_offset + video_size));
+    return create_box("moof",
+                      create_box("mfhd", encode_u32({0, static_cast<std::uint32_t>(index + 1)})) +
+                          create_track_fragment(kVideoTrackId, video, data_offset) +
+                          create_track_fragment(kAudioTrackId, audio, data_offset + video_size));
   };
   return create_moof(std::ssize(create_moof(0)) + kBoxHeaderSize) +
          encode_u32({kBoxHeaderSize + video_size + get_total_size(audio)}) + "mdat";

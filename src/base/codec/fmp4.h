@@ -2,9 +2,9 @@
 
 // Writes fragmented MP4 (ISO/IEC 14496-12) with an H.264 track, an AAC track or both.
 
+#include <cstdint>
 #include <string>
 
-#include "core/ids.h"
 #include "proto/transcode.pb.h"
 
 namespace vmesh::codec {
@@ -14,8 +14,8 @@ namespace vmesh::codec {
 [[nodiscard]] std::string create_initialization_segment(const pb::MediaConfig& config);
 
 // Returns a moof box and the header of an mdat box, whose content must be the video samples and
-// then the audio samples. A table without samples is left out.
-[[nodiscard]] std::string create_fragment_header(Sequence sequence, const pb::SampleTable& video,
+// then the audio samples. A table without samples is left out. `index` rises along a rendition.
+[[nodiscard]] std::string create_fragment_header(std::uint64_t index, const pb::SampleTable& video,
                                                  const pb::SampleTable& audio);
 
 // Returns the nearest duration that a sample can have.

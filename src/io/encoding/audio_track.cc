@@ -50,7 +50,7 @@ void AudioTrack::add_frame(const pb::MediaFrame& frame) {
   }
 }
 
-void AudioTrack::finish_segment() {
+void AudioTrack::finish_fragment() {
   if (!media_.config().has_audio()) {
     add_silence(to_samples(media_.end_time() + media_.reorder_delay()));
   } else if (media_.frame_time() - state_.audio_arrival_time() > kMaxAudioLag) {

@@ -5,7 +5,7 @@
 
 namespace vmesh::codec {
 
-// Adds one job's audio to the segment in progress. Silence fills the input's gaps, and replaces a
+// Adds one job's audio to the fragment in progress. Silence fills the input's gaps, and replaces a
 // track that it lacks: a player stalls at a hole in either track.
 class AudioTrack {
  public:
@@ -14,7 +14,7 @@ class AudioTrack {
 
   [[nodiscard]] const pb::AudioConfig& get_config() const { return config_; }
   void add_frame(const pb::MediaFrame& frame);
-  void finish_segment();
+  void finish_fragment();
 
  private:
   [[nodiscard]] std::int64_t to_samples(std::int64_t ticks) const;

@@ -7,6 +7,7 @@
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
 #include "core/error.h"
+#include "core/parts.h"
 #include "encoding/audio_track.h"
 #include "encoding/transcode_worker.h"
 #include "source/sps.h"
@@ -70,13 +71,17 @@ class H264Encoder final : public Encoder {
     } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
-    if (job.ends_segment) finish_segment(job, output);
+    if (job.ends_segment || job.part_index) finish_fragment(job, output);
     output.state = state_.SerializeAsString();
     return output;
   }
 
  private:
   [[nodiscard]] bool is_source() const { return parameters_.bitrate_bps == 0; }
+
+  [[nodiscard]] std::int64_t get_fragment_start_time(const pb::MediaState& media) const {
+    return std::max(media.segment_start_time(), state_.part_boundary().time());
+  }
 
   void begin_frame(const EncoderJob& job, const pb::MediaFrame& frame) {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
@@ -101,7 +106,13 @@ class H264Encoder final : public Encoder {
   void add_video(const pb::VideoPacket& packet, EncoderOutput& output) {
     pb::SampleTable& table = *state_.mutable_video();
     if (packet.keyframe()) table.add_keyframe_indexes(table.sizes_size());
-    add_sample(table, packet.dts(), packet.data().size(), 0);
+    std::int64_t time = packet.dts();
+    // After a gap in the decoding times, a browser drops every picture up to the next keyframe.
+    if (const pb::PartBoundary& previous = state_.part_boundary();
+        table.sizes().empty() && !packet.keyframe() && previous.video_end_time() != 0) {
+      time = std::clamp(time, previous.last_video_time() + 1, previous.video_end_time());
+    }
+    add_sample(table, time, packet.data().size(), 0);
     // add_sample raises a decoding time that does not exceed the previous one.
     table.add_composition_offsets(
         static_cast<std::int32_t>(packet.dts() + packet.composition_offset() - table.last_time()));
@@ -116,7 +127,11 @@ class H264Encoder final : public Encoder {
     *request.mutable_state() = state_.transcode();
     request.set_avc_decoder_configuration(job.media.config().video().avc_decoder_configuration());
     *request.mutable_display() = resolve_aspect_ratio(job.media.config().video()).display();
-    if (job.media.awaits_picture() && (job.ends_segment || frame.has_hold_time())) {
+    if (job.part_index && job.frame && state_.video().sizes().empty()) {
+      request.set_part_start_time(get_fragment_start_time(job.media));
+    }
+    if ((job.media.awaits_picture() && (job.ends_segment || frame.has_hold_time())) ||
+        (request.has_part_start_time() && !job.ends_segment)) {
       request.set_due_time(job.media.end_time());
     }
     request.set_segment_start_time(job.media.segment_start_time());
@@ -155,13 +170,15 @@ class H264Encoder final : public Encoder {
   }
 
   void add_placeholder_pictures(const pb::MediaState& media, EncoderOutput& output) {
-    const std::int64_t duration = media.end_time() - media.segment_start_time();
-    // An even number, so that the next segment's first picture differs from the last.
+    const std::int64_t start_time = get_fragment_start_time(media);
+    const std::int64_t duration = media.end_time() - start_time;
+    if (duration <= 0) return;
+    // An even number, so that the next fragment's first picture differs from the last.
     const std::int64_t count = 2 * (duration / (2 * kPlaceholderFrameDuration) + 1);
     for (std::int64_t index = 0; index < count; ++index) {
       pb::VideoPacket packet;
       packet.set_data(create_placeholder_picture(index));
-      packet.set_dts(media.segment_start_time() + duration * index / count);
+      packet.set_dts(start_time + duration * index / count);
       packet.set_keyframe(true);
       add_video(packet, output);
     }
@@ -182,10 +199,11 @@ class H264Encoder final : public Encoder {
     }
   }
 
-  void finish_segment(const EncoderJob& job, EncoderOutput& output) {
+  // A fragment is a part, or else a whole segment.
+  void finish_fragment(const EncoderJob& job, EncoderOutput& output) {
     pb::SegmentMedia& media = output.segment_media.emplace();
     AudioTrack audio(job.media, state_, output.trailing_payload);
-    audio.finish_segment();
+    audio.finish_fragment();
     *media.mutable_config()->mutable_audio() = audio.get_config();
     if (!job.media.config().has_video()) add_placeholder_pictures(job.media, output);
     describe_video(job.media.config(), media);
@@ -201,9 +219,27 @@ class H264Encoder final : public Encoder {
       video.set_durations(video.durations_size() - 1,
                           clamp_duration(job.media.end_time() - last_time));
     }
-    output.segment_prefix = create_fragment_header(job.sequence, video, state_.audio());
+    if (job.part_index) {
+      finish_part(job, *job.part_index, output);
+    } else {
+      output.segment_prefix = create_fragment_header(job.sequence, video, state_.audio());
+    }
     state_.clear_video();
     state_.clear_audio();
+  }
+
+  void finish_part(const EncoderJob& job, PartIndex index, EncoderOutput& output) {
+    const pb::SampleTable& video = state_.video();
+    if (!video.sizes().empty() || !state_.audio().sizes().empty()) {
+      output.part_prefix =
+          create_fragment_header(job.sequence * kMaxPartCount + index, video, state_.audio());
+    }
+    if (job.ends_segment) return state_.clear_part_boundary();
+    pb::PartBoundary& boundary = *state_.mutable_part_boundary();
+    boundary.set_time(job.media.end_time());
+    if (video.sizes().empty()) return;
+    boundary.set_last_video_time(video.last_time());
+    boundary.set_video_end_time(video.last_time() + *video.durations().rbegin());
   }
 
   EncoderParameters parameters_;

@@ -24,7 +24,7 @@ class SyntheticEncoder final : public Encoder {
   EncoderOutput encode(const EncoderJob& job) override {
     EncoderOutput output;
     if (job.frame) append_frame(*job.frame, output.payload);
-    if (job.ends_segment) finish_segment(output);
+    if (job.ends_segment) finish_segment(job, output);
     append_integer(output.state, kStateVersion);
     append_state(output.state, state_);
     append_header(output.state, header_);
@@ -62,12 +62,12 @@ class SyntheticEncoder final : public Encoder {
     output += data;
   }
 
-  void finish_segment(EncoderOutput& output) {
+  void finish_segment(const EncoderJob& job, EncoderOutput& output) {
     if (header_.frame_count == 0) {
       throw Error("bad_frame", "cannot end a segment with frame_count=0");
     }
     append_header(output.segment_prefix, header_);
-    append_state(output.payload, state_);
+    append_state(job.part_index ? output.segment_suffix : output.payload, state_);
     header_ = {.initial_state = state_};
   }
 

@@ -102,24 +102,30 @@ bool is_valid_rendition(std::string_view rendition) {
          (dot == std::string_view::npos || parse_canonical_decimal(rendition.substr(dot + 1)));
 }
 
-std::optional<Sequence> parse_blocking_sequence(std::string_view query) {
-  std::optional<Sequence> sequence;
-  bool has_part = false;
+std::uint64_t parse_directive(std::string_view name, std::string_view value) {
+  if (const std::optional<std::uint64_t> number = parse_decimal(value)) return *number;
+  throw RequestError(400, {"bad_request", "{}={}, expected a decimal integer below 2^63", name,
+                           value.substr(0, kMaxQuotedSize)});
+}
+
+// No segment has this many parts, so all higher indexes have the same response.
+PartIndex limit_part_index(std::uint64_t index) {
+  return std::min<std::uint64_t>(index, 2 * kMaxPartCount);
+}
+
+Resource parse_playlist_query(Resource resource, std::string_view query) {
   while (!query.empty()) {
     std::string_view value = take_token(query, '&');
+    resource.omits_parts |= value == kNoPartsParameter;
+    if (resource.kind == ViewerRequest::Kind::kJoin) continue;
     const std::string_view name = take_token(value, '=');
-    has_part = has_part || name == "_HLS_part";
-    if (name != "_HLS_msn") continue;
-    sequence = parse_decimal(value);
-    if (!sequence) {
-      throw RequestError(400, {"bad_request", "_HLS_msn={}, expected a decimal integer below 2^63",
-                               value.substr(0, kMaxQuotedSize)});
-    }
+    if (name == "_HLS_msn") resource.sequence = parse_directive(name, value);
+    if (name == "_HLS_part") resource.part_index = limit_part_index(parse_directive(name, value));
   }
-  if (has_part && !sequence) {
+  if (resource.part_index && !resource.sequence) {
     throw RequestError(400, {"bad_request", "_HLS_part requires _HLS_msn"});
   }
-  return sequence;
+  return resource;
 }
 
 std::optional<Resource> match_path(std::string_view path, std::string_view query) {
@@ -130,19 +136,28 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
   if (!remove_prefix(path, "/live/")) return std::nullopt;
   const std::string_view channel = take_token(path, '/');
   if (!is_valid_name(channel)) return std::nullopt;
-  if (path == "index.m3u8") return Resource{Kind::kJoin, channel, {}, std::nullopt, query};
+  if (path == "index.m3u8") {
+    return parse_playlist_query({Kind::kJoin, channel, {}, std::nullopt, query}, query);
+  }
   if (path == "steering.json") return Resource{Kind::kSteering, channel, {}, std::nullopt, query};
   const std::string_view rendition = take_token(path, '/');
   if (!is_valid_rendition(rendition)) return std::nullopt;
   if (path == "playlist.m3u8") {
-    return Resource{Kind::kPlaylist, channel, rendition, parse_blocking_sequence(query)};
+    return parse_playlist_query({Kind::kPlaylist, channel, rendition}, query);
   }
   if (path.starts_with("init") && path.ends_with(".mp4")) {
     return Resource{Kind::kInitialization, channel, rendition, std::nullopt, path};
   }
   const auto sequence = parse_canonical_decimal(take_token(path, '.'));
+  Resource resource{Kind::kSegment, channel, rendition, sequence};
+  if (path.find('.') != std::string_view::npos) {
+    const auto part_index = parse_canonical_decimal(take_token(path, '.'));
+    if (!part_index) return std::nullopt;
+    resource.part_index = limit_part_index(*part_index);
+  }
   if (!sequence || (path != "seg" && path != "m4s")) return std::nullopt;
-  return Resource{Kind::kSegment, channel, rendition, sequence, {}, path == "m4s"};
+  resource.fragmented_mp4 = path == "m4s";
+  return resource;
 }
 
 }  // namespace
@@ -170,8 +185,9 @@ std::optional<Request> parse_request(std::string_view input) {
 }
 
 Resource get_resource(const ViewerRequest& request) {
-  return {request.kind,  request.channel,        request.rendition, request.sequence,
-          request.query, request.fragmented_mp4, request.secure};
+  return {request.kind,     request.channel,    request.rendition,
+          request.sequence, request.query,      request.fragmented_mp4,
+          request.secure,   request.part_index, request.omits_parts};
 }
 
 Resource parse_resource(std::string_view target) {

@@ -63,6 +63,8 @@ struct Resource {
   std::string_view query;
   bool fragmented_mp4 = false;
   bool secure = false;  // Not part of the target: the connection sets it.
+  std::optional<PartIndex> part_index;
+  bool omits_parts = false;
 };
 
 // The result refers to `request`.

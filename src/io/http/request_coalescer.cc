@@ -21,7 +21,17 @@ bool is_valid_for_late_request(const Resource& resource, const SharedResponse& r
   if (resource.kind == Kind::kInitialization) return response.status == 200;
   if (!resource.sequence || response.status == 404 || response.status == 400) return false;
   return resource.kind == Kind::kSegment || response.status != 200 ||
-         response.next_sequence > *resource.sequence;
+         answers_reload(response.next_sequence, response.part_counts, *resource.sequence,
+                        resource.part_index);
+}
+
+MediaId get_next_part(const SharedResponse& playlist) {
+  return {playlist.next_sequence, playlist.part_counts.open_segment};
+}
+
+// A viewer sends one of these for each segment.
+bool begins_segment(const Resource& resource) {
+  return resource.kind == Kind::kSegment && resource.part_index.value_or(0) == 0;
 }
 
 }  // namespace
@@ -35,7 +45,7 @@ RequestCoalescer::RequestCoalescer(const CoalescerOptions& options)
 
 ResponsePointer RequestCoalescer::submit_request(const Resource& resource, WaiterId waiter,
                                                  MonotonicTime now) {
-  if (resource.kind == Kind::kSegment) ++get_request_count(resource);
+  if (begins_segment(resource)) ++get_request_count(resource);
   if (ResponsePointer response = find_cached(resource, now)) return response;
   if (waiter_count_ >= options_.max_waiter_count) return overloaded_response_;
   const auto entry = pending_by_key_.find(format_key(resource));
@@ -50,7 +60,9 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .sequence = resource.sequence,
                                                .secure = resource.secure,
                                                .query = std::string(resource.query),
-                                               .fragmented_mp4 = resource.fragmented_mp4},
+                                               .fragmented_mp4 = resource.fragmented_mp4,
+                                               .part_index = resource.part_index,
+                                               .omits_parts = resource.omits_parts},
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   ++waiter_count_;
@@ -113,6 +125,8 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.sequence) {
     key_.append(reinterpret_cast<const char*>(&*resource.sequence), sizeof(Sequence));
   }
+  if (resource.part_index) key_.append(1, 'p').append(1, static_cast<char>(*resource.part_index));
+  if (resource.omits_parts) key_.append(1, 'w');
   if (resource.fragmented_mp4) key_.append(1, 'm');
   // A redirect keeps the scheme.
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
@@ -122,7 +136,10 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
 
 // The cache holds only the newest playlist of a rendition.
 const std::string& RequestCoalescer::format_cache_key(Resource resource) {
-  if (resource.kind == Kind::kPlaylist) resource.sequence.reset();
+  if (resource.kind == Kind::kPlaylist) {
+    resource.sequence.reset();
+    resource.part_index.reset();
+  }
   return format_key(resource);
 }
 
@@ -139,7 +156,7 @@ void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer re
   const std::string& key = format_cache_key(resource);
   if (const auto entry = cache_.find(key); entry != cache_.end()) {
     const SharedResponse& cached = *entry->second.response;
-    if (now < entry->second.expiry_time && cached.next_sequence > response->next_sequence) return;
+    if (now < entry->second.expiry_time && get_next_part(cached) > get_next_part(*response)) return;
     cache_size_ -= cached.body->size();
     cache_.erase(entry);
   }
@@ -154,6 +171,7 @@ void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer re
 std::uint32_t& RequestCoalescer::get_request_count(Resource resource) {
   if (request_counts_.size() >= options_.max_cache_count) request_counts_.clear();
   resource.sequence.reset();
+  resource.part_index.reset();
   return request_counts_[format_key(resource)];
 }
 

@@ -33,6 +33,7 @@ struct SharedResponse {
   std::string etag;                         // With quotes.
   bool accepts_ranges = false;
   Sequence next_sequence = 0;
+  PartCounts part_counts;
   std::optional<ViewerRequest> segment_request;  // Set if repeating it gives the same body.
 };
 using ResponsePointer = std::shared_ptr<const SharedResponse>;

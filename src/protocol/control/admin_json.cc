@@ -35,6 +35,7 @@ Json convert_channel(const pb::ChannelConfig& config) {
           {"generation", config.generation()},
           {"codec", get_codec_name(config.codec())},
           {"divergent", config.divergent()},
+          {"low_latency", config.low_latency()},
           {"retention_s", to_seconds(get_retention(config))},
           {"initialized", config.initialized()},
           {"membership_number", membership.number()},

@@ -157,6 +157,14 @@ Json parse_body(std::string_view body, std::initializer_list<std::string_view> k
   return request;
 }
 
+bool parse_flag(const Json& request, const char* name) {
+  const Json& value = get_field(request, name);
+  if (!value.is_null() && !value.is_boolean()) {
+    throw Error("bad_request", "{}={}, expected true or false", name, format_value(value));
+  }
+  return value.is_boolean() && value.get<bool>();
+}
+
 }  // namespace
 
 void check_rotation_request(std::string_view body) {
@@ -164,22 +172,19 @@ void check_rotation_request(std::string_view body) {
 }
 
 pb::ChannelConfig parse_channel_request(std::string_view body) {
-  const Json request = parse_body(
-      body, {"channel", "ladder", "divergent", "codec", "retention_s", "idempotency_key"});
+  const Json request = parse_body(body, {"channel", "ladder", "divergent", "low_latency", "codec",
+                                         "retention_s", "idempotency_key"});
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {
     throw Error("bad_request", "channel={}, expected a string", format_value(name));
   }
   check_name("channel", name.get<std::string>());
-  const Json& divergent = get_field(request, "divergent");
-  if (!divergent.is_null() && !divergent.is_boolean()) {
-    throw Error("bad_request", "divergent={}, expected true or false", format_value(divergent));
-  }
 
   pb::ChannelConfig config;
   config.set_name(name.get<std::string>());
-  config.set_divergent(divergent.is_boolean() && divergent.get<bool>());
+  config.set_divergent(parse_flag(request, "divergent"));
+  config.set_low_latency(parse_flag(request, "low_latency"));
   config.set_codec(parse_codec(get_field(request, "codec")));
   config.set_retention_ms(parse_retention_ms(get_field(request, "retention_s")));
   const bool is_h264 = config.codec() == pb::CODEC_H264;

@@ -18,19 +18,22 @@ bool ChunkBuffer::add_chunks(const pb::ChunkPush& push) {
   return true;
 }
 
-bool ChunkBuffer::restore_body(pb::Push& push) const {
+bool restore_body(pb::Push& push, const PartialSegment& partial) {
   if (push.omitted_size() == 0) return true;
   pb::Segment& segment = *push.mutable_segment();
   const std::string_view rest = segment.body();
-  if (segment.info().sequence() != sequence_ || push.omitted_size() > payload_.size() ||
+  if (segment.info().sequence() != partial.sequence || push.omitted_size() > partial.get_size() ||
       segment.payload_offset() > rest.size()) {
     return false;
   }
   std::string body;
   body.reserve(rest.size() + push.omitted_size());
-  body.append(rest.substr(0, segment.payload_offset()))
-      .append(payload_, 0, push.omitted_size())
-      .append(rest.substr(segment.payload_offset()));
+  body += rest.substr(0, segment.payload_offset());
+  const std::size_t end_offset = body.size() + push.omitted_size();
+  for (const std::string_view payload : partial.payloads) {
+    body += payload.substr(0, end_offset - body.size());
+  }
+  body += rest.substr(segment.payload_offset());
   segment.set_body(std::move(body));
   return true;
 }

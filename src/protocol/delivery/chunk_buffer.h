@@ -8,6 +8,9 @@
 
 namespace vmesh::delivery {
 
+// Inserts the bytes that `push` omits into its body. Returns false if `partial` lacks some.
+[[nodiscard]] bool restore_body(pb::Push& push, const PartialSegment& partial);
+
 // The payload of one segment in progress, as far as it has arrived without a gap. Committed chunks
 // are the same at every source, so any source may continue it. The bytes are not verified.
 class ChunkBuffer {
@@ -17,8 +20,6 @@ class ChunkBuffer {
 
   // The start of another segment replaces the contents. Returns false if `push` adds nothing.
   bool add_chunks(const pb::ChunkPush& push);
-  // Inserts the bytes that `push` omits into its body. Returns false if they have not arrived.
-  [[nodiscard]] bool restore_body(pb::Push& push) const;
   // Frees the payload, unless it belongs to a segment after `sequence`.
   void release_through(Sequence sequence);
 

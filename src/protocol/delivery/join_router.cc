@@ -1,6 +1,6 @@
 #include "delivery/join_router.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -93,7 +93,11 @@ bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::Channel
   ViewerResponse response =
       create_error_response(request, kStatusTemporaryRedirect, "draining", "the node is draining");
   response.location = format_channel_url(*target, request) + request.rendition + "/playlist.m3u8";
-  if (request.sequence) response.location += fmt::format("?_HLS_msn={}", *request.sequence);
+  std::vector<std::string> parameters;
+  if (request.omits_parts) parameters.emplace_back(kNoPartsParameter);
+  if (request.sequence) parameters.push_back(fmt::format("_HLS_msn={}", *request.sequence));
+  if (request.part_index) parameters.push_back(fmt::format("_HLS_part={}", *request.part_index));
+  if (!parameters.empty()) response.location += fmt::format("?{}", fmt::join(parameters, "&"));
   context_.emit(std::move(response));
   return true;
 }
@@ -320,9 +324,10 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
     pathways.push_back({backup->id(), format_channel_url(*backup, request)});
     steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }
-  context_.emit(
-      create_text_response(request, format_multivariant_playlist(variants, pathways, steering_url,
-                                                                 format_admission_token(config))));
+  std::string query = format_admission_token(config);
+  if (config.low_latency() && request.omits_parts) query += fmt::format("&{}", kNoPartsParameter);
+  context_.emit(create_text_response(
+      request, format_multivariant_playlist(variants, pathways, steering_url, query)));
 }
 
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,

@@ -10,6 +10,7 @@
 #include "core/defects.h"
 #include "core/digest.h"
 #include "core/merges.h"
+#include "delivery/messages.h"
 #include "delivery/playlist.h"
 #include "delivery/responses.h"
 
@@ -22,6 +23,8 @@ constexpr Duration kSegmentTimeout = 4s;
 // A polling player that gets an empty playlist waits a whole target duration for the next one.
 constexpr Duration kFirstSegmentTimeout = 400ms;
 constexpr std::string_view kUnconfirmedReason = "no quorum of replicas confirmed the live edge";
+// The Advance Part Limit of HLS.
+constexpr PartIndex kMaxAdvancePartCount = 3s / kPartTarget;
 // No live edge reaches this generation, so a request for it ends in 404 after a barrier.
 constexpr std::uint32_t kUnknownGeneration = std::numeric_limits<std::uint32_t>::max();
 
@@ -60,15 +63,38 @@ ViewerResponse create_unavailable(const ViewerRequest& request, std::string_view
   return create_error_response(request, kStatusUnavailable, code, reason);
 }
 
-ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32_t generation,
-                                       const SegmentPointer& segment) {
-  if (segment->info().generation() != generation) {
-    return create_not_found(request, "unknown_segment");
-  }
+ViewerResponse create_shed(const ViewerRequest& request) {
+  return create_unavailable(request, "rendition_shed",
+                            "the rendition is shed; reload the multivariant playlist");
+}
+
+ViewerResponse create_body_response(const ViewerRequest& request, const SegmentPointer& segment) {
   return {.request_id = request.request_id,
           .status = kStatusOk,
           .body = {segment, &segment->body()},
           .etag = encode_hex(segment->info().digest())};
+}
+
+ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32_t generation,
+                                       const SegmentPointer& segment) {
+  const SegmentPointer body =
+      request.part_index ? extract_part(*segment, *request.part_index) : segment;
+  if (segment->info().generation() != generation || !body) {
+    return create_not_found(request, "unknown_segment");
+  }
+  return create_body_response(request, body);
+}
+
+bool lists_parts(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  return config.low_latency() && !request.omits_parts;
+}
+
+// True if a client that has seen the playlist up to `next_part` cannot be waiting for `media_id`.
+bool is_too_far_ahead(MediaId media_id, MediaId next_part) {
+  if (media_id.sequence < next_part.sequence) return false;
+  const PartIndex listed_count = media_id.sequence == next_part.sequence ? next_part.part_index : 0;
+  return media_id.sequence > next_part.sequence + 1 ||
+         (media_id.is_part() && media_id.part_index >= listed_count + kMaxAdvancePartCount);
 }
 
 bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
@@ -114,6 +140,12 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
       stream.count_segment_requests(request.request_count);
   } else {
     stream.demand_notices();
+  }
+
+  if (request.kind == ViewerRequest::Kind::kPlaylist && lists_parts(request, config)) {
+    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+      streams_.get_stream(config, number).demand_notices();  // For the rendition reports.
+    }
   }
 
   HeldRequest held{request, arrival_time, get_first_epoch(config), name.generation};
@@ -180,44 +212,70 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_rendition");
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
   }
+  const bool has_parts = lists_parts(request, config);
   if (live_edge->has_ended() && held.generation == live_edge->ended().generation()) {
     const pb::LiveEdge& ended = live_edge->ended();
     return create_text_response(
-        request,
-        format_media_playlist(ended, ended.next_sequence(), config.codec()) + "#EXT-X-ENDLIST\n");
+        request, format_media_playlist(ended, ended.next_sequence(), config.codec(), has_parts) +
+                     "#EXT-X-ENDLIST\n");
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
     // A pause can end, and stock players give up on the first 503.
     if (held.generation == live_edge->generation() && !confirm_live_edge(held, stream)) {
       return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
     }
-    return create_unavailable(request, "rendition_shed",
-                              "the rendition is shed; reload the multivariant playlist");
+    return create_shed(request);
   }
 
   const Sequence next_sequence =
       std::max<Sequence>(live_edge->next_sequence(), get_first_sequence(config));
-  const bool is_too_far = request.sequence && *request.sequence > next_sequence + 1;
+  const PartCounts part_counts = has_parts ? get_part_counts(*live_edge) : PartCounts();
+  const MediaId next_part(next_sequence, part_counts.open_segment);
+  const std::optional<PartIndex> part_index = has_parts ? request.part_index : std::nullopt;
+  const bool is_too_far =
+      request.sequence &&
+      is_too_far_ahead({*request.sequence, part_index.value_or(MediaId::kWholeSegment)}, next_part);
   if (is_too_far || (!request.sequence && !has_defect("stale_playlist"))) {
     if (!confirm_live_edge(held, stream)) {
       return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
     }
   }
   if (is_too_far) {
-    return create_error_response(request, kStatusBadRequest, "bad_request",
-                                 fmt::format("expected _HLS_msn of at most {}", next_sequence + 1));
+    return create_error_response(
+        request, kStatusBadRequest, "bad_request",
+        fmt::format("expected _HLS_msn of at most {}, and _HLS_part at most {} after the last part",
+                    next_sequence + 1, kMaxAdvancePartCount));
   }
-  if (request.sequence && *request.sequence >= next_sequence) {
+  if (request.sequence &&
+      !answers_reload(next_sequence, part_counts, *request.sequence, part_index)) {
     return check_timeout(held, kBlockingTimeout, "no such segment within 3 target durations");
   }
-  if (live_edge->window().empty() &&
+  if (live_edge->window().empty() && part_counts.open_segment == 0 &&
       context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
     return std::nullopt;
   }
-  ViewerResponse response = create_text_response(
-      request, format_media_playlist(*live_edge, next_sequence, config.codec()));
+  std::string text = format_media_playlist(*live_edge, next_sequence, config.codec(), has_parts);
+  if (has_parts) {
+    text += format_preload_hint(next_part, config.codec()) +
+            format_rendition_reports(config, stream.get_log_id().number);
+  }
+  ViewerResponse response = create_text_response(request, std::move(text));
   response.next_sequence = next_sequence;
+  response.part_counts = part_counts;
   return response;
+}
+
+std::string MediaResponder::format_rendition_reports(const pb::ChannelConfig& config,
+                                                     LogNumber excluded_number) {
+  std::string text;
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const pb::LiveEdge* live_edge = streams_.get_stream(config, number).find_live_edge();
+    if (number == excluded_number || live_edge == nullptr || live_edge->paused()) continue;
+    text += format_rendition_report(
+        format_rendition_name(get_rendition(config, number).name(), live_edge->generation()),
+        *live_edge);
+  }
+  return text;
 }
 
 MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Stream& stream,
@@ -230,6 +288,8 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
         request, kStatusNotFound, "unknown_segment",
         fmt::format("the channel's segments end in .{}", get_segment_extension(config.codec())));
   }
+  if (request.part_index && !config.low_latency())
+    return create_not_found(request, "unknown_segment");
   if (sequence < get_first_sequence(config)) return create_expired(request);
   if (is_renamed_segment(config, stream.get_log_id().number, held.generation, sequence)) {
     return create_unavailable(request, "rendition_shed",
@@ -238,6 +298,9 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
+  }
+  if (request.part_index && (live_edge == nullptr || sequence >= live_edge->next_sequence())) {
+    return decide_open_part(held, stream, {sequence, *request.part_index}, results);
   }
   if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
       is_before_window(*live_edge, sequence)) {
@@ -257,7 +320,7 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     return create_segment_response(request, held.generation, segment);
   };
   for (const FetchResult& result : results) {
-    if (result.sequence != sequence) continue;
+    if (result.media_id != MediaId(sequence)) continue;
     if (result.segment) return respond(result.segment);
     if (result.expired) return create_expired(request);
     if (held.was_known_saved) {
@@ -266,6 +329,31 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   }
   if (const SegmentPointer segment = stream.find_segment(sequence)) return respond(segment);
   return fetch_segment(held, stream);
+}
+
+// A part's name is that of the live edge that lists its digest. A request for one of the next parts
+// follows a preload hint, and waits for it.
+MediaResponder::Decision MediaResponder::decide_open_part(HeldRequest& held, Stream& stream,
+                                                          MediaId part,
+                                                          const std::vector<FetchResult>& results) {
+  const pb::LiveEdge* live_edge = stream.find_live_edge();
+  if (live_edge == nullptr || held.generation > live_edge->generation() ||
+      is_too_far_ahead(part, get_next_part(*live_edge))) {
+    if (confirm_live_edge(held, stream)) return create_not_found(held.request, "unknown_segment");
+    return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+  }
+  const std::string* digest = find_digest(*live_edge, part);
+  if (digest != nullptr) {
+    const auto result = std::ranges::find(results, part, &FetchResult::media_id);
+    const SegmentPointer found =
+        result != results.end() ? result->segment : stream.find_segment(part);
+    if (found && found->info().digest() == *digest)
+      return create_body_response(held.request, found);
+    if (result != results.end() || !stream.get_fetcher().start_fetch(part, false)) {
+      return create_unavailable(held.request, "unavailable", "no replica supplied the part");
+    }
+  }
+  return check_timeout(held, kBlockingTimeout, "no such part within 3 target durations");
 }
 
 MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream& stream) {

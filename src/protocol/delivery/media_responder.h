@@ -10,8 +10,8 @@
 
 namespace vmesh::delivery {
 
-// Answers requests for media playlists and segments, and holds those that must wait for a live
-// edge, a read barrier or a fetch.
+// Answers requests for media playlists, segments and parts, and holds those that must wait for a
+// live edge, a read barrier or a fetch.
 class MediaResponder {
  public:
   MediaResponder(Context& context, StreamTable& streams, Admission& admission)
@@ -45,6 +45,11 @@ class MediaResponder {
   [[nodiscard]] Decision decide_segment(HeldRequest& held, Stream& stream,
                                         const pb::ChannelConfig& config,
                                         const std::vector<FetchResult>& results);
+  // For a part of a segment that the live edge does not list as saved.
+  [[nodiscard]] Decision decide_open_part(HeldRequest& held, Stream& stream, MediaId part,
+                                          const std::vector<FetchResult>& results);
+  [[nodiscard]] std::string format_rendition_reports(const pb::ChannelConfig& config,
+                                                     LogNumber excluded_number);
   [[nodiscard]] Decision fetch_segment(HeldRequest& held, Stream& stream);
   // Starts a barrier for `held` on the first call.
   [[nodiscard]] static bool confirm_live_edge(HeldRequest& held, Stream& stream);

@@ -21,6 +21,17 @@ const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge, Sequence
   return nullptr;
 }
 
+const std::string* find_digest(const pb::LiveEdge& live_edge, MediaId media_id) {
+  if (!media_id.is_part()) {
+    const pb::SegmentInfo* entry = find_window_entry(live_edge, media_id.sequence);
+    return entry == nullptr ? nullptr : &entry->digest();
+  }
+  if (media_id.sequence != live_edge.next_sequence() || media_id >= get_next_part(live_edge)) {
+    return nullptr;
+  }
+  return &live_edge.open_segment().parts(static_cast<int>(media_id.part_index)).digest();
+}
+
 pb::DeliveryMessage create_push_message(std::uint64_t token, const pb::LiveEdge& live_edge) {
   pb::DeliveryMessage message;
   message.mutable_push()->set_token(token);
@@ -41,7 +52,7 @@ pb::DeliveryMessage create_fetch_reply(const pb::FetchRequest& request, bool exp
   pb::DeliveryMessage message;
   pb::FetchReply& reply = *message.mutable_fetch_reply();
   reply.set_token(request.token());
-  reply.set_sequence(request.sequence());
+  set_media_id(reply, get_media_id(request));
   reply.set_expired(expired);
   return message;
 }

@@ -2,6 +2,7 @@
 
 // Helpers for the messages that replicas and relays both send.
 
+#include "core/parts.h"
 #include "proto/delivery.pb.h"
 #include "runtime/context.h"
 
@@ -19,6 +20,9 @@ void send_message(Context& context, const NodeId& destination, LogId log_id,
 // Returns the entry of live_edge.window for `sequence`, or null.
 [[nodiscard]] const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge,
                                                        Sequence sequence);
+
+// Returns the digest that `live_edge` has for a segment of its window or an open part, or null.
+[[nodiscard]] const std::string* find_digest(const pb::LiveEdge& live_edge, MediaId media_id);
 
 [[nodiscard]] pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
                                                        const pb::LiveEdge& live_edge);

@@ -46,9 +46,9 @@ std::uint32_t Origin::get_audience(LogId log_id) const {
 
 void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request) {
   const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
-  const Sequence next_sequence = live_edge == nullptr ? 0 : live_edge->next_sequence();
+  const MediaId next_part = live_edge == nullptr ? MediaId(0, 0) : get_next_part(*live_edge);
   Publication& publication =
-      publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_sequence})
+      publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_part})
           .first->second;
   publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
 }
@@ -66,13 +66,16 @@ void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::Barrie
 }
 
 void Origin::handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request) {
+  if (const SegmentPointer part = saved_segments_.find_open_part(log_id, get_media_id(request))) {
+    return sender_.send_fetch_reply(source, log_id, request, part, false);
+  }
   const SegmentKey key{log_id, request.sequence()};
   if (reads_.size() >= kMaxReadCount && !reads_.contains(key)) {
     send_message(context_, source, log_id, create_fetch_reply(request, false));
     return;
   }
   const auto [entry, inserted] = reads_.try_emplace(key, Read{.start_time = context_.get_time()});
-  entry->second.requests[source] = request;
+  entry->second.requests[{source, get_media_id(request)}] = request;
   if (!inserted) return;
   saved_segments_.read_segment(
       key, [this, key](const log::SegmentRead& result) { finish_read(key, result); });
@@ -82,8 +85,11 @@ void Origin::finish_read(SegmentKey key, const log::SegmentRead& result) {
   const auto read = reads_.extract(key);
   if (read.empty()) return;
   const bool expired = result.status == log::SegmentRead::Status::kExpired;
-  for (const auto& [node_id, request] : read.mapped().requests) {
-    sender_.send_fetch_reply(node_id, key.log_id, request, result.segment, expired);
+  for (const auto& [requester, request] : read.mapped().requests) {
+    const SegmentPointer segment = result.segment && request.has_part_index()
+                                       ? extract_part(*result.segment, request.part_index())
+                                       : result.segment;
+    sender_.send_fetch_reply(requester.first, key.log_id, request, segment, expired);
   }
 }
 
@@ -91,11 +97,12 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
                             const SegmentPointer& segment) {
   const auto entry = publications_.find(log_id);
   if (entry == publications_.end()) return;
-  auto& [subscribers, next_sequence] = entry->second;
+  auto& [subscribers, next_part] = entry->second;
   // A replica that catches up advances its live edge past segments that it never offers.
-  const Sequence first_offered = segment ? segment->info().sequence() : live_edge.next_sequence();
-  if (first_offered > next_sequence) subscribers.skip_pushes(first_offered);
-  next_sequence = live_edge.next_sequence();
+  const MediaId first_offered =
+      segment ? MediaId(segment->info().sequence(), 0) : get_next_part(live_edge);
+  if (first_offered > next_part) subscribers.skip_pushes(first_offered);
+  next_part = get_next_part(live_edge);
   subscribers.publish_live_edge(live_edge);
   if (segment) subscribers.publish_segment(live_edge, segment);
 }

@@ -23,11 +23,11 @@ class Origin {
  private:
   struct Publication {
     SubscriberTable subscribers;
-    Sequence next_sequence = 0;  // Of the last published live edge.
+    MediaId next_part;  // Of the last published live edge.
   };
   struct Read {
     MonotonicTime start_time;
-    std::map<NodeId, pb::FetchRequest> requests;
+    std::map<std::pair<NodeId, MediaId>, pb::FetchRequest> requests;
   };
 
   void handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request);

@@ -7,6 +7,40 @@
 namespace vmesh::delivery {
 namespace {
 
+// Covers one part, a failover of 0.8 s and its replay. See journal/low-latency-parts.md.
+constexpr Duration kPartHoldBack = 1500ms;
+// A segment's parts are listed until it ends this long before the playlist does.
+constexpr Duration kPartWindow = 3 * kTargetDuration;
+
+std::string format_part_uri(MediaId part, pb::Codec codec) {
+  return fmt::format("{}.{}.{}", part.sequence, part.part_index, get_segment_extension(codec));
+}
+
+std::string format_parts(const pb::SegmentInfo& info, pb::Codec codec) {
+  std::string text;
+  PartIndex index = 0;
+  for (const pb::PartInfo& part : info.parts()) {
+    text += fmt::format("#EXT-X-PART:DURATION={:.5g},URI=\"{}\"{}\n",
+                        to_seconds(std::chrono::microseconds(part.duration_us())),
+                        format_part_uri({info.sequence(), index++}, codec),
+                        part.independent() ? ",INDEPENDENT=YES" : "");
+  }
+  return text;
+}
+
+std::string format_part_settings() {
+  return fmt::format(",PART-HOLD-BACK={}\n#EXT-X-PART-INF:PART-TARGET={}",
+                     to_seconds(kPartHoldBack), to_seconds(kPartTarget));
+}
+
+Duration get_playlist_duration(const pb::LiveEdge& live_edge) {
+  std::uint64_t duration_us = 0;
+  for (const pb::SegmentInfo& info : live_edge.window()) duration_us += info.duration_us();
+  for (const pb::PartInfo& part : live_edge.open_segment().parts())
+    duration_us += part.duration_us();
+  return std::chrono::microseconds(duration_us);
+}
+
 // Returns the tags of an fMP4 segment. `map_name` is the EXT-X-MAP in effect.
 std::string format_media_tags(const pb::SegmentMedia& media, std::string& map_name) {
   std::string text;
@@ -25,30 +59,61 @@ std::string_view get_segment_extension(pb::Codec codec) {
 }
 
 std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_sequence,
-                                  pb::Codec codec) {
+                                  pb::Codec codec, bool lists_parts) {
   const auto& window = live_edge.window();
-  std::uint64_t discontinuity_sequence = window.empty() ? 0 : window[0].discontinuity_sequence();
+  std::uint64_t discontinuity_sequence =
+      (window.empty() ? live_edge.open_segment() : window[0]).discontinuity_sequence();
   std::string text = fmt::format(
       "#EXTM3U\n"
       "#EXT-X-VERSION:{}\n"
       "#EXT-X-TARGETDURATION:{}\n"
-      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
+      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES{}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n"
       "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
       codec == pb::CODEC_H264 ? 6 : 3,  // EXT-X-MAP needs version 6.
-      kTargetDuration.count(), window.empty() ? next_sequence : Sequence{window[0].sequence()},
-      discontinuity_sequence);
+      kTargetDuration.count(), lists_parts ? format_part_settings() : "",
+      window.empty() ? next_sequence : Sequence{window[0].sequence()}, discontinuity_sequence);
   std::string map_name;
-  for (const pb::SegmentInfo& info : window) {
+  const auto begin_segment = [&](const pb::SegmentInfo& info) {
     for (; discontinuity_sequence < info.discontinuity_sequence(); ++discontinuity_sequence) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
     if (info.has_media()) text += format_media_tags(info.media(), map_name);
+  };
+  Duration remaining = get_playlist_duration(live_edge);
+  for (const pb::SegmentInfo& info : window) {
+    begin_segment(info);
+    remaining -= std::chrono::microseconds(info.duration_us());
+    if (lists_parts && remaining < kPartWindow) text += format_parts(info, codec);
     text += fmt::format("#EXTINF:{:.3f},\n{}.{}\n",
                         to_seconds(std::chrono::microseconds(info.duration_us())), info.sequence(),
                         get_segment_extension(codec));
   }
+  if (lists_parts && live_edge.has_open_segment()) {
+    begin_segment(live_edge.open_segment());
+    text += format_parts(live_edge.open_segment(), codec);
+  }
   return text;
+}
+
+std::string format_preload_hint(MediaId next_part, pb::Codec codec) {
+  return fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n",
+                     format_part_uri(next_part, codec));
+}
+
+std::string format_rendition_report(std::string_view name, const pb::LiveEdge& live_edge) {
+  const pb::SegmentInfo& last = live_edge.has_open_segment() || live_edge.window().empty()
+                                    ? live_edge.open_segment()
+                                    : *live_edge.window().rbegin();
+  if (last.parts().empty()) return {};
+  return fmt::format(
+      "#EXT-X-RENDITION-REPORT:URI=\"../{}/playlist.m3u8\",LAST-MSN={},LAST-PART={}\n", name,
+      last.sequence(), last.parts_size() - 1);
+}
+
+PartCounts get_part_counts(const pb::LiveEdge& live_edge) {
+  const int count = live_edge.window().empty() ? 0 : live_edge.window().rbegin()->parts_size();
+  return {static_cast<PartIndex>(count), get_next_part(live_edge).part_index};
 }
 
 std::string format_multivariant_playlist(const std::vector<Variant>& variants,

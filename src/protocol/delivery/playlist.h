@@ -9,15 +9,23 @@
 #include "core/time.h"
 #include "proto/directory.pb.h"
 #include "proto/segment.pb.h"
+#include "runtime/viewer.h"
 
 namespace vmesh::delivery {
 
 inline constexpr std::chrono::seconds kTargetDuration = 2s;
 
-// Returns the media playlist of `live_edge`. An empty window starts at `next_sequence`.
+// Returns the media playlist of `live_edge`. An empty window starts at `next_sequence`. A
+// playlist that `lists_parts` continues with format_preload_hint and the reports, or else it ends.
 [[nodiscard]] std::string format_media_playlist(const pb::LiveEdge& live_edge,
                                                 Sequence next_sequence,
-                                                pb::Codec codec = pb::CODEC_SYNTHETIC);
+                                                pb::Codec codec = pb::CODEC_SYNTHETIC,
+                                                bool lists_parts = false);
+[[nodiscard]] std::string format_preload_hint(MediaId next_part, pb::Codec codec);
+// Returns an empty string if the rendition `name` lists no part.
+[[nodiscard]] std::string format_rendition_report(std::string_view name,
+                                                  const pb::LiveEdge& live_edge);
+[[nodiscard]] PartCounts get_part_counts(const pb::LiveEdge& live_edge);
 
 // Returns the extension of segment URIs, without the dot.
 [[nodiscard]] std::string_view get_segment_extension(pb::Codec codec);

@@ -17,6 +17,7 @@ ViewerResponse create_error_response(const ViewerRequest& request, int status,
   std::string message = fmt::format("{} (channel={}", reason, request.channel);
   if (!request.rendition.empty()) message += ", rendition=" + request.rendition;
   if (request.sequence) message += fmt::format(", sequence={}", *request.sequence);
+  if (request.part_index) message += fmt::format(", part_index={}", *request.part_index);
   const nlohmann::json body = {{"code", code}, {"message", message + ")"}};
   ViewerResponse response = create_text_response(
       request, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

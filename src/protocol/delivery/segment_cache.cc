@@ -12,7 +12,7 @@ std::uint64_t get_entry_size(const pb::Segment& segment) {
 
 }  // namespace
 
-SegmentPointer SegmentCache::find_segment(SegmentKey key, MonotonicTime now) {
+SegmentPointer SegmentCache::find_segment(MediaKey key, MonotonicTime now) {
   const auto found = index_.find(key);
   if (found == index_.end()) {
     const auto evicted = evicted_segments_.find(key);
@@ -23,7 +23,7 @@ SegmentPointer SegmentCache::find_segment(SegmentKey key, MonotonicTime now) {
   return found->second->segment;
 }
 
-void SegmentCache::insert_segment(SegmentKey key, SegmentPointer segment, MonotonicTime now) {
+void SegmentCache::insert_segment(MediaKey key, SegmentPointer segment, MonotonicTime now) {
   const std::uint64_t size = get_entry_size(*segment);
   if (size > capacity_bytes_ || index_.contains(key)) return;
   while (size_bytes_ + size > capacity_bytes_) evict_oldest_entry();
@@ -32,7 +32,7 @@ void SegmentCache::insert_segment(SegmentKey key, SegmentPointer segment, Monoto
 }
 
 void SegmentCache::remove_log(LogId log_id) {
-  auto found = index_.lower_bound({log_id, 0});
+  auto found = index_.lower_bound({log_id, {0, 0}});
   while (found != index_.end() && found->first.log_id == log_id) remove_entry((found++)->second);
   std::erase_if(evicted_segments_, [&](const auto& entry) { return entry.first.log_id == log_id; });
 }

@@ -4,21 +4,28 @@
 #include <list>
 #include <map>
 
+#include "core/parts.h"
 #include "core/time.h"
 #include "runtime/effects.h"
 
 namespace vmesh::delivery {
 
-// Verified segments, evicted in least-recently-used order above `capacity_bytes`. An evicted
-// segment is still found while a response refers to it, so slow viewers share one copy.
+struct MediaKey {
+  LogId log_id;
+  MediaId media_id;
+  auto operator<=>(const MediaKey&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// Verified segments and parts, evicted in least-recently-used order above `capacity_bytes`. An
+// evicted segment is still found while a response refers to it, so slow viewers share one copy.
 class SegmentCache {
  public:
   explicit SegmentCache(std::uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // Returns null on a miss. A hit counts as a use.
-  [[nodiscard]] SegmentPointer find_segment(SegmentKey key, MonotonicTime now);
+  [[nodiscard]] SegmentPointer find_segment(MediaKey key, MonotonicTime now);
   // Keeps an existing entry for `key`.
-  void insert_segment(SegmentKey key, SegmentPointer segment, MonotonicTime now);
+  void insert_segment(MediaKey key, SegmentPointer segment, MonotonicTime now);
   void remove_log(LogId log_id);
   void remove_unused_since(MonotonicTime time);
 
@@ -26,7 +33,7 @@ class SegmentCache {
 
  private:
   struct Entry {
-    SegmentKey key;
+    MediaKey key;
     SegmentPointer segment;
     MonotonicTime use_time;
   };
@@ -37,8 +44,8 @@ class SegmentCache {
   std::uint64_t capacity_bytes_;
   std::uint64_t size_bytes_ = 0;
   std::list<Entry> entries_;  // Least recently used first.
-  std::map<SegmentKey, std::list<Entry>::iterator> index_;
-  std::map<SegmentKey, std::weak_ptr<const pb::Segment>> evicted_segments_;
+  std::map<MediaKey, std::list<Entry>::iterator> index_;
+  std::map<MediaKey, std::weak_ptr<const pb::Segment>> evicted_segments_;
 };
 
 }  // namespace vmesh::delivery

@@ -21,71 +21,71 @@ constexpr Duration kLocalSourceTimeout = 2500ms;
 
 }  // namespace
 
-bool SegmentFetcher::start_fetch(Sequence sequence, bool is_live) {
-  if (const auto entry = fetches_.find(sequence); entry != fetches_.end()) {
+bool SegmentFetcher::start_fetch(MediaId media_id, bool is_live) {
+  if (const auto entry = fetches_.find(media_id); entry != fetches_.end()) {
     entry->second.is_live |= is_live;
     return true;
   }
   if (fetches_.size() >= kMaxFetchCount && !is_live) return false;
   const MonotonicTime now = context_.get_time();
-  Fetch& fetch = fetches_[sequence];
+  Fetch& fetch = fetches_[media_id];
   fetch = {.start_time = now, .is_live = is_live, .attempt_time = now};
   for (const Upstream::Link& link : upstream_.get_links()) {
-    if (is_live && Upstream::will_push(link, sequence) && upstream_.is_healthy(link)) {
+    if (is_live && Upstream::will_push(link, media_id) && upstream_.is_healthy(link)) {
       fetch.token = link.token;
       fetch.awaits_push = true;
       return true;
     }
   }
-  start_attempt(sequence, fetch);
+  start_attempt(media_id, fetch);
   return true;
 }
 
-void SegmentFetcher::handle_listing(Sequence sequence) {
-  const auto entry = fetches_.find(sequence);
+void SegmentFetcher::handle_listing(MediaId media_id) {
+  const auto entry = fetches_.find(media_id);
   if (entry != fetches_.end()) entry->second.refused_tokens.clear();
 }
 
 void SegmentFetcher::handle_segment(const SegmentPointer& segment) {
-  const auto entry = fetches_.find(segment->info().sequence());
+  const auto entry = fetches_.find(get_media_id(segment->info()));
   if (entry == fetches_.end()) return;
   transfer_duration_ = context_.get_time() - entry->second.start_time;
-  finish_fetch({.sequence = entry->first, .segment = segment});
+  finish_fetch({.media_id = entry->first, .segment = segment});
 }
 
-void SegmentFetcher::handle_expiry(Sequence sequence) {
-  finish_fetch({.sequence = sequence, .expired = true});
+void SegmentFetcher::handle_expiry(MediaId media_id) {
+  finish_fetch({.media_id = media_id, .expired = true});
 }
 
-void SegmentFetcher::handle_refusal(Sequence sequence, std::uint64_t token) {
-  const auto entry = fetches_.find(sequence);
+void SegmentFetcher::handle_refusal(MediaId media_id, std::uint64_t token) {
+  const auto entry = fetches_.find(media_id);
   if (entry != fetches_.end()) entry->second.refused_tokens.insert(token);
 }
 
-void SegmentFetcher::handle_incomplete_push(Sequence sequence, std::uint64_t token) {
-  const auto entry = fetches_.find(sequence);
+void SegmentFetcher::handle_incomplete_push(MediaId media_id, std::uint64_t token) {
+  const auto entry = fetches_.find(media_id);
   if (entry != fetches_.end() && entry->second.awaits_push && entry->second.token == token) {
-    start_attempt(sequence, entry->second);
+    start_attempt(media_id, entry->second);
   }
 }
 
 void SegmentFetcher::update() {
   const MonotonicTime now = context_.get_time();
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
-    auto& [sequence, fetch] = *entry++;
+    auto& [media_id, fetch] = *entry++;
     if (now - fetch.start_time >= kFetchTimeout ||
-        (has_attempt_failed(sequence, fetch) && !start_attempt(sequence, fetch))) {
-      finish_fetch({.sequence = sequence});
+        (has_attempt_failed(media_id, fetch) && !start_attempt(media_id, fetch))) {
+      finish_fetch({.media_id = media_id});
     } else if (now - fetch.attempt_time >= kProbeDelay) {
       upstream_.probe_link(fetch.token);
     }
   }
 }
 
-bool SegmentFetcher::has_attempt_failed(Sequence sequence, const Fetch& fetch) const {
+bool SegmentFetcher::has_attempt_failed(MediaId media_id, const Fetch& fetch) const {
   const Upstream::Link* link = upstream_.find_link(fetch.token);
   if (link == nullptr || fetch.refused_tokens.contains(fetch.token)) return true;
-  if (fetch.awaits_push && !Upstream::will_push(*link, sequence)) return true;
+  if (fetch.awaits_push && !Upstream::will_push(*link, media_id)) return true;
   const Duration age = context_.get_time() - fetch.attempt_time;
   if (!link->subscribed || !fetch.link_was_healthy) {
     return age >= kUnmonitoredTimeout * upstream_.get_backoff_factor();
@@ -120,7 +120,7 @@ std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& 
   return links;
 }
 
-bool SegmentFetcher::start_attempt(Sequence sequence, Fetch& fetch) {
+bool SegmentFetcher::start_attempt(MediaId media_id, Fetch& fetch) {
   const std::vector<const Upstream::Link*> links = list_candidates(fetch);
   if (links.empty()) return false;
   auto next = std::find_if(links.begin(), links.end(), [&](const auto* link) {
@@ -138,13 +138,13 @@ bool SegmentFetcher::start_attempt(Sequence sequence, Fetch& fetch) {
   fetch.asked_tokens.insert(link.token);
   pb::DeliveryMessage request;
   request.mutable_fetch_request()->set_token(link.token);
-  request.mutable_fetch_request()->set_sequence(sequence);
+  set_media_id(*request.mutable_fetch_request(), media_id);
   upstream_.send_request(link, std::move(request));
   return true;
 }
 
 void SegmentFetcher::finish_fetch(FetchResult result) {
-  const auto fetch = fetches_.extract(result.sequence);
+  const auto fetch = fetches_.extract(result.media_id);
   if (fetch.empty()) return;
   result.is_live = fetch.mapped().is_live;
   results_.push_back(std::move(result));

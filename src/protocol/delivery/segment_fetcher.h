@@ -11,34 +11,35 @@
 namespace vmesh::delivery {
 
 struct FetchResult {
-  Sequence sequence = 0;
+  MediaId media_id;
   SegmentPointer segment;  // Null if the segment expired, or no source supplied it.
   bool expired = false;
   bool is_live = false;  // As passed to start_fetch.
 };
 
-// Obtains one rendition's missing segments. Concurrent requests for a segment share one fetch. A
-// fetch waits for a promised push or asks the best source, and asks the next source when that one
-// refuses, becomes unhealthy or times out. Each started fetch yields one FetchResult.
+// Obtains one rendition's missing segments and parts. Concurrent requests for a segment share one
+// fetch. A fetch waits for a promised push or asks the best source, and asks the next source when
+// that one refuses, becomes unhealthy or times out. Each started fetch yields one FetchResult.
 class SegmentFetcher {
  public:
   SegmentFetcher(Context& context, Upstream& upstream) : context_(context), upstream_(upstream) {}
 
   // `is_live` marks a segment that the live edge has just added, which a source may be pushing.
   // Returns false if too many fetches are in progress.
-  bool start_fetch(Sequence sequence, bool is_live);
-  // `sequence` has just been saved, so earlier refusals say nothing about it.
-  void handle_listing(Sequence sequence);
+  bool start_fetch(MediaId media_id, bool is_live);
+  // `media_id` has just been saved, so earlier refusals say nothing about it.
+  void handle_listing(MediaId media_id);
   // `segment` is verified.
   void handle_segment(const SegmentPointer& segment);
-  void handle_expiry(Sequence sequence);
+  void handle_expiry(MediaId media_id);
   // The source of link `token` has no valid copy.
-  void handle_refusal(Sequence sequence, std::uint64_t token);
+  void handle_refusal(MediaId media_id, std::uint64_t token);
   // The push of link `token` omitted chunks that never arrived, so the source must be asked.
-  void handle_incomplete_push(Sequence sequence, std::uint64_t token);
+  void handle_incomplete_push(MediaId media_id, std::uint64_t token);
   void update();
 
   [[nodiscard]] std::vector<FetchResult> take_results() { return std::exchange(results_, {}); }
+  [[nodiscard]] bool is_fetching(MediaId media_id) const { return fetches_.contains(media_id); }
   [[nodiscard]] bool is_idle() const { return fetches_.empty(); }
 
  private:
@@ -53,16 +54,16 @@ class SegmentFetcher {
     std::set<std::uint64_t> refused_tokens;
   };
 
-  [[nodiscard]] bool has_attempt_failed(Sequence sequence, const Fetch& fetch) const;
+  [[nodiscard]] bool has_attempt_failed(MediaId media_id, const Fetch& fetch) const;
   // Returns the sources that `fetch` may ask now, best first.
   [[nodiscard]] std::vector<const Upstream::Link*> list_candidates(const Fetch& fetch) const;
   // Returns false if every source has refused.
-  bool start_attempt(Sequence sequence, Fetch& fetch);
+  bool start_attempt(MediaId media_id, Fetch& fetch);
   void finish_fetch(FetchResult result);
 
   Context& context_;
   Upstream& upstream_;
-  std::map<Sequence, Fetch> fetches_;
+  std::map<MediaId, Fetch> fetches_;
   std::vector<FetchResult> results_;
   Duration transfer_duration_{};  // Of the last successful fetch.
 };

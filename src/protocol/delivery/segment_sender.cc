@@ -59,7 +59,7 @@ void SegmentSender::send_push(const NodeId& destination, LogId log_id, std::uint
       segment->payload_offset() <= size - sent_chunk_size) {
     message.mutable_push()->set_omitted_size(sent_chunk_size);
   }
-  queue_transfer({destination, log_id, segment->info().sequence(), token}, std::move(message),
+  queue_transfer({destination, log_id, get_media_id(segment->info()), token}, std::move(message),
                  segment);
 }
 
@@ -68,7 +68,7 @@ void SegmentSender::send_fetch_reply(const NodeId& destination, LogId log_id,
                                      bool expired) {
   pb::DeliveryMessage message = create_fetch_reply(request, expired);
   if (!segment) return send_message(context_, destination, log_id, std::move(message));
-  queue_transfer({destination, log_id, request.sequence(), request.token()}, std::move(message),
+  queue_transfer({destination, log_id, get_media_id(request), request.token()}, std::move(message),
                  segment);
 }
 
@@ -105,9 +105,18 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
   const auto [entry, inserted] =
       transfers_.try_emplace(std::move(key), Transfer{std::move(message), segment, now});
   if (!inserted) return;
-  const Duration delay = entry->second.message.has_push() ? 0s : kFetchDeadlineDelay;
-  schedule_.emplace(now + delay + kDeadlineFactor * compute_duration(entry->second.get_size()),
-                    entry);
+  Transfer& transfer = entry->second;
+  const Duration delay = transfer.message.has_push() ? 0s : kFetchDeadlineDelay;
+  transfer.deadline = now + delay + kDeadlineFactor * compute_duration(transfer.get_size());
+  // Parts keep their order, and precede the push of their segment, which omits them.
+  if (entry != transfers_.begin()) {
+    const auto& [previous_key, previous] = *std::prev(entry);
+    if (previous_key.token == entry->first.token && previous_key.media_id.is_part() &&
+        previous.message.has_push()) {
+      transfer.deadline = std::max(transfer.deadline, previous.deadline);
+    }
+  }
+  schedule_.emplace(transfer.deadline, entry);
   handle_tick();
 }
 

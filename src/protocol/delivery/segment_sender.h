@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "core/partial_segment.h"
+#include "core/parts.h"
 #include "proto/delivery.pb.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
@@ -24,7 +25,7 @@ class SegmentSender {
   // returns false instead if the uplink is busy.
   [[nodiscard]] bool try_send_chunks(const NodeId& destination, LogId log_id, std::uint64_t token,
                                      const PartialSegment& partial, std::size_t offset);
-  // `live_edge` lists `segment`, of which `sent_chunk_size` bytes were sent as chunks.
+  // `live_edge` lists `segment`, of which `sent_chunk_size` bytes were sent as chunks or parts.
   void send_push(const NodeId& destination, LogId log_id, std::uint64_t token,
                  const pb::LiveEdge& live_edge, const SegmentPointer& segment,
                  std::size_t sent_chunk_size = 0);
@@ -40,18 +41,19 @@ class SegmentSender {
   struct TransferKey {
     NodeId destination;
     LogId log_id;
-    Sequence sequence = 0;
+    MediaId media_id;
     std::uint64_t token = 0;  // The receiver accepts only the token of its current link.
 
     friend bool operator<(const TransferKey& left, const TransferKey& right) {
-      return std::tie(left.token, left.sequence, left.log_id, left.destination) <
-             std::tie(right.token, right.sequence, right.log_id, right.destination);
+      return std::tie(left.token, left.media_id, left.log_id, left.destination) <
+             std::tie(right.token, right.media_id, right.log_id, right.destination);
     }
   };
   struct Transfer {
     pb::DeliveryMessage message;  // A push or a fetch reply, without its segment.
     SegmentPointer segment;
     MonotonicTime queue_time;
+    MonotonicTime deadline;
 
     [[nodiscard]] std::size_t get_size() const {
       return segment->body().size() - message.push().omitted_size();

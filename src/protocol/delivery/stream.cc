@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/digest.h"
 #include "delivery/messages.h"
@@ -22,17 +23,21 @@ constexpr std::size_t kMaxBarrierWaiterCount = 8192;
 constexpr Duration kMinProbedLateness = 100ms;
 constexpr Duration kMaxProbedLateness = 600ms;
 
-bool contradicts_window(const pb::LiveEdge& live_edge, const pb::SegmentInfo& info) {
-  const pb::SegmentInfo* entry = find_window_entry(live_edge, info.sequence());
-  return entry != nullptr && entry->digest() != info.digest();
+bool contradicts_live_edge(const pb::LiveEdge& live_edge, const pb::SegmentInfo& info) {
+  const std::string* digest = find_digest(live_edge, get_media_id(info));
+  return digest != nullptr && *digest != info.digest();
+}
+
+bool has_parts(const pb::LiveEdge& live_edge) {
+  return !live_edge.window().empty() && !live_edge.window(0).parts().empty();
 }
 
 // True if `offered` is not a prefix of the history that led to `known`.
 bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
-  return offered.log_index() > known.log_index() ||
-         offered.next_sequence() > known.next_sequence() ||
-         std::any_of(offered.window().begin(), offered.window().end(),
-                     [&](const pb::SegmentInfo& info) { return contradicts_window(known, info); });
+  return offered.log_index() > known.log_index() || get_next_part(offered) > get_next_part(known) ||
+         std::any_of(
+             offered.window().begin(), offered.window().end(),
+             [&](const pb::SegmentInfo& info) { return contradicts_live_edge(known, info); });
 }
 
 }  // namespace
@@ -123,8 +128,12 @@ std::vector<FetchResult> Stream::update() {
   return results;
 }
 
-SegmentPointer Stream::find_segment(Sequence sequence) {
-  return cache_.find_segment({log_id_, sequence}, context_.get_time());
+SegmentPointer Stream::find_segment(MediaId media_id) {
+  const MonotonicTime now = context_.get_time();
+  SegmentPointer found = cache_.find_segment({log_id_, media_id}, now);
+  if (found || !media_id.is_part()) return found;
+  const SegmentPointer segment = cache_.find_segment({log_id_, media_id.sequence}, now);
+  return segment ? extract_part(*segment, media_id.part_index) : nullptr;
 }
 
 bool Stream::is_busy() const {
@@ -132,7 +141,8 @@ bool Stream::is_busy() const {
 }
 
 bool Stream::is_segment_overdue() const {
-  const Duration lateness = context_.get_time() - advance_time_ - kTargetDuration;
+  const Duration interval = live_edge_ && has_parts(*live_edge_) ? kPartTarget : kTargetDuration;
+  const Duration lateness = context_.get_time() - advance_time_ - interval;
   return lateness >= kMinProbedLateness && lateness < kMaxProbedLateness;
 }
 
@@ -159,9 +169,10 @@ void Stream::handle_request(const NodeId& source, const pb::DeliveryMessage& req
 
 void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& request) {
   upstream_.update(needs_segments());
-  const SegmentPointer segment = find_segment(request.sequence());
-  if (!segment && fetcher_.start_fetch(request.sequence(), false)) {
-    fetch_waiters_[request.sequence()][source] = request;
+  const MediaId media_id = get_media_id(request);
+  const SegmentPointer segment = find_segment(media_id);
+  if (!segment && fetcher_.start_fetch(media_id, false)) {
+    fetch_waiters_[media_id][source] = request;
   } else {
     sender_.send_fetch_reply(source, log_id_, request, segment, false);
   }
@@ -174,7 +185,8 @@ void Stream::handle_notice(const NodeId& source, const pb::Notice& notice) {
 }
 
 void Stream::handle_push(const NodeId& source, pb::Push& push) {
-  const Sequence sequence = push.segment().info().sequence();
+  const MediaId media_id = get_media_id(push.segment().info());
+  const Sequence sequence = media_id.sequence;
   const Epoch epoch = push.live_edge().epoch();
   if (!is_upstream(source, push.token())) {
     // Only a subscription proves that output was committed. This also protects a node that has not
@@ -184,15 +196,29 @@ void Stream::handle_push(const NodeId& source, pb::Push& push) {
                      epoch, sequence);
     return;
   }
-  const bool is_listed = find_window_entry(push.live_edge(), sequence) != nullptr &&
-                         !contradicts_window(push.live_edge(), push.segment().info());
+  const bool is_listed = find_digest(push.live_edge(), media_id) != nullptr &&
+                         !contradicts_live_edge(push.live_edge(), push.segment().info());
   if (!is_listed) report_rejection("digest_mismatch", source, epoch, sequence);
   const bool is_accepted = is_listed && accept_live_edge(source, push.live_edge());
-  if (is_accepted && !chunks_.restore_body(push)) {
-    fetcher_.handle_incomplete_push(sequence, push.token());
+  if (is_accepted && !restore_segment(push)) {
+    fetcher_.handle_incomplete_push(media_id, push.token());
   } else if (!is_accepted || !accept_segment(source, std::move(*push.mutable_segment()))) {
-    fetcher_.handle_refusal(sequence, push.token());
+    fetcher_.handle_refusal(media_id, push.token());
   }
+}
+
+bool Stream::restore_segment(pb::Push& push) {
+  const pb::SegmentInfo& info = push.segment().info();
+  if (info.parts().empty()) return restore_body(push, chunks_.get_partial_segment());
+  std::vector<SegmentPointer> parts;
+  PartialSegment partial{info.sequence()};
+  while (partial.get_size() < push.omitted_size()) {
+    const SegmentPointer part =
+        find_segment({info.sequence(), static_cast<PartIndex>(parts.size())});
+    if (!part) return false;
+    partial.payloads.emplace_back(parts.emplace_back(part)->body());
+  }
+  return restore_body(push, partial);
 }
 
 void Stream::handle_barrier_reply(const NodeId& source, const pb::Message& message) {
@@ -205,10 +231,10 @@ void Stream::handle_barrier_reply(const NodeId& source, const pb::Message& messa
 void Stream::handle_fetch_reply(const NodeId& source, pb::FetchReply& reply) {
   if (!is_upstream(source, reply.token())) return;
   if (reply.expired()) {
-    fetcher_.handle_expiry(reply.sequence());
-  } else if (!reply.has_segment() || reply.segment().info().sequence() != reply.sequence() ||
+    fetcher_.handle_expiry(get_media_id(reply));
+  } else if (!reply.has_segment() || get_media_id(reply.segment().info()) != get_media_id(reply) ||
              !accept_segment(source, std::move(*reply.mutable_segment()))) {
-    fetcher_.handle_refusal(reply.sequence(), reply.token());
+    fetcher_.handle_refusal(get_media_id(reply), reply.token());
   }
 }
 
@@ -221,47 +247,61 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
   }
   if (live_edge_ && live_edge.log_index() <= live_edge_->log_index()) return true;
 
-  const Sequence first_new = (live_edge_ ? *live_edge_ : live_edge).next_sequence();
-  if (live_edge.next_sequence() > first_new) advance_time_ = context_.get_time();
+  const MediaId first_new = get_next_part(live_edge_ ? *live_edge_ : live_edge);
+  const MediaId next_part = get_next_part(live_edge);
+  if (next_part > first_new) advance_time_ = context_.get_time();
   live_edge_ = live_edge;
   upstream_.set_next_log_index(get_next_log_index(&live_edge));
   subscribers_.publish_live_edge(live_edge);
   for (const pb::SegmentInfo& info : live_edge.window()) {
-    if (info.sequence() < first_new) continue;
-    fetcher_.handle_listing(info.sequence());
-    if (!needs_segments()) continue;
-    if (const SegmentPointer segment = find_segment(info.sequence())) {
-      subscribers_.publish_segment(live_edge, segment);
-    } else {
-      fetcher_.start_fetch(info.sequence(), true);
-    }
+    if (info.sequence() >= first_new.sequence) handle_listing({info.sequence()});
+  }
+  for (MediaId part = std::max(first_new, {next_part.sequence, 0}); part < next_part;
+       ++part.part_index) {
+    handle_listing(part);
   }
   return true;
 }
 
+void Stream::handle_listing(MediaId media_id) {
+  fetcher_.handle_listing(media_id);
+  if (!needs_segments()) return;
+  if (const SegmentPointer segment = find_segment(media_id)) {
+    subscribers_.publish_segment(*live_edge_, segment);
+  } else {
+    fetcher_.start_fetch(media_id, true);
+  }
+}
+
 bool Stream::accept_segment(const NodeId& source, pb::Segment segment) {
   const pb::SegmentInfo& info = segment.info();
-  const SegmentKey key{log_id_, info.sequence()};
-  if ((live_edge_ && contradicts_window(*live_edge_, info)) ||
+  const MediaId media_id = get_media_id(info);
+  if ((live_edge_ && contradicts_live_edge(*live_edge_, info)) ||
       compute_digest(segment.body()) != info.digest()) {
-    report_rejection("digest_mismatch", source, info.epoch(), key.sequence);
+    report_rejection("digest_mismatch", source, info.epoch(), media_id.sequence);
     return false;
+  }
+  const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
+  cache_.insert_segment({log_id_, media_id}, pointer, context_.get_time());
+  fetcher_.handle_segment(pointer);
+  if (media_id.is_part()) return true;
+
+  chunks_.release_through(media_id.sequence);
+  for (PartIndex index = 0; std::cmp_less(index, pointer->info().parts_size()); ++index) {
+    if (!fetcher_.is_fetching({media_id.sequence, index})) continue;
+    if (const SegmentPointer part = extract_part(*pointer, index)) fetcher_.handle_segment(part);
   }
   const pb::NodeInfo* sender = context_.get_directory().find_node(source);
   if (sender != nullptr && sender->cabinet() != context_.get_settings().self.cabinet()) {
     context_.report({.severity = Severity::kDebug,
                      .name = "segment_crossed_uplink",
                      .log_id = log_id_,
-                     .sequence = key.sequence});
+                     .sequence = media_id.sequence});
   }
   context_.report({.severity = Severity::kDebug,
                    .name = "segment_cached",
                    .log_id = log_id_,
-                   .sequence = key.sequence});
-  const auto pointer = std::make_shared<const pb::Segment>(std::move(segment));
-  cache_.insert_segment(key, pointer, context_.get_time());
-  chunks_.release_through(key.sequence);
-  fetcher_.handle_segment(pointer);
+                   .sequence = media_id.sequence});
   return true;
 }
 
@@ -279,14 +319,14 @@ void Stream::report_rejection(std::string_view name, const NodeId& source, Epoch
 void Stream::forward_result(const FetchResult& result) {
   bool pushed = false;
   if (result.is_live && result.segment && live_edge_ &&
-      find_window_entry(*live_edge_, result.sequence) != nullptr) {
+      find_digest(*live_edge_, result.media_id) != nullptr) {
     subscribers_.publish_segment(*live_edge_, result.segment);
     pushed = true;
   }
-  const auto waiters = fetch_waiters_.extract(result.sequence);
+  const auto waiters = fetch_waiters_.extract(result.media_id);
   if (waiters.empty()) return;
   for (const auto& [node_id, request] : waiters.mapped()) {
-    if (pushed && subscribers_.is_pushed(node_id, result.sequence)) continue;
+    if (pushed && subscribers_.is_pushed(node_id, result.media_id)) continue;
     sender_.send_fetch_reply(node_id, log_id_, request, result.segment, result.expired);
   }
 }

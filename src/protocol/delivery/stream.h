@@ -58,7 +58,8 @@ class Stream {
   [[nodiscard]] const pb::LiveEdge* find_live_edge() const {
     return live_edge_ ? &*live_edge_ : nullptr;
   }
-  [[nodiscard]] SegmentPointer find_segment(Sequence sequence);
+  // Returns a cached segment or part, or the part of a cached segment. Null on a miss.
+  [[nodiscard]] SegmentPointer find_segment(MediaId media_id);
   [[nodiscard]] ReadBarrier& get_barrier() { return barrier_; }
   [[nodiscard]] SegmentFetcher& get_fetcher() { return fetcher_; }
   // True while a timer needs ticks 10 ms apart.
@@ -84,6 +85,10 @@ class Stream {
   void handle_fetch_reply(const NodeId& source, pb::FetchReply& reply);
   // Adopts `live_edge` if it is newer. Returns false if it is rejected, not merely old.
   bool accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edge);
+  // Forwards what the live edge has just added, or else fetches it.
+  void handle_listing(MediaId media_id);
+  // Inserts the chunks or parts that `push` omits. Returns false if they have not arrived.
+  [[nodiscard]] bool restore_segment(pb::Push& push);
   // Caches `segment` unless it differs from its own digest or from the live edge's.
   bool accept_segment(const NodeId& source, pb::Segment segment);
   void report_rejection(std::string_view name, const NodeId& source, Epoch epoch,
@@ -106,8 +111,8 @@ class Stream {
   ChunkBuffer chunks_;
   std::optional<pb::LiveEdge> live_edge_;
   std::list<BarrierWaiter> barrier_waiters_;  // Oldest first. An empty deque would take 600 bytes.
-  std::map<Sequence, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
-  MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment.
+  std::map<MediaId, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
+  MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment or part.
   MonotonicTime demand_end_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
   AudienceMeter audience_;

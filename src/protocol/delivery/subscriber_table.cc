@@ -30,7 +30,7 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
 
   Subscriber& subscriber = subscribers_[source];
   if (subscriber.token != request.token()) {
-    subscriber.first_push_sequence.reset();
+    subscriber.first_push_id.reset();
     subscriber.sent_chunk_size = 0;
   }
   subscriber.token = request.token();
@@ -80,18 +80,24 @@ void SubscriberTable::publish_chunks(const PartialSegment& partial) {
 
 void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge,
                                       const SegmentPointer& segment) {
-  for (const auto& [node_id, subscriber] : subscribers_) {
-    const Sequence sequence = segment->info().sequence();
-    if (!is_pushed(node_id, sequence)) continue;
+  const MediaId media_id = get_media_id(segment->info());
+  for (auto& [node_id, subscriber] : subscribers_) {
+    if (!is_pushed(node_id, media_id)) continue;
+    const std::size_t sent_size = subscriber.get_sent_size(media_id.sequence);
     sender_.send_push(node_id, log_id_, subscriber.token, live_edge, segment,
-                      subscriber.get_sent_size(sequence));
+                      media_id.is_part() ? 0 : sent_size);
+    if (media_id.is_part() &&
+        sent_size == get_parts_size(live_edge.open_segment(), media_id.part_index)) {
+      subscriber.chunk_sequence = media_id.sequence;
+      subscriber.sent_chunk_size = sent_size + segment->body().size();
+    }
   }
 }
 
-void SubscriberTable::skip_pushes(Sequence sequence) {
+void SubscriberTable::skip_pushes(MediaId media_id) {
   for (auto& [node_id, subscriber] : subscribers_) {
     if (!subscriber.push) continue;
-    subscriber.first_push_sequence = std::max(subscriber.first_push_sequence.value_or(0), sequence);
+    subscriber.first_push_id = std::max(subscriber.first_push_id.value_or(media_id), media_id);
   }
 }
 
@@ -107,11 +113,11 @@ void SubscriberTable::remove_expired() {
   }
 }
 
-bool SubscriberTable::is_pushed(const NodeId& node_id, Sequence sequence) const {
+bool SubscriberTable::is_pushed(const NodeId& node_id, MediaId media_id) const {
   const auto entry = subscribers_.find(node_id);
   if (entry == subscribers_.end()) return false;
-  const std::optional<Sequence>& first_sequence = entry->second.first_push_sequence;
-  return first_sequence && *first_sequence <= sequence;
+  const std::optional<MediaId>& first_id = entry->second.first_push_id;
+  return first_id && *first_id <= media_id;
 }
 
 std::uint32_t SubscriberTable::get_audience() const {
@@ -123,17 +129,18 @@ std::uint32_t SubscriberTable::get_audience() const {
 pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,
                                                    const pb::LiveEdge* live_edge) {
   if (!subscriber.feeder_id.empty()) {
-    subscriber.first_push_sequence.reset();
-  } else if (subscriber.push && !subscriber.first_push_sequence && live_edge != nullptr) {
-    subscriber.first_push_sequence = live_edge->next_sequence();
+    subscriber.first_push_id.reset();
+  } else if (subscriber.push && !subscriber.first_push_id && live_edge != nullptr) {
+    subscriber.first_push_id = get_next_part(*live_edge);
   }
   pb::DeliveryMessage message;
   pb::Notice& notice = *message.mutable_notice();
   notice.set_token(subscriber.token);
   notice.set_feeder_id(subscriber.feeder_id);
   notice.set_next_log_index(get_next_log_index(live_edge));
-  if (subscriber.first_push_sequence) {
-    notice.set_first_push_sequence(*subscriber.first_push_sequence);
+  if (subscriber.first_push_id) {
+    notice.set_first_push_sequence(subscriber.first_push_id->sequence);
+    notice.set_first_push_part_index(subscriber.first_push_id->part_index);
   }
   return message;
 }
@@ -143,7 +150,7 @@ void SubscriberTable::set_push(Subscriber& subscriber, bool push) {
   push_count_ = push ? push_count_ + 1 : push_count_ - 1;
   subscriber.push = push;
   subscriber.sent_chunk_size = 0;
-  subscriber.first_push_sequence.reset();
+  subscriber.first_push_id.reset();
 }
 
 NodeId SubscriberTable::select_feeder(const NodeId& node_id) const {

@@ -29,14 +29,15 @@ class SubscriberTable {
   // Sends each subscriber for which is_pushed is true the bytes of `partial` that it lacks, unless
   // they are few or the uplink is busy.
   void publish_chunks(const PartialSegment& partial);
-  // Sends those subscribers `segment`, without the bytes that publish_chunks has sent.
+  // Sends those subscribers `segment`, which may be a part, without the bytes that they have got as
+  // chunks or parts.
   void publish_segment(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
-  // Makes later notices state that no segment below `sequence` will be pushed.
-  void skip_pushes(Sequence sequence);
+  // Makes later notices state that nothing before `media_id` will be pushed.
+  void skip_pushes(MediaId media_id);
 
   void remove_expired();
 
-  [[nodiscard]] bool is_pushed(const NodeId& node_id, Sequence sequence) const;
+  [[nodiscard]] bool is_pushed(const NodeId& node_id, MediaId media_id) const;
   [[nodiscard]] bool has_push_subscriber() const { return push_count_ > 0; }
   // Returns the sum of the audiences that the push subscribers reported.
   [[nodiscard]] std::uint32_t get_audience() const;
@@ -50,7 +51,7 @@ class SubscriberTable {
     bool accepts_feeder = false;  // Implies `push`.
     NodeId feeder_id;             // Empty unless another edge supplies the segments.
     std::uint32_t audience = 0;
-    std::optional<Sequence> first_push_sequence;  // Empty unless this node pushes.
+    std::optional<MediaId> first_push_id;  // Empty unless this node pushes.
     bool accepts_chunks = false;
     Sequence chunk_sequence = 0;
     std::size_t sent_chunk_size = 0;  // Of segment chunk_sequence.

@@ -81,8 +81,10 @@ void Upstream::handle_notice(const pb::Notice& notice) {
   link.feeder_id = notice.feeder_id();
   link.next_log_index = notice.next_log_index();
   if (link.next_log_index >= next_log_index_) link.lagging_since.reset();
-  link.first_push_sequence.reset();
-  if (notice.has_first_push_sequence()) link.first_push_sequence = notice.first_push_sequence();
+  link.first_push_id.reset();
+  if (notice.has_first_push_sequence()) {
+    link.first_push_id.emplace(notice.first_push_sequence(), notice.first_push_part_index());
+  }
 }
 
 void Upstream::update(bool push) {
@@ -155,8 +157,8 @@ bool Upstream::is_healthy(const Link& link) const {
   return context_.get_time() - *link.lagging_since < kLagTolerance + round_trip_time;
 }
 
-bool Upstream::will_push(const Link& link, Sequence sequence) {
-  return link.push_requested && link.first_push_sequence && *link.first_push_sequence <= sequence;
+bool Upstream::will_push(const Link& link, MediaId media_id) {
+  return link.push_requested && link.first_push_id && *link.first_push_id <= media_id;
 }
 
 bool Upstream::is_connected() const {
@@ -251,7 +253,7 @@ void Upstream::update_feeder(bool push) {
 void Upstream::send_subscribe(Link& link, bool push) {
   link.accepts_feeder = push && accepts_feeder(link);
   link.audience = audience_;
-  if (link.push_requested != push) link.first_push_sequence.reset();
+  if (link.push_requested != push) link.first_push_id.reset();
   link.subscribed = true;
   link.push_requested = push;
   link.request_time = context_.get_time();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/parts.h"
 #include "delivery/congestion_backoff.h"
 #include "delivery/relay_tree.h"
 #include "runtime/context.h"
@@ -28,7 +29,7 @@ class Upstream {
     bool accepts_feeder = false;  // As of request_time.
     NodeId feeder_id;             // From the last notice.
     bool connected = true;
-    std::optional<Sequence> first_push_sequence;
+    std::optional<MediaId> first_push_id;
     LogIndex next_log_index = 0;
     MonotonicTime request_time = kDistantPast;
     std::uint32_t audience = 0;                      // As of request_time.
@@ -63,7 +64,7 @@ class Upstream {
   // Returns every link, best first.
   [[nodiscard]] std::vector<const Link*> rank_links() const;
   [[nodiscard]] bool is_healthy(const Link& link) const;
-  [[nodiscard]] static bool will_push(const Link& link, Sequence sequence);
+  [[nodiscard]] static bool will_push(const Link& link, MediaId media_id);
   // True if a subscribed source is responsive, or the fallback is being deferred.
   [[nodiscard]] bool is_connected() const;
   // True if no regular source was responsive at the last update, nor during the backoff's delay.

@@ -32,7 +32,7 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
   const LogIndex old_applied_index = assembler_.get_applied_index();
   while (assembler_.get_applied_index() < records_.get_commit_index()) {
     const SegmentAssembler::Step step = assembler_.apply_next(records_);
-    if (step.segment) {
+    if (step.segment && !step.segment->info().has_part_index()) {
       archive_.add(step.segment);
       context_.report({.severity = Severity::kDebug,
                        .name = "segment_saved",
@@ -48,7 +48,9 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
   }
   if (listener.on_chunks && assembler_.get_applied_index() > old_applied_index &&
       !assembler_.is_at_boundary()) {
-    listener.on_chunks(log_id_, assembler_.get_partial_segment(records_));
+    if (const auto partial = assembler_.get_partial_segment(records_)) {
+      listener.on_chunks(log_id_, *partial);
+    }
   }
   complete_confirmations();
 }

@@ -29,6 +29,9 @@ class RenditionStore {
   [[nodiscard]] bool is_archived() const;
 
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return assembler_.get_live_edge(); }
+  [[nodiscard]] SegmentPointer find_open_part(MediaId media_id) const {
+    return assembler_.find_part(media_id);
+  }
   [[nodiscard]] SegmentArchive& get_archive() { return archive_; }
   [[nodiscard]] const SegmentArchive& get_archive() const { return archive_; }
 

@@ -333,6 +333,7 @@ pb::LogStatus ReplicaLog::create_status() const {
     store_->get_archive().fill_status(status);
     *status.mutable_live_edge() = store_->get_live_edge();
     status.mutable_live_edge()->clear_window();
+    status.mutable_live_edge()->clear_open_segment();
   }
   return status;
 }

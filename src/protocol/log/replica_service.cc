@@ -279,6 +279,11 @@ const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
   return store == nullptr ? nullptr : &store->get_live_edge();
 }
 
+SegmentPointer ReplicaService::find_open_part(LogId log_id, MediaId media_id) const {
+  const RenditionStore* store = find_active_store(log_id);
+  return store == nullptr ? nullptr : store->find_open_part(media_id);
+}
+
 void ReplicaService::confirm_live_edge(LogId log_id,
                                        std::function<void(const pb::LiveEdge&)> callback) {
   if (RenditionStore* store = find_active_store(log_id)) {

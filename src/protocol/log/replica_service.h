@@ -37,6 +37,7 @@ class ReplicaService : public SavedSegments {
 
   void set_listener(Listener listener) override { listener_ = std::move(listener); }
   [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
+  [[nodiscard]] SegmentPointer find_open_part(LogId log_id, MediaId media_id) const override;
   void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
   [[nodiscard]] pb::Incarnations get_incarnations(ChannelId channel_id) const override;
   void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) override;

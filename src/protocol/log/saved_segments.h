@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/partial_segment.h"
+#include "core/parts.h"
 #include "proto/log.pb.h"
 #include "runtime/effects.h"
 
@@ -23,7 +24,7 @@ struct SegmentRead {
 class SavedSegments {
  public:
   struct Listener {
-    // `segment` is the segment that `live_edge` added, or null if something else changed.
+    // `segment` is the segment or part that `live_edge` added, or null for another change.
     std::function<void(LogId, const pb::LiveEdge& live_edge, const SegmentPointer& segment)>
         on_live_edge;
     // Runs when the segment in progress has committed further chunks.
@@ -50,6 +51,9 @@ class SavedSegments {
 
   // Returns none if this node has no replica of the channel.
   [[nodiscard]] virtual pb::Incarnations get_incarnations(ChannelId channel_id) const = 0;
+
+  // Returns null unless the open segment of find_live_edge has the part.
+  [[nodiscard]] virtual SegmentPointer find_open_part(LogId log_id, MediaId media_id) const = 0;
 
   // Calls `callback` exactly once, unless the disk hangs.
   virtual void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) = 0;

@@ -16,6 +16,22 @@ constexpr int kMaxSkippedRangeCount = 16;
 // Every notice also carries an ended window, for this many segments: the default retention.
 constexpr std::uint64_t kEndedWindowSegmentCount = 300;
 
+// Returns the segment that the output of `record` belongs to.
+Sequence get_output_sequence(const pb::Record& record) {
+  return record.state().checkpoint().next_sequence() - (record.chunk().ends_segment() ? 1 : 0);
+}
+
+void add_part_media(pb::SegmentInfo& segment, const pb::SegmentMedia& part) {
+  const bool is_first = !segment.has_media();
+  pb::SegmentMedia& media = *segment.mutable_media();
+  if (is_first) {
+    media = part;
+  } else {
+    media.set_video_frame_count(media.video_frame_count() + part.video_frame_count());
+    media.set_audio_byte_count(media.audio_byte_count() + part.audio_byte_count());
+  }
+}
+
 }  // namespace
 
 SegmentAssembler::SegmentAssembler(const Directory& directory, LogId log_id,
@@ -24,15 +40,20 @@ SegmentAssembler::SegmentAssembler(const Directory& directory, LogId log_id,
       log_id_(log_id),
       live_edge_(base.live_edge()),
       applied_index_(base.summary().index()),
-      boundary_index_(applied_index_) {}
+      boundary_index_(applied_index_),
+      part_boundary_index_(applied_index_) {}
 
 bool SegmentAssembler::changes_playlist(const pb::Record& record) const {
-  return record.chunk().ends_segment() || get_generation(record) != live_edge_.generation();
+  return record.chunk().ends_segment() || record.chunk().has_part_end() ||
+         get_generation(record) != live_edge_.generation();
 }
 
 std::uint32_t SegmentAssembler::get_merge_number(const pb::Record& record) const {
+  const pb::Checkpoint& checkpoint = record.state().checkpoint();
+  // The old name may have served other parts of this segment, as it may have a whole segment.
+  const Sequence output_end = checkpoint.next_sequence() + (checkpoint.parts().count() > 0 ? 1 : 0);
   return vmesh::get_merge_number(*directory_->find_channel(log_id_.channel_id), log_id_.number,
-                                 record.epoch(), record.state().checkpoint().next_sequence());
+                                 record.epoch(), output_end);
 }
 
 std::uint32_t SegmentAssembler::get_generation(const pb::Record& record) const {
@@ -44,17 +65,16 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
   const std::uint32_t merge_number = get_merge_number(record);
   if (merge_number != live_edge_.merge_number()) {
     live_edge_.clear_ended();
-    // If a merge renames a whole segment, the old playlist may have listed it, and so cannot end
-    // before it.
-    if (record.has_epoch_start()) {
+    // If a merge renames a segment or a part, the old playlist may have listed it, and so cannot
+    // end before it.
+    if (record.has_epoch_start() && parts_.empty()) {
       pb::LiveEdge& ended = *live_edge_.mutable_ended();
       ended.set_generation(live_edge_.generation());
       ended.set_next_sequence(live_edge_.next_sequence());
       *ended.mutable_window() = live_edge_.window();
     }
   }
-  const Sequence first_sequence =
-      record.state().checkpoint().next_sequence() - (record.chunk().ends_segment() ? 1 : 0);
+  const Sequence first_sequence = get_output_sequence(record);
   add_skipped_range(first_sequence);
   live_edge_.set_merge_number(merge_number);
   live_edge_.set_generation(get_generation(record));
@@ -69,11 +89,16 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   step.live_edge_changed = changes_playlist(record) || record.has_epoch_start() ||
                            checkpoint.paused() != live_edge_.paused();
   if (get_generation(record) != live_edge_.generation()) begin_generation(record);
+  if (record.chunk().has_part_end()) step.segment = add_part(records);
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
     add_to_window(step.segment->info());
   }
-  if (checkpoint.segment_frame_count() == 0) boundary_index_ = applied_index_;
+  if (checkpoint.segment_frame_count() == 0) {
+    boundary_index_ = part_boundary_index_ = applied_index_;
+    live_edge_.clear_open_segment();
+    parts_.clear();
+  }
   if (step.live_edge_changed) {
     live_edge_.set_log_index(record.index());
     live_edge_.set_epoch(record.epoch());
@@ -83,43 +108,93 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   return step;
 }
 
-PartialSegment SegmentAssembler::get_partial_segment(const RecordLog& records) const {
-  PartialSegment partial{records.get_record(applied_index_).state().checkpoint().next_sequence()};
+std::optional<PartialSegment> SegmentAssembler::get_partial_segment(
+    const RecordLog& records) const {
+  const pb::Checkpoint& checkpoint = records.get_record(applied_index_).state().checkpoint();
+  if (checkpoint.has_parts()) return std::nullopt;
+  PartialSegment partial{checkpoint.next_sequence()};
   for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
     partial.payloads.emplace_back(records.get_record(index).chunk().payload());
   }
   return partial;
 }
 
-SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) const {
-  const pb::Record& last = records.get_record(applied_index_);
-  auto segment = std::make_shared<pb::Segment>();
-  std::size_t size = last.chunk().segment_prefix().size();
-  for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
+SegmentPointer SegmentAssembler::find_part(MediaId media_id) const {
+  if (media_id.sequence != live_edge_.next_sequence() || media_id.part_index >= parts_.size()) {
+    return nullptr;
+  }
+  return parts_[media_id.part_index];
+}
+
+std::string SegmentAssembler::join_chunks(const RecordLog& records, LogIndex start_index,
+                                          std::string_view prefix) const {
+  std::size_t size = prefix.size();
+  for (LogIndex index = start_index + 1; index <= applied_index_; ++index) {
     const pb::Chunk& chunk = records.get_record(index).chunk();
     size += chunk.payload().size() + chunk.trailing_payload().size();
   }
-  std::string& body = *segment->mutable_body();
-  body.reserve(size);
-  body += last.chunk().segment_prefix();
-  segment->set_payload_offset(body.size());
-  for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
-    body += records.get_record(index).chunk().payload();
+  std::string bytes;
+  bytes.reserve(size);
+  bytes += prefix;
+  for (LogIndex index = start_index + 1; index <= applied_index_; ++index) {
+    bytes += records.get_record(index).chunk().payload();
   }
-  for (LogIndex index = boundary_index_ + 1; index <= applied_index_; ++index) {
-    body += records.get_record(index).chunk().trailing_payload();
+  for (LogIndex index = start_index + 1; index <= applied_index_; ++index) {
+    bytes += records.get_record(index).chunk().trailing_payload();
+  }
+  return bytes;
+}
+
+SegmentPointer SegmentAssembler::add_part(const RecordLog& records) {
+  const pb::Record& last = records.get_record(applied_index_);
+  const pb::Chunk& chunk = last.chunk();
+  std::string body = join_chunks(records, std::exchange(part_boundary_index_, applied_index_),
+                                 chunk.part_end().prefix());
+  if (body.empty()) return nullptr;
+  pb::SegmentInfo& open = *live_edge_.mutable_open_segment();
+  open.set_sequence(get_output_sequence(last));
+  open.set_discontinuity_sequence(last.state().checkpoint().discontinuity_sequence());
+  if (chunk.has_segment_media()) add_part_media(open, chunk.segment_media());
+  const SegmentPointer part =
+      create_part({open.sequence(), static_cast<PartIndex>(parts_.size())}, std::move(body));
+  pb::PartInfo& info = *open.add_parts();
+  info.set_size(part->body().size());
+  info.set_duration_us(chunk.part_end().duration_us());
+  info.set_independent(chunk.has_segment_media() ? chunk.segment_media().independent()
+                                                 : parts_.empty());
+  info.set_digest(part->info().digest());
+  return parts_.emplace_back(part);
+}
+
+SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) const {
+  const pb::Record& last = records.get_record(applied_index_);
+  const pb::Chunk& chunk = last.chunk();
+  auto segment = std::make_shared<pb::Segment>();
+  segment->set_payload_offset(chunk.segment_prefix().size());
+  std::string& body = *segment->mutable_body();
+  pb::SegmentInfo& info = *segment->mutable_info();
+  if (chunk.has_part_end()) {
+    info = live_edge_.open_segment();
+    info.set_parts_offset(chunk.segment_prefix().size());
+    for (pb::PartInfo& part : *info.mutable_parts()) part.clear_digest();
+    const std::string& suffix = chunk.part_end().segment_suffix();
+    body.reserve(info.parts_offset() + get_parts_size(info, parts_.size()) + suffix.size());
+    body += chunk.segment_prefix();
+    for (const SegmentPointer& part : parts_) body += part->body();
+    body += suffix;
+  } else {
+    body = join_chunks(records, boundary_index_, chunk.segment_prefix());
   }
 
   const pb::Checkpoint& checkpoint = last.state().checkpoint();
-  pb::SegmentInfo& info = *segment->mutable_info();
-  info.set_sequence(checkpoint.next_sequence() - 1);
+  info.set_sequence(get_output_sequence(last));
   info.set_generation(live_edge_.generation());
   info.set_epoch(last.epoch());
-  info.set_duration_us(last.chunk().segment_duration_us());
+  info.set_duration_us(chunk.segment_duration_us());
   info.set_discontinuity_sequence(checkpoint.discontinuity_sequence());
   info.set_size(body.size());
   info.set_digest(compute_digest(body));
-  if (last.chunk().has_segment_media()) *info.mutable_media() = last.chunk().segment_media();
+  if (chunk.has_segment_media() && !info.has_media()) *info.mutable_media() = chunk.segment_media();
   return segment;
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <vector>
+
 #include "core/partial_segment.h"
+#include "core/parts.h"
 #include "log/record_log.h"
 #include "runtime/directory.h"
 #include "runtime/effects.h"
@@ -13,7 +16,7 @@ class SegmentAssembler {
  public:
   struct Step {
     bool live_edge_changed = false;
-    SegmentPointer segment;
+    SegmentPointer segment;  // Or a part of the open segment.
   };
 
   // Continues after `base`, which is never inside a segment.
@@ -26,13 +29,22 @@ class SegmentAssembler {
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return live_edge_; }
   // True if no segment is in progress, so that the log may be trimmed to get_applied_index().
   [[nodiscard]] bool is_at_boundary() const { return boundary_index_ == applied_index_; }
-  // Requires that is_at_boundary() is false. Valid until `records` changes.
-  [[nodiscard]] PartialSegment get_partial_segment(const RecordLog& records) const;
+  // Requires that is_at_boundary() is false. Valid until `records` changes. Returns nothing if the
+  // segment has parts.
+  [[nodiscard]] std::optional<PartialSegment> get_partial_segment(const RecordLog& records) const;
+  // Returns null unless the live edge's open segment has the part.
+  [[nodiscard]] SegmentPointer find_part(MediaId media_id) const;
 
   // True if committing `record` would change a playlist.
   [[nodiscard]] bool changes_playlist(const pb::Record& record) const;
 
  private:
+  // Returns `prefix`, then the payloads and the trailing payloads of the chunks after
+  // `start_index`.
+  [[nodiscard]] std::string join_chunks(const RecordLog& records, LogIndex start_index,
+                                        std::string_view prefix) const;
+  // Returns null if the part has no bytes.
+  SegmentPointer add_part(const RecordLog& records);
   [[nodiscard]] SegmentPointer assemble_segment(const RecordLog& records) const;
   [[nodiscard]] std::uint32_t get_merge_number(const pb::Record& record) const;
   [[nodiscard]] std::uint32_t get_generation(const pb::Record& record) const;
@@ -44,7 +56,9 @@ class SegmentAssembler {
   LogId log_id_;
   pb::LiveEdge live_edge_;
   LogIndex applied_index_;
-  LogIndex boundary_index_;  // The chunks of the segment in progress follow this record.
+  LogIndex boundary_index_;            // The chunks of the segment in progress follow this record.
+  LogIndex part_boundary_index_;       // Likewise for the part in progress.
+  std::vector<SegmentPointer> parts_;  // Of live_edge_.open_segment.
 };
 
 }  // namespace vmesh::log

@@ -24,6 +24,7 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   result.set_generation(archive.generation());
   result.set_initialized(true);
   result.set_codec(config.codec());
+  result.set_low_latency(config.low_latency());
   result.set_retention_ms(config.retention_ms());
   result.set_slot(config.slot());
   *result.mutable_membership() = archive.membership();

@@ -6,10 +6,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "core/ids.h"
+#include "core/parts.h"
 
 namespace vmesh {
+
+inline constexpr std::string_view kNoPartsParameter = "parts=0";
 
 // Each request gets exactly one ViewerResponse, within 7 s.
 struct ViewerRequest {
@@ -25,7 +29,26 @@ struct ViewerRequest {
   bool fragmented_mp4 = false;  // kSegment: the URL ends in .m4s, not .seg.
   // kSegment: this request, and the rendition's segment requests that the server has shared since.
   std::uint32_t request_count = 1;
+  std::optional<PartIndex> part_index;  // kSegment: only this part. kPlaylist: _HLS_part.
+  bool omits_parts = false;             // kJoin, kPlaylist: the query has kNoPartsParameter.
 };
+
+// The parts at the end of a media playlist. The defaults, for one without parts, ignore _HLS_part.
+struct PartCounts {
+  PartIndex last_segment = MediaId::kWholeSegment;
+  PartIndex open_segment = 0;
+};
+
+// True if a playlist that ends with these answers a reload with this _HLS_msn and _HLS_part.
+[[nodiscard]] inline bool answers_reload(Sequence next_sequence, PartCounts counts,
+                                         Sequence sequence, std::optional<PartIndex> part_index) {
+  // An index beyond a segment's last part stands for the next segment's first.
+  if (part_index && sequence + 1 == next_sequence && *part_index >= counts.last_segment) {
+    return counts.open_segment > 0;
+  }
+  return MediaId(sequence, part_index.value_or(MediaId::kWholeSegment)) <
+         MediaId(next_sequence, counts.open_segment);
+}
 
 struct ViewerResponse {
   RequestId request_id = 0;
@@ -35,6 +58,7 @@ struct ViewerResponse {
   std::string location;        // Redirects only.
   int retry_after_s = 0;       // 503 only.
   Sequence next_sequence = 0;  // Media playlists only: one more than the last listed segment.
+  PartCounts part_counts;
 };
 
 }  // namespace vmesh

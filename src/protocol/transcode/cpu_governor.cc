@@ -118,7 +118,7 @@ void CpuGovernor::shed_load() {
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     if (!primary.is_running() || primary.get_required_cores() == 0) continue;
-    if (request_handover(transcoder)) {
+    if (primary.is_pausing() || request_handover(transcoder)) {
       leaving_cores += primary.get_required_cores();
       continue;
     }
@@ -133,6 +133,7 @@ void CpuGovernor::shed_load() {
                      .detail = fmt::format("load={:.3g} cores, expected at most capacity={:.3g}",
                                            get_load(), get_capacity())});
     primary.pause();
+    if (primary.is_pausing()) leaving_cores += primary.get_required_cores();
   }
 }
 

@@ -8,6 +8,7 @@
 #include "core/defects.h"
 #include "core/ingest_protocol.h"
 #include "core/merges.h"
+#include "transcode/part_cutter.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -194,7 +195,10 @@ bool Primary::is_between_segments() const {
 void Primary::submit_jobs() {
   while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
          writer_.get_status() == log::Writer::Status::kLeading) {
-    if (stops_at_keyframe_ && submitted_.segment_frame_count() == 0) return;
+    if (submitted_.segment_frame_count() == 0) {
+      if (is_pausing_ && jobs_.empty()) return commit_pause();
+      if (is_pausing_ || stops_at_keyframe_) return;
+    }
     std::optional<pb::Record> record = reader_->pop_record();
     if (!record) {
       // Replicas trim the source rendition's frames only after a successor has consumed them.
@@ -261,6 +265,13 @@ void Primary::submit_job(pb::Record record) {
   }
   Job job{.has_frame = record.has_frame(),
           .begins_session = record.has_frame() && input.next_frame_index() == 1};
+  if (submitted_.segment_frame_count() > 0 &&
+      context_.get_directory().find_channel(log_id_.channel_id)->low_latency()) {
+    const std::uint32_t part_index = submitted_.parts().count();
+    job.part_duration_us =
+        cut_part(*submitted_.mutable_parts(), record, submitted_.segment_duration_us());
+    if (job.part_duration_us) encoder_job.part_index = part_index;
+  }
   if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
       (record.has_frame() || !has_defect("no_final_segment"))) {
     encoder_job.ends_segment = true;
@@ -348,8 +359,14 @@ void Primary::complete_job(codec::EncoderOutput output) {
     chunk_.set_ends_segment(true);
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
-    if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
   }
+  if (job.part_duration_us) {
+    pb::PartEnd& part_end = *chunk_.mutable_part_end();
+    part_end.set_prefix(std::move(output.part_prefix));
+    part_end.set_duration_us(*job.part_duration_us);
+    part_end.set_segment_suffix(std::move(output.segment_suffix));
+  }
+  if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
   if (is_chunk_complete()) append_chunk();
 }
 
@@ -360,7 +377,7 @@ bool Primary::is_chunk_complete() const {
   const Duration remaining = std::chrono::seconds(ingest::kSegmentSeconds) -
                              std::chrono::microseconds(encoded_.segment_duration_us());
   if (remaining > Duration::zero()) limit = std::min(limit, remaining);
-  return chunk_.ends_segment() ||
+  return chunk_.ends_segment() || chunk_.has_part_end() ||
          chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
          chunk_frame_count_ * Duration(1s) >= fps_ * limit;
 }
@@ -388,6 +405,12 @@ void Primary::send_checkpoint() {
 }
 
 void Primary::pause() {
+  // No part is listed during a backfill.
+  is_pausing_ |= encoded_.parts().count() > 0 && !encoded_.paused();
+  if (!is_pausing_) commit_pause();
+}
+
+void Primary::commit_pause() {
   stop();
   encoded_.set_paused(true);
   append_chunk();
@@ -404,7 +427,7 @@ void Primary::resume() {
 }
 
 void Primary::skip_to_live_edge(LogIndex next_index) {
-  pause();
+  commit_pause();
   skipping_ = true;
   skipped_.Clear();
   read_from(next_index);
@@ -436,6 +459,7 @@ void Primary::stop() {
   jobs_.clear();
   submitted_ = encoded_;
   skipping_ = false;
+  is_pausing_ = false;
   backfill_start_time_.reset();
 }
 

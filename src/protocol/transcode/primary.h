@@ -31,7 +31,8 @@ class Primary {
   void handle_encoder_result(EncoderFinished result);
   void handle_tick();
 
-  // Commits a pause. The primary keeps its lease, and stops encoding.
+  // Commits a pause. The primary keeps its lease, and stops encoding. It first finishes a segment
+  // that has a part, since viewers may be playing that.
   void pause();
   // Backfills after a short pause. Starts a new generation after a long pause or a slow backfill.
   void resume();
@@ -48,6 +49,7 @@ class Primary {
   [[nodiscard]] const log::MovePolicy& get_move_policy() const { return move_policy_; }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
   [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
+  [[nodiscard]] bool is_pausing() const { return is_pausing_; }
   // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
   // says nothing about the CPU.
   [[nodiscard]] bool is_waiting_for_encoder() const;
@@ -72,12 +74,14 @@ class Primary {
     bool begins_session = false;
     bool replay = false;  // The record precedes the checkpoint, and only restores the decoder.
     std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
+    std::optional<std::uint32_t> part_duration_us;     // Set if it ends a part.
   };
 
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
   [[nodiscard]] std::string format_name() const;  // As in URLs.
   void read_from(LogIndex next_index);
   void observe_frame_commit(LogIndex commit_index);
+  void commit_pause();
   void skip_to_live_edge(LogIndex next_index);
   void submit_jobs();
   void submit_job(pb::Record record);
@@ -107,6 +111,7 @@ class Primary {
   bool media_session_ended_ = false;
   bool failed_ = false;
   bool stops_at_keyframe_ = false;
+  bool is_pausing_ = false;
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;

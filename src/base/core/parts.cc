@@ -1,0 +1,32 @@
+#include "core/parts.h"
+
+#include "core/digest.h"
+
+namespace vmesh {
+
+std::size_t get_parts_size(const pb::SegmentInfo& info, PartIndex count) {
+  std::size_t size = 0;
+  for (PartIndex index = 0; index < count; ++index)
+    size += info.parts(static_cast<int>(index)).size();
+  return size;
+}
+
+std::shared_ptr<const pb::Segment> create_part(MediaId media_id, std::string body) {
+  auto part = std::make_shared<pb::Segment>();
+  pb::SegmentInfo& info = *part->mutable_info();
+  set_media_id(info, media_id);
+  info.set_digest(compute_digest(body));
+  part->set_body(std::move(body));
+  return part;
+}
+
+std::shared_ptr<const pb::Segment> extract_part(const pb::Segment& segment, PartIndex index) {
+  const pb::SegmentInfo& info = segment.info();
+  if (index >= static_cast<PartIndex>(info.parts_size())) return nullptr;
+  const std::size_t offset = info.parts_offset() + get_parts_size(info, index);
+  if (offset > segment.body().size()) return nullptr;
+  return create_part({info.sequence(), index},
+                     segment.body().substr(offset, info.parts(static_cast<int>(index)).size()));
+}
+
+}  // namespace vmesh

@@ -1,0 +1,41 @@
+#include "transcode/part_cutter.h"
+
+#include <algorithm>
+
+#include "codec/media_config.h"
+#include "core/parts.h"
+
+namespace vmesh::transcode {
+namespace {
+
+using std::chrono::microseconds;
+
+constexpr microseconds kMinPartDuration = kPartTarget * 85 / 100;
+constexpr microseconds kMinFinalPartDuration = 1ms;
+
+microseconds get_frame_duration(const pb::FrameState& input) {
+  if (!input.has_media()) return microseconds(1s) / input.fps();
+  return microseconds(1s) * (input.media().end_time() - input.media().frame_time()) /
+         codec::kTicksPerSecond;
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> cut_part(pb::PartPosition& position, const pb::Record& record,
+                                      std::uint32_t elapsed_us) {
+  const pb::FrameState& input = record.state().frames();
+  const microseconds elapsed = microseconds(elapsed_us) - microseconds(position.duration_us());
+  if (input.segment_frame_count() == 0) {
+    position.Clear();
+    return std::clamp(elapsed, kMinFinalPartDuration, kPartTarget).count();
+  }
+  if (!record.has_frame() || elapsed <= 0us || elapsed + get_frame_duration(input) <= kPartTarget) {
+    return std::nullopt;
+  }
+  const std::uint32_t duration_us = std::clamp(elapsed, kMinPartDuration, kPartTarget).count();
+  position.set_count(position.count() + 1);
+  position.set_duration_us(position.duration_us() + duration_us);
+  return duration_us;
+}
+
+}  // namespace vmesh::transcode
