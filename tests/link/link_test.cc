@@ -134,6 +134,44 @@ TEST(LinkTest, KeepsOrderAndProgressThroughRestartsAndOutages) {
   }
 }
 
+TEST(LinkTest, PeerThatReceivesNothingCountsAsSilent) {
+  TestPath path;
+  const auto exchange_datagrams = [&] {
+    for (int count = 0; count < 20; ++count) {
+      path.send_message(Lane::kDatagram, "request");
+      path.send_message(Lane::kDatagram, "reply", 0, 1);
+      path.run_for(50ms);
+    }
+    return path.now - path.ends[0].link->get_estimate(path.now).last_ack_time;
+  };
+  EXPECT_LE(exchange_datagrams(), 50ms);
+  path.is_dropped = [](const Packet& packet) {
+    return std::ranges::count(packet.datagrams, "request") > 0;
+  };
+  EXPECT_GE(exchange_datagrams(), 900ms);
+}
+
+TEST(LossDetectorTest, LeavesNoDeadlineDueAfterTheFirstLoss) {
+  struct : LossDetector::Listener {
+    void handle_delivery(const SentPacket&) override {}
+    void handle_loss(const SentPacket&) override {}
+  } listener;
+  LossHistory process_loss;
+  LinkEstimator estimator(process_loss);
+  LossDetector detector(estimator, listener);
+  const MonotonicTime start_time(1h);
+  // Packet 0 is lost, which is recorded only when it is forgotten.
+  detector.record_packet({.send_time = start_time});
+  detector.record_packet({.send_time = start_time + 1ms});
+  detector.handle_ack({.ranges = {{1, 1}}}, start_time + 30ms);
+  for (int count = 0; count < 2; ++count) {
+    detector.record_packet({.send_time = start_time + 1s, .shards = {ShardId{}}});
+  }
+  const MonotonicTime now = start_time + LossDetector::kMaxPacketAge + 1ms;
+  detector.detect_losses(now);
+  EXPECT_GT(detector.get_deadline(), now);
+}
+
 TEST(LinkTest, LossDelaysOnlyItsOwnLog) {
   TestPath path;
   path.is_dropped = [&](const Packet& packet) { return packet.header.number == 0 && !packet.ack; };

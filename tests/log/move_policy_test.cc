@@ -20,7 +20,7 @@ class MovePolicyTest : public testing::Test {
 
   void set_link(LinkEstimate link) {
     context.set_link_source([this, link](const NodeId&) mutable {
-      link.last_receive_time = context.get_time();
+      link.last_ack_time = context.get_time();
       return link;
     });
   }

@@ -286,10 +286,10 @@ TEST(HandshakeThreadTest, RunsUrgentThenStartedThenNewStepsInArrivalOrder) {
 }
 
 TEST_F(PeerTransportTest, EstimatesLinkOnlyOfPeerThatHasAnswered) {
-  EXPECT_EQ(sender.transport.get_link("b").last_receive_time, kDistantPast);
+  EXPECT_EQ(sender.transport.get_link("b").last_ack_time, kDistantPast);
   const MonotonicTime start_time = MonotonicClock::now();
   connect_peers();
-  EXPECT_GE(sender.transport.get_link("b").last_receive_time, start_time);
+  EXPECT_GE(sender.transport.get_link("b").last_ack_time, start_time);
   EXPECT_GT(sender.transport.get_link("b").delivery_bytes_per_second, 0);
 }
 

@@ -74,7 +74,7 @@ LinkEstimate Process::get_link(const NodeId& peer) const {
     return links_->get_estimate(process->second->address_, get_local_time());
   }
   const auto time = receive_times_.find(peer);
-  return {.last_receive_time = time == receive_times_.end() ? kDistantPast : time->second};
+  return {.last_ack_time = time == receive_times_.end() ? kDistantPast : time->second};
 }
 
 void Process::execute(SendMessage& effect) {

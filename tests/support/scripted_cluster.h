@@ -119,7 +119,7 @@ class ScriptedCluster {
                           .round_trip_variation = {},
                           .queue_delay = std::max(queue_delays[node_id], queue_delays[peer]),
                           .loss_ratio = std::max(loss_ratios[node_id], loss_ratios[peer]),
-                          .last_receive_time = nodes.at(node_id).receive_times[peer]};
+                          .last_ack_time = nodes.at(node_id).receive_times[peer]};
     });
     deliver_input(node_id, ResourceSample{.unix_time_ms = 1 + (now_ - kStartTime) / 1ms});
     push_config(node_id);

@@ -39,7 +39,6 @@ std::size_t Link::handle_packet(std::string_view bytes, MonotonicTime arrival_ti
   parse_packet(bytes, packet);
   if (peer_id_ && peer_id_ != packet.header.link_id) reset_peer_state();
   peer_id_ = packet.header.link_id;
-  estimator_.record_arrival(arrival_time);
   if (packet.ack && packet.ack->link_id == id_) handle_ack(*packet.ack, arrival_time);
   messages.insert(messages.end(), packet.datagrams.begin(), packet.datagrams.end());
   bool is_stored = true;

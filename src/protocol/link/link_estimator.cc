@@ -27,8 +27,8 @@ double LossHistory::estimate_ratio(const LossHistory& prior) const {
   return std::lerp(prior.ratio_, ratio_, packet_count_ / kHistoryPacketCount);
 }
 
-void LinkEstimator::record_arrival(MonotonicTime time) {
-  estimate_.last_receive_time = std::max(estimate_.last_receive_time, time);
+void LinkEstimator::record_ack(MonotonicTime time) {
+  estimate_.last_ack_time = std::max(estimate_.last_ack_time, time);
 }
 
 // As in RFC 6298.

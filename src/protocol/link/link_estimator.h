@@ -27,7 +27,7 @@ class LinkEstimator {
   // `process_loss` is shared by the links of a process, and outlives them.
   explicit LinkEstimator(LossHistory& process_loss) : process_loss_(&process_loss) {}
 
-  void record_arrival(MonotonicTime time);
+  void record_ack(MonotonicTime time);
   void record_round_trip(Duration round_trip);
   // Parity would not help against the losses up to `now`.
   void record_congestion(MonotonicTime now) { congestion_time_ = now; }

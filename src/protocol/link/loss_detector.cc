@@ -34,6 +34,7 @@ std::optional<Duration> LossDetector::handle_ack(const AckFrame& ack, MonotonicT
     acked_send_time_ = packets_[highest - first_number_].send_time;
     timeout_count_ = 0;
     stall_time_.reset();
+    estimator_.record_ack(arrival_time);
     // The two clocks may differ in rate, so a long delay makes the sample useless.
     if (ack.delay <= 2 * get_max_ack_delay(AckUrgency::kDelayed)) {
       round_trip = std::max(arrival_time - acked_send_time_ - ack.delay, Duration::zero());
@@ -72,6 +73,8 @@ void LossDetector::detect_losses(MonotonicTime now) {
     skip_resolved_packets();
   }
   retire_packets(now);
+  // The first loss that this records shortens the timeout of the packets in flight.
+  if (get_deadline() <= now) detect_losses(now);
 }
 
 void LossDetector::abandon_packets() {

@@ -21,7 +21,7 @@ Duration get_link_delay(const Context& context, const NodeId& peer) {
 }
 
 Duration get_session_delay(const Context& context, const NodeId& replica) {
-  const Duration silence = context.get_time() - context.get_link(replica).last_receive_time;
+  const Duration silence = context.get_time() - context.get_link(replica).last_ack_time;
   return std::max(get_link_delay(context, replica),
                   silence - context.get_settings().heartbeat_interval);
 }

@@ -21,7 +21,7 @@ bool Context::is_draining() const {
 
 LinkEstimate Context::get_link(const NodeId& peer) const {
   if (peer != get_node_id()) return link_source_(peer);
-  return {.round_trip = {}, .round_trip_variation = {}, .last_receive_time = now_};
+  return {.round_trip = {}, .round_trip_variation = {}, .last_ack_time = now_};
 }
 
 void Context::record_handshake(const NodeId& peer) {

@@ -90,7 +90,7 @@ class Context {
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
   std::map<NodeId, MonotonicTime> handshake_times_;
   LinkEstimateSource link_source_ = [this](const NodeId&) {
-    return LinkEstimate{.last_receive_time = now_};
+    return LinkEstimate{.last_ack_time = now_};
   };
   bool is_stopping_ = false;
   LivenessSessions liveness_sessions_{*this};

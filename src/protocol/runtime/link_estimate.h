@@ -16,7 +16,8 @@ struct LinkEstimate {
   Duration queue_delay{};  // Of a message to the peer: in the send queue and in the network.
   double loss_ratio = 0;   // Of recent packets to the peer. An outage is silence, not loss.
   std::uint64_t delivery_bytes_per_second = 0;
-  MonotonicTime last_receive_time = kDistantPast;  // Of any authentic packet from the peer.
+  // When the peer last acknowledged a new packet, which proves both directions of the path.
+  MonotonicTime last_ack_time = kDistantPast;
 
   // The time within which a reply to a small message normally arrives.
   [[nodiscard]] Duration get_reply_timeout() const { return round_trip + 4 * round_trip_variation; }
