@@ -77,6 +77,14 @@ TEST_F(DiskBudgetTest, OvershootOfFastChannelDoesNotStopAnotherOne) {
   EXPECT_FALSE(shares[1].is_exhausted());
 }
 
+TEST_F(DiskBudgetTest, ShareIsExhaustedOnceTheLargestFrameNoLongerFits) {
+  DiskUsage usage = create_usage(800, 20'000);
+  usage.max_frame_bytes = 90;
+  EXPECT_EQ(assign_shares({usage, create_usage(300, 300)})[0].remaining_bytes, 10);
+  usage.max_frame_bytes = 100;
+  EXPECT_TRUE(assign_shares({usage, create_usage(300, 300)})[0].is_exhausted());
+}
+
 TEST_F(DiskBudgetTest, NewChannelLeavesAFullRetentionWindowItsPeak) {
   EXPECT_TRUE(assign_shares({create_usage(300, 20'000), create_usage(800, 900)})[0].is_exhausted());
 }

@@ -97,6 +97,26 @@ TEST_F(ReplicaTest, GrantsAtOnceAfterRelease) {
   EXPECT_TRUE(is_granted(2, 13));
 }
 
+// Another candidate of the same node has won epoch 1 at the other two replicas.
+TEST_F(ReplicaTest, WithdrawalOfLosingCandidateDoesNotEndTheWinnersRenewals) {
+  ASSERT_TRUE(is_granted(1, 11));
+  pb::Message message = create_message();
+  message.mutable_log()->mutable_lease_release()->set_epoch(1);
+  message.mutable_log()->mutable_lease_release()->set_token(11);
+  send_request("a", message);
+  pb::Heartbeat::Lease& lease = *message.mutable_log()->mutable_heartbeat()->add_leases();
+  lease.set_channel_id(kChannelId);
+  lease.set_epoch(1);
+  EXPECT_TRUE(send_request("a", message).heartbeat_reply().leases(0).renewed());
+  EXPECT_FALSE(is_granted(2, 13));
+  lease.mutable_release()->set_epoch(1);
+  lease.mutable_release()->set_token(12);
+  send_request("a", message);
+  lease.clear_release();
+  EXPECT_FALSE(send_request("a", message).heartbeat_reply().leases(0).renewed());
+  EXPECT_TRUE(is_granted(2, 13));
+}
+
 TEST_F(ReplicaTest, IgnoresReleaseFromOtherNodeThanHolder) {
   ASSERT_TRUE(is_granted(1, 11));
   pb::Message message = create_message();

@@ -99,7 +99,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_ingest_refusal()) {
     publishers_.handle_refusal(body.ingest_refusal());
   } else if (body.has_lease_release()) {
-    handle_release(source, number, body.lease_release());
+    handle_release(source, number, body.lease_release(), /*is_withdrawal=*/true);
   } else if (message.membership_number() == config_.membership().number()) {
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
@@ -111,8 +111,8 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
 
 // A release holds under any membership, and after a reconciliation.
 void ChannelReplica::handle_release(const NodeId& source, LogNumber number,
-                                    const pb::LeaseRelease& release) {
-  logs_[number]->get_lease().handle_release(source, release);
+                                    const pb::LeaseRelease& release, bool is_withdrawal) {
+  logs_[number]->get_lease().handle_release(source, release, is_withdrawal);
   if (is_active() && number != kFrameLog) supervise_primary(number);
 }
 
@@ -192,7 +192,9 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
                                       pb::Heartbeat::Lease& lease) {
   if (lease.log_number() >= logs_.size()) return;
   if (is_active()) logs_[lease.log_number()]->handle_heartbeat(source, renewal_time, lease);
-  if (lease.has_release()) return handle_release(source, lease.log_number(), lease.release());
+  if (lease.has_release()) {
+    return handle_release(source, lease.log_number(), lease.release(), /*is_withdrawal=*/false);
+  }
   if (!is_active()) return;
   const Position frame_commit = logs_[kFrameLog]->get_records().get_commit();
   lease.set_frame_commit_epoch(frame_commit.epoch);
@@ -363,8 +365,11 @@ bool ChannelReplica::is_leaving() const {
 }
 
 DiskUsage ChannelReplica::get_disk_usage() const {
-  return measure_disk_usage(logs_, config_, environment_.wal.get_byte_count(config_.id()),
-                            is_member(config_.membership(), context_.get_node_id()));
+  DiskUsage usage =
+      measure_disk_usage(logs_, config_, environment_.wal.get_byte_count(config_.id()),
+                         is_member(config_.membership(), context_.get_node_id()));
+  usage.max_frame_bytes = environment_.max_frame_bytes;
+  return usage;
 }
 
 void ChannelReplica::handle_wal_rotation() {

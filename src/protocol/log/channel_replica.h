@@ -60,7 +60,8 @@ class ChannelReplica {
   }
 
  private:
-  void handle_release(const NodeId& source, LogNumber number, const pb::LeaseRelease& release);
+  void handle_release(const NodeId& source, LogNumber number, const pb::LeaseRelease& release,
+                      bool is_withdrawal);
   void handle_member_message(const NodeId& source, const pb::Message& message);
   void handle_writer_message(const NodeId& source, const pb::Message& message);
   void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);

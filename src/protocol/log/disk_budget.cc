@@ -15,11 +15,13 @@ std::int64_t DiskUsage::get_short_term_bytes() const {
   return std::min(demand_bytes, used_bytes + bytes_per_second * kLiveHorizonSeconds);
 }
 
-void DiskShare::charge_frame(const pb::Record& record) {
+std::int64_t DiskShare::charge_frame(const pb::Record& record) {
   const std::int64_t frame_bytes = std::ssize(record.frame().payload());
   const std::int64_t ladder_bytes =
       ladder_bytes_per_second / std::max(record.state().frames().fps(), 1U);
-  remaining_bytes -= frame_bytes + kOutputCopyCount * (frame_bytes + ladder_bytes);
+  const std::int64_t byte_count = frame_bytes + kOutputCopyCount * (frame_bytes + ladder_bytes);
+  remaining_bytes -= byte_count;
+  return byte_count;
 }
 
 void DiskBudget::handle_sample(std::uint64_t free_bytes, std::uint64_t wal_bytes,
@@ -38,7 +40,8 @@ std::int64_t DiskBudget::compute_remaining_bytes(std::span<const DiskUsage> usag
   // What remains after each other replica has reached its demand, or `level_bytes`.
   const std::int64_t min_demand_bytes = capacity_bytes_ / std::ssize(usages) / kMinShareDivisor;
   const auto get_remainder = [&](std::int64_t level_bytes) {
-    std::int64_t byte_count = unused_bytes;
+    // A share that is not exhausted admits one more frame.
+    std::int64_t byte_count = unused_bytes - usage.max_frame_bytes;
     for (const DiskUsage& other : usages) {
       if (&other == &usage) continue;
       const std::int64_t size =
@@ -55,8 +58,8 @@ std::int64_t DiskBudget::compute_remaining_bytes(std::span<const DiskUsage> usag
         std::max(remainder / std::ssize(usages), get_remainder(usage.used_bytes + remainder));
   }
   if (!usage.is_window_full) return remainder;
-  // Another replica overshoots its share by its last frame and the records in flight. This one then
-  // continues at its own rate, in half of the reserve.
+  // Another replica overshoots its share if its frames grow. This one then continues at its own
+  // rate, in half of the reserve.
   const auto reserve_bytes = static_cast<std::int64_t>(settings_.disk_reserve_bytes);
   return std::max(remainder, std::min(unused_bytes + reserve_bytes / 2,
                                       (1 + kOutputCopyCount) * usage.bytes_per_second));

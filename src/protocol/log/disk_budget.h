@@ -18,6 +18,7 @@ struct DiskUsage {
   std::int64_t demand_bytes = 0;      // The peak of used_bytes at the current bitrate. Never lower.
   std::int64_t bytes_per_second = 0;  // Of all renditions. 0 while off air.
   std::int64_t ladder_bytes_per_second = 0;  // The configured rate of the transcoded ones.
+  std::int64_t max_frame_bytes = 0;          // The highest DiskShare::charge_frame so far.
   bool is_window_full = false;  // It retains a whole period at its bitrate, so it grows no more.
 
   // Returns the part of demand_bytes that live frames reach soon. Repair leaves that much to them.
@@ -32,8 +33,9 @@ struct DiskShare {
   bool is_disk_full = false;
 
   [[nodiscard]] bool is_exhausted() const { return remaining_bytes <= 0; }
-  // Deducts a frame record and its output, until the next DiskBudget::assign_shares.
-  void charge_frame(const pb::Record& record);
+  // Deducts a frame record and its output, until the next DiskBudget::assign_shares. Returns that
+  // number of bytes.
+  std::int64_t charge_frame(const pb::Record& record);
 };
 
 // Output is first a record in the write-ahead log, and then part of a segment file.

@@ -55,11 +55,14 @@ DiskUsage measure_disk_usage(const ReplicaLogs& logs, const pb::ChannelConfig& c
     retained_bytes +=
         window_bytes + rate * to_seconds(get_retention(config) + kRetentionMargin + kSegmentPhase);
   }
-  // The segment in progress shows a rise of the bitrate before any window does.
+  // The frames show a rise of the bitrate before any window does.
+  std::uint64_t segment_bytes = 0;
+  for (LogIndex index = frames.get_base_index(); index <= frames.get_tail().index; ++index) {
+    segment_bytes = std::max(segment_bytes, frames.get_state(index).frames().segment_byte_count());
+  }
   usage.is_window_full =
       static_cast<double>(archived_bytes) >= kFullWindowFraction * retained_bytes &&
-      static_cast<std::int64_t>(state.segment_byte_count()) <=
-          kMaxSegmentSeconds * usage.bytes_per_second;
+      static_cast<std::int64_t>(segment_bytes) <= kMaxSegmentSeconds * usage.bytes_per_second;
   usage.used_bytes = static_cast<std::int64_t>(archived_bytes + pending_bytes + wal_bytes);
   const std::uint64_t max_wal_bytes =
       std::max<std::uint64_t>(wal_bytes, usage.bytes_per_second * kWalSeconds);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "core/merges.h"
 #include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
@@ -14,6 +15,12 @@ constexpr std::size_t kWindowRecordCount = 64;
 constexpr std::size_t kMaxBufferedBytes = 8 << 20;
 constexpr Duration kRenewalInterval = 1s;
 constexpr int kMaxBackoffFactor = 8;
+
+// True if the last merge has replaced `position` of the frame log.
+bool is_voided(const pb::ChannelConfig& config, Position position) {
+  const pb::Merge& merge = get_last_merge(config);
+  return position.epoch < merge.epoch() && position > get_position(merge.logs(kFrameLog).tail());
+}
 
 }  // namespace
 
@@ -100,13 +107,16 @@ void FrameReader::handle_sync_notice(const NodeId& replica, const pb::Message& m
 }
 
 void FrameReader::handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease) {
-  if (lease.frame_commit_index() == 0) {  // The replica is not active.
+  const Position commit{lease.frame_commit_epoch(), lease.frame_commit_index()};
+  // The replica is not active, or has not learned that a merge has excluded it.
+  if (commit.index == 0 ||
+      is_voided(*context_.get_directory().find_channel(reader_log_.channel_id), commit)) {
     replicas_.erase(replica);
     return;
   }
   ReplicaState& state = replicas_[replica];
-  state = {std::max<LogIndex>(state.index, lease.frame_commit_index()), lease.stopping()};
-  observe_commit({lease.frame_commit_epoch(), lease.frame_commit_index()});
+  state = {std::max(state.index, commit.index), lease.stopping()};
+  observe_commit(commit);
   review_source();
 }
 

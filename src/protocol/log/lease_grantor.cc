@@ -78,10 +78,12 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
   return reply;
 }
 
-void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release) {
+void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& release,
+                                  bool is_withdrawal) {
   if (release.epoch() != get_promised_epoch() || source != fence_.holder() || release_) return;
   if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return;
   release_ = release;
+  is_withdrawn_ = is_withdrawal;
   holder_time_ = context_.get_time();
   expiry_time_ = std::min(expiry_time_, context_.get_time());
 }
@@ -92,15 +94,17 @@ void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t 
   fence_.set_holder_token(token);
   fence_changed_ = true;
   release_.reset();
+  is_withdrawn_ = false;
   stall_time_.reset();
   grant_time_ = context_.get_time();
   assume_renewed();
 }
 
 void LeaseGrantor::observe_epoch(Epoch epoch, const NodeId& holder) {
-  // At an equal epoch, this replica may have granted a candidate that lost to `holder`.
-  if (epoch > get_promised_epoch() ||
-      (epoch == get_promised_epoch() && !holder.empty() && holder != fence_.holder())) {
+  // At an equal epoch, this replica may have granted a candidate that lost to `holder`, even one
+  // on the same node.
+  if (epoch > get_promised_epoch() || (epoch == get_promised_epoch() && !holder.empty() &&
+                                       (holder != fence_.holder() || is_withdrawn_))) {
     begin_epoch(epoch, holder, 0);
   }
 }

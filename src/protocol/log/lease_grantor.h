@@ -23,7 +23,8 @@ class LeaseGrantor {
   // Answers a probe or a request. The caller adds the tail and the incarnations to a grant.
   [[nodiscard]] pb::LeaseReply handle_request(const NodeId& source, const pb::LeaseRequest& request,
                                               const RecordLog& records);
-  void handle_release(const NodeId& source, const pb::LeaseRelease& release);
+  // `is_withdrawal` means that it comes from a candidate that never became the writer.
+  void handle_release(const NodeId& source, const pb::LeaseRelease& release, bool is_withdrawal);
 
   // Raises the fence to `epoch`, which others granted. `holder` is empty if it is not known.
   void observe_epoch(Epoch epoch, const NodeId& holder);
@@ -70,6 +71,7 @@ class LeaseGrantor {
   std::optional<MonotonicTime> stall_time_;
   std::optional<MonotonicTime> holder_time_;  // Of the last renewal or release.
   std::optional<pb::LeaseRelease> release_;
+  bool is_withdrawn_ = false;  // release_ is a candidate's.
 };
 
 }  // namespace vmesh::log

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "core/channel.h"
@@ -138,7 +139,10 @@ bool ReplicaLog::append_record(const pb::Record& record) {
     case RecordLog::AppendResult::kAppended:
       append_time_ = context_.get_time();
       if (!store_) environment_.budgeted_index = record.index();
-      if (record.has_frame()) environment_.disk_share.charge_frame(record);
+      if (record.has_frame()) {
+        environment_.max_frame_bytes =
+            std::max(environment_.max_frame_bytes, environment_.disk_share.charge_frame(record));
+      }
       write_record(record);
       return true;
     case RecordLog::AppendResult::kDuplicate:

@@ -27,6 +27,7 @@ struct ReplicaEnvironment {
   std::function<std::vector<NodeId>(LogNumber)> get_learners;
   Duration retention = kDefaultRetention;
   DiskShare disk_share;
+  std::int64_t max_frame_bytes = 0;  // See DiskUsage.
   LogIndex budgeted_index;  // disk_share counts the output of the frame log up to this record.
   MonotonicTime active_peers_time =
       kDistantPast;  // When all other members were last known to vote.
