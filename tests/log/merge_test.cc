@@ -87,7 +87,7 @@ TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
   EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_playlist("source.2"), testing::EndsWith("#EXTINF:0.500,\n1.seg\n"));
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
-  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 404);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 503);
   send_hello("y", create_hello(1, 2));
   EXPECT_THAT(describe_last_reply(), HasSubstr(R"("next_frame_index":25)"));
 }
@@ -122,6 +122,32 @@ TEST_F(MergeTest, PrimaryReadsNoFrameOfAnExcludedReplicaThatHasNotLearnedOfTheMe
   drop_filter = nullptr;
   advance_time(2s);
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
+}
+
+TEST_F(MergeTest, CommitIndexOfAnExcludedReplicaIsNoLagOfThePrimary) {
+  send_frames(25);
+  std::unique_ptr<node::NodeCore> paused_core = roll_back_frames(10);
+  int rewind_count = 0;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    rewind_count += send.message.log().read_request().rewind() ? 1 : 0;
+    return send.message.has_config() ||
+           (send.message.log_number() == kFrameLog && send.message.log().has_lease_request());
+  };
+  merge_tails();
+  nodes["c"].core = std::move(paused_core);
+  rewind_count = 0;
+  advance_time(2s);
+  EXPECT_EQ(rewind_count, 0);
+}
+
+TEST_F(MergeTest, ViewerOfSegmentsThatARollbackLostGetsNo404AndNoShorterPlaylist) {
+  send_frames(25);
+  roll_back_frames(40);  // Lists segments 1 and 2.
+  merge_tails();
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 2).status, 503);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 2).status, 503);
+  EXPECT_THAT(*fetch(ViewerRequest::Kind::kPlaylist, "source", 1).body,
+              testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
 }
 
 TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {

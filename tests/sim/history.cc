@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "core/channel.h"
+#include "core/merges.h"
 #include "sim/playlist_parser.h"
 
 namespace vmesh::sim {
@@ -13,6 +15,13 @@ constexpr double kDurationToleranceSeconds = 0.002;
 
 std::string format_segment(const RenditionKey& key, Sequence sequence) {
   return fmt::format("channel={}, rendition={}, sequence={}", key.channel, key.rendition, sequence);
+}
+
+bool is_merged_name(const std::string& rendition) {
+  const std::string name = strip_generation(rendition);
+  const LogNumber number = name == kSourceRenditionName ? kSourceLog : kSourceLog + 1;
+  return name != rendition &&
+         std::stoul(rendition.substr(name.size() + 1)) > get_generation_offset(number, 1);
 }
 
 // Throws Error(promise) if `check` throws Error.
@@ -107,10 +116,14 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
     record_part_response(request, request_time, response);
   } else if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {
     record_segment(key, request.sequence.value_or(0), *response.body);
-  } else if (renditions_.contains(key) && renditions_.at(key).has_lost_suffix) {
-    return;
   } else if (request.kind == ViewerRequest::Kind::kSegment) {
     check_segment_error(request, request_time, response.status);
+  } else if (renditions_.contains(key) && renditions_.at(key).has_lost_suffix) {
+    // Only a blocking reload tells the survivors what the viewer has seen.
+    if (response.status != 200 || !request.sequence) return;
+    const MediaPlaylist playlist = parse_media_playlist(*response.body);
+    require(playlist.first_sequence + playlist.entries.size() >= *request.sequence, "P8",
+            "playlist ends before {}", format_segment(key, *request.sequence - 1));
   } else if (request.kind == ViewerRequest::Kind::kPlaylist && response.status == 200) {
     record_playlist(request, request_time, listed_sequence, *response.body);
   } else if (request.kind == ViewerRequest::Kind::kJoin || listed_sequence > 0) {
@@ -258,8 +271,14 @@ void History::check_frames(const RenditionKey& key, const codec::SyntheticSegmen
     }
   };
   // If the lost suffix includes a later attempt, the survivors hold an earlier attempt's frames.
-  if (!session.has_lost_suffix ||
-      std::ranges::none_of(session.earlier_payloads, matches_payloads)) {
+  // All segments under the new names must then match the same attempt.
+  if (session.has_lost_suffix && is_merged_name(key.rendition)) {
+    std::erase_if(session.earlier_payloads, std::not_fn(matches_payloads));
+    session.has_lost_last_attempt |= !matches_payloads(session.payloads);
+    require(!session.has_lost_last_attempt || !session.earlier_payloads.empty(), "P6",
+            "{} and the other merged segments match no single attempt of session_id={}", name,
+            segment.session_id);
+  } else {
     check_payloads(session.payloads);
   }
   session.saved_count = std::max(session.saved_count, end_index);

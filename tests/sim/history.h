@@ -26,6 +26,7 @@ struct SessionHistory {
   std::uint64_t saved_count = 0;             // The highest in any segment.
   std::uint64_t listed_count = 0;            // The highest in a listed source segment.
   bool has_lost_suffix = false;
+  bool has_lost_last_attempt = false;  // A merged segment differs from `payloads`.
 };
 
 struct SegmentHistory {

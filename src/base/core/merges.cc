@@ -44,9 +44,8 @@ std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number
 bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number, std::uint32_t generation,
                         Sequence sequence) {
   return std::ranges::any_of(config.merges(), [&](const pb::Merge& merge) {
-    const pb::MergedLog& log = merge.logs(static_cast<int>(number));
     return generation < get_generation_offset(number, merge.number()) &&
-           sequence >= log.first_renamed_sequence() && sequence < log.next_sequence();
+           sequence >= merge.logs(static_cast<int>(number)).first_renamed_sequence();
   });
 }
 

@@ -29,7 +29,8 @@ namespace vmesh {
 [[nodiscard]] std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number,
                                              Epoch epoch, Sequence next_sequence);
 
-// True if a merge has renamed the segment, which a playlist of `generation` may have listed before.
+// True if a merge has given `sequence` to a later name. The excluded replica and a rolled-back one
+// may have listed any such number under `generation` before.
 [[nodiscard]] bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number,
                                       std::uint32_t generation, Sequence sequence);
 

@@ -215,6 +215,12 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   const bool has_parts = lists_parts(request, config);
   if (live_edge->has_ended() && held.generation == live_edge->ended().generation()) {
     const pb::LiveEdge& ended = live_edge->ended();
+    // The viewer has seen a segment that the merge lacks, so this playlist would go backwards.
+    if (request.sequence.value_or(0) > ended.next_sequence() &&
+        is_renamed_segment(config, stream.get_log_id().number, held.generation,
+                           ended.next_sequence())) {
+      return create_shed(request);
+    }
     return create_text_response(
         request, format_media_playlist(ended, ended.next_sequence(), config.codec(), has_parts) +
                      "#EXT-X-ENDLIST\n");
@@ -292,8 +298,7 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     return create_not_found(request, "unknown_segment");
   if (sequence < get_first_sequence(config)) return create_expired(request);
   if (is_renamed_segment(config, stream.get_log_id().number, held.generation, sequence)) {
-    return create_unavailable(request, "rendition_shed",
-                              "the segment has a new name; reload the multivariant playlist");
+    return create_shed(request);
   }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
