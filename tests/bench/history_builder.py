@@ -95,6 +95,22 @@ class HistoryBuilder:
                 if start_s < record["time_s"] < end_s:
                     record["time_s"] = end_s
 
+    def add_parts(self, sequence=5, rendition="720p"):
+        """Add the six parts of a segment of channel a."""
+        key = {"channel": "a", "rendition": rendition, "sequence": sequence}
+        self.find_record("segment", sequence, rendition)["frame_hashes"] = list(range(GOP_FRAMES))
+        for index in range(6):
+            time_s = (sequence * GOP_FRAMES + 10 * index + 9) / FPS + DELAY_S
+            for node in ("n2", "n3") if index < 5 else ():
+                self.add_record("part_synced", time_s - 0.01, node=node, detail=str(index), **key)
+            part = key | {"index": index, "host": "h7"}
+            entry = {"uri": f"{sequence}.{index}.seg", "duration_s": 0.33333, "target_s": 0.34}
+            entry |= {"is_independent": index == 0, "is_final": index == 5}
+            self.add_record("part_entry", time_s, **entry, **part)
+            self.add_record("part_body", time_s, hash=index, **part)
+            frame_hashes = list(range(10 * index, 10 * index + 10))
+            self.add_record("part", time_s, frame_hashes=frame_hashes, **part)
+
     def create_report(self):
         return create_report(Timeline(History(validate_scenario(self.document), self.records)))
 

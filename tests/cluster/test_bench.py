@@ -36,6 +36,16 @@ def test_smoke_scenario_passes_and_is_checked_again_offline(vmesh, tmp_path):
     assert json.loads((output / "report.json").read_text()) == report
 
 
+def test_smoke_scenario_with_parts_passes(vmesh, tmp_path):
+    output = tmp_path / "output"
+    arguments = [SMOKE_SCENARIO, "--out", output, "--set", "channels.0.low_latency=true"]
+    vmesh.wait_for_command(start_bench(vmesh, tmp_path, "run", *arguments))
+    report = json.loads((output / "report.json").read_text())
+    assert report["valid"] and report["passed"]
+    assert report["response_times"]["part"]["count"] > 0
+    assert report["response_times"]["part_delay"]["count"] > 0
+
+
 def test_sigterm_stops_cluster_and_marks_run_invalid(vmesh, tmp_path):
     output = tmp_path / "output"
     bench = start_bench(vmesh, tmp_path, "run", SMOKE_SCENARIO, "--out", output)

@@ -13,10 +13,13 @@ using testing::HasSubstr;
 class MergeTest : public testing::Test, public ScriptedCluster {
  protected:
   void SetUp() override {
+    config.set_low_latency(has_parts());
     config.mutable_renditions(0)->add_candidates("x");
     start_cluster();
     send_hello("y");
   }
+
+  [[nodiscard]] virtual bool has_parts() const { return false; }
 
   void fail_replicas() {
     nodes["c"].core.reset();
@@ -63,10 +66,13 @@ class MergeTest : public testing::Test, public ScriptedCluster {
   }
 
   const ViewerResponse& fetch(ViewerRequest::Kind kind, const std::string& rendition,
-                              std::optional<Sequence> sequence = {}) {
-    deliver_input(
-        "z", ViewerRequest{
-                 .kind = kind, .channel = "live", .rendition = rendition, .sequence = sequence});
+                              std::optional<Sequence> sequence = {},
+                              std::optional<PartIndex> part_index = {}) {
+    deliver_input("z", ViewerRequest{.kind = kind,
+                                     .channel = "live",
+                                     .rendition = rendition,
+                                     .sequence = sequence,
+                                     .part_index = part_index});
     advance_time(1s);
     return nodes["z"].viewer_response;
   }
@@ -90,6 +96,42 @@ TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 503);
   send_hello("y", create_hello(1, 2));
   EXPECT_THAT(describe_last_reply(), HasSubstr(R"("next_frame_index":25)"));
+}
+
+class PartMergeTest : public MergeTest {
+ protected:
+  [[nodiscard]] bool has_parts() const override { return true; }
+};
+
+TEST_F(PartMergeTest, NeverContinuesOrEndsPlaylistThatListedPartOfTheSegmentInProgress) {
+  send_frames(25);
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
+  fail_replicas();
+  merge_tails();
+  EXPECT_THAT(fetch_playlist("source"), HasSubstr("rendition_shed"));
+  EXPECT_NE(fetch(ViewerRequest::Kind::kSegment, "source", 1, 1).status, 200);
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 1).body, "23,24,");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 0, 1).body, "3,4,5,");
+}
+
+// The lost replica and a rolled-back one may have committed another version of that part.
+TEST_F(PartMergeTest, PartWithoutProofOfItsCommitNeverAppearsUnderTheOldName) {
+  send_frames(21);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log_number() == kSourceLog && send.destination != "a" &&
+           (send.message.log().has_append_request() || send.message.log().has_copy_reply());
+  };
+  send_frames(3);
+  nodes["x"].core.reset();
+  fail_replicas();
+  drop_filter = nullptr;
+  merge_tails();
+  EXPECT_NE(fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).status, 200);
+  start_node("x");
+  advance_time(2s);
+  EXPECT_THAT(fetch_playlist("source"), HasSubstr("rendition_shed"));
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
 }
 
 // The finalizer of b's uncommitted tail starts before the merge, and gets its grant after it.

@@ -31,8 +31,9 @@ void PartHistory::record_playlist(const ViewerRequest& request, MonotonicTime re
           "the playlist ends before {}", format_part(next_part));
   if (request.part_index && !playlist.has_ended) {
     const MediaId awaited(*request.sequence, *request.part_index);
-    require(playlist.parts.lower_bound(awaited) != playlist.parts.end(), "P27",
-            "the reload ends before {}", format_part(awaited));
+    require(playlist.parts.lower_bound(awaited) != playlist.parts.end() ||
+                awaited.sequence < playlist.first_sequence,
+            "P27", "the reload ends before {}", format_part(awaited));
   }
   next_part_ = std::max(next_part_, next_part);
   for (const auto& [media_id, entry] : playlist.parts) {

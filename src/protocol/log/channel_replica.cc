@@ -226,12 +226,12 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   supervisors_.at(number).handle_tick(get_rendition(config_, number));
 }
 
-// Only the commit of a segment's last records delays viewers. Other commits, and at a replica
-// those of all frames, become known with the writer's next append or heartbeat.
+// Without parts, only the commit of a segment's last records delays viewers. Other commits, and at
+// a replica those of all frames, become known with the writer's next append or heartbeat.
 std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
   const RecordLog& records = logs_[number]->get_records();
   // The last committed record counts too, since a peer may still need this acknowledgement of it.
-  bool is_awaited = records.get_commit().epoch != records.get_tail().epoch;
+  bool is_awaited = config_.low_latency() || records.get_commit().epoch != records.get_tail().epoch;
   for (LogIndex index = records.get_commit_index(); index <= records.get_tail().index; ++index) {
     is_awaited |=
         is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration);

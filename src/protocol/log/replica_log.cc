@@ -310,12 +310,19 @@ void ReplicaLog::write_record(const pb::Record& record) {
   pb::WalEntry entry;
   *entry.mutable_record() = record;
   environment_.wal.append(log_id_, std::move(entry));
-  if (!record.chunk().ends_segment()) return;
-  environment_.wal.report_after_sync({.severity = Severity::kDebug,
-                                      .name = "segment_synced",
-                                      .log_id = log_id_,
-                                      .epoch = record.epoch(),
-                                      .sequence = record.state().checkpoint().next_sequence() - 1});
+  if (!record.chunk().ends_segment() && !record.chunk().has_part_end()) return;
+  const pb::Checkpoint& checkpoint = record.state().checkpoint();
+  Event event{.severity = Severity::kDebug,
+              .name = "segment_synced",
+              .log_id = log_id_,
+              .epoch = record.epoch(),
+              .sequence = checkpoint.next_sequence() - 1};
+  if (!record.chunk().ends_segment()) {
+    event.name = "part_synced";
+    event.sequence = checkpoint.next_sequence();
+    event.detail = std::to_string(checkpoint.parts().count() - 1);
+  }
+  environment_.wal.report_after_sync(std::move(event));
 }
 
 void ReplicaLog::write_snapshot() {

@@ -24,6 +24,7 @@ ChannelDriver::ChannelDriver(const Context& context, Verifier& verifier, const C
   }
   for (std::size_t index = 0; index < channel.rendition_names.size(); ++index) {
     probes_.emplace_back(context, verifier, channel, index, sessions_);
+    if (channel.low_latency) part_probes_.emplace_back(context, channel, probes_.back());
   }
   const Seconds first_segment_time = channel.broadcasts.front().start_s + kSegmentDuration;
   offer_timer_.schedule_at(first_segment_time + context.loop.draw_uniform(0, kOfferInterval));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "broadcaster.h"
+#include "part_probe.h"
 #include "probe.h"
 
 namespace vmesh::bench {
@@ -29,6 +30,7 @@ class ChannelDriver {
   std::deque<Session> sessions_;
   std::deque<Broadcaster> broadcasters_;
   std::deque<Probe> probes_;
+  std::deque<PartProbe> part_probes_;
 
   HttpClient offer_client_;
   Timer offer_timer_;

@@ -48,6 +48,7 @@ std::shared_ptr<const MediaPlaylist> History::record_playlist(Stream& stream,
       return nullptr;
     }
     record_entries(stream, *playlist, host);
+    record_part_entries(stream, *playlist, host);
     if (playlist->has_ended) {
       write_record("playlist_end", {{"channel", stream.channel},
                                     {"rendition", stream.rendition},
@@ -67,6 +68,14 @@ std::shared_ptr<const MediaPlaylist> History::record_playlist(Stream& stream,
                  {"from", {previous->first_sequence, previous->get_end_sequence()}},
                  {"to", {current.first_sequence, current.get_end_sequence()}}};
       write_record("playlist_step", example);
+    }
+    // A second join can lead to playlists without parts.
+    if (current.part_target > 0 && current.get_end_part() < previous->get_end_part()) {
+      write_record("part_retreat", {{"channel", stream.channel},
+                                    {"rendition", stream.rendition},
+                                    {"host", host},
+                                    {"from", previous->get_end_part()},
+                                    {"to", current.get_end_part()}});
     }
   }
   return stream.playlist;
@@ -93,10 +102,48 @@ void History::record_entries(Stream& stream, const MediaPlaylist& playlist,
   }
 }
 
-bool History::record_segment(Stream& stream, std::int64_t sequence, const HttpResponse& response) {
-  ++segment_count_;
+void History::record_part_entries(Stream& stream, const MediaPlaylist& playlist,
+                                  const std::string& host) {
+  for (const auto& [part, entry] : playlist.parts) {
+    const bool is_final = playlist.is_final_part(part);
+    if (!stream.part_entries
+             .emplace(part, entry.uri, entry.duration, entry.is_independent, is_final)
+             .second) {
+      continue;
+    }
+    write_record("part_entry", {{"channel", stream.channel},
+                                {"rendition", stream.rendition},
+                                {"sequence", part.first},
+                                {"index", part.second},
+                                {"uri", entry.uri},
+                                {"duration_s", entry.duration},
+                                {"is_independent", entry.is_independent},
+                                {"is_final", is_final},
+                                {"target_s", playlist.part_target},
+                                {"host", host}});
+  }
+}
+
+void History::count_bytes(const Stream& stream, const HttpResponse& response) {
   segment_bytes_ += response.body_size;
   traffic_[stream.channel][response.url.endpoint.host] += response.body_size;
+}
+
+void History::record_part(Stream& stream, PartId part, const HttpResponse& response) {
+  if (part.second == 0) ++segment_count_;
+  count_bytes(stream, response);
+  if (!stream.part_bodies.emplace(part, response.body_hash).second) return;
+  write_record("part_body", {{"channel", stream.channel},
+                             {"rendition", stream.rendition},
+                             {"sequence", part.first},
+                             {"index", part.second},
+                             {"hash", response.body_hash},
+                             {"host", response.url.endpoint.host}});
+}
+
+bool History::record_segment(Stream& stream, std::int64_t sequence, const HttpResponse& response) {
+  ++segment_count_;
+  count_bytes(stream, response);
   if (!stream.bodies.emplace(sequence, response.body_hash).second) return false;
   write_record("body", {{"channel", stream.channel},
                         {"rendition", stream.rendition},

@@ -35,6 +35,8 @@ struct Stream {
   std::string rendition;
   std::set<std::pair<std::int64_t, std::uint64_t>> bodies;   // (sequence, hash)
   std::set<std::pair<std::int64_t, std::uint64_t>> entries;  // (sequence, hash of the entry)
+  std::set<std::pair<PartId, std::uint64_t>> part_bodies;
+  std::set<std::tuple<PartId, std::string, Seconds, bool, bool>> part_entries;
   std::uint64_t playlist_hash = 0;
   std::shared_ptr<const MediaPlaylist> playlist;  // The parsed form of playlist_hash.
 };
@@ -55,7 +57,8 @@ class History {
                                                        const MediaPlaylist* previous);
   // Returns true if this process has not seen this body for `sequence` before.
   bool record_segment(Stream& stream, std::int64_t sequence, const HttpResponse& response);
-  // `request` is "join", "playlist" or "segment". `client` is a viewer group or "probe".
+  void record_part(Stream& stream, PartId part, const HttpResponse& response);
+  // `request` is "join", "playlist", "segment" or "part". `client` is a viewer group or "probe".
   void record_failure(const std::string& client, std::string_view request, const Stream& stream,
                       std::int64_t sequence, const HttpResponse& response);
   // `is_admitted` is false if the viewer left before its first segment.
@@ -79,6 +82,8 @@ class History {
   };
 
   void record_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
+  void record_part_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
+  void count_bytes(const Stream& stream, const HttpResponse& response);
   void write_interval();
 
   EventLoop& loop_;

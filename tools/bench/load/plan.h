@@ -4,6 +4,7 @@
 
 #include <array>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,14 +38,25 @@ struct ChannelPlan {
   double keyframe_ratio = 1;
   bool replaces_frames = false;
   bool is_watched = true;
+  bool low_latency = false;
   std::vector<std::string> rendition_names;  // Source first.
   std::vector<std::uint64_t> bitrates_bps;
   std::vector<BroadcastPlan> broadcasts;
   std::vector<std::array<Seconds, 2>> on_air;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelPlan, name, stream_key, source_address, fps,
-                                   keyframe_ratio, replaces_frames, is_watched, rendition_names,
-                                   bitrates_bps, broadcasts, on_air)
+                                   keyframe_ratio, replaces_frames, is_watched, low_latency,
+                                   rendition_names, bitrates_bps, broadcasts, on_air)
+
+// Returns the send time of the frame that ends `end_offset` after the start of segment 0. Only a
+// channel's first broadcast follows from the plan.
+[[nodiscard]] inline std::optional<Seconds> find_send_time(const ChannelPlan& channel,
+                                                           Seconds end_offset) {
+  const BroadcastPlan& broadcast = channel.broadcasts.front();
+  const auto fps = static_cast<double>(channel.fps);
+  if (end_offset * fps > static_cast<double>(broadcast.frame_count)) return std::nullopt;
+  return broadcast.start_s + end_offset - 1 / fps;
+}
 
 // A rate, timeout or session length of 0 is unlimited.
 struct ViewerGroupPlan {

@@ -19,6 +19,21 @@ void parse_tag(std::string_view line, std::string_view tag, Number& value) {
   if (line.starts_with(tag)) std::from_chars(line.begin() + tag.size(), line.end(), value);
 }
 
+// Returns the value of the attribute that starts with `prefix`, or an empty string.
+std::string_view find_attribute(std::string_view line, std::string_view prefix) {
+  const std::size_t offset = line.find(prefix);
+  if (offset == std::string_view::npos) return {};
+  line.remove_prefix(offset + prefix.size());
+  return line.substr(0, line.find_first_of(",\""));
+}
+
+PartEntry parse_part(std::string_view line) {
+  PartEntry part{.uri = std::string(find_attribute(line, "URI=\"")),
+                 .is_independent = find_attribute(line, "INDEPENDENT=") == "YES"};
+  parse_tag(find_attribute(line, "DURATION="), "", part.duration);
+  return part;
+}
+
 bool is_uri(std::string_view line) { return !line.empty() && !line.starts_with('#'); }
 
 }  // namespace
@@ -44,7 +59,13 @@ std::optional<MediaPlaylist> parse_media_playlist(std::string_view text) {
     parse_tag(line, "#EXT-X-MEDIA-SEQUENCE:", playlist.first_sequence);
     parse_tag(line, "#EXT-X-TARGETDURATION:", playlist.target_duration);
     parse_tag(line, "#EXTINF:", entry.duration);
+    parse_tag(line, "#EXT-X-PART-INF:PART-TARGET=", playlist.part_target);
+    if (line.starts_with("#EXT-X-PART:")) {
+      playlist.parts[playlist.get_end_part()] = parse_part(line);
+      ++playlist.open_part_count;
+    }
     if (!is_uri(line)) continue;
+    playlist.open_part_count = 0;
     if (entry.duration <= 0 || std::llround(entry.duration) > playlist.target_duration) {
       return std::nullopt;
     }

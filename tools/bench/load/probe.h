@@ -35,6 +35,7 @@ class Probe {
   };
   // Returns the fetched segments that the cluster must still retain, oldest first.
   [[nodiscard]] const std::deque<FetchedSegment>& get_retained_segments();
+  [[nodiscard]] Stream& get_stream() const { return *stream_; }
   [[nodiscard]] const std::string& get_query() const { return query_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "reference_codec.h"
 
 #include <openssl/evp.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <memory>
@@ -94,6 +95,22 @@ std::optional<SegmentMetadata> parse_segment(std::string_view body) {
   if (body.size() != kStateSize) return std::nullopt;
   metadata.final_state = parse_state(body);
   return metadata;
+}
+
+std::string_view get_frame_records(std::string_view body) {
+  return body.substr(kHeaderSize, body.size() - kHeaderSize - kStateSize);
+}
+
+std::vector<std::uint32_t> hash_frame_records(std::string_view records) {
+  std::vector<std::uint32_t> hashes;
+  while (!records.empty()) {
+    const std::string_view record = records.substr(
+        0, kFrameHeaderSize +
+               (records.size() < kFrameHeaderSize ? 0 : parse_integer(records.substr(8, 4))));
+    hashes.push_back(XXH3_64bits(record.data(), record.size()));
+    records.remove_prefix(record.size());
+  }
+  return hashes;
 }
 
 std::string encode_segment(const EncoderConfig& config, const SegmentMetadata& metadata,

@@ -43,6 +43,11 @@ void append_integer(std::string& output, std::uint64_t value, int byte_count);
 // Returns nothing if the framing of `body` is malformed.
 [[nodiscard]] std::optional<SegmentMetadata> parse_segment(std::string_view body);
 
+// Returns the bytes of a well-formed segment between its header and its trailer.
+[[nodiscard]] std::string_view get_frame_records(std::string_view body);
+// Returns the hash of each frame record. A truncated one counts as a record.
+[[nodiscard]] std::vector<std::uint32_t> hash_frame_records(std::string_view records);
+
 // Ignores metadata.final_state.
 [[nodiscard]] std::string encode_segment(const EncoderConfig& config,
                                          const SegmentMetadata& metadata,

@@ -32,6 +32,12 @@ Url Url::add_blocking_sequence(std::int64_t sequence) const {
           query + (query.empty() ? "" : "&") + "_HLS_msn=" + std::to_string(sequence)};
 }
 
+Url Url::add_blocking_part(std::int64_t sequence, std::int64_t index) const {
+  Url url = add_blocking_sequence(sequence);
+  url.query += "&_HLS_part=" + std::to_string(index);
+  return url;
+}
+
 std::string_view Url::get_directory_name() const {
   const std::string_view directory = std::string_view(path).substr(0, path.rfind('/'));
   return directory.substr(directory.rfind('/') + 1);

@@ -82,6 +82,9 @@ void Verifier::process_jobs() {
                          {"initial_state", format_state(job.metadata->initial_state)},
                          {"final_state", format_state(job.metadata->final_state)}});
     }
+    if (job.session && job.session->channel->low_latency) {
+      job.record["frame_hashes"] = hash_frame_records(get_frame_records(job.body));
+    }
     history_.write_record("segment", std::move(job.record));
   }
 }

@@ -97,7 +97,8 @@ void Viewer::start_session() {
   renditions_.assign(rendition_count, {});
   is_in_session_ = needs_join_ = true;
   was_refused_ = false;
-  next_sequence_ = -1;
+  start_segment(-1);
+  preroll_ = 0;
   reload_time_ = 0;
   ++context_.history.get_experience(group_.group).session_count;
   session_timer_.schedule_at(session_end_time_);
@@ -132,6 +133,7 @@ void Viewer::send_next_request() {
     return request_join();
   }
   const auto& playlist = renditions_[rendition_index_].playlist;
+  if (playlist && request_part(*playlist)) return;
   if (playlist && next_sequence_ >= 0 && next_sequence_ < playlist->get_end_sequence()) {
     return request_segment();
   }
@@ -184,8 +186,12 @@ void Viewer::request_playlist() {
   std::int64_t sequence = -1;
   if (group_.is_blocking && (playlist || next_sequence_ >= 0)) {
     sequence = std::max(next_sequence_, playlist ? playlist->get_end_sequence() : 0);
-    request.url = request.url.add_blocking_sequence(sequence);
-    request.blocking_wait = kMaxBlockingWait;
+    const PartId part = std::max(PartId(next_sequence_, next_part_index_),
+                                 playlist ? playlist->get_end_part() : PartId());
+    request.url = channel_->low_latency ? request.url.add_blocking_part(part.first, part.second)
+                                        : request.url.add_blocking_sequence(sequence);
+    const bool has_parts = playlist && playlist->part_target > 0;
+    request.blocking_wait = has_parts ? 3 * playlist->part_target : kMaxBlockingWait;
   }
   client_.fetch(std::move(request), [this, sequence](HttpResponse& response) {
     record_reload_time(sequence, response);
@@ -193,16 +199,14 @@ void Viewer::request_playlist() {
   });
 }
 
-// A blocking reload of `sequence` is timed from when that segment is due. Only the sequences of a
-// channel's first broadcast follow from the plan.
+// A blocking reload of `sequence` is timed from when that segment is due. PartProbe times parts.
 void Viewer::record_reload_time(std::int64_t sequence, const HttpResponse& response) {
   if (sequence < 0) return record_response_time("playlist", response.status, response.start_time);
-  const BroadcastPlan& broadcast = channel_->broadcasts.front();
-  const auto fps = static_cast<double>(channel_->fps);
-  const Seconds end_offset = static_cast<double>(sequence + 1) * kSegmentDuration;
-  if (end_offset * fps > static_cast<double>(broadcast.frame_count)) return;
+  const auto due_time =
+      find_send_time(*channel_, static_cast<double>(sequence + 1) * kSegmentDuration);
+  if (!due_time || channel_->low_latency) return;
   record_response_time("blocking_reload", response.status,
-                       std::max(response.start_time, broadcast.start_s + end_offset - 1 / fps));
+                       std::max(response.start_time, *due_time));
 }
 
 void Viewer::record_response_time(const std::string& request, int status, Seconds start_time) {
@@ -218,13 +222,22 @@ void Viewer::handle_playlist(const HttpResponse& response) {
   auto playlist = context_.history.record_playlist(*state.stream, response, state.playlist.get());
   if (!playlist) return continue_at(context_.loop.get_time() + kSegmentDuration / 2);
   const std::int64_t end_sequence = playlist->get_end_sequence();
-  const bool has_advanced = !state.playlist || end_sequence > state.playlist->get_end_sequence();
+  const bool has_advanced =
+      !state.playlist || playlist->get_end_part() > state.playlist->get_end_part();
   // A rendition that returned under a new name has nothing before its first listed segment.
   const bool is_new_name = state.stream->rendition != channel_->rendition_names[rendition_index_];
   const std::int64_t first_sequence = is_new_name ? playlist->first_sequence : 0;
   if (next_sequence_ < 0 && !playlist->entries.empty()) {
     next_sequence_ =
         std::max(first_sequence, end_sequence - count_segments(std::min(behind_live_, kMaxRewind)));
+    if (group_.is_blocking && playlist->part_target > 0) {
+      // A player with parts starts inside a segment, and decodes from its keyframe.
+      const Seconds open_duration =
+          static_cast<double>(playlist->open_part_count) * playlist->part_target;
+      preroll_ =
+          std::max(0.0, static_cast<double>(end_sequence - next_sequence_) * kSegmentDuration +
+                            open_duration - behind_live_);
+    }
   }
   if (!state.playlist && next_sequence_ >= 0) skip_to(first_sequence);
   state.playlist = std::move(playlist);
@@ -250,16 +263,58 @@ void Viewer::handle_segment(const HttpResponse& response) {
   const Seconds now = context_.loop.get_time();
   const RenditionState& state = renditions_[rendition_index_];
   context_.history.record_segment(*state.stream, next_sequence_, response);
+  const std::int64_t offset = next_sequence_ - state.playlist->first_sequence;
+  add_to_playback((offset >= 0 ? state.playlist->entries[offset].duration : kSegmentDuration) -
+                  fetched_duration_);
+  start_segment(next_sequence_ + 1);
+  if (group_.abr) adapt_rendition(response, kSegmentDuration);
+  continue_at(now + playback_.get_buffered() - kMaxBuffered);
+}
+
+bool Viewer::request_part(const MediaPlaylist& playlist) {
+  if (next_part_index_ > 0 && playlist.parts.contains({next_sequence_, next_part_index_ - 1}) &&
+      playlist.is_final_part({next_sequence_, next_part_index_ - 1})) {
+    start_segment(next_sequence_ + 1);
+  }
+  const auto part = playlist.parts.find({next_sequence_, next_part_index_});
+  if (!group_.is_blocking || part == playlist.parts.end() ||
+      (next_part_index_ == 0 && next_sequence_ < playlist.get_end_sequence())) {
+    return false;
+  }
+  client_.fetch({.url = select_variant().url.resolve_reference(part->second.uri),
+                 .keeps_body = false,
+                 .timeout = get_timeout()},
+                std::bind_front(&Viewer::handle_part, this, part->second.duration));
+  return true;
+}
+
+void Viewer::handle_part(Seconds duration, const HttpResponse& response) {
+  record_response_time("part", response.status, response.start_time);
+  if (response.status != 200) return handle_failure("part", response);
+  const RenditionState& state = renditions_[rendition_index_];
+  const PartId part(next_sequence_, next_part_index_++);
+  context_.history.record_part(*state.stream, part, response);
+  fetched_duration_ += duration;
+  add_to_playback(duration);
+  if (group_.abr && state.playlist->is_final_part(part)) {
+    start_segment(next_sequence_ + 1);
+    adapt_rendition(response, state.playlist->part_target);
+  }
+  continue_at(0);
+}
+
+void Viewer::add_to_playback(Seconds duration) {
+  failure_count_ = 0;
+  const Seconds skipped = std::min(duration, preroll_);
+  preroll_ -= skipped;
+  if (duration <= skipped) return;
   update_experience();
   if (!playback_.has_started()) {
+    const Seconds now = context_.loop.get_time();
     context_.history.record_startup(group_.group, true, now - std::min(attempt_time_, now));
   }
-  const std::int64_t offset = next_sequence_++ - state.playlist->first_sequence;
-  playback_.add_segment(offset >= 0 ? state.playlist->entries[offset].duration : kSegmentDuration,
+  playback_.add_segment(duration - skipped,
                         static_cast<double>(channel_->bitrates_bps[rendition_index_]));
-  failure_count_ = 0;
-  if (group_.abr) adapt_rendition(response);
-  continue_at(now + playback_.get_buffered() - kMaxBuffered);
 }
 
 void Viewer::handle_failure(std::string_view request, const HttpResponse& response) {
@@ -268,7 +323,8 @@ void Viewer::handle_failure(std::string_view request, const HttpResponse& respon
                                  : *renditions_[rendition_index_].stream;
   const bool is_rejoin = is_join && playback_.has_started();
   context_.history.record_failure(group_.group, is_rejoin ? "rejoin" : request, stream,
-                                  request == "segment" ? next_sequence_ : -1, response);
+                                  request == "segment" || request == "part" ? next_sequence_ : -1,
+                                  response);
   failed_host_ = response.url.endpoint.host;
   if (is_join && response.status == 503) {
     if (!std::exchange(was_refused_, true)) {
@@ -309,13 +365,19 @@ void Viewer::skip_to(std::int64_t sequence) {
     context_.history.get_experience(group_.group).stalled_s +=
         static_cast<double>(sequence - next_sequence_) * kSegmentDuration;
   }
-  next_sequence_ = sequence;
+  start_segment(sequence);
 }
 
-void Viewer::adapt_rendition(const HttpResponse& response) {
+void Viewer::start_segment(std::int64_t sequence) {
+  next_sequence_ = sequence;
+  next_part_index_ = 0;
+  fetched_duration_ = 0;
+}
+
+void Viewer::adapt_rendition(const HttpResponse& response, Seconds duration) {
   const Seconds fetch_duration = context_.loop.get_time() - response.start_time;
   const auto& bitrates = channel_->bitrates_bps;
-  if (fetch_duration > 0.8 * kSegmentDuration) {
+  if (fetch_duration > 0.8 * duration) {
     fast_segment_count_ = 0;
     return select_rendition(std::min(rendition_index_ + 1, renditions_.size() - 1));
   }

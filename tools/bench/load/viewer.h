@@ -7,7 +7,8 @@
 namespace vmesh::bench {
 
 // An HLS player with one connection. It joins through the multivariant playlist, fails over to
-// redundant variants, adapts its rendition, and hashes every segment.
+// redundant variants, adapts its rendition, and hashes every segment. With blocking reloads, it
+// fetches the segment in progress by its parts, if the playlist lists them.
 class Viewer {
  public:
   Viewer(const Context& context, Popularity& popularity, const AudiencePlan& audience);
@@ -42,12 +43,18 @@ class Viewer {
   void record_response_time(const std::string& request, int status, Seconds start_time);
   void request_segment();
   void handle_segment(const HttpResponse& response);
+  // Returns false if the next media is no listed part, or a whole segment is there instead.
+  bool request_part(const MediaPlaylist& playlist);
+  void handle_part(Seconds duration, const HttpResponse& response);
+  void add_to_playback(Seconds duration);
   void handle_failure(std::string_view request, const HttpResponse& response);
   void continue_at(Seconds time);
 
   void handle_refusal(std::string_view request);
   void skip_to(std::int64_t sequence);
-  void adapt_rendition(const HttpResponse& response);
+  void start_segment(std::int64_t sequence);
+  // `response` had `duration` of media.
+  void adapt_rendition(const HttpResponse& response, Seconds duration);
   // Selects the nearest offered rendition at or below `index`, else above. Without ABR, only
   // `index` itself.
   void select_rendition(std::size_t index);
@@ -85,6 +92,9 @@ class Viewer {
   int failure_count_ = 0;
   int fast_segment_count_ = 0;
   std::int64_t next_sequence_ = -1;  // Negative until the first listed segment.
+  std::int64_t next_part_index_ = 0;
+  Seconds fetched_duration_ = 0;  // Of the parts of next_sequence_.
+  Seconds preroll_ = 0;           // What remains of the media before the start position.
 };
 
 }  // namespace vmesh::bench

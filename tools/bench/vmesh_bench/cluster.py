@@ -134,6 +134,8 @@ class Cluster:
             for name, kbps, cores in renditions
         ]
         request = {"channel": channel.name, "ladder": ladder, "divergent": True}
+        if group["low_latency"]:
+            request["low_latency"] = True
         deadline = time.monotonic() + CREATE_TIMEOUT_S
         while True:
             controller_id = random.choice(self.list_healthy_ids("controller"))

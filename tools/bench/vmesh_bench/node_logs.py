@@ -12,6 +12,7 @@ AUDITED_EVENTS = (
     "lease_acquired",
     "segment_appended",
     "segment_synced",
+    "part_synced",
     "segment_cached",
     "checkpoint_received",
     "stream_opened",

@@ -82,6 +82,7 @@ def create_channel_plan(scenario: Json, channel: Channel, watched_count: int) ->
         "keyframe_ratio": channel.group["keyframe_ratio"],
         "replaces_frames": channel.group["on_reconnect"] == "replace",
         "is_watched": channel.index < watched_count,
+        "low_latency": channel.group["low_latency"],
         "rendition_names": channel.get_rendition_names(),
         "bitrates_bps": [round(kbps * 1e3) for kbps in channel.group["ladder_kbps"]],
         "broadcasts": broadcasts,

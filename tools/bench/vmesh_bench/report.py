@@ -5,7 +5,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from . import audit_checks, liveness_checks, safety_checks
+from . import audit_checks, liveness_checks, part_checks, safety_checks
 from .common import RETENTION_S, Json, write_json
 from .failover_stages import describe_failovers, describe_steady_stages, format_stages
 from .history import History, load_history
@@ -29,7 +29,7 @@ REPORTED_FIELDS = ("promise", "time_s", "message")
 
 def find_violations(timeline: Timeline) -> list[Violation]:
     violations = [item for check in safety_checks.CHECKS for item in check(timeline.history)]
-    for check in (*liveness_checks.CHECKS, *audit_checks.CHECKS):
+    for check in (*liveness_checks.CHECKS, *audit_checks.CHECKS, *part_checks.CHECKS):
         violations += check(timeline)
     return sorted(violations, key=lambda violation: violation.time_s)
 

@@ -146,12 +146,13 @@ def check_failed_requests(history: History) -> Violations:
     for failure in history["failure"]:
         key, time_s, status = get_segment_key(failure), failure["time_s"], failure["status"]
         message = f"{failure['request']} {format_segment(key)} at host {failure['host']}"
+        is_media = failure["request"] in ("segment", "part")
         if status == MALFORMED_STATUS:
-            promise = "P6" if failure["request"] == "segment" else "P20"
+            promise = "P6" if is_media else "P20"
             yield Violation(promise, time_s, f"{message}: malformed response")
         if status not in (404, 410):
             continue
-        if failure["request"] == "segment":
+        if is_media:
             # A segment exists once it or a later one is listed. A probe may ask before that.
             times_s = [item for number, item in streams[key[:2]].items() if number >= key[2]]
             exists = bool(times_s) and key[2] >= min(streams[key[:2]])

@@ -80,6 +80,7 @@ CHANNEL = {
     "keyframe_ratio": allow_missing(POSITIVE, 1),
     "encode_cores": allow_missing(validate_encode_cores, 0),
     "aligned": FLAG,
+    "low_latency": FLAG,
     "start_s": allow_missing(NUMBER, 0),
     "churn": allow_missing(expect_object(CHURN), {}),
     "on_reconnect": allow_missing(expect_choice("resend", "replace"), "resend"),
