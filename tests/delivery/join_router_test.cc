@@ -257,21 +257,37 @@ TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   network.run_for(10s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   network.queue_delay = 1s;
+  network.server_utilization = 1;
   network.run_for(10s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
 
-TEST_F(JoinRouterTest, ToleratesBusyServerThreadsUntilViewersFallBehind) {
-  set_utilization(0.6);
-  network.queue_delay = 1900ms;
-  for (int second = 0; second < 20; ++second) {
-    ASSERT_EQ(network.get_playlist(kEdge, {}, "source").status, 200) << second;
-    network.run_for(1s);
-  }
-  EXPECT_EQ(network.join_channel(kEdge).status, 200);
-  network.queue_delay = 2100ms;
+TEST_F(JoinRouterTest, RefusesJoinAndWithdrawsForItWhenServerThreadsBind) {
+  set_utilization(0.3);
+  network.server_utilization = 0.69;
   network.run_for(10s);
+  EXPECT_EQ(network.join_channel(kEdge).status, 200);
+  network.server_utilization = 0.88;
+  network.queue_delay = 1900ms;
+  network.run_for(20s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+  EXPECT_EQ(network.join_channel(kEdge).status, 503);
+  network.run_for(1s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+}
+
+TEST_F(JoinRouterTest, LengthensRetryAfterWhileHandshakesQueue) {
+  network.queue_delay = 4s;
+  network.run_for(1s);
+  EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
+  network.handshake_backlog_age = 1s;
+  network.run_for(7s);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_THAT(network.join_channel(kEdge).retry_after_s, testing::AnyOf(10, 20, 30));
+  }
+  network.handshake_backlog_age = {};
+  network.run_for(40s);
+  EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
 }
 
 TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
@@ -291,15 +307,39 @@ TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
   EXPECT_EQ(network.join_channel("c1-n2").status, 200);
 }
 
-TEST_F(JoinRouterTest, WithdrawsARenditionToMakeRoomForRefusedJoins) {
-  set_utilization(0.8);
+TEST_F(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
+  network.save_segments(20);
+  set_utilization(0.6);
   network.run_for(10s);
-  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
-  for (int index = 0; index < 3000; ++index) {
-    network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+  for (int step = 0; step < 100; ++step) {
+    for (int index = 0; index < 50; ++index) {
+      network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+    }
+    if (step >= 70) {
+      EXPECT_EQ(network.join_channel(kEdge).status, 200) << step;
+    }
+    network.run_for(100ms);
   }
-  network.run_for(3s);
-  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+  EXPECT_EQ(network.event_counts["bandwidth_shedding_changed"], 0);
+}
+
+TEST_F(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
+  network.join_channel(kEdge);
+  set_utilization(0.95);
+  network.run_for(20s);
+  set_utilization(0.75);
+  const auto run_joins = [&](int count) {
+    for (int step = 0; step < 12; ++step) {
+      for (int index = 0; index < count; ++index) {
+        network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+      }
+      network.run_for(250ms);
+    }
+    return network.get_playlist(kEdge).status;
+  };
+  EXPECT_EQ(run_joins(200), 503);
+  run_joins(0);
+  EXPECT_EQ(run_joins(0), 200);
 }
 
 TEST_F(JoinRouterTest, DrawsBackupsEvenlyOverTheNodesOfUnevenCabinets) {

@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
-#include "delivery/egress_meter.h"
+#include "delivery/rate_meter.h"
 
 namespace vmesh::delivery {
 namespace {
-
-constexpr double kUplinkBps = 1e9;
 
 // Viewers fetch in one burst every 2 s, and each withdrawal halves their bitrate.
 class LoadShedderTest : public testing::Test {
@@ -20,20 +18,19 @@ class LoadShedderTest : public testing::Test {
     for (const MonotonicTime end_time = now + duration; now < end_time; now += 250ms) {
       const std::size_t withdrawn_count = shedder.get_withdrawn_count();
       if (now.time_since_epoch() % 2s == Duration::zero()) {
-        const double utilization = std::min(demand / (1U << withdrawn_count), 1.0);
-        bytes_total += static_cast<std::uint64_t>(utilization * kUplinkBps * 2 / 8);
+        busy_seconds += 2 * std::min(demand / (1U << withdrawn_count), 1.0);
       }
-      meter.add_sample(now, bytes_total);
-      shedder.update(now, meter.get_rate_bps() / kUplinkBps, 3);
+      meter.add_sample(now, busy_seconds);
+      shedder.update(now, meter.get_rate(), 3);
       change_count += static_cast<int>(shedder.get_withdrawn_count() != withdrawn_count);
     }
     return change_count;
   }
 
-  EgressMeter meter;
+  RateMeter meter;
   LoadShedder shedder;
   MonotonicTime now;
-  std::uint64_t bytes_total = 0;
+  double busy_seconds = 0;
 };
 
 TEST_F(LoadShedderTest, ShedsNothingForBurstsBelowSeventyPercent) {

@@ -118,8 +118,10 @@ class TestNetwork {
   std::set<std::string> isolated_cabinets;
   std::map<NodeId, double> egress_bps;
   std::map<NodeId, Duration> added_delays;  // Of the messages that a node sends.
-  Duration queue_delay{};                   // Of every node's viewer server.
-  std::string query;                        // Of every request.
+  double server_utilization = 0;            // Of every node.
+  Duration handshake_backlog_age{};
+  Duration queue_delay{};  // Of every node's viewer server.
+  std::string query;       // Of every request.
   Filter filter;
   double loss_probability = 0;
   Duration max_jitter{};
@@ -143,6 +145,7 @@ class TestNetwork {
   std::map<NodeId, std::unique_ptr<TestNode>> nodes_;
   std::multimap<MonotonicTime, Packet> packets_;
   std::map<NodeId, double> sent_bytes_;
+  Duration busy_time_total_{};
   std::map<RequestId, MonotonicTime> request_times_;
   std::map<RequestId, TimedResponse> responses_;
   std::string chunks_;  // Of the segment in progress.

@@ -90,6 +90,26 @@ TEST_F(ViewerServerTest, ReleasesBodyAboveBudgetAndResumesItAfterRefusal) {
   EXPECT_TRUE(expected->starts_with(truncated));
 }
 
+TEST_F(ViewerServerTest, CountsLoadOnlyOfConnectionsThatRequestSegments) {
+  TcpClient client(start_server());
+  for (int index = 0; index < 20; ++index) client.fetch_target("/live/a/index.m3u8");
+  EXPECT_EQ(get_server().get_statistics().busy_time_total, 0s);
+  EXPECT_EQ(get_server().get_statistics().start_total, 0U);
+  for (int index = 0; index < 3; ++index) client.fetch_target(kSegment);
+  EXPECT_GT(get_server().get_statistics().busy_time_total, 0s);
+  EXPECT_EQ(get_server().get_statistics().start_total, 1U);
+}
+
+TEST_F(ViewerServerTest, UsesNoMoreCpuThanItsLimit) {
+  TcpClient client(start_server());
+  get_server().set_limits(1e12, 0.05);
+  client.fetch_target(kSegment);
+  const MonotonicTime start_time = MonotonicClock::now();
+  const Duration end_cpu_time = get_server().get_statistics().cpu_time_total + 40ms;
+  while (get_server().get_statistics().cpu_time_total < end_cpu_time) client.fetch_target(kSegment);
+  EXPECT_GT(MonotonicClock::now() - start_time, 400ms);
+}
+
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {
   auto response = TcpClient(start_server()).fetch_target(kSegment);
   EXPECT_EQ(response.status, 200);

@@ -149,6 +149,9 @@ void Connection::handle_request(Request request) {
   try {
     Resource resource = parse_resource(request.target);
     resource.secure = tls_ != nullptr;
+    if (resource.kind == ViewerRequest::Kind::kSegment && !std::exchange(is_playing_, true)) {
+      ++context_.counters.start_total;
+    }
     if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
       set_response(std::move(response));
     }
@@ -166,9 +169,7 @@ bool Connection::start_response() {
   std::string& header = context_.header_buffer;
   const SelectedContent content =
       compose_header(*response_, request_options_, context_.date_field, header);
-  WorkerCounters& counters = context_.counters;
-  counters.bytes_total.fetch_add(header.size() + content.body.size(), std::memory_order_relaxed);
-  counters.responses_total.at(content.status).fetch_add(1, std::memory_order_relaxed);
+  context_.counters.responses_total.at(content.status).fetch_add(1, std::memory_order_relaxed);
   unsent_body_ = content.body;
   if (unsent_body_.size() <= kMaxCopiedBodySize) header += std::exchange(unsent_body_, {});
   if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
@@ -184,7 +185,7 @@ bool Connection::start_response() {
 }
 
 bool Connection::start_batched_write(std::string_view response) {
-  context_.scheduler.charge_write(response.size(), context_.now);
+  charge_write(response.size());
   if (tls_) response = tls_->create_records(response);
   if (tls_ && tls_->get_state() == TlsSession::State::kEnded) return true;
   socket_.start_batched_write(context_.send_batch, id_, response);
@@ -215,7 +216,7 @@ bool Connection::write_response(std::string_view header) {
   assign_buffer(unsent_header_, header.substr(header_size));
   unsent_body_.remove_prefix(size - header_size);
   granted_size_ -= std::min(granted_size_, size - header_size);
-  if (size > 0) context_.scheduler.charge_write(size, context_.now);
+  if (size > 0) charge_write(size);
   // A full socket gives up its position, and asks again after its next event.
   if (!is_queued && (size == 0 || unsent_body_.empty())) leave_scheduler();
   if (unsent_header_.empty() && unsent_body_.empty() && (!tls_ || tls_->is_flushed())) {
@@ -288,6 +289,11 @@ std::size_t Connection::write_bytes(std::string_view header, std::string_view bo
   const auto body_offset = static_cast<std::size_t>(body.data() - response_->body->data());
   return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset + body_offset,
                             body.size());
+}
+
+void Connection::charge_write(std::size_t size) {
+  context_.counters.bytes_total.fetch_add(size, std::memory_order_relaxed);
+  context_.scheduler.charge_write(size, context_.now);
 }
 
 void Connection::leave_scheduler() {

@@ -24,7 +24,10 @@ struct WorkerCounters {
   std::atomic<std::uint64_t> bytes_total = 0;
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> core_requests_total = 0;
+  std::atomic<std::uint64_t> start_total = 0;
   std::atomic<Duration> queue_delay{};
+  std::atomic<Duration> handshake_backlog_age{};
+  std::atomic<Duration> busy_time_total{};
   std::array<std::atomic<std::uint64_t>, 600> responses_total{};  // Indexed by status code.
 };
 
@@ -36,6 +39,7 @@ struct SharedServerState {
   UplinkPacer pacer;
   BodyBudget held_bodies;
   std::atomic<std::size_t> connection_count = 0;
+  std::atomic<double> cores_per_thread = 1;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
@@ -71,6 +75,8 @@ class Connection {
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
+  // True once the client has requested a segment.
+  [[nodiscard]] bool is_playing() const { return is_playing_; }
   [[nodiscard]] bool needs_tick() const { return is_overdue() || released_body_; }
   // True if advance may perform a key exchange, which costs as much as 30 requests.
   [[nodiscard]] bool needs_key_exchange() const;
@@ -124,6 +130,7 @@ class Connection {
   // Returns the part of unsent_body_ that may be sent now.
   [[nodiscard]] std::string_view select_body_part();
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+  void charge_write(std::size_t size);
   void leave_scheduler();
   void hold_or_release_body();
   void release_response();
@@ -147,6 +154,7 @@ class Connection {
   std::string_view unsent_body_;  // Points into response_.
   FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
   bool is_paced_ = false;
+  bool is_playing_ = false;
   // A viewer that has just joined or changed node has little to play until it has these segments.
   int remaining_urgent_count_ = 2;
   std::size_t granted_size_ = 0;

@@ -42,19 +42,20 @@ std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime 
     if (pause < kProgressInterval) return std::nullopt;
     return create_grant(grants_.front().id, kProgressSize, now);
   }
+  const std::size_t quantum_size = pacer_.get_quantum_size();
   // With credit left, the CPU is the limit. Small writes would then lengthen the queue that causes
   // them, so progress is less frequent, and a write of full size.
   if (pause >= 2 * kProgressInterval) {
-    return create_grant(grants_.front().id, std::min(quantum_size_, kBusyProgressSize), now);
+    return create_grant(grants_.front().id, std::min(quantum_size, kBusyProgressSize), now);
   }
   if (!get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
   if (!was_turn_urgent_) {
     was_turn_overdue_ = !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay;
-    if (was_turn_overdue_) return create_grant(arrivals_.front().id, quantum_size_, now);
+    if (was_turn_overdue_) return create_grant(arrivals_.front().id, quantum_size, now);
   }
   std::list<Flow>& flows = get_queue(was_turn_urgent_).flows;
   flows.splice(flows.end(), flows, flows.begin());
-  return create_grant(flows.back().waiter_ids.front(), quantum_size_, now);
+  return create_grant(flows.back().waiter_ids.front(), quantum_size, now);
 }
 
 void EgressScheduler::charge_write(std::size_t size, MonotonicTime now) {
@@ -73,9 +74,10 @@ Duration EgressScheduler::get_queue_delay(MonotonicTime now) const {
 
 bool EgressScheduler::acquire_credit(MonotonicTime now) {
   if (credit_size_ <= 0 && now >= credit_time_) {
+    const std::size_t quantum_size = pacer_.get_quantum_size();
     credit_time_ =
-        pacer_.reserve_bytes(quantum_size_ + static_cast<std::size_t>(-credit_size_), now);
-    credit_size_ = static_cast<std::int64_t>(quantum_size_);
+        pacer_.reserve_bytes(quantum_size + static_cast<std::size_t>(-credit_size_), now);
+    credit_size_ = static_cast<std::int64_t>(quantum_size);
   }
   return now >= credit_time_;
 }

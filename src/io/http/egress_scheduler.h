@@ -38,8 +38,7 @@ class EgressScheduler {
   static constexpr std::size_t kBusyProgressSize = 120'000;  // With a header, one TLS batch.
 
   // `pacer` outlives the scheduler.
-  explicit EgressScheduler(UplinkPacer& pacer)
-      : pacer_(pacer), quantum_size_(pacer.get_quantum_size()) {}
+  explicit EgressScheduler(UplinkPacer& pacer) : pacer_(pacer) {}
 
   // Queues `waiter_id` until remove_waiter. Ignores an id that is queued.
   void add_waiter(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now);
@@ -50,6 +49,7 @@ class EgressScheduler {
   // Records one write of `size` bytes, including a write that needed no grant.
   void charge_write(std::size_t size, MonotonicTime now);
 
+  [[nodiscard]] bool has_waiters() const { return !positions_.empty(); }
   // When take_grant next succeeds. MonotonicTime::max() without waiters.
   [[nodiscard]] MonotonicTime get_next_grant_time() const;
   // How long the oldest waiter has been queued.
@@ -82,7 +82,6 @@ class EgressScheduler {
   [[nodiscard]] Grant create_grant(WaiterId waiter_id, std::size_t size, MonotonicTime now);
 
   UplinkPacer& pacer_;
-  const std::size_t quantum_size_;
   std::int64_t credit_size_ = 0;  // Reserved and unsent bytes. Negative after a larger write.
   MonotonicTime credit_time_ = kDistantPast;  // When the reservation starts.
   FlowQueue urgent_queue_;

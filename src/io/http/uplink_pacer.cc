@@ -17,9 +17,13 @@ constexpr int kMaxViewerSlowdown = 4;
 
 }  // namespace
 
-UplinkPacer::UplinkPacer(std::uint64_t uplink_bps)
-    : bytes_per_second_(uplink_bps == 0 ? kUnlimitedBytesPerSecond
-                                        : kPayloadShare * static_cast<double>(uplink_bps) / 8) {}
+UplinkPacer::UplinkPacer(std::uint64_t uplink_bps) : bytes_per_second_(kUnlimitedBytesPerSecond) {
+  if (uplink_bps > 0) set_rate(static_cast<double>(uplink_bps));
+}
+
+void UplinkPacer::set_rate(double uplink_bps) {
+  bytes_per_second_ = kPayloadShare * uplink_bps / 8;
+}
 
 MonotonicTime UplinkPacer::reserve_bytes(std::size_t size, MonotonicTime now) {
   const std::lock_guard lock(mutex_);

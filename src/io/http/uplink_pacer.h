@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
@@ -15,6 +16,8 @@ class UplinkPacer {
   // With `uplink_bps` = 0, nothing waits.
   explicit UplinkPacer(std::uint64_t uplink_bps);
 
+  void set_rate(double uplink_bps);  // Above 0.
+
   // Returns the earliest time at which `size` bytes may be sent to viewers.
   [[nodiscard]] MonotonicTime reserve_bytes(std::size_t size, MonotonicTime now);
   // Records bytes that were sent to peers. They delay viewers, which keep a quarter of the rate.
@@ -27,7 +30,7 @@ class UplinkPacer {
   // Returns the transmission time of `size` bytes.
   Duration add_bytes(std::size_t size, MonotonicTime now);
 
-  const double bytes_per_second_;
+  std::atomic<double> bytes_per_second_;
   std::mutex mutex_;
   MonotonicTime drain_time_ = kDistantPast;       // When all recorded bytes will have been sent.
   MonotonicTime guaranteed_time_ = kDistantPast;  // The next reservation starts no later.

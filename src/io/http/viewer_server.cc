@@ -84,6 +84,11 @@ void ViewerServer::charge_peer_bytes(std::size_t size) {
   shared_->pacer.charge_peer_bytes(size, MonotonicClock::now());
 }
 
+void ViewerServer::set_limits(double egress_bps, double cores) {
+  shared_->pacer.set_rate(egress_bps);
+  shared_->cores_per_thread = cores / static_cast<double>(workers_.size());
+}
+
 void ViewerServer::set_frozen(bool frozen) {
   for (const auto& worker : workers_) worker->set_frozen(frozen);
 }
@@ -97,6 +102,11 @@ ViewerStatistics ViewerServer::get_statistics() const {
     statistics.bytes_total += counters.bytes_total;
     statistics.connection_count += counters.connection_count;
     statistics.queue_delay = std::max(statistics.queue_delay, counters.queue_delay.load());
+    statistics.handshake_backlog_age =
+        std::max(statistics.handshake_backlog_age, counters.handshake_backlog_age.load());
+    statistics.busy_time_total += counters.busy_time_total.load() / std::ssize(workers_);
+    statistics.cpu_time_total += worker->read_cpu_time();
+    statistics.start_total += counters.start_total;
     statistics.core_requests_total += counters.core_requests_total;
     for (int status = 0; status < std::ssize(counters.responses_total); ++status) {
       if (const std::uint64_t count = counters.responses_total.at(status); count > 0) {

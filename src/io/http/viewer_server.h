@@ -35,10 +35,16 @@ struct ViewerServerOptions {
 };
 
 struct ViewerStatistics {
-  std::uint64_t bytes_total = 0;  // Bytes of responses, counted when queued.
+  std::uint64_t bytes_total = 0;  // Bytes of responses, counted when sent.
   std::uint64_t connection_count = 0;
-  Duration queue_delay{};                 // How long the oldest paced response has been waiting.
-  std::uint64_t core_requests_total = 0;  // Calls of the RequestHandler.
+  Duration queue_delay{};            // How long the oldest paced response has been waiting.
+  Duration handshake_backlog_age{};  // For how long handshakes have queued without a pause.
+  Duration cpu_time_total{};
+  // Mean over the threads of the time spent on connections that have requested a segment, or with
+  // segments left waiting.
+  Duration busy_time_total{};
+  std::uint64_t start_total = 0;                 // Such connections.
+  std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
 };
 
@@ -64,6 +70,9 @@ class ViewerServer {
 
   // Records `size` bytes that the node has sent to peers, so that viewers leave room for them.
   void charge_peer_bytes(std::size_t size);
+
+  // `egress_bps` replaces options.uplink_bps. The threads share `cores` equally. Both are above 0.
+  void set_limits(double egress_bps, double cores);
 
   // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
   void set_frozen(bool frozen);

@@ -13,6 +13,8 @@
 #include <system_error>
 #include <utility>
 
+#include "system/system.h"
+
 namespace vmesh::http {
 namespace {
 
@@ -26,9 +28,11 @@ constexpr std::size_t kMaxAcceptCount = 64;
 constexpr Duration kRequestTimeSlice = 2ms;
 constexpr Duration kHandshakeTimeSlice = 1ms;
 constexpr Duration kSegmentTimeSlice = 4ms;  // Under overload, admitted viewers keep most time.
-// Above this backlog the newest handshake runs first. In order of arrival, an overloaded worker
-// would serve each client just as it times out and reconnects, and so would serve none.
+// Above either limit of the backlog the newest handshake runs first. In order of arrival, an
+// overloaded worker would serve each client just as it times out and reconnects, and so would serve
+// none.
 constexpr std::size_t kMaxOrderedHandshakeCount = 256;
+constexpr Duration kMaxOrderedHandshakeDelay = 1s;
 
 Duration get_tick_interval(const ViewerServerOptions& options) {
   const Duration shortest_timeout =
@@ -68,6 +72,7 @@ Worker::Worker(const ViewerServerOptions& options, std::size_t index,
                 std::generic_category().message(errno));
   }
   thread_ = std::thread([this] { run_loop(); });
+  pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
 }
 
 Worker::~Worker() { stop_thread(); }
@@ -97,6 +102,8 @@ void Worker::set_frozen(bool frozen) {
   state_changed_.notify_one();
 }
 
+Duration Worker::read_cpu_time() const { return vmesh::read_cpu_time(cpu_clock_); }
+
 // Each write is an edge for epoll, so the counter is never read.
 void Worker::wake_thread() const { eventfd_write(wake_event_.get_value(), 1); }
 
@@ -125,6 +132,7 @@ void Worker::run_loop() {
     run_granted_connections();
     send_batched_responses();
     send_requests();
+    publish_load();
   }
 }
 
@@ -249,17 +257,21 @@ void Worker::schedule_slot(SlotKey key) {
   Slot& slot = *slots_.find_value(key);
   const WaiterId id = slot.connection.get_id();
   if (slot.connection.needs_key_exchange()) {
-    if (!std::exchange(slot.is_in_handshake_queue, true)) handshake_queue_.push_back(id);
+    if (std::exchange(slot.is_in_handshake_queue, true)) return;
+    slot.hello_time = context_.now;
+    handshake_queue_.push_back(id);
   } else if (!std::exchange(slot.is_in_request_queue, true)) {
     request_queue_.push_back(id);
   }
 }
 
 void Worker::run_handshakes() {
-  const MonotonicTime end_time = context_.now + kHandshakeTimeSlice;
-  while (!handshake_queue_.empty() && context_.now < end_time) {
-    const bool takes_oldest = handshake_queue_.size() <= kMaxOrderedHandshakeCount ||
-                              find_slot(handshake_queue_.front()) == nullptr;
+  const MonotonicTime end_time = get_slice_time() + kHandshakeTimeSlice;
+  while (!handshake_queue_.empty() && get_slice_time() < end_time) {
+    const Slot* oldest = find_slot(handshake_queue_.front());
+    const bool takes_oldest =
+        oldest == nullptr || (handshake_queue_.size() <= kMaxOrderedHandshakeCount &&
+                              context_.now - oldest->hello_time < kMaxOrderedHandshakeDelay);
     const WaiterId id = takes_oldest ? handshake_queue_.front() : handshake_queue_.back();
     takes_oldest ? handshake_queue_.pop_front() : handshake_queue_.pop_back();
     if (Slot* slot = find_slot(id)) {
@@ -270,8 +282,9 @@ void Worker::run_handshakes() {
 }
 
 void Worker::run_requests() {
-  const MonotonicTime end_time = context_.now + kRequestTimeSlice;
-  for (std::size_t count = request_queue_.size(); count > 0 && context_.now < end_time; --count) {
+  const MonotonicTime end_time = get_slice_time() + kRequestTimeSlice;
+  for (std::size_t count = request_queue_.size(); count > 0 && get_slice_time() < end_time;
+       --count) {
     const WaiterId id = request_queue_.front();
     request_queue_.pop_front();
     Slot* slot = find_slot(id);
@@ -284,21 +297,23 @@ void Worker::run_requests() {
 }
 
 void Worker::run_granted_connections() {
-  const MonotonicTime end_time = context_.now + kSegmentTimeSlice;
-  while (context_.now < end_time) {
+  const MonotonicTime end_time = get_slice_time() + kSegmentTimeSlice;
+  while (get_slice_time() < end_time) {
     const auto grant = context_.scheduler.take_grant(context_.now);
     if (!grant) break;
     const auto key = static_cast<SlotKey>(grant->waiter_id);
     slots_.find_value(key)->connection.grant_bytes(grant->size);
     run_connection(key);
   }
-  context_.counters.queue_delay.store(context_.scheduler.get_queue_delay(context_.now),
-                                      std::memory_order_relaxed);
 }
 
 void Worker::run_connection(SlotKey key) {
   Connection& connection = slots_.find_value(key)->connection;
   const Connection::Progress progress = connection.advance();
+  cpu_pacer_.pace_thread(context_.shared->cores_per_thread);
+  // With an old time, the pacer would withhold credit.
+  const MonotonicTime start_time = std::exchange(context_.now, MonotonicClock::now());
+  if (connection.is_playing()) playing_time_ += context_.now - start_time;
   if (progress == Connection::Progress::kRunnable) schedule_slot(key);
   if (progress == Connection::Progress::kFinished) {
     --context_.shared->connection_count;
@@ -307,16 +322,34 @@ void Worker::run_connection(SlotKey key) {
     slots_.remove_value(key);
   }
   if (context_.send_batch.is_full()) send_batched_responses();
-  context_.now = MonotonicClock::now();  // With an old time, the pacer would withhold credit.
 }
 
 void Worker::send_batched_responses() {
-  for (const SendBatch::Entry& entry : context_.send_batch.send_entries()) {
-    if (find_slot(entry.tag)->connection.finish_batched_write(entry)) {
-      schedule_slot(static_cast<SlotKey>(entry.tag));
-    }
+  const std::span<const SendBatch::Entry> entries = context_.send_batch.send_entries();
+  std::ptrdiff_t playing_count = 0;
+  for (const SendBatch::Entry& entry : entries) {
+    Connection& connection = find_slot(entry.tag)->connection;
+    if (connection.is_playing()) ++playing_count;
+    if (connection.finish_batched_write(entry)) schedule_slot(static_cast<SlotKey>(entry.tag));
   }
-  context_.now = MonotonicClock::now();
+  if (!entries.empty()) cpu_pacer_.pace_thread(context_.shared->cores_per_thread);
+  const MonotonicTime start_time = std::exchange(context_.now, MonotonicClock::now());
+  if (playing_count > 0) {
+    playing_time_ += (context_.now - start_time) * playing_count / std::ssize(entries);
+  }
+}
+
+void Worker::publish_load() {
+  WorkerCounters& counters = context_.counters;
+  const Duration busy_time = backlog_time_ ? context_.now - *backlog_time_ : playing_time_;
+  counters.busy_time_total = counters.busy_time_total.load() + busy_time;
+  counters.queue_delay = context_.scheduler.get_queue_delay(context_.now);
+  handshake_backlog_time_ = handshake_queue_.empty()
+                                ? std::nullopt
+                                : std::optional(handshake_backlog_time_.value_or(context_.now));
+  counters.handshake_backlog_age = context_.now - handshake_backlog_time_.value_or(context_.now);
+  playing_time_ = {};
+  backlog_time_ = context_.scheduler.has_waiters() ? std::optional(context_.now) : std::nullopt;
 }
 
 void Worker::send_requests() {

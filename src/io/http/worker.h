@@ -8,10 +8,12 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "http/connection.h"
+#include "http/cpu_pacer.h"
 #include "http/slot_map.h"
 
 namespace vmesh::http {
@@ -47,12 +49,14 @@ class Worker {
   void post_response(ViewerResponse response);
   void set_frozen(bool frozen);
   [[nodiscard]] const WorkerCounters& get_counters() const { return context_.counters; }
+  [[nodiscard]] Duration read_cpu_time() const;
 
  private:
   struct Slot {
     Connection connection;
     bool is_in_request_queue = false;
     bool is_in_handshake_queue = false;
+    MonotonicTime hello_time;  // When it entered that queue.
   };
   using SlotKey = SlotMap<Slot>::Key;
 
@@ -71,12 +75,17 @@ class Worker {
   // Returns null if the connection has been closed.
   [[nodiscard]] Slot* find_slot(WaiterId id);
   void schedule_slot(SlotKey key);
+  // Stands still while cpu_pacer_ sleeps, so that time slices keep their proportions.
+  [[nodiscard]] MonotonicTime get_slice_time() const {
+    return context_.now - cpu_pacer_.get_sleep_time_total();
+  }
   void run_handshakes();
   void run_requests();
   void run_granted_connections();
   void run_connection(SlotKey key);
   void send_batched_responses();
   void send_requests();
+  void publish_load();
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;
 
@@ -87,6 +96,7 @@ class Worker {
   // Used only by the thread.
   std::vector<Listener> listeners_;
   ConnectionContext context_;
+  CpuPacer cpu_pacer_;
   SlotMap<Slot> slots_;
   // Oldest first. Both can hold connections that have since been closed.
   std::deque<WaiterId> request_queue_;
@@ -94,6 +104,9 @@ class Worker {
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
   bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;
+  Duration playing_time_{};                    // Spent on playing connections in this iteration.
+  std::optional<MonotonicTime> backlog_time_;  // When the last iteration left segments waiting.
+  std::optional<MonotonicTime> handshake_backlog_time_;  // Since when handshake_queue_ is in use.
   std::time_t date_time_ = 0;
 
   std::mutex mutex_;  // Guards the three members after state_changed_.
@@ -103,6 +116,7 @@ class Worker {
   bool stopping_ = false;
 
   std::thread thread_;
+  clockid_t cpu_clock_{};  // Of thread_.
 };
 
 }  // namespace vmesh::http

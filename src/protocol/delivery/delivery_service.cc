@@ -47,9 +47,9 @@ DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
       sender_(context),
       origin_(context, sender_, saved_segments),
       streams_(context, sender_),
-      admission_(context),
-      responder_(context, streams_, admission_),
-      join_router_(context, streams_, admission_) {}
+      overload_(context),
+      responder_(context, streams_, overload_),
+      join_router_(context, streams_, overload_) {}
 
 void DeliveryService::handle_request(const ViewerRequest& request) {
   const MonotonicTime now = context_.get_time();
@@ -67,14 +67,15 @@ void DeliveryService::handle_request(const ViewerRequest& request) {
 }
 
 void DeliveryService::handle_message(const NodeId& source, pb::Message message) {
+  overload_.record_peer(source);
   const LogId log_id = get_log_id(message);
   const pb::ChannelConfig* config = context_.get_directory().find_channel(log_id.channel_id);
   if (config == nullptr || log_id.number == kFrameLog) return;
   const pb::DeliveryMessage& body = message.delivery();
   if (body.has_admit_request()) {
-    admission_.register_ladder(*config);
+    overload_.register_ladder(*config);
     pb::DeliveryMessage reply;
-    *reply.mutable_admit_reply() = admission_.admit_viewer(body.admit_request());
+    *reply.mutable_admit_reply() = overload_.admit_viewer(body.admit_request());
     send_message(context_, source, log_id, std::move(reply));
   } else if (body.has_admit_reply()) {
     join_router_.handle_reply(source, body.admit_reply());
@@ -95,7 +96,7 @@ void DeliveryService::handle_channel_change(ChannelId channel_id) {
 }
 
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
-  admission_.handle_resource_sample(sample);
+  overload_.handle_resource_sample(sample);
   sender_.handle_resource_sample(sample);
 }
 
@@ -117,12 +118,12 @@ void DeliveryService::handle_tick() {
 
 bool DeliveryService::is_busy() const { return !busy_streams_.empty() || join_router_.is_busy(); }
 
-void DeliveryService::fill_report(pb::NodeReport& report) const { admission_.fill_report(report); }
+void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill_report(report); }
 
 void DeliveryService::dispatch_request(const ViewerRequest& request,
                                        const pb::ChannelConfig& config,
                                        MonotonicTime arrival_time) {
-  admission_.register_ladder(config);
+  overload_.register_ladder(config);
   if (request.kind == ViewerRequest::Kind::kInitialization) {
     context_.emit(create_initialization_response(request, config));
     return;

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "delivery/admission.h"
 #include "delivery/join_router.h"
 #include "delivery/media_responder.h"
 #include "delivery/origin.h"
+#include "delivery/overload_controller.h"
 #include "delivery/stream_table.h"
 #include "log/saved_segments.h"
 #include "runtime/channel_resolver.h"
@@ -24,7 +24,10 @@ class DeliveryService {
   // If message.channel_id is set, the directory has that channel and message.log_number is valid.
   void handle_message(const NodeId& source, pb::Message message);
   // `source` sent a heartbeat of a lease, or a reply to one.
-  void handle_heartbeat(const NodeId& source) { join_router_.handle_heartbeat(source); }
+  void handle_heartbeat(const NodeId& source) {
+    join_router_.handle_heartbeat(source);
+    overload_.record_peer(source);
+  }
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
   void handle_resource_sample(const ResourceSample& sample);
@@ -40,7 +43,7 @@ class DeliveryService {
   [[nodiscard]] std::uint32_t get_audience(LogId log_id) const {
     return origin_.get_audience(log_id);
   }
-  [[nodiscard]] std::size_t get_withdrawn_count() const { return admission_.get_withdrawn_count(); }
+  [[nodiscard]] const OverloadController& get_overload_controller() const { return overload_; }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
   }
@@ -61,7 +64,7 @@ class DeliveryService {
   SegmentSender sender_;
   Origin origin_;
   StreamTable streams_;
-  Admission admission_;
+  OverloadController overload_;
   MediaResponder responder_;
   JoinRouter join_router_;
   std::set<LogId> busy_streams_;  // Updated on every tick; the others only on each sweep.

@@ -35,7 +35,6 @@ constexpr double kHotJoinCount = 3;
 // A channel cools within 15 s of a surge of any size.
 constexpr double kMaxRecentJoinCount = 8;
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
-constexpr int kRetryAfterSpreadS = 3;
 // A draining node spreads a channel's viewers over this many nodes.
 constexpr std::uint64_t kRedirectTargetCount = 4;
 // By then the other nodes know of an operator's drain, and so redirect no viewer back.
@@ -110,7 +109,7 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
   const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
   const pb::NodeInfo* target = context_.get_directory().find_node(source);
   if (reply.admitted() && config != nullptr && target != nullptr) {
-    accept_join(reply.token(), *config, *target, reply.withdrawn_count());
+    accept_join(reply.token(), *config, *target, reply);
     return;
   }
   refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime};
@@ -174,9 +173,9 @@ void JoinRouter::advance_join(std::uint64_t token) {
     pb::DeliveryMessage message;
     *message.mutable_admit_request() = create_admit_request(*config, token, candidate.bound);
     if (candidate.node_id == context_.get_node_id()) {
-      const pb::AdmitReply reply = admission_.admit_viewer(message.admit_request());
+      const pb::AdmitReply reply = overload_.admit_viewer(message.admit_request());
       if (!reply.admitted()) continue;
-      accept_join(token, *config, context_.get_settings().self, reply.withdrawn_count());
+      accept_join(token, *config, context_.get_settings().self, reply);
       return;
     }
     if (has_refused(candidate) || context_.get_time() - join.start_time >= kRemoteSearchTimeout) {
@@ -193,7 +192,7 @@ void JoinRouter::advance_join(std::uint64_t token) {
                 "the node is draining, and no other node accepted the viewer",
                 join.start_time + kRefusalDelay);
   } else {
-    refuse_join(join.request, "overloaded", "no node has uplink capacity for another viewer",
+    refuse_join(join.request, "overloaded", "no node has capacity for another viewer",
                 join.start_time + kRefusalDelay);
   }
   joins_.erase(token);
@@ -301,19 +300,16 @@ pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& confi
   pb::AdmitRequest request;
   request.set_token(token);
   request.set_bound(bound);
-  const std::vector<Variant> variants = list_variants(config, 0);
-  if (variants.empty()) return request;
-  std::uint64_t total_bps = 0;
-  for (const Variant& variant : variants) total_bps += variant.bandwidth_bps;
-  request.set_mean_bitrate_bps(total_bps / variants.size());
-  request.set_lowest_bitrate_bps(variants.back().bandwidth_bps);
+  for (const Variant& variant : list_variants(config, 0)) {
+    request.add_bitrates_bps(variant.bandwidth_bps);
+  }
   return request;
 }
 
 void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& config,
-                             const pb::NodeInfo& target, std::size_t withdrawn_count) {
+                             const pb::NodeInfo& target, const pb::AdmitReply& admission) {
   const ViewerRequest request = std::move(joins_.extract(token).mapped().request);
-  const std::vector<Variant> variants = list_variants(config, withdrawn_count);
+  const std::vector<Variant> variants = list_variants(config, admission.withdrawn_count());
   if (variants.empty()) {
     refuse_join(request, "overloaded", "every rendition is shed");
     return;
@@ -325,7 +321,8 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
     steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }
   std::string query = format_admission_token(config);
-  if (config.low_latency() && request.omits_parts) query += fmt::format("&{}", kNoPartsParameter);
+  if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
+    query += fmt::format("&{}", kNoPartsParameter);
   context_.emit(create_text_response(
       request, format_multivariant_playlist(variants, pathways, steering_url, query)));
 }
@@ -333,8 +330,7 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,
                              std::string_view reason, MonotonicTime send_time) {
   ViewerResponse response = create_error_response(request, kStatusUnavailable, code, reason);
-  // Jitter keeps refused viewers from returning together.
-  response.retry_after_s += static_cast<int>(context_.generate_token() % kRetryAfterSpreadS);
+  response.retry_after_s = overload_.draw_retry_after_s();
   if (send_time > context_.get_time() && held_refusals_.size() < kMaxJoinCount) {
     held_refusals_.emplace(send_time, std::move(response));
   } else {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "delivery/admission.h"
+#include "delivery/overload_controller.h"
 #include "delivery/playlist.h"
 #include "delivery/stream_table.h"
 #include "runtime/context.h"
@@ -19,8 +19,8 @@ namespace vmesh::delivery {
 // reserves bandwidth under its own bound, so no decision rests on a stale load report.
 class JoinRouter {
  public:
-  JoinRouter(Context& context, StreamTable& streams, Admission& admission)
-      : context_(context), streams_(streams), admission_(admission) {}
+  JoinRouter(Context& context, StreamTable& streams, OverloadController& overload)
+      : context_(context), streams_(streams), overload_(overload) {}
 
   // Answers within 1 s. Subscribes to the notices of every rendition.
   void handle_join(const ViewerRequest& request, const pb::ChannelConfig& config);
@@ -74,14 +74,14 @@ class JoinRouter {
   [[nodiscard]] pb::AdmitRequest create_admit_request(const pb::ChannelConfig& config,
                                                       std::uint64_t token, Bound bound);
   void accept_join(std::uint64_t token, const pb::ChannelConfig& config, const pb::NodeInfo& target,
-                   std::size_t withdrawn_count);
+                   const pb::AdmitReply& admission);
   // Sends the 503 no earlier than `send_time`.
   void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason,
                    MonotonicTime send_time = kDistantPast);
 
   Context& context_;
   StreamTable& streams_;
-  Admission& admission_;
+  OverloadController& overload_;
   MonotonicTime active_time_ = kDistantPast;  // The last tick at which the node was not draining.
   std::map<std::uint64_t, Join> joins_;       // By token.
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;

@@ -8,7 +8,7 @@
 
 namespace vmesh::delivery {
 
-// Decides what a node sheds from its uplink utilization: first rewind, then top renditions.
+// Decides what a node sheds from its utilization: first rewind, then top renditions.
 //
 // A withdrawal lowers the utilization, so low utilization alone is no reason to undo it. Each
 // withdrawal records the factor by which it lowered the load, and is undone when the load times
@@ -27,7 +27,7 @@ class LoadShedder {
   struct Withdrawal {
     double previous_utilization = 0;
     std::optional<double> load_factor;  // Empty until the utilization has settled.
-    bool was_insufficient = false;      // The uplink stayed full, so load_factor is a lower bound.
+    bool was_insufficient = false;      // The node stayed full, so load_factor is a lower bound.
   };
 
   void withdraw_rendition(MonotonicTime now, double utilization);

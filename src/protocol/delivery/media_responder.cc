@@ -131,7 +131,7 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
   const bool follows_live_edge =
       request.kind == ViewerRequest::Kind::kPlaylist ||
       (live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0)));
-  if (is_withdrawn(config, name.number, admission_.get_withdrawn_count())) {
+  if (is_withdrawn(config, name.number, overload_.get_withdrawn_count())) {
     stream.cancel_segment_demand();
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
@@ -203,9 +203,9 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                                                          const pb::ChannelConfig& config) {
   const ViewerRequest& request = held.request;
   if (held.generation != kUnknownGeneration &&
-      is_withdrawn(config, stream.get_log_id().number, admission_.get_withdrawn_count())) {
+      is_withdrawn(config, stream.get_log_id().number, overload_.get_withdrawn_count())) {
     return create_unavailable(request, "overloaded",
-                              "the node's uplink is full; use a lower rendition");
+                              "the node is overloaded; use a lower rendition");
   }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge == nullptr || held.generation > live_edge->generation()) {
@@ -310,9 +310,9 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
       is_before_window(*live_edge, sequence)) {
     const pb::RenditionConfig& rendition = get_rendition(config, stream.get_log_id().number);
-    held.is_rewind_admitted = admission_.admit_rewind(estimate_segment_size(rendition, *live_edge));
+    held.is_rewind_admitted = overload_.admit_rewind(estimate_segment_size(rendition, *live_edge));
     if (!held.is_rewind_admitted) {
-      return create_unavailable(request, "overloaded", "the node's uplink is too full for rewind");
+      return create_unavailable(request, "overloaded", "the node is too busy for rewind");
     }
   }
   const auto respond = [&](const SegmentPointer& segment) -> Decision {
@@ -373,7 +373,7 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
   // the replicas have no quorum. But only the live edge shows whether the request is a rewind.
   const bool is_speculative = live_edge == nullptr && !held.fetching &&
                               held.generation != kUnknownGeneration &&
-                              !admission_.is_refusing_rewind();
+                              !overload_.is_refusing_rewind();
   if (is_speculative || (is_saved && !held.was_known_saved)) {
     if (!stream.get_fetcher().start_fetch(sequence, false)) {
       return create_unavailable(held.request, "overloaded", "too many fetches are in progress");

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "delivery/admission.h"
+#include "delivery/overload_controller.h"
 #include "delivery/stream_table.h"
 #include "runtime/context.h"
 
@@ -14,8 +14,8 @@ namespace vmesh::delivery {
 // live edge, a read barrier or a fetch.
 class MediaResponder {
  public:
-  MediaResponder(Context& context, StreamTable& streams, Admission& admission)
-      : context_(context), streams_(streams), admission_(admission) {}
+  MediaResponder(Context& context, StreamTable& streams, OverloadController& overload)
+      : context_(context), streams_(streams), overload_(overload) {}
 
   // Answers or holds `request`, and returns the stream that it uses.
   Stream& handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
@@ -59,7 +59,7 @@ class MediaResponder {
 
   Context& context_;
   StreamTable& streams_;
-  Admission& admission_;
+  OverloadController& overload_;
   std::map<LogId, std::vector<HeldRequest>> held_requests_;
   std::size_t held_count_ = 0;
 };

@@ -190,10 +190,11 @@ std::size_t Link::get_queued_bytes() const {
 
 LinkEstimate Link::get_estimate(MonotonicTime now) const {
   LinkEstimate estimate = estimator_.get_estimate(now);
+  estimate.network_queue_delay = rate_controller_.get_queue_delay();
   // The age of the backlog would also count the wait for a peer that is short of CPU time.
   const auto unsent_bytes = static_cast<double>(senders_[0].get_unsent_bytes());
   estimate.queue_delay =
-      rate_controller_.get_queue_delay() + from_seconds(unsent_bytes / get_send_rate());
+      estimate.network_queue_delay + from_seconds(unsent_bytes / get_send_rate());
   return estimate;
 }
 

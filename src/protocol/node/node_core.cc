@@ -306,8 +306,8 @@ std::size_t NodeCore::count_stalled_renditions() const {
   return services_->get_replicas().count_stalled_renditions();
 }
 
-std::size_t NodeCore::get_withdrawn_count() const {
-  return services_->get_delivery().get_withdrawn_count();
+const delivery::OverloadController& NodeCore::get_overload_controller() const {
+  return services_->get_delivery().get_overload_controller();
 }
 
 pb::NodeReport NodeCore::create_report() const { return services_->create_report(); }

@@ -12,6 +12,10 @@
 #include "runtime/link_estimate.h"
 #include "runtime/statistics.h"
 
+namespace vmesh::delivery {
+class OverloadController;
+}
+
 namespace vmesh::node {
 
 // All protocol logic of one node: replicas, transcoders, ingest, delivery and the control agent.
@@ -46,7 +50,7 @@ class NodeCore {
   [[nodiscard]] bool can_exit() const;
   [[nodiscard]] const Statistics& get_statistics() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
-  [[nodiscard]] std::size_t get_withdrawn_count() const;
+  [[nodiscard]] const delivery::OverloadController& get_overload_controller() const;
   [[nodiscard]] pb::NodeReport create_report() const;
 
  private:

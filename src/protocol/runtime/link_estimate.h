@@ -14,7 +14,8 @@ struct LinkEstimate {
   Duration round_trip = 30ms;  // Smoothed, with queueing delay.
   Duration round_trip_variation = 10ms;
   Duration queue_delay{};  // Of a message to the peer: in the send queue and in the network.
-  double loss_ratio = 0;   // Of recent packets to the peer. An outage is silence, not loss.
+  Duration network_queue_delay{};  // The part of queue_delay that the round trip shows.
+  double loss_ratio = 0;           // Of recent packets to the peer. An outage is silence, not loss.
   std::uint64_t delivery_bytes_per_second = 0;
   // When the peer last acknowledged a new packet, which proves both directions of the path.
   MonotonicTime last_ack_time = kDistantPast;

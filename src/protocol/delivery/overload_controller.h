@@ -2,55 +2,59 @@
 
 #include <cstdint>
 
-#include "delivery/egress_meter.h"
+#include "delivery/load_monitor.h"
 #include "delivery/load_shedder.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
 namespace vmesh::delivery {
 
-// A node's uplink budget: which joins it admits, and what it sheds. With
-// Settings::self.uplink_bps = 0 the budget is unlimited.
-class Admission {
+// Keeps a node's viewers within its measured capacity. LoadMonitor has the triggers. The actions,
+// in order, are to pace viewers, refuse rewind, withdraw top renditions, and refuse joins.
+class OverloadController {
  public:
-  explicit Admission(Context& context) : context_(context) {}
+  explicit OverloadController(Context& context) : context_(context), monitor_(context) {}
 
+  void record_peer(const NodeId& peer) { monitor_.record_peer(peer); }
   void handle_resource_sample(const ResourceSample& sample);
   // Records that viewers watch `config`, so that shedding can reach its lowest rendition.
   void register_ladder(const pb::ChannelConfig& config);
-  // Reserves bandwidth for the viewer if it is admitted.
+  // Reserves capacity for the viewer if it is admitted.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
+  [[nodiscard]] int draw_retry_after_s();  // For a refused join.
 
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
-  // rewind is shed, a small share of the uplink remains for it.
+  // rewind is shed, a small share of the capacity remains for it.
   [[nodiscard]] bool admit_rewind(std::uint64_t size);
   [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
 
   [[nodiscard]] std::size_t get_withdrawn_count() const { return shedder_.get_withdrawn_count(); }
+  [[nodiscard]] const LoadMonitor& get_monitor() const { return monitor_; }
   void fill_report(pb::NodeReport& report) const;
 
  private:
   void decay_rates();
-  [[nodiscard]] bool is_saturated() const;
-  [[nodiscard]] double compute_utilization(double rate_bps) const;
   [[nodiscard]] double estimate_demand() const;
-  [[nodiscard]] double estimate_bitrate_bps(const pb::AdmitRequest& request) const;
-  [[nodiscard]] bool has_room(const pb::AdmitRequest& request) const;
+  // Returns the utilization that the viewer of `request` is expected to add.
+  [[nodiscard]] double estimate_join_load(const pb::AdmitRequest& request) const;
+  [[nodiscard]] bool has_capacity(pb::AdmitRequest::Bound bound) const;
 
   Context& context_;
-  EgressMeter meter_;
+  LoadMonitor monitor_;
   LoadShedder shedder_;
   std::size_t max_withdrawn_count_ = 0;
   std::uint64_t viewer_connection_count_ = 0;
-  // Bitrates of recent joins, which decay as the meter starts to include them.
-  double reserved_bps_ = 0;
-  // Weighted share of the uplink of the joins refused at BOUND_CAPACITY. Decays likewise.
-  double refused_utilization_ = 0;
+  std::uint64_t viewer_start_total_ = 0;
+  double retry_factor_ = 1;
+  // These decay from decay_time_. A join is due once its viewer has had the time to start.
+  double reserved_utilization_ = 0;  // Of the joins that the monitor does not show yet.
+  double new_join_count_ = 0;
+  double due_join_count_ = 0;
+  double start_count_ = 0;
   MonotonicTime decay_time_ = kDistantPast;
-  MonotonicTime drained_time_ = context_.get_time();  // When responses last had almost no queue.
-  MonotonicTime saturation_time_ = kDistantPast;      // When responses last waited too long.
   // When the viewers admitted so far will have their first segments.
   MonotonicTime startup_drain_time_ = kDistantPast;
+  MonotonicTime refusal_time_ = kDistantPast;  // Of the last join, at BOUND_CAPACITY.
   MonotonicTime next_rewind_time_ = kDistantPast;
 };
 

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "runtime/inputs.h"
+
+namespace vmesh::delivery {
+
+// Finds the CPU time that the viewer threads may use without starving the protocol thread. Thread
+// priorities cannot do that under a CPU quota, which stops all threads once any have used it up.
+// See journal/overload-controller.md.
+class CpuLimiter {
+ public:
+  static constexpr double kUnlimitedCores = 1024;
+
+  void add_sample(MonotonicTime now, const ResourceSample& sample);
+  [[nodiscard]] double get_limit_cores() const { return limit_cores_; }
+
+ private:
+  double limit_cores_ = kUnlimitedCores;
+  int increase_count_ = 0;  // Since the last decrease.
+  MonotonicTime previous_time_ = kDistantPast;
+  ResourceSample previous_sample_;
+};
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,111 @@
+#include "delivery/load_monitor.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "delivery/playlist.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr double kUnlimitedBps = 1e15;
+constexpr std::size_t kMaxPeerCount = 32;
+constexpr Duration kPeerLifetime = 5s;
+// A viewer that waits longer than a segment lasts loses buffer. Up to this delay that may be a
+// finite peak, as after a cabinet loss, unless the node has been busy for a while.
+constexpr Duration kSaturatedQueueDelay = 4s;
+constexpr double kBusyUtilization = 0.85;
+constexpr Duration kSaturationLifetime = 1s;
+// Responses that wait for the pacer also occupy the server, but the uplink is then about as busy.
+constexpr double kMinPacedShare = 0.7;
+// A lower utilization is mostly fixed costs and preemption, and says little about the capacity.
+constexpr double kMinMeasurableUtilization = 0.25;
+
+double get_ceiling_bps(const Settings& settings) {
+  const auto uplink_bps = static_cast<double>(settings.self.uplink_bps());
+  return uplink_bps == 0 ? kUnlimitedBps : uplink_bps;
+}
+
+}  // namespace
+
+LoadMonitor::LoadMonitor(Context& context)
+    : context_(context), egress_limiter_(get_ceiling_bps(context.get_settings())) {}
+
+void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
+  const MonotonicTime now = context_.get_time();
+  const double viewer_bits = 8 * static_cast<double>(sample.viewer_bytes_total);
+  const double peer_bits = 8 * static_cast<double>(sample.peer_bytes_total);
+  const double bits = viewer_bits + peer_bits;
+  uplink_seconds_total_ +=
+      (bits - std::exchange(egress_bits_total_, bits)) / egress_limiter_.get_limit_bps();
+  egress_.add_sample(now, bits);
+  uplink_time_.add_sample(now, uplink_seconds_total_);
+  server_time_.add_sample(now, to_seconds(sample.viewer_busy_time_total));
+  const bool is_busy = get_mean_utilization() >= kBusyUtilization;
+  if (sample.viewer_queue_delay >= (is_busy ? kTargetDuration : kSaturatedQueueDelay)) {
+    saturation_time_ = now;
+  }
+  cpu_limiter_.add_sample(now, sample);
+  egress_limiter_.add_sample(
+      {now, viewer_bits, peer_bits, sample.viewer_queue_delay > 0s, measure_uplink_delay()});
+}
+
+void LoadMonitor::record_peer(const NodeId& peer) {
+  if (round_trips_.size() < kMaxPeerCount && !round_trips_.contains(peer) &&
+      peer != context_.get_node_id()) {
+    round_trips_.emplace(peer, context_.get_link(peer).round_trip);
+  }
+}
+
+double LoadMonitor::get_utilization() const {
+  return std::max(uplink_time_.get_rate(), server_time_.get_rate());
+}
+
+double LoadMonitor::get_sustained_utilization() const {
+  return std::max(get_mean_utilization(), is_saturated() ? 1.0 : 0.0);
+}
+
+double LoadMonitor::get_mean_utilization() const {
+  return std::max(uplink_time_.get_sustained_rate(), server_time_.get_sustained_rate());
+}
+
+bool LoadMonitor::is_saturated() const {
+  return context_.get_time() - saturation_time_ < kSaturationLifetime;
+}
+
+bool LoadMonitor::is_cpu_bound() const {
+  return uplink_time_.get_rate() < kMinPacedShare * server_time_.get_rate();
+}
+
+double LoadMonitor::get_capacity_bps() const {
+  const double utilization = get_utilization();
+  return utilization < kMinMeasurableUtilization || get_egress_bps() == 0
+             ? egress_limiter_.get_limit_bps()
+             : get_egress_bps() / utilization;
+}
+
+std::optional<Duration> LoadMonitor::measure_uplink_delay() {
+  std::vector<Duration> delays;
+  std::vector<Duration> remote_delays;
+  for (auto entry = round_trips_.begin(); entry != round_trips_.end();) {
+    const LinkEstimate link = context_.get_link(entry->first);
+    const pb::NodeInfo* node = context_.get_directory().find_node(entry->first);
+    // An idle link keeps its last estimate.
+    if (std::exchange(entry->second, link.round_trip) != link.round_trip && node != nullptr) {
+      delays.push_back(link.network_queue_delay);
+      if (node->cabinet() != context_.get_settings().self.cabinet()) {
+        remote_delays.push_back(link.network_queue_delay);
+      }
+    }
+    const bool is_silent = context_.get_time() - link.last_ack_time > kPeerLifetime;
+    entry = is_silent ? round_trips_.erase(entry) : std::next(entry);
+  }
+  // A single link cannot tell this node's queue from its peer's, and one inside the cabinet may
+  // bypass the uplink.
+  if (remote_delays.size() >= 2) return std::ranges::min(remote_delays);
+  if (delays.size() >= 2) return std::ranges::min(delays);
+  return std::nullopt;
+}
+
+}  // namespace vmesh::delivery

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "delivery/cpu_limiter.h"
+#include "delivery/egress_limiter.h"
+#include "delivery/rate_meter.h"
+#include "runtime/context.h"
+#include "runtime/inputs.h"
+
+namespace vmesh::delivery {
+
+// The triggers of the overload controller. Utilization is the share of time for which viewers'
+// requests occupy the node's scarcest resource, so one scale covers the uplink, the server threads
+// and a CPU quota. Joins and handshakes do not count.
+class LoadMonitor {
+ public:
+  explicit LoadMonitor(Context& context);
+
+  void handle_resource_sample(const ResourceSample& sample);
+  // Makes the link to `peer` one of those that measure the uplink's queue.
+  void record_peer(const NodeId& peer);
+
+  [[nodiscard]] double get_utilization() const;  // Of the last 2 s.
+  // Ignores a peak of a few seconds, as when viewers refill their buffers after a failover.
+  [[nodiscard]] double get_sustained_utilization() const;
+  // True if demand exceeds the capacity, which a utilization cannot show.
+  [[nodiscard]] bool is_saturated() const;
+  // True if the server threads, and not the uplink, decide the utilization.
+  [[nodiscard]] bool is_cpu_bound() const;
+  // The egress at a utilization of 1.
+  [[nodiscard]] double get_capacity_bps() const;
+  [[nodiscard]] double get_egress_bps() const { return egress_.get_rate(); }
+  [[nodiscard]] double get_egress_limit_bps() const { return egress_limiter_.get_limit_bps(); }
+  [[nodiscard]] double get_cpu_limit_cores() const { return cpu_limiter_.get_limit_cores(); }
+
+ private:
+  [[nodiscard]] double get_mean_utilization() const;
+  // Returns the queueing delay that all links with a new measurement share.
+  [[nodiscard]] std::optional<Duration> measure_uplink_delay();
+
+  Context& context_;
+  EgressLimiter egress_limiter_;
+  CpuLimiter cpu_limiter_;
+  std::map<NodeId, Duration> round_trips_;  // Of each recorded peer, at the last sample.
+  double egress_bits_total_ = 0;
+  double uplink_seconds_total_ = 0;  // The time that the egress takes at the limit.
+  RateMeter egress_;
+  RateMeter uplink_time_;
+  RateMeter server_time_;
+  MonotonicTime saturation_time_ = kDistantPast;
+};
+
+}  // namespace vmesh::delivery
