@@ -249,6 +249,24 @@ TEST(CandidateRepairTest, ListsUnlistedHolderFirst) {
   EXPECT_EQ(count_cabinets(candidates), 3);
 }
 
+TEST(CandidateRepairTest, ReplacesSuppressedFirstCandidateOnlyOffAir) {
+  Fleet fleet(6, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  const NodeId first = record.config().renditions(0).candidates(0);
+  fleet.set_cabinet(first[1] - '0', NodeHealth::kSuppressed);
+  for (const bool is_on_air : {true, false}) {
+    pb::ReplicaReport report;
+    report.set_channel_id(record.config().id());
+    report.set_active(true);
+    report.set_on_air(is_on_air);
+    ChannelReports reports;
+    reports.add_replica(record.config().membership().replicas(0), report, {});
+    EXPECT_EQ(update_candidates(record, fleet.model, reports).has_value(), !is_on_air);
+    EXPECT_EQ(contains_node(record.config().renditions(0).candidates(), first), is_on_air);
+  }
+}
+
 TEST(CandidateRepairTest, RecordsFrameRateOnceWhenPrimariesReportAnother) {
   Fleet fleet(3, 1);
   ASSERT_TRUE(fleet.add_channels(1));

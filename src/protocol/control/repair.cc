@@ -7,6 +7,7 @@
 #include <limits>
 #include <vector>
 
+#include "control/channel_activity.h"
 #include "control/placement.h"
 #include "core/channel.h"
 #include "core/merges.h"
@@ -126,10 +127,17 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const Loa
 }
 
 // Returns the lease holder, or null without a recent report. A report outranks a mark of down,
-// which is cleared only some time after the node's return.
-const NodeId* find_holder(LogId log_id, const ChannelReports& reports) {
-  const ChannelReports::Primary* primary = reports.find_primary(log_id);
-  return primary == nullptr ? nullptr : &primary->node_id;
+// which is cleared only some time after the node's return. Off air, the lease is vacant, and the
+// first healthy candidate counts as its holder.
+const NodeId* find_holder(const pb::ChannelConfig& config, LogNumber number, const LoadModel& model,
+                          const ChannelReports& reports) {
+  if (const auto* primary = reports.find_primary({config.id(), number})) return &primary->node_id;
+  const ChannelActivity activity = get_channel_activity(config, reports);
+  if (activity.replica_count == 0 || activity.is_on_air) return nullptr;
+  for (const NodeId& node_id : get_rendition(config, number).candidates()) {
+    if (model.get_health(node_id) == NodeHealth::kHealthy) return &model.find_node(node_id)->id;
+  }
+  return nullptr;
 }
 
 // Rebuilds the candidates of `rendition`, which is part of `record`.
@@ -320,7 +328,8 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
   for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
     ++log_id.number;
     const NodeIds previous = rendition.candidates();
-    rebuild_candidates(record, rendition, find_holder(log_id, reports), model);
+    rebuild_candidates(record, rendition,
+                       find_holder(record.config(), log_id.number, model, reports), model);
     if (std::ranges::equal(previous, rendition.candidates())) continue;
     changes.push_back(format_candidates(rendition));
     model.set_channel(record);
@@ -366,7 +375,7 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
                                             const LoadModel& model, const ChannelReports& reports) {
   pb::RenditionConfig& rendition =
       *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog));
-  const NodeId* holder = find_holder({record.config().id(), log_number}, reports);
+  const NodeId* holder = find_holder(record.config(), log_number, model, reports);
   if (holder == nullptr || rendition.has_handover() ||
       rendition.candidates_size() != kCandidateCount || rendition.candidates(0) != *holder ||
       model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {

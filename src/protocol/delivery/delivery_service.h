@@ -24,8 +24,8 @@ class DeliveryService {
   // If message.channel_id is set, the directory has that channel and message.log_number is valid.
   void handle_message(const NodeId& source, pb::Message message);
   // `source` sent a heartbeat of a lease, or a reply to one.
-  void handle_heartbeat(const NodeId& source) {
-    join_router_.handle_heartbeat(source);
+  void handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat) {
+    join_router_.handle_heartbeat(source, heartbeat);
     overload_.record_peer(source);
   }
   // Also called after the channel was deleted.

@@ -28,7 +28,7 @@ class JoinRouter {
   // or if the drain has just begun.
   [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
-  void handle_heartbeat(const NodeId& source);
+  void handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat);
   // Continues the joins of `channel_id` that wait for its live edges.
   void handle_live_edge(ChannelId channel_id);
   void handle_tick();

@@ -118,6 +118,17 @@ bool Backfill::are_peers_active(const pb::Membership& membership) const {
   });
 }
 
+bool Backfill::are_tails_equal(const pb::Membership& membership) const {
+  const auto has_equal_tails = [&](const auto& entry) {
+    return std::ranges::all_of(logs_, [&](const auto& log) {
+      return get_position(
+                 entry.second.status.logs(static_cast<int>(log->get_id().number)).tail()) ==
+             log->get_records().get_tail();
+    });
+  };
+  return are_peers_active(membership) && std::ranges::all_of(inventories_, has_equal_tails);
+}
+
 bool Backfill::is_ahead_of_full_quorum(const pb::Membership& membership) const {
   return has_quorum(membership, [&](const NodeId& peer) {
     const auto inventory = inventories_.find(peer);

@@ -33,6 +33,8 @@ class Backfill {
   void handle_tick();
   // True if every other member has recently reported that it votes.
   [[nodiscard]] bool are_peers_active(const pb::Membership& membership) const;
+  // True if every other member has also reported the tails that this replica has.
+  [[nodiscard]] bool are_tails_equal(const pb::Membership& membership) const;
   // True if a quorum of peers lacks disk space, and this replica's last frames. Those are not
   // committed, and a writer that adopted them could commit nothing, so this replica grants no
   // lease.

@@ -56,6 +56,7 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
 }
 
 void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
+  is_idle_ = false;
   environment_.retention = get_retention(config);
   if (!lifecycle_.handle_config(config)) return;
   earlier_tails_.clear();
@@ -81,6 +82,7 @@ void ChannelReplica::advance_lifecycle() {
 void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   const pb::LogMessage& body = message.log();
   const LogNumber number = message.log_number();
+  is_idle_ &= body.has_status_request() || body.has_peer_status();
   if (body.has_status_request()) {
     pb::Message reply = context_.create_message(get_log_id(message));
     *reply.mutable_log()->mutable_status_reply() = create_status(body.status_request().token());
@@ -186,11 +188,14 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
     earlier_tails[number] = get_position(log_status.tail());
   }
   lifecycle_.handle_peer_status(status);
+  is_idle_ = is_idle_ && can_idle();
+  if (is_idle_ && !status.idle()) send_peer_status({source});
 }
 
 void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                                       pb::Heartbeat::Lease& lease) {
   if (lease.log_number() >= logs_.size()) return;
+  is_idle_ = false;
   if (is_active()) logs_[lease.log_number()]->handle_heartbeat(source, renewal_time, lease);
   if (lease.has_release()) {
     return handle_release(source, lease.log_number(), lease.release(), /*is_withdrawal=*/false);
@@ -199,6 +204,8 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
   const Position frame_commit = logs_[kFrameLog]->get_records().get_commit();
   lease.set_frame_commit_epoch(frame_commit.epoch);
   lease.set_frame_commit_index(frame_commit.index);
+  lease.set_off_air(lease.log_number() != kFrameLog &&
+                    !supervisors_.at(lease.log_number()).needs_primary(config_));
   for (const NodeId& peer : config_.membership().replicas()) {
     if (peer == source || peer == context_.get_node_id()) continue;
     const auto delay_ms = static_cast<std::uint32_t>(get_link_delay(context_, peer) / 1ms);
@@ -208,22 +215,46 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
   }
 }
 
+void ChannelReplica::handle_segment_loaded(const SegmentLoaded& loaded) {
+  is_idle_ &= loaded.segment != nullptr;
+  if (RenditionStore* store = find_store(loaded.key.log_id.number)) {
+    store->get_archive().handle_loaded(loaded);
+  }
+}
+
 void ChannelReplica::handle_tick() {
   advance_lifecycle();
   if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
-  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) send_peer_status();
+  if (is_idle_) return;
+  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
+    send_peer_status(get_members(config_.membership()));
+  }
   if (!is_active()) return request_busy_tick(context_);
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
   delay_tracker_.handle_tick();
   backfill_.handle_tick();
+  is_idle_ = can_idle();
+}
+
+bool ChannelReplica::can_idle() const {
+  const pb::Membership& membership = config_.membership();
+  // A log is trimmed only once its records are committed, and consumed or archived.
+  const auto is_finished = [](const auto& log) {
+    return log->get_records().get_records().empty() && !log->get_lease().is_live();
+  };
+  const auto needs_primary = [&](const auto& entry) { return entry.second.needs_primary(config_); };
+  return is_active() && config_.initialized() && membership.next_replicas().empty() &&
+         membership.retiring_replicas().empty() && std::ranges::all_of(logs_, is_finished) &&
+         std::ranges::none_of(supervisors_, needs_primary) &&
+         backfill_.are_tails_equal(membership) && backfill_.is_complete(membership);
 }
 
 void ChannelReplica::supervise_primary(LogNumber number) {
   if (!config_.initialized()) return logs_[number]->get_lease().assume_renewed();
-  supervisors_.at(number).handle_tick(get_rendition(config_, number));
+  supervisors_.at(number).handle_tick(config_);
 }
 
 // Without parts, only the commit of a segment's last records delays viewers. Other commits, and at
@@ -298,7 +329,7 @@ bool ChannelReplica::must_end_session() const {
 }
 
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
-  if (!is_active()) return std::nullopt;
+  if (is_idle_ || !is_active()) return std::nullopt;
   const ReplicaLog& log = *logs_[kFrameLog];
   if (log.get_lease().is_live()) return std::nullopt;
   const std::vector<NodeId> members = get_members(config_.membership());
@@ -314,10 +345,10 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   return OrphanedFrameLog{config_.id(), frames.get_tail(), session_expired};
 }
 
-void ChannelReplica::send_peer_status() {
+void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers) {
   pb::Message message = context_.create_message({config_.id(), kFrameLog});
   *message.mutable_log()->mutable_peer_status() = create_status(0);
-  for (const NodeId& peer : get_members(config_.membership())) {
+  for (const NodeId& peer : peers) {
     if (peer != context_.get_node_id()) context_.send(peer, message);
   }
 }
@@ -325,6 +356,7 @@ void ChannelReplica::send_peer_status() {
 pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) const {
   pb::ReplicaStatus status;
   status.set_active(is_active());
+  status.set_idle(is_idle_);
   status.set_intact(lifecycle_.is_intact());
   status.set_stop_reason(environment_.stop_reason);
   status.set_request_token(request_token);

@@ -33,7 +33,13 @@ class ChannelReplica {
   void handle_message(const NodeId& source, pb::Message message);
   void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                         pb::Heartbeat::Lease& lease);
+  void handle_segment_loaded(const SegmentLoaded& loaded);
   void handle_tick();
+
+  // An idle replica is off air, and agrees with its peers. It sends nothing, keeps their last
+  // statuses, and needs ticks only to expire segments. Any input that may change its state ends
+  // that.
+  [[nodiscard]] bool is_idle() const { return is_idle_; }
 
   // True from the joint phase that replaces this replica until it is dropped.
   [[nodiscard]] bool is_leaving() const;
@@ -73,7 +79,8 @@ class ChannelReplica {
   [[nodiscard]] std::vector<NodeId> get_learners(LogNumber number) const;
   void trim_frames();
   void track_session();
-  void send_peer_status();
+  [[nodiscard]] bool can_idle() const;
+  void send_peer_status(const std::vector<NodeId>& peers);
   [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
 
   Context& context_;
@@ -92,6 +99,7 @@ class ChannelReplica {
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
   Throttle status_throttle_;
+  bool is_idle_ = false;
   PublisherRegistry publishers_{context_};
 };
 

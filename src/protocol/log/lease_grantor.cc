@@ -148,6 +148,10 @@ void LeaseGrantor::assume_renewed() {
   }
 }
 
+void LeaseGrantor::mark_off_air() {
+  if (!is_live() && !is_unassigned()) release_.emplace().set_cause(pb::CAUSE_OFF_AIR);
+}
+
 void LeaseGrantor::set_stalled(bool stalled) {
   if (!stalled) {
     stall_time_.reset();
@@ -158,6 +162,10 @@ void LeaseGrantor::set_stalled(bool stalled) {
 
 MonotonicTime LeaseGrantor::get_vacancy_time() const {
   return std::min(expiry_time_, stall_time_.value_or(expiry_time_));
+}
+
+bool LeaseGrantor::is_unassigned() const {
+  return fence_.holder().empty() || (release_ && release_->cause() == pb::CAUSE_OFF_AIR);
 }
 
 bool LeaseGrantor::is_overdue() const {
@@ -174,7 +182,8 @@ std::vector<NodeId> LeaseGrantor::rank_candidates(const pb::RenditionConfig& ren
   std::vector<NodeId> candidates(rendition.candidates().begin(), rendition.candidates().end());
   std::ranges::stable_sort(candidates, {}, [&](const NodeId& node_id) {
     if (release_ && node_id == release_->successor()) return 0;
-    return node_id == fence_.holder() ? 2 : 1;
+    if (node_id != fence_.holder()) return 1;
+    return is_unassigned() ? 0 : 2;
   });
   return candidates;
 }
@@ -185,7 +194,7 @@ pb::LeaseReply LeaseGrantor::create_vacancy_notice(const NodeId& candidate) cons
   notice.set_promised_epoch(get_promised_epoch());
   if (context_.get_time() < get_offer_time(candidate)) {
     notice.set_vacancy_cause(pb::CAUSE_PREEMPTED);
-  } else if (stall_time_ && *stall_time_ <= expiry_time_) {
+  } else if (stall_time_ && *stall_time_ <= expiry_time_ && !is_unassigned()) {
     notice.set_vacancy_cause(pb::CAUSE_NO_PROGRESS);
   } else if (release_) {
     notice.set_vacancy_cause(release_->cause());

@@ -37,6 +37,8 @@ class LeaseGrantor {
   bool renew(Epoch epoch, MonotonicTime renewal_time);
   // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
+  // Ends a vacant lease for good. Its holder has not failed, and so ranks first for the next one.
+  void mark_off_air();
   // A holder that makes no progress has no live lease, whether or not it renews.
   void set_stalled(bool stalled);
 
@@ -44,6 +46,8 @@ class LeaseGrantor {
   [[nodiscard]] MonotonicTime get_vacancy_time() const;
   [[nodiscard]] MonotonicTime get_grant_time() const { return grant_time_; }
 
+  // True if the log awaits the first primary of a broadcast, instead of a successor.
+  [[nodiscard]] bool is_unassigned() const;
   // True once the holder has missed the renewals of half a lease.
   [[nodiscard]] bool is_overdue() const;
   // Returns the time from which `candidate` may have the lease. It precedes the vacancy by a round

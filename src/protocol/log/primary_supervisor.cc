@@ -3,26 +3,44 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/merges.h"
 #include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
 
-// Nothing waits for a log's first lease, so its placed primary has longer to learn the channel.
+// A broadcast's first segment ends after 2 s, so its placed primary has longer to connect.
 constexpr Duration kInitialRankDelay = 1s;
 
 }  // namespace
 
-void PrimarySupervisor::handle_tick(const pb::RenditionConfig& rendition) {
+void PrimarySupervisor::handle_tick(const pb::ChannelConfig& config) {
   check_progress();
-  const LeaseGrantor& lease = log_.get_lease();
+  LeaseGrantor& lease = log_.get_lease();
+  if (!needs_primary(config)) {
+    demand_time_.reset();
+    return lease.mark_off_air();
+  }
+  if (!demand_time_) demand_time_ = context_.get_time();
+  const pb::RenditionConfig& rendition = get_rendition(config, log_.get_id().number);
   if (!lease.is_overdue() || rendition.candidates().empty()) return;
   const std::vector<NodeId> standbys = lease.rank_candidates(rendition);
-  const MonotonicTime offer_time = lease.get_offer_time(standbys.front());
-  if (context_.get_time() >= offer_time) return wake_standbys(standbys);
+  const MonotonicTime offer_time = std::max(lease.get_offer_time(standbys.front()), *demand_time_);
+  if (context_.get_time() >= offer_time) return wake_standbys(standbys, offer_time);
   announce_expiry(standbys.front());
   context_.request_tick(offer_time);
+}
+
+bool PrimarySupervisor::needs_primary(const pb::ChannelConfig& config) const {
+  const RecordLog& records = log_.get_records();
+  const Position tail = records.get_tail();
+  const pb::Checkpoint& checkpoint = records.get_state(tail.index).checkpoint();
+  const LogIndex last_input_index = frames_.get_tail().index;
+  // The first record after a merge ends the old playlist.
+  return frames_.get_state(last_input_index).frames().open() ||
+         checkpoint.input_index() < last_input_index || checkpoint.paused() ||
+         records.get_commit_index() < tail.index || tail.epoch < get_last_merge(config).epoch();
 }
 
 void PrimarySupervisor::check_progress() {
@@ -57,10 +75,10 @@ void PrimarySupervisor::announce_expiry(const NodeId& standby) {
   send_notice(standby, std::move(notice));
 }
 
-void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys) {
+void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys,
+                                      MonotonicTime wake_time) {
   const LeaseGrantor& lease = log_.get_lease();
   const Settings& settings = context_.get_settings();
-  MonotonicTime wake_time = lease.get_offer_time(standbys.front());
   // A lease that stays vacant has no reachable standby or no quorum.
   const Duration interval = std::clamp((context_.get_time() - wake_time) / 4, kBusyTickInterval,
                                        2 * settings.heartbeat_interval);
@@ -70,10 +88,9 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys) {
     if (context_.get_time() < wake_time) return;
     send_notice(standby, lease.create_vacancy_notice(standby));
     // Leaves time for a notice, a request and its repetition, so that standbys rarely compete.
-    wake_time +=
-        lease.get_fence().holder().empty()
-            ? kInitialRankDelay
-            : std::min(3 * get_retry_interval(context_, standby), settings.lease_duration / 3);
+    wake_time += lease.is_unassigned() ? kInitialRankDelay
+                                       : std::min(3 * get_retry_interval(context_, standby),
+                                                  settings.lease_duration / 3);
   }
 }
 

@@ -6,21 +6,23 @@ namespace vmesh::log {
 
 // One replica's supervision of one rendition. It ends the lease of a primary that makes no
 // progress, tells the first standby to fetch frames while the lease runs out, and then wakes the
-// standbys in rank order.
+// standbys in rank order. While the channel is off air, it leaves the lease vacant.
 class PrimarySupervisor {
  public:
   PrimarySupervisor(ReplicaEnvironment& environment, ReplicaLog& log, const RecordLog& frames)
       : environment_(environment), context_(environment.context), log_(log), frames_(frames) {}
 
   // Requires an active replica.
-  void handle_tick(const pb::RenditionConfig& rendition);
+  void handle_tick(const pb::ChannelConfig& config);
+  // False once the session has ended, and all output for its frames is committed.
+  [[nodiscard]] bool needs_primary(const pb::ChannelConfig& config) const;
   // When the rendition's log last consumed a frame.
   [[nodiscard]] MonotonicTime get_consume_time() const { return consume_time_; }
 
  private:
   void check_progress();
   void announce_expiry(const NodeId& standby);
-  void wake_standbys(const std::vector<NodeId>& standbys);
+  void wake_standbys(const std::vector<NodeId>& standbys, MonotonicTime wake_time);
   void send_notice(const NodeId& standby, pb::LeaseReply notice);
 
   ReplicaEnvironment& environment_;
@@ -30,6 +32,7 @@ class PrimarySupervisor {
   LogIndex input_index_ = 0;
   MonotonicTime consume_time_ = context_.get_time();
   MonotonicTime idle_time_ = context_.get_time();  // When the primary last had nothing to do.
+  std::optional<MonotonicTime> demand_time_;       // Since when needs_primary has been true.
   Throttle expiry_throttle_;
   Throttle vacancy_throttle_;
 };

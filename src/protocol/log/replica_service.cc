@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRecoveryInterval = 1s;
 constexpr Duration kShareInterval = 250ms;
+constexpr Duration kIdleTickInterval = 1s;
 // A playlist's window, after which a replica's demand reflects a new bitrate.
 constexpr Duration kMinShortageDuration = 12s;
 constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
@@ -103,14 +104,20 @@ void ReplicaService::handle_segment_stored(const SegmentStored& stored) {
 }
 
 void ReplicaService::handle_segment_loaded(const SegmentLoaded& loaded) {
-  if (RenditionStore* store = find_store(loaded.key.log_id)) {
-    store->get_archive().handle_loaded(loaded);
+  if (ChannelReplica* replica = find_replica(loaded.key.log_id.channel_id)) {
+    replica->handle_segment_loaded(loaded);
   }
+}
+
+bool ReplicaService::is_busy() const {
+  return !std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second->is_idle(); });
 }
 
 void ReplicaService::handle_tick() {
   std::vector<ChannelId> expired_channels;
+  const bool includes_idle = idle_throttle_.try_acquire(context_.get_time(), kIdleTickInterval);
   for (const auto& [channel_id, replica] : replicas_) {
+    if (replica->is_idle() && !includes_idle) continue;
     replica->handle_tick();
     if (replica->get_lifecycle().has_expired()) expired_channels.push_back(channel_id);
   }
@@ -121,7 +128,7 @@ void ReplicaService::handle_tick() {
   maintain_wal();
   scrubber_.handle_tick();
   expire_unclaimed();
-  if (share_throttle_.try_acquire(context_.get_time(), kShareInterval)) {
+  if (is_busy() && share_throttle_.try_acquire(context_.get_time(), kShareInterval)) {
     assign_disk_shares(list_disk_usages());
   }
 }

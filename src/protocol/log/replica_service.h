@@ -27,7 +27,7 @@ class ReplicaService : public SavedSegments {
   void handle_tick();
 
   [[nodiscard]] WalQueue& get_wal() { return wal_; }
-  [[nodiscard]] bool is_busy() const { return !replicas_.empty(); }
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
   // Returns a channel whose quorum includes this node, but whose replica does not vote yet.
@@ -70,6 +70,7 @@ class ReplicaService : public SavedSegments {
   MonotonicTime sufficient_space_time_ = start_time_;  // When all demands last fitted the disk.
   Throttle recovery_throttle_;
   Throttle share_throttle_;
+  Throttle idle_throttle_;
 };
 
 }  // namespace vmesh::log

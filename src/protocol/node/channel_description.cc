@@ -21,10 +21,12 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
                         bool is_session_open) {
   const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::LogSummary& tail = view.latest->tail();
-  // Before the first lease, the placed primary is shown.
-  const NodeId& primary = tail.index() == 0 && !rendition.candidates().empty()
-                              ? rendition.candidates(0)
-                              : tail.epoch_start().holder();
+  // Off air, the primary is the candidate that the next broadcast wakes first.
+  const NodeId& holder = tail.epoch_start().holder();
+  const bool is_replaced = (tail.index() == 0 || (!is_session_open && !view.lease_live)) &&
+                           !contains_node(rendition.candidates(), holder);
+  const NodeId& primary =
+      is_replaced && !rendition.candidates().empty() ? rendition.candidates(0) : holder;
   Json standbys = Json::array();
   for (const NodeId& candidate : rendition.candidates()) {
     if (candidate != primary) standbys.push_back(candidate);

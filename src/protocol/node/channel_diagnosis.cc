@@ -122,7 +122,9 @@ class Diagnosis {
     const pb::RenditionConfig& rendition = get_rendition(config_, number);
     const LogView view = merge_statuses(config_, replies_, number);
     const pb::LogSummary& tail = view.latest->tail();
-    const Sequence input_sequence = frames_.latest->tail().state().frames().next_sequence();
+    const pb::FrameState& input = frames_.latest->tail().state().frames();
+    const Sequence input_sequence = input.next_sequence();
+    if (!input.open() && view.live_edge->next_sequence() >= input_sequence) return;
     if (!view.lease_live) {
       add_problem(
           kStalled,

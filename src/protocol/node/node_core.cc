@@ -179,10 +179,10 @@ class NodeCore::Services {
     if (message.has_control()) {
       agent_.handle_message(source, message);
     } else if (message.log().has_heartbeat()) {
-      delivery_.handle_heartbeat(source);
+      delivery_.handle_heartbeat(source, message.log().heartbeat());
       handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
     } else if (message.log().has_heartbeat_reply()) {
-      delivery_.handle_heartbeat(source);
+      delivery_.handle_heartbeat(source, message.log().heartbeat_reply());
       handle_heartbeat_reply(source, message.log().heartbeat_reply());
     } else if (message.channel_id() == 0 && !message.has_config()) {
       if (message.has_delivery()) delivery_.handle_message(source, std::move(message));

@@ -9,7 +9,7 @@ namespace vmesh {
 namespace {
 
 // Encoded, for values below 2^49: with the reply's fields, or with a release and its successor.
-constexpr std::size_t kMaxRenewalSize = 66;
+constexpr std::size_t kMaxRenewalSize = 69;
 constexpr std::size_t kMaxReleaseSize = 132;
 
 }  // namespace

@@ -134,6 +134,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   audiences_[source] = lease.audience();
   std::erase_if(audiences_,
                 [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
+  off_air_replies_[source] = lease.off_air();
   move_policy_.handle_heartbeat_reply(source, lease);
   if (!reader_ && lease.frame_commit_index() > frame_commit_index_) frame_source_ = source;
   observe_frame_commit(lease.frame_commit_index());
@@ -190,6 +191,14 @@ void Primary::set_stops_at_keyframe(bool stops_at_keyframe) {
 bool Primary::is_between_segments() const {
   return (!is_running() || (jobs_.empty() && submitted_.segment_frame_count() == 0)) &&
          writer_.is_all_committed();
+}
+
+bool Primary::has_finished_broadcast() const {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  return is_between_segments() && !chunk_start_time_ &&
+         has_quorum(config.membership(), [&](const NodeId& replica) {
+           return off_air_replies_.contains(replica) && off_air_replies_.at(replica);
+         });
 }
 
 void Primary::submit_jobs() {

@@ -42,6 +42,8 @@ class Primary {
   void set_stops_at_keyframe(bool stops_at_keyframe);
   // True if no segment is in progress, and all output is committed.
   [[nodiscard]] bool is_between_segments() const;
+  // True if no quorum of replicas would wake a successor, and all output is committed.
+  [[nodiscard]] bool has_finished_broadcast() const;
 
   [[nodiscard]] log::Writer& get_writer() { return writer_; }
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
@@ -126,6 +128,7 @@ class Primary {
   std::uint32_t fps_;
   Duration encoded_cost_{};
   std::map<NodeId, std::uint32_t> audiences_;  // By replica.
+  std::map<NodeId, bool> off_air_replies_;     // By replica.
   StaleOutputSender stale_output_sender_{context_, log_id_};
 };
 

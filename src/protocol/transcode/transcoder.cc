@@ -41,6 +41,12 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
   } else if (body.has_standby_checkpoint()) {
     store_checkpoint(body.standby_checkpoint(), {});
     send_status(source, spare_cores, false);
+    if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
+      // Keeps the connections open that a takeover needs, and the configuration current.
+      pb::LogMessage request;
+      request.mutable_status_request();
+      log::send_to_replicas(context_, log_id_, request);
+    }
   } else if (body.has_core_request()) {
     const double cores = body.core_request().cores();
     const bool accepts = !context_.is_draining() && cores <= spare_cores + get_load();
@@ -115,12 +121,6 @@ void Transcoder::handle_tick() {
     if (context_.get_time() - expiry_notice_time_ >= context_.get_settings().lease_duration / 2) {
       prefetch_reader_.reset();
     }
-    if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
-      // Keeps the connections open that a takeover needs, and the configuration current.
-      pb::LogMessage body;
-      body.mutable_status_request();
-      log::send_to_replicas(context_, log_id_, body);
-    }
     return;
   }
   primary_->handle_tick();
@@ -133,6 +133,8 @@ void Transcoder::handle_tick() {
     if (primary_->get_move_policy().is_lagging({})) return release(pb::CAUSE_NO_PROGRESS);
     become_standby();
     candidate_->probe_until(context_.get_time() + kReacquireTimeout);
+  } else if (primary_->has_finished_broadcast()) {
+    release(pb::CAUSE_OFF_AIR);
   } else if (const std::optional<NodeId> standby = find_standby_with_better_link()) {
     move_lease(pb::CAUSE_DEGRADED_LINK, *standby);
   } else {

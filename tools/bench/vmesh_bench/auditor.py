@@ -55,7 +55,7 @@ class Auditor:
         with contextlib.suppress(BenchError):
             reply = self._cluster.get_channel_state(name)
             renditions = {
-                key: {field: item[field] for field in ("primary", "standbys", "epoch")}
+                key: {field: item[field] for field in ("primary", "standbys", "epoch", "state")}
                 for key, item in reply["renditions"].items()
             }
             state = {key: reply[key] for key in ("ingest", "replicas")} | {"renditions": renditions}

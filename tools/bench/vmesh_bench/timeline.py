@@ -255,7 +255,7 @@ class Timeline:
         # Logs are exact. Polled roles are the only source for a cluster on other hosts.
         for record in [] if self.history["logs_collected"] else self.history["roles"]:
             for name, item in record["renditions"].items():
-                if item["primary"]:
+                if item["primary"] and item.get("state") != "off_air":
                     rendition = record["channel"], name
                     observations.append(
                         (record["time_s"], rendition, item["epoch"], item["primary"])
@@ -279,8 +279,10 @@ class Timeline:
         for rendition, epochs in self.epoch_holders.items():
             holders = [next(iter(epochs[epoch].items())) for epoch in sorted(epochs)]
             for (source, _), (destination, time_s) in zip(holders, holders[1:]):
-                if source != destination and time_s in IntervalSet(on_air[rendition[0]]):
-                    cause = causes.get((destination, time_s), "")
+                cause = causes.get((destination, time_s), "")
+                # That cause marks the first primary of a broadcast.
+                is_within = cause != "off_air" and time_s in IntervalSet(on_air[rendition[0]])
+                if source != destination and is_within:
                     moves.append(Move(rendition, time_s, source, destination, cause))
         return moves
 
