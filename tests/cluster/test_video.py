@@ -211,30 +211,30 @@ def test_decoder_crash_is_concealed_and_reported_and_does_not_affect_another_cha
     cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
     clip, node = create_clip(7), cluster.nodes[0]
     frames = create_frames(clip)
-    other_names = ("108p", "90p", "72p")  # One for each node.
-    ladder = ",".join(f"{name}:80000:1000" for name in other_names)
-    other_channel = create_video_channel(cluster, "other", ladder)
+    other_names = ("a", "b", "c")  # One for each node.
+    others = [create_video_channel(cluster, name, "72p:80000:1000") for name in other_names]
     channel = create_video_channel(cluster)
-    other_publisher = Publisher(other_channel, node, frames).start()
+    other_publishers = [Publisher(other, node, frames).start() for other in others]
     for name in other_names:
-        fetch_playlist(node, f"other/{name}", 0)
-    before = show_rendition(cluster, "144p")
-    primary_pid = cluster.get_process(before["primary"])["pid"]
-    other_pids = set(list_descendants(primary_pid))
+        fetch_playlist(node, f"{name}/72p", 0)
+    other_pids = {pid for item in cluster.nodes for pid in list_descendants(item["pid"])}
+    before = {}
 
     def generate_frames_around_crash():
         yield from frames[:90]
         fetch_playlist(node, "final/144p", 0)
-        for pid in set(list_descendants(primary_pid)) - other_pids:
+        before.update(show_rendition(cluster, "144p"))
+        pids = set(list_descendants(cluster.get_process(before["primary"])["pid"]))
+        assert pids & other_pids
+        for pid in pids - other_pids:
             os.kill(pid, signal.SIGABRT)
         yield from frames[90:]
 
     publish_frames(cluster, channel, generate_frames_around_crash())
-    other_publisher.join()
-    for name in other_names:
-        check_content(clip, fetch_playlist(node, f"other/{name}", 3))
-    other_renditions = cluster.show_channel("other")["renditions"].values()
-    assert not any("last_error" in rendition for rendition in other_renditions)
+    for name, publisher in zip(other_names, other_publishers):
+        publisher.join()
+        check_content(clip, fetch_playlist(node, f"{name}/72p", 3))
+        assert "last_error" not in cluster.show_channel(name)["renditions"]["72p"]
     indexes = decode_indexes(join_segments(fetch_renditions(cluster, 3)["144p"]))
     assert all(index in (expected, 0) for expected, index in enumerate(indexes))
     assert indexes.count(0) > 1 and len(indexes) == 210 and indexes[180:] == list(range(180, 210))

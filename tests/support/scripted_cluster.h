@@ -46,6 +46,7 @@ struct ScriptedNode {
   bool fails_opens = false;  // Of segment files.
   bool encoder_hangs = false;
   bool encoder_fails = false;
+  int lost_decoder_count = 0;  // This many further jobs answer with needs_replay.
   Duration frame_cost{};  // If not 0, all encoders share one thread that takes this long per job.
 
   std::vector<std::string> wal_entries;  // The synced ones.
@@ -255,6 +256,11 @@ class ScriptedCluster {
   static EncoderFinished run_encoder(ScriptedNode& node, const RunEncoder& run) {
     EncoderFinished result{.encoder_id = run.encoder_id};
     if (node.encoder_fails) result.error = "injected failure";
+    if (node.lost_decoder_count > 0) {
+      --node.lost_decoder_count;
+      result.output.needs_replay = true;
+      return result;
+    }
     std::string& state = node.encoder_states[run.encoder_id];
     if (run.job.frame) {
       result.output.payload = std::to_string(state.size()) + ",";

@@ -19,6 +19,7 @@ class TranscodeTest : public testing::Test, public ScriptedCluster {
     for (const char* name : {"high", "middle", "low"}) {
       pb::RenditionConfig& rendition = *config.add_renditions();
       rendition.set_name(name);
+      rendition.set_width(width);
       rendition.set_cpu_us_per_frame(1'000'000 / kFps);
       for (const char* node_id : {"x", "y", "z"}) rendition.add_candidates(node_id);
     }
@@ -54,6 +55,8 @@ class TranscodeTest : public testing::Test, public ScriptedCluster {
     EXPECT_EQ(nodes["a"].segments.at({{kChannelId, kHighLog}, 0})->body(),
               "0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18,19,");
   }
+
+  std::uint32_t width = 0;  // Above 0, the renditions have a decoder.
 };
 
 TEST_F(TranscodeTest, StandbysTakeOverInRankOrder) {
@@ -469,6 +472,24 @@ TEST_F(TranscodeTest, PausedPrimaryReleasesLeaseIfEncoderHangsDuringBackfill) {
   nodes["y"].encoder_hangs = true;
   send_frames(60);
   EXPECT_EQ(get_holder(kHighLog), "z");
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+}
+
+TEST_F(TranscodeTest, RenditionThatLosesItsDecoderContinuesUnderTheSameEpoch) {
+  start_stream();
+  nodes["x"].lost_decoder_count = 3;
+  send_frames(15);
+  EXPECT_EQ(nodes["x"].lost_decoder_count, 0);
+  EXPECT_EQ(get_log_status("a", kHighLog).fence().promised_epoch(), 1);
+  EXPECT_EQ(nodes["x"].encoded_frame_count, 3 * 25);
+  expect_complete_first_segment();
+}
+
+TEST_F(TranscodeTest, RenditionsOnOneNodePayForOneDecoder) {
+  width = 640;
+  start_stream(2.9, 0.1);  // Each of the three cores includes 0.08 for a decoder.
+  send_frames(30);
+  EXPECT_EQ(get_holder(kHighLog), "x");
   EXPECT_FALSE(get_live_edge(kHighLog).paused());
 }
 

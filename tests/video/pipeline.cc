@@ -8,7 +8,6 @@
 
 #include "codec/fmp4.h"
 #include "codec/media_config.h"
-#include "encoding/h264_encoder.h"
 #include "ingest/media_segmenter.h"
 #include "log/record_log.h"
 #include "log/sessions.h"
@@ -30,6 +29,67 @@ codec::EncoderJob create_job(const pb::Record& record, Sequence sequence) {
 }
 
 }  // namespace
+
+Rendition::Rendition(const std::vector<pb::Record>& records, codec::EncoderParameters parameters,
+                     bool has_parts, std::shared_ptr<codec::TranscodeWorker> worker)
+    : records_(records),
+      parameters_(std::move(parameters)),
+      has_parts_(has_parts),
+      worker_(std::move(worker)),
+      encoder_(codec::create_h264_encoder(parameters_, worker_)) {}
+
+bool Rendition::encode_record() {
+  const pb::Record& record = records_.at(index_);
+  const pb::FrameState& input = record.state().frames();
+  if (!has_frames_ && !record.has_frame()) {
+    ++index_;
+    return true;
+  }
+  codec::EncoderJob job = create_job(record, sequence_);
+  job.ends_segment = input.segment_frame_count() == 0;
+  std::optional<std::uint32_t> duration_us =
+      (input.media().end_time() - input.media().segment_start_time()) * 1'000'000 /
+      codec::kTicksPerSecond;
+  auto parts = checkpoint_.parts();
+  if (has_parts_) {
+    duration_us = transcode::cut_part(parts, record, *duration_us);
+    if (duration_us) job.part_index = checkpoint_.parts().count();
+  }
+  const codec::EncoderOutput output = encoder_->encode(job);
+  if (!output.warning.empty()) throw std::runtime_error(output.warning);
+  if (output.needs_replay) {
+    take_over();
+    return false;
+  }
+  ++index_;
+  *checkpoint_.mutable_parts() = parts;
+  has_frames_ = !job.ends_segment;
+  if (job.ends_segment) ++sequence_;
+  parameters_.state = output.state;
+  payload_ += output.payload;
+  trailing_payload_ += output.trailing_payload;
+  if (output.segment_media) {
+    segments_.push_back({*output.segment_media,
+                         output.segment_prefix + output.part_prefix + std::exchange(payload_, {}) +
+                             std::exchange(trailing_payload_, {}),
+                         duration_us.value_or(0) / 1e6, input.discontinuity_sequence(),
+                         job.ends_segment});
+  }
+  if (record.has_frame() && input.media().gop_frame_count() == 1) {
+    log::add_random_access_point(checkpoint_, LogIndex(index_), input.media());
+  }
+  return true;
+}
+
+void Rendition::take_over() {
+  encoder_ = codec::create_h264_encoder(parameters_, worker_);
+  for (std::size_t index = checkpoint_.keyframe_index();
+       parameters_.bitrate_bps != 0 && index != 0 && index <= index_; ++index) {
+    codec::EncoderJob replay = create_job(records_[index - 1], sequence_);
+    replay.replay = true;
+    if (replay.frame) std::ignore = encoder_->encode(replay);
+  }
+}
 
 std::string Pipeline::read_file(const std::string& name) const {
   return (std::ostringstream() << std::ifstream(directory_.get_path() / name).rdbuf()).str();
@@ -88,59 +148,12 @@ void Pipeline::publish_session(const std::vector<pb::MediaFrame>& frames) {
 
 Segments Pipeline::encode_rendition(const codec::EncoderParameters& parameters,
                                     std::size_t takeover_interval, bool has_parts) const {
-  codec::EncoderParameters resumed = parameters;
-  std::unique_ptr<codec::Encoder> encoder = codec::create_h264_encoder(parameters);
-  pb::Checkpoint checkpoint;
-  Segments segments;
-  std::string payload;
-  std::string trailing_payload;
-  bool has_frames = false;
-  Sequence sequence = 0;
-  for (std::size_t index = 1; index <= records_.size(); ++index) {
-    const pb::Record& record = records_[index - 1];
-    const pb::FrameState& input = record.state().frames();
-    codec::EncoderJob job = create_job(record, sequence);
-    has_frames = has_frames || record.has_frame();
-    if (!has_frames) continue;
-    job.ends_segment = input.segment_frame_count() == 0;
-    std::optional<std::uint32_t> duration_us =
-        (input.media().end_time() - input.media().segment_start_time()) * 1'000'000 /
-        codec::kTicksPerSecond;
-    if (has_parts) {
-      const std::uint32_t part_index = checkpoint.parts().count();
-      duration_us = transcode::cut_part(*checkpoint.mutable_parts(), record, *duration_us);
-      if (duration_us) job.part_index = part_index;
-    }
-    const codec::EncoderOutput output = encoder->encode(job);
-    if (!output.warning.empty()) throw std::runtime_error(output.warning);
-    payload += output.payload;
-    trailing_payload += output.trailing_payload;
-    if (output.segment_media) {
-      segments.push_back({*output.segment_media,
-                          output.segment_prefix + output.part_prefix + std::exchange(payload, {}) +
-                              std::exchange(trailing_payload, {}),
-                          duration_us.value_or(0) / 1e6, input.discontinuity_sequence(),
-                          job.ends_segment});
-    }
-    if (job.ends_segment) {
-      has_frames = false;
-      ++sequence;
-    }
-    if (record.has_frame() && input.media().gop_frame_count() == 1) {
-      log::add_random_access_point(checkpoint, LogIndex(index), input.media());
-    }
-    if (takeover_interval == 0 || index % takeover_interval != 0) continue;
-    resumed.state = output.state;
-    encoder = codec::create_h264_encoder(resumed);
-    for (std::size_t replay_index = checkpoint.keyframe_index();
-         parameters.bitrate_bps != 0 && replay_index != 0 && replay_index <= index;
-         ++replay_index) {
-      codec::EncoderJob replay = create_job(records_[replay_index - 1], job.sequence);
-      replay.replay = true;
-      if (replay.frame) std::ignore = encoder->encode(replay);
-    }
+  Rendition rendition = start_rendition(parameters, has_parts);
+  for (std::size_t index = 1; !rendition.has_finished(); ++index) {
+    rendition.encode_record();
+    if (takeover_interval != 0 && index % takeover_interval == 0) rendition.take_over();
   }
-  return segments;
+  return rendition.get_segments();
 }
 
 std::string Pipeline::write_segments(const Segments& segments, const std::string& name) const {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "codec/encoder.h"
+#include "encoding/h264_encoder.h"
 #include "proto/log.pb.h"
 #include "support/temporary_directory.h"
 
@@ -33,6 +33,34 @@ struct Picture {
 };
 using Pictures = std::vector<Picture>;
 
+// Encodes a frame log one record at a time, as a primary does.
+class Rendition {
+ public:
+  Rendition(const std::vector<pb::Record>& records, codec::EncoderParameters parameters,
+            bool has_parts, std::shared_ptr<codec::TranscodeWorker> worker);
+
+  [[nodiscard]] bool has_finished() const { return index_ == records_.size(); }
+  // Returns false if the encoder needed a replay, which it then got instead.
+  bool encode_record();
+  // A new encoder continues after the last encoded record.
+  void take_over();
+  [[nodiscard]] const Segments& get_segments() const { return segments_; }
+
+ private:
+  const std::vector<pb::Record>& records_;
+  codec::EncoderParameters parameters_;
+  bool has_parts_;
+  std::shared_ptr<codec::TranscodeWorker> worker_;
+  std::unique_ptr<codec::Encoder> encoder_;
+  std::size_t index_ = 0;  // Of the last encoded record.
+  pb::Checkpoint checkpoint_;
+  Sequence sequence_ = 0;
+  Segments segments_;
+  std::string payload_;
+  std::string trailing_payload_;
+  bool has_frames_ = false;
+};
+
 // Commands run in a temporary directory. Methods throw std::runtime_error if one fails.
 class Pipeline {
  public:
@@ -44,6 +72,11 @@ class Pipeline {
   // Returns the frames of the file `name`.
   [[nodiscard]] std::vector<pb::MediaFrame> demux_file(const std::string& name) const;
   void publish_session(const std::vector<pb::MediaFrame>& frames);
+  // All renditions of a pipeline share one worker.
+  [[nodiscard]] Rendition start_rendition(const codec::EncoderParameters& parameters,
+                                          bool has_parts = false) const {
+    return {records_, parameters, has_parts, worker_};
+  }
   // A new encoder takes over after every `takeover_interval` records, unless that is 0. With
   // `has_parts`, the result has one entry for each part.
   [[nodiscard]] Segments encode_rendition(const codec::EncoderParameters& parameters,
@@ -68,6 +101,7 @@ class Pipeline {
   TemporaryDirectory directory_;
   std::vector<pb::Record> records_;  // The frame log. A record's index is its position plus 1.
   pb::Record session_record_;
+  std::shared_ptr<codec::TranscodeWorker> worker_ = std::make_shared<codec::TranscodeWorker>();
 };
 
 // Returns the peak signal-to-noise ratio in dB, at most 100.

@@ -6,6 +6,8 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <future>
+#include <random>
 
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
@@ -133,9 +135,16 @@ TEST_P(TimingTest, EachPictureAndSoundKeepsItsTimeAcrossTakeovers) {
   const std::string source = write_segments(encode_rendition(kSource, 1));
   expect_pictures(decode_pictures(source), decode_pictures(input), 0, 100);
   const Pictures expected = decode_pictures(input, kFit);
+  // The renditions run concurrently in one worker, and so share its decoders at varying distances.
+  std::map<std::size_t, std::future<Segments>> results;
   for (const std::size_t takeover_interval : {0, 23}) {
+    results[takeover_interval] = std::async(std::launch::async, [&, takeover_interval] {
+      return encode_rendition(kTranscoded, takeover_interval);
+    });
+  }
+  for (auto& [takeover_interval, result] : results) {
     SCOPED_TRACE(takeover_interval);
-    const Segments segments = encode_rendition(kTranscoded, takeover_interval);
+    const Segments segments = result.get();
     expect_playable(segments);
     expect_pictures(decode_pictures(write_segments(segments)), expected, GetParam().repeat_count);
     if (!has_audio || takeover_interval == 0) continue;
@@ -222,8 +231,13 @@ class FormatTest : public PipelineTest, public ::testing::WithParamInterface<For
 
 TEST_P(FormatTest, TranscodedPictureLooksLikeTheInput) {
   publish_input(create_video_input(0.6, "15", GetParam().size) + GetParam().arguments);
+  const Pictures expected = decode_pictures("in.ts", GetParam().filter);
   const std::string output = write_segments(encode_rendition(kTranscoded, 5));
-  expect_pictures(decode_pictures(output), decode_pictures("in.ts", GetParam().filter));
+  expect_pictures(decode_pictures(output), expected);
+  // Beside a larger rendition, it is scaled from that one's picture.
+  Rendition larger = start_rendition({.bitrate_bps = 100'000, .width = 160, .height = 120});
+  larger.encode_record();
+  expect_pictures(decode_pictures(write_segments(encode_rendition(kTranscoded))), expected);
   EXPECT_EQ(probe_file(output, "v", "stream=color_space,color_transfer,color_primaries"),
             GetParam().colors + "\n");
 }
@@ -253,6 +267,39 @@ INSTANTIATE_TEST_SUITE_P(
         {"SoftPulldown", "256x144", "-x264-params pulldown=32"},
     }),
     ::testing::PrintToStringParamName());
+
+TEST_F(PipelineTest, SharedDecoderChangesNoByteWhicheverRenditionLeads) {
+  publish_input(create_video_input(6) + "-g 20");
+  std::array renditions = {start_rendition(kTranscoded), start_rendition(kTranscoded),
+                           start_rendition(kTranscoded)};
+  std::mt19937 random(1);
+  while (!std::ranges::all_of(renditions, &Rendition::has_finished)) {
+    Rendition& rendition = renditions.at(random() % renditions.size());
+    for (auto count = random() % 10; count > 0 && !rendition.has_finished(); --count) {
+      ASSERT_TRUE(rendition.encode_record());
+    }
+  }
+  const Segments expected = encode_rendition(kTranscoded);
+  for (const Rendition& rendition : renditions) {
+    EXPECT_TRUE(
+        std::ranges::equal(rendition.get_segments(), expected, {}, &Segment::body, &Segment::body));
+  }
+}
+
+TEST_F(PipelineTest, StalledRenditionDelaysNoOtherAndLosesNoPictureBeyondTheDecoderCache) {
+  publish_input(create_video_input(4, "15", "1920x1080") + "-preset superfast");
+  Rendition stalled = start_rendition(kTranscoded);
+  Rendition leading = start_rendition(kTranscoded);
+  for (int index = 0; index < 5; ++index)
+    ASSERT_TRUE(stalled.encode_record() && leading.encode_record());
+  while (!leading.has_finished()) ASSERT_TRUE(leading.encode_record());
+  EXPECT_FALSE(stalled.encode_record());
+  while (!stalled.has_finished()) ASSERT_TRUE(stalled.encode_record());
+  const Pictures expected = decode_pictures("in.ts", kFit);
+  for (const Rendition* rendition : {&stalled, &leading}) {
+    expect_pictures(decode_pictures(write_segments(rendition->get_segments())), expected);
+  }
+}
 
 TEST_F(PipelineTest, SourceDeclaresTheAspectRatioOfTheSpsOrElseOfTheContainer) {
   publish_input(create_video_input(0.2, "15", "180x144") + "-vf setsar=64/45");

@@ -60,15 +60,17 @@ class Cluster:
     def show_channel(self) -> Any:
         return json.loads(self.run_command("channel", "show", "video", "--json"))
 
+    def get_processes(self) -> list[Any]:
+        return list(json.loads((self.directory / "cluster.json").read_text())["processes"])
+
     def get_nodes(self) -> list[Any]:
-        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        return [process for process in processes if process["role"] == "node"]
+        return [process for process in self.get_processes() if process["role"] == "node"]
 
     def print_overload_events(self) -> None:
         """Other load on the machine starves the encoders, and explains a bad or aborted run."""
         for node in self.get_nodes():
             for line in (self.directory / node["id"] / "log.jsonl").read_text().splitlines():
-                if re.search("cpu_overload|rendition_paused|input_concealed|no_progress", line):
+                if re.search("cpu_overload|rendition_paused|concealed|restarted|no_progress", line):
                     print(line)
 
     @contextlib.contextmanager
@@ -168,6 +170,7 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
         time.sleep(SEGMENT_S)
         groups = {"nodes": [node["pid"] for node in nodes]}
         groups["workers"] = [child for pid in groups["nodes"] for child in find_children(pid)]
+        groups["control"] = [item["pid"] for item in cluster.get_processes() if item not in nodes]
         before = {name: sum(map(get_cpu_seconds, pids)) for name, pids in groups.items()}
         with ThreadPoolExecutor() as executor:
             futures = {
@@ -181,7 +184,7 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
             }
         usage = os.wait4(ffmpeg.pid, 0)[2]  # With one thread, ffmpeg is slower than real time.
         cores["ffmpeg"] = (usage.ru_utime + usage.ru_stime) / seconds
-    ratio = (cores["workers"] + cores["nodes"]) / cores["ffmpeg"]
+    ratio = sum(cores[name] for name in groups) / cores["ffmpeg"]
     print("cores:", *(f"{name}={value:.2f}" for name, value in cores.items()), f"{ratio=:.2f}")
     for name, future in futures.items():
         data, delays = future.result()
@@ -196,15 +199,18 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
 
 
 def measure_failover(cluster: Cluster, clip: Path, seconds: int, fault_time_s: float) -> float:
-    """Freeze the cabinet of the 720p primary, and return the worst segment delay of 720p."""
+    """Freeze the cabinet of the 720p primary, and return the ladder's worst segment delay."""
     with cluster.publish_clip(clip), ThreadPoolExecutor() as executor:
         start_time = time.monotonic()
         primary = cluster.show_channel()["renditions"]["720p"]["primary"]
         nodes = sorted(cluster.get_nodes(), key=lambda node: bool(node["id"] == primary))
-        future = executor.submit(follow_rendition, nodes[0], "720p", seconds // SEGMENT_S - 1)
+        futures = [
+            executor.submit(follow_rendition, nodes[0], name, seconds // SEGMENT_S - 1)
+            for name in LADDER
+        ]
         time.sleep(max(0, start_time + fault_time_s - time.monotonic()))
         cluster.run_command("fault", "pause", "--cabinet", nodes[-1]["cabinet"])
-        delay_s = max(future.result()[1][1:])
+        delay_s = max(max(future.result()[1][1:]) for future in futures)
         rendition = cluster.show_channel()["renditions"]["720p"]
         print(f"{fault_time_s=:.2f} {delay_s=:.3f} epoch={rendition['epoch']}", flush=True)
         cluster.run_command("fault", "heal", "--cabinet", nodes[-1]["cabinet"])

@@ -10,14 +10,14 @@
 #include "media/clip_generator.h"
 #include "media/demuxer.h"
 #include "media/srt_gateway.h"
-#include "media/video_transcoder.h"
+#include "media/transcode_server.h"
 
 int main(int argc, char** argv) {
   constexpr int kUsageErrorStatus = 2;
   CLI::App app("The media worker of vmesh, which starts it when needed", "vmesh-media");
   app.require_subcommand(1);
-  app.add_subcommand("transcode", "Transcode one rendition for the node on standard input")
-      ->callback(vmesh::media::run_transcode_worker);
+  app.add_subcommand("transcode", "Transcode one channel for the node on standard input")
+      ->callback(vmesh::media::run_transcode_server);
   app.add_subcommand("generate", "Write endless test video as FLV to standard output")
       ->callback(vmesh::media::run_clip_generator);
 

@@ -1,9 +1,11 @@
 #include "media/video_decoder.h"
 
 #include <fmt/core.h>
-#include <sys/time.h>
 
+#include <csignal>
 #include <cstring>
+#include <ctime>
+#include <system_error>
 
 #include "codec/media_config.h"
 
@@ -13,10 +15,24 @@ namespace {
 // libavcodec answers a packet that has only this NAL unit with its next delayed picture.
 constexpr std::string_view kEndOfSequence("\0\0\0\1\x0a", 5);
 
-void set_cpu_time_limit(time_t seconds) {
-  const itimerval timer{.it_value = {.tv_sec = seconds}};
-  setitimer(ITIMER_PROF, &timer, nullptr);
-}
+// Terminates the process if `clock` advances by 1 s during the object's lifetime.
+class CpuTimeLimit {
+ public:
+  explicit CpuTimeLimit(clockid_t clock) {
+    sigevent event{.sigev_signo = SIGPROF, .sigev_notify = SIGEV_SIGNAL};
+    if (timer_create(clock, &event, &timer_) != 0) {
+      throw std::system_error(errno, std::generic_category(), "timer_create");
+    }
+    const itimerspec limit{.it_value = {.tv_sec = 1}};
+    timer_settime(timer_, 0, &limit, nullptr);
+  }
+  ~CpuTimeLimit() { timer_delete(timer_); }
+  CpuTimeLimit(const CpuTimeLimit&) = delete;
+  CpuTimeLimit& operator=(const CpuTimeLimit&) = delete;
+
+ private:
+  timer_t timer_{};
+};
 
 }  // namespace
 
@@ -56,7 +72,8 @@ void VideoDecoder::send_packet(std::string_view data, std::int64_t time, Picture
   if (av_new_packet(packet.get(), static_cast<int>(data.size())) < 0) throw std::bad_alloc();
   std::memcpy(packet->data, data.data(), data.size());
   packet->pts = time;
-  set_cpu_time_limit(1);
+  // Only the process's clock counts libavcodec's threads. It also counts the other renditions.
+  const CpuTimeLimit limit(thread_count_ == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_PROCESS_CPUTIME_ID);
   record_error("decode a packet", avcodec_send_packet(context_.get(), packet.get()));
   for (int status = 0; status == 0;) {
     Picture picture = take_ownership(av_frame_alloc());
@@ -64,7 +81,6 @@ void VideoDecoder::send_packet(std::string_view data, std::int64_t time, Picture
     if (const std::int64_t pts = picture->pts; status == 0) pictures[pts] = std::move(picture);
     if (status != AVERROR(EAGAIN)) record_error("decode a packet", status);
   }
-  set_cpu_time_limit(0);
 }
 
 void VideoDecoder::record_error(std::string_view operation, int status) {

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <array>
+#include <memory>
+#include <mutex>
+#include <optional>
 
 #include "media/libav.h"
 #include "proto/media.pb.h"
@@ -9,31 +12,64 @@ struct SwsContext;
 
 namespace vmesh::media {
 
+struct Size {
+  int width = 0;
+  int height = 0;
+};
+
+// Scales to YUV 4:2:0 with limited range. It keeps swscale's filters from one picture to the next.
+class Resampler {
+ public:
+  Resampler() = default;
+  ~Resampler();
+  Resampler(const Resampler&) = delete;
+  Resampler& operator=(const Resampler&) = delete;
+
+  // Throws Error if swscale does not support `picture`.
+  void scale_picture(const AVFrame& picture, const AVFrame& target);
+
+ private:
+  SwsContext* context_ = nullptr;
+  std::array<int, 6> context_options_{};
+};
+
+// A decoded picture that several renditions draw. Thread-safe.
+class SharedPicture {
+ public:
+  explicit SharedPicture(Picture frame) : frame_(std::move(frame)) {}
+
+  [[nodiscard]] const AVFrame& get_frame() const { return *frame_; }
+  // Returns the picture scaled to `size`. Only the first caller with a size scales it.
+  [[nodiscard]] std::shared_ptr<const AVFrame> get_reduction(Size size, Resampler& resampler);
+
+ private:
+  const Picture frame_;
+  std::mutex mutex_;  // Guards reduction_.
+  std::shared_ptr<const AVFrame> reduction_;
+};
+
 // Fits pictures of any size, pixel format and orientation into an upright, progressive YUV 4:2:0
 // canvas with square pixels and limited range. It keeps their aspect ratio, and pads with black.
 class VideoScaler {
  public:
-  // `width` and `height` are even. The canvas starts black.
-  VideoScaler(int width, int height);
-  ~VideoScaler();
-  VideoScaler(const VideoScaler&) = delete;
-  VideoScaler& operator=(const VideoScaler&) = delete;
+  // The width and the height are even. The canvas starts black.
+  explicit VideoScaler(Size size);
 
-  // Of an interlaced picture, only the first field is drawn. Throws Error if swscale does not
-  // support `picture`.
-  void draw_picture(const AVFrame& picture, const pb::Display& display);
+  // Of an interlaced picture, only the first field is drawn. With `shared_size`, which is the
+  // canvas size of the largest rendition, it scales from that rendition's reduction. Throws Error
+  // if swscale does not support `picture`.
+  void draw_picture(SharedPicture& picture, const pb::Display& display,
+                    std::optional<Size> shared_size);
   [[nodiscard]] const AVFrame& get_canvas() const { return *canvas_; }
 
  private:
-  void scale_picture(const AVFrame& picture, const AVFrame& target);
-
   Picture canvas_;
   // The scaled picture before its rotation. Null if that is the canvas. swscale may write past the
   // end of a row.
   Picture content_;
   bool is_sideways_ = false;  // Of content_.
-  SwsContext* context_ = nullptr;
-  std::array<int, 6> context_options_{};
+  Resampler shared_resampler_;
+  Resampler resampler_;
 };
 
 }  // namespace vmesh::media

@@ -1,20 +1,11 @@
 #include "media/video_transcoder.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cmath>
-#include <csignal>
 #include <limits>
 #include <thread>
 
 #include "codec/media_config.h"
-#include "encoding/confinement.h"
-#include "encoding/transcode_worker.h"
-
-extern "C" {
-#include <libavutil/log.h>
-}
 
 namespace vmesh::media {
 namespace {
@@ -34,16 +25,12 @@ std::uint32_t round_frame_duration(std::uint32_t duration) {
   return std::lround((is_ntsc ? 1.001 : 1) * kTicks / fps);
 }
 
-pb::PictureFormat create_format(const std::optional<VideoDecoder>& decoder,
-                                std::uint32_t frame_duration) {
-  pb::PictureFormat format;
+pb::PictureFormat create_format(pb::PictureFormat format, std::uint32_t frame_duration) {
   format.set_frame_duration(round_frame_duration(frame_duration));
-  const AVCodecContext* input = decoder ? &decoder->get_context() : nullptr;
-  format.set_color_primaries(input != nullptr ? input->color_primaries : AVCOL_PRI_UNSPECIFIED);
-  format.set_transfer_characteristics(input != nullptr ? input->color_trc : AVCOL_TRC_UNSPECIFIED);
-  const AVColorSpace matrix = input != nullptr ? input->colorspace : AVCOL_SPC_UNSPECIFIED;
   // swscale converts RGB with the BT.601 matrix, and keeps every other matrix.
-  format.set_matrix_coefficients(matrix == AVCOL_SPC_RGB ? AVCOL_SPC_SMPTE170M : matrix);
+  if (format.matrix_coefficients() == AVCOL_SPC_RGB) {
+    format.set_matrix_coefficients(AVCOL_SPC_SMPTE170M);
+  }
   return format;
 }
 
@@ -56,9 +43,9 @@ std::string_view get_captions(const AVFrame& picture) {
 }  // namespace
 
 pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest request) {
+  follows_replay_ = request_.replay();
   request_ = std::move(request);
   state_.Swap(request_.mutable_state());
-  if (!scaler_) scaler_.emplace(request_.width(), request_.height());
   if (request_.has_packet()) add_packet(request_.packet());
   if (request_.has_due_time() || request_.ends_segment()) encode_due_pictures();
   if (request_.ends_segment()) {
@@ -66,7 +53,7 @@ pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest reque
     VideoEncoder::finish_segment(request_.bitrate_bps(), request_.frame_duration(), state_);
   }
   std::erase_if(pictures_, [&](const auto& entry) { return !is_needed(entry.first); });
-  if (decoder_) response_.set_decoder_error(decoder_->take_error());
+  response_.set_decoder_error(decoder_.take_error());
   response_.mutable_state()->Swap(&state_);
   return std::exchange(response_, {});
 }
@@ -83,13 +70,13 @@ void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
   if (packet.keyframe() && is_needed(state_.picture_time())) force_output(state_.picture_time());
   if (packet.keyframe() && !request_.conceal()) {
     open_decoder();
-  } else if (packet.recovery_point() && !decoder_ && !request_.conceal()) {
+  } else if (packet.recovery_point() && !decoder_.is_open() && !request_.conceal()) {
     open_decoder();
     // libavcodec invents no reference for a first picture with frame_num 0, and so loses its part
     // of an intra refresh. This failed attempt becomes the reference.
-    decoder_->decode(packet, /*references_only=*/true, pictures_);
+    decoder_.decode(packet, /*references_only=*/true, pictures_);
   }
-  if (decoder_) decoder_->decode(packet, !is_needed(time), pictures_);
+  if (decoder_.is_open()) decoder_.decode(packet, !is_needed(time), pictures_);
   if (request_.replay()) return;
   while (state_.pending_times_size() > kMaxDelayedCount ||
          (!state_.pending_times().empty() && pictures_.contains(state_.pending_times(0)) &&
@@ -104,10 +91,12 @@ void VideoTranscoder::open_decoder() {
       request_.replay() || request_.has_backlog()
           ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDecoderThreadCount)
           : 1);
-  if (!decoder_ || decoder_->get_thread_count() != thread_count ||
-      decoder_->get_configuration() != request_.avc_decoder_configuration()) {
-    decoder_.emplace(request_.avc_decoder_configuration(), thread_count, request_.replay());
-  }
+  // A replay skips other pictures than a live rendition. The packet after it is private too, so
+  // that a rendition which has lost its decoder always makes progress.
+  decoder_.open({.configuration = request_.avc_decoder_configuration(),
+                 .thread_count = thread_count,
+                 .is_replay = request_.replay(),
+                 .is_private = request_.replay() || follows_replay_});
 }
 
 void VideoTranscoder::encode_due_pictures() {
@@ -138,17 +127,18 @@ void VideoTranscoder::flush_pictures(std::int64_t end_time) {
 }
 
 void VideoTranscoder::force_output(std::int64_t time) {
-  for (int count = 0; decoder_ && count < kMaxDelayedCount && !pictures_.contains(time); ++count) {
-    decoder_->advance_output(pictures_);
+  for (int count = 0; decoder_.is_open() && count < kMaxDelayedCount && !pictures_.contains(time);
+       ++count) {
+    decoder_.advance_output(pictures_);
     is_output_early_ = true;
   }
 }
 
 // Returns null, and leaves the canvas as it is, if the decoder has not delivered the picture.
-Picture VideoTranscoder::draw_picture(std::int64_t time) {
+std::shared_ptr<SharedPicture> VideoTranscoder::draw_picture(std::int64_t time) {
   auto entry = pictures_.extract(time);
   if (!entry) return nullptr;
-  scaler_->draw_picture(*entry.mapped(), request_.display());
+  scaler_.draw_picture(*entry.mapped(), request_.display(), decoder_.get_shared_size());
   canvas_time_ = time;
   state_.set_picture_time(time);
   return std::move(entry.mapped());
@@ -158,13 +148,13 @@ void VideoTranscoder::encode_next_picture() {
   const std::int64_t time = state_.pending_times(0);
   state_.mutable_pending_times()->erase(state_.pending_times().begin());
   if (!pictures_.contains(time)) draw_picture(state_.picture_time());  // After a takeover.
-  const Picture picture = draw_picture(time);
-  encode_canvas(time, picture ? get_captions(*picture) : std::string_view());
+  const std::shared_ptr<SharedPicture> picture = draw_picture(time);
+  encode_canvas(time, picture ? get_captions(picture->get_frame()) : std::string_view());
 }
 
 void VideoTranscoder::encode_canvas(std::int64_t time, std::string_view captions) {
   if (!state_.has_format()) {
-    *state_.mutable_format() = create_format(decoder_, request_.frame_duration());
+    *state_.mutable_format() = create_format(decoder_.get_colors(), request_.frame_duration());
   }
   if (!encoder_ || (request_.has_backlog() && !encoder_->is_accelerated())) {
     encoder_.emplace(request_.width(), request_.height(), request_.bitrate_bps(),
@@ -172,28 +162,13 @@ void VideoTranscoder::encode_canvas(std::int64_t time, std::string_view captions
     response_.set_avc_decoder_configuration(encoder_->create_configuration());
   }
   *response_.add_packets() = encoder_->encode(
-      scaler_->get_canvas(), std::max(time, state_.last_time() + 1), captions, state_);
+      scaler_.get_canvas(), std::max(time, state_.last_time() + 1), captions, state_);
 }
 
 // True for the pending times, and for a picture that a predecessor drew and a pause may repeat.
 bool VideoTranscoder::is_needed(std::int64_t time) const {
   return std::ranges::binary_search(state_.pending_times(), time) ||
          (state_.has_picture_time() && time == state_.picture_time() && canvas_time_ != time);
-}
-
-void run_transcode_worker() {
-  // A signal to the node's whole process group must not look like a decoder failure.
-  std::signal(SIGINT, SIG_IGN);
-  std::signal(SIGTERM, SIG_IGN);
-  av_log_set_level(AV_LOG_QUIET);  // Bad input must not flood the node's log.
-  codec::confine_process();
-  VideoTranscoder transcoder;
-  for (pb::TranscodeRequest request; codec::read_message(STDIN_FILENO, request);) {
-    if (!codec::write_message(STDIN_FILENO,
-                              transcoder.handle_request(std::exchange(request, {})))) {
-      return;
-    }
-  }
 }
 
 }  // namespace vmesh::media

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "media/video_decoder.h"
+#include "media/shared_decoder.h"
 #include "media/video_encoder.h"
 #include "media/video_scaler.h"
 
@@ -13,7 +13,10 @@ namespace vmesh::media {
 // repeats the previous one, and so does the start of a segment in a pause.
 class VideoTranscoder {
  public:
-  // Throws Error if scaling or encoding fails.
+  // `size` is that of the rendition.
+  VideoTranscoder(DecoderCache& cache, Size size) : decoder_(cache, size), scaler_(size) {}
+
+  // Throws DecoderUnavailable, or Error if scaling or encoding fails. The object is then unusable.
   [[nodiscard]] pb::TranscodeResponse handle_request(pb::TranscodeRequest request);
 
  private:
@@ -23,7 +26,7 @@ class VideoTranscoder {
   // Encodes the pending times before `end_time`.
   void flush_pictures(std::int64_t end_time);
   void force_output(std::int64_t time);
-  Picture draw_picture(std::int64_t time);
+  std::shared_ptr<SharedPicture> draw_picture(std::int64_t time);
   void encode_next_picture();
   void encode_canvas(std::int64_t time, std::string_view captions);
   [[nodiscard]] bool is_needed(std::int64_t time) const;
@@ -31,16 +34,14 @@ class VideoTranscoder {
   pb::TranscodeRequest request_;
   pb::TranscodeResponse response_;
   pb::TranscodeState state_;
-  std::optional<VideoDecoder> decoder_;
-  Pictures pictures_;  // Decoded and not yet drawn.
+  SharedDecoder decoder_;
+  bool follows_replay_ = false;  // The previous request was a replay.
+  SharedPictures pictures_;      // Decoded and not yet drawn.
   // Set while pictures_ may have pictures that follow those of packets yet to come.
   bool is_output_early_ = false;
   std::optional<std::int64_t> canvas_time_;
-  std::optional<VideoScaler> scaler_;
+  VideoScaler scaler_;
   std::optional<VideoEncoder> encoder_;
 };
-
-// Answers requests on standard input, a socket, until it closes.
-void run_transcode_worker();
 
 }  // namespace vmesh::media

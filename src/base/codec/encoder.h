@@ -59,6 +59,9 @@ struct EncoderOutput {
   std::string warning;  // A failure that the encoder concealed.
   std::string part_prefix;
   std::string segment_suffix;
+  // The job has no output, and the encoder is unusable: it fell too far behind the renditions whose
+  // decoder it shared. A new one can resume from the previous job's state.
+  bool needs_replay = false;
 };
 
 // Encodes one rendition. Two encoders that resume from one state may produce different valid

@@ -5,8 +5,9 @@
 
 namespace vmesh::codec {
 
-std::unique_ptr<Encoder> create_encoder(const EncoderParameters& parameters) {
-  return parameters.codec == pb::CODEC_H264 ? create_h264_encoder(parameters)
+std::unique_ptr<Encoder> create_encoder(const EncoderParameters& parameters,
+                                        std::shared_ptr<TranscodeWorker> worker) {
+  return parameters.codec == pb::CODEC_H264 ? create_h264_encoder(parameters, std::move(worker))
                                             : create_synthetic_encoder(parameters);
 }
 

@@ -43,7 +43,8 @@ void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
 struct EncoderSlot {
   EncoderId id = 0;
   EncoderParameters parameters;
-  std::unique_ptr<Encoder> encoder;  // Used only by the thread that runs the current job.
+  std::shared_ptr<TranscodeWorker> worker;  // The same for all encoders of a channel.
+  std::unique_ptr<Encoder> encoder;         // Used only by the thread that runs the current job.
   std::deque<EncoderJob> jobs;
   bool scheduled = false;  // In a RunQueue, or running.
   std::atomic<bool> stopped = false;
@@ -102,6 +103,11 @@ class EncoderPool::Implementation {
     slot->parameters = std::move(effect.parameters);
     const std::lock_guard lock(mutex_);
     remove_slot(effect.encoder_id);
+    const auto sibling = std::ranges::find_if(slots_, [&](const auto& entry) {
+      return entry.second->parameters.channel == slot->parameters.channel;
+    });
+    slot->worker =
+        sibling == slots_.end() ? std::make_shared<TranscodeWorker>() : sibling->second->worker;
     if (!stopping_) slots_[effect.encoder_id] = std::move(slot);
   }
 
@@ -199,7 +205,7 @@ class EncoderPool::Implementation {
     const Duration end_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost;
     EncoderFinished result{.encoder_id = slot.id};
     try {
-      if (!slot.encoder) slot.encoder = create_encoder(slot.parameters);
+      if (!slot.encoder) slot.encoder = create_encoder(slot.parameters, slot.worker);
       result.output = slot.encoder->encode(job);
     } catch (const std::exception& error) {
       result.error = error.what();

@@ -9,7 +9,6 @@
 #include "core/error.h"
 #include "core/parts.h"
 #include "encoding/audio_track.h"
-#include "encoding/transcode_worker.h"
 #include "source/sps.h"
 
 namespace vmesh::codec {
@@ -43,7 +42,8 @@ void remove_reorder_delay(pb::VideoPacket& packet) {
 
 class H264Encoder final : public Encoder {
  public:
-  explicit H264Encoder(const EncoderParameters& parameters) : parameters_(parameters) {
+  H264Encoder(const EncoderParameters& parameters, std::shared_ptr<TranscodeWorker> worker)
+      : parameters_(parameters), worker_(std::move(worker)) {
     if (!parameters.state.empty() &&
         (!state_.ParseFromString(parameters.state) || state_.version() != kStateVersion)) {
       throw Error("bad_encoder_state", "version={}, expected {}", state_.version(), kStateVersion);
@@ -71,6 +71,7 @@ class H264Encoder final : public Encoder {
     } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
+    if (needs_replay_) return {.needs_replay = true};
     if (job.ends_segment || job.part_index) finish_fragment(job, output);
     output.state = state_.SerializeAsString();
     return output;
@@ -120,6 +121,7 @@ class H264Encoder final : public Encoder {
   }
 
   void transcode(const EncoderJob& job, pb::MediaFrame& frame, EncoderOutput& output) {
+    if (needs_replay_) return;  // This job was already queued.
     pb::TranscodeRequest request;
     request.set_width(parameters_.width);
     request.set_height(parameters_.height);
@@ -154,6 +156,7 @@ class H264Encoder final : public Encoder {
       request.set_conceal(true);
       response = call_worker(request);
     }
+    needs_replay_ = response.needs_replay();
     state_.mutable_transcode()->Swap(response.mutable_state());
     if (!response.avc_decoder_configuration().empty()) {
       state_.set_avc_decoder_configuration(response.avc_decoder_configuration());
@@ -162,10 +165,10 @@ class H264Encoder final : public Encoder {
   }
 
   pb::TranscodeResponse call_worker(const pb::TranscodeRequest& request) {
-    std::unique_ptr<TranscodeWorker> worker =
-        worker_ ? std::move(worker_) : std::make_unique<TranscodeWorker>();
-    pb::TranscodeResponse response = worker->execute_request(request);
-    worker_ = std::move(worker);
+    std::unique_ptr<TranscodeConnection> connection =
+        connection_ ? std::move(connection_) : worker_->open_connection();
+    pb::TranscodeResponse response = connection->execute_request(request);
+    connection_ = std::move(connection);
     return response;
   }
 
@@ -244,13 +247,17 @@ class H264Encoder final : public Encoder {
 
   EncoderParameters parameters_;
   pb::H264State state_;
-  std::unique_ptr<TranscodeWorker> worker_;  // Null before the first packet, and after a failure.
+  std::shared_ptr<TranscodeWorker> worker_;
+  // Null before the first packet, and after a failure.
+  std::unique_ptr<TranscodeConnection> connection_;
+  bool needs_replay_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Encoder> create_h264_encoder(const EncoderParameters& parameters) {
-  return std::make_unique<H264Encoder>(parameters);
+std::unique_ptr<Encoder> create_h264_encoder(const EncoderParameters& parameters,
+                                             std::shared_ptr<TranscodeWorker> worker) {
+  return std::make_unique<H264Encoder>(parameters, std::move(worker));
 }
 
 }  // namespace vmesh::codec

@@ -13,7 +13,6 @@
 
 #include "core/error.h"
 #include "encoding/media_process.h"
-#include "system/file_descriptor.h"
 #include "system/spawn.h"
 
 namespace vmesh::codec {
@@ -36,51 +35,110 @@ bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size) {
   return true;
 }
 
-}  // namespace
-
-TranscodeWorker::TranscodeWorker() {
+std::pair<http::FileDescriptor, http::FileDescriptor> create_socket_pair() {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     throw Error("worker_failed", "cannot create a socket pair: {}",
                 std::generic_category().message(errno));
   }
-  const http::FileDescriptor worker_socket(sockets[1]);
-  socket_ = sockets[0];
-  try {
-    pid_ = spawn_media_process({"transcode"}, worker_socket.get_value(), STDOUT_FILENO);
-  } catch (const Error&) {
-    ::close(socket_);
-    throw;
-  }
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    ::setsockopt(socket_, SOL_SOCKET, option, &kTimeout, sizeof(kTimeout));
-  }
+  return {http::FileDescriptor(sockets[0]), http::FileDescriptor(sockets[1])};
 }
 
-TranscodeWorker::~TranscodeWorker() {
-  ::close(socket_);
-  if (pid_ == 0) return;
-  ::kill(pid_, SIGKILL);
-  // This may be the thread that renews leases, and a process of low priority can be slow to exit.
-  std::thread(reap_child, pid_).detach();
-}
+// One byte, with room for one descriptor.
+struct DescriptorMessage {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &data,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
 
-pb::TranscodeResponse TranscodeWorker::execute_request(const pb::TranscodeRequest& request) {
-  pb::TranscodeResponse response;
-  if (write_message(socket_, request) && read_message(socket_, response)) return response;
-  if (errno == EAGAIN) {
-    throw Error("worker_failed", "vmesh-media did not answer within {} s", kTimeout.tv_sec);
-  }
-  throw Error("worker_failed", "vmesh-media {}", reap_process());
-}
-
-std::string TranscodeWorker::reap_process() {
-  ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
-  const int status = reap_child(std::exchange(pid_, 0));
+std::string describe_exit(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status={}", WEXITSTATUS(status));
   if (WTERMSIG(status) == SIGPROF) return "exceeded its CPU time limit for one packet";
   const char* name = sigabbrev_np(WTERMSIG(status));
   return fmt::format("was terminated by SIG{}", name == nullptr ? "RT" : name);
+}
+
+}  // namespace
+
+// Its standard input is the control socket, and it exits when that closes. Thread-safe.
+class TranscodeProcess {
+ public:
+  explicit TranscodeProcess(std::pair<http::FileDescriptor, http::FileDescriptor> sockets)
+      : control_(std::move(sockets.first)),
+        pid_(spawn_media_process({"transcode"}, sockets.second.get_value(), STDOUT_FILENO)) {}
+  ~TranscodeProcess() {
+    if (!exit_cause_.empty()) return;
+    ::kill(pid_, SIGKILL);
+    // This may be the thread that renews leases, and a process of low priority can be slow to exit.
+    std::thread(reap_child, pid_).detach();
+  }
+  TranscodeProcess(const TranscodeProcess&) = delete;
+  TranscodeProcess& operator=(const TranscodeProcess&) = delete;
+
+  // Returns false if the process has ended.
+  [[nodiscard]] bool pass_connection(int socket) const {
+    DescriptorMessage message;
+    cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+    *rights = {
+        .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(rights), &socket, sizeof(int));
+    return ::sendmsg(control_.get_value(), &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
+  }
+
+  // Returns why the process ended. Every connection gets the cause that the first one saw.
+  [[nodiscard]] std::string terminate(bool has_timed_out) {
+    const std::lock_guard lock(mutex_);
+    if (!exit_cause_.empty()) return exit_cause_;
+    ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
+    exit_cause_ = describe_exit(reap_child(pid_));
+    if (has_timed_out) exit_cause_ = fmt::format("did not answer within {} s", kTimeout.tv_sec);
+    return exit_cause_;
+  }
+
+ private:
+  const http::FileDescriptor control_;
+  const pid_t pid_;
+  std::mutex mutex_;
+  std::string exit_cause_;  // Empty until the process is reaped.
+};
+
+std::unique_ptr<TranscodeConnection> TranscodeWorker::open_connection() {
+  auto [socket, worker_socket] = create_socket_pair();
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    ::setsockopt(socket.get_value(), SOL_SOCKET, option, &kTimeout, sizeof(kTimeout));
+  }
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<TranscodeProcess> process = process_.lock();
+  if (!process || !process->pass_connection(worker_socket.get_value())) {
+    process_ = process = std::make_shared<TranscodeProcess>(create_socket_pair());
+    // After a failure, the first request reports why the process ended.
+    std::ignore = process->pass_connection(worker_socket.get_value());
+  }
+  return std::make_unique<TranscodeConnection>(std::move(process), std::move(socket));
+}
+
+pb::TranscodeResponse TranscodeConnection::execute_request(const pb::TranscodeRequest& request) {
+  pb::TranscodeResponse response;
+  if (!write_message(socket_.get_value(), request) ||
+      !read_message(socket_.get_value(), response)) {
+    throw Error("worker_failed", "vmesh-media {}", process_->terminate(errno == EAGAIN));
+  }
+  if (!response.failure().empty()) throw Error("worker_failed", "{}", response.failure());
+  return response;
+}
+
+std::optional<http::FileDescriptor> accept_connection(int control) {
+  DescriptorMessage message;
+  if (TEMP_FAILURE_RETRY(::recvmsg(control, &message.header, 0)) != 1) return std::nullopt;
+  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  if (rights == nullptr) throw Error("worker_failed", "received no descriptor for a connection");
+  int socket = -1;
+  std::memcpy(&socket, CMSG_DATA(rights), sizeof(socket));
+  return http::FileDescriptor(socket);
 }
 
 bool write_message(int socket, const google::protobuf::MessageLite& message) {

@@ -1,33 +1,47 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <string>
+#include <memory>
+#include <mutex>
+#include <optional>
 
 #include "proto/transcode.pb.h"
+#include "system/file_descriptor.h"
 
 namespace vmesh::codec {
 
-// One `vmesh-media transcode` process, from the directory of the running executable. Its standard
-// input is a socket to this object, and it exits when that closes. Not thread-safe.
-class TranscodeWorker {
- public:
-  // Throws Error("worker_failed") if the process cannot start.
-  TranscodeWorker();
-  ~TranscodeWorker();  // Kills the process without waiting for it.
-  TranscodeWorker(const TranscodeWorker&) = delete;
-  TranscodeWorker& operator=(const TranscodeWorker&) = delete;
+class TranscodeProcess;
 
-  // Throws Error("worker_failed") if the process dies or is silent for 3 s. The object is then
-  // unusable.
+// One rendition's socket to a worker process. Not thread-safe.
+class TranscodeConnection {
+ public:
+  TranscodeConnection(std::shared_ptr<TranscodeProcess> process, http::FileDescriptor socket)
+      : process_(std::move(process)), socket_(std::move(socket)) {}
+
+  // Throws Error("worker_failed") if the request fails or the process dies. It kills a process that
+  // is silent for 3 s. The object is then unusable.
   [[nodiscard]] pb::TranscodeResponse execute_request(const pb::TranscodeRequest& request);
 
  private:
-  [[nodiscard]] std::string reap_process();
-
-  int socket_ = -1;
-  pid_t pid_ = 0;  // 0 once it is reaped.
+  std::shared_ptr<TranscodeProcess> process_;
+  http::FileDescriptor socket_;
 };
+
+// The `vmesh-media transcode` process of one channel, from the directory of the running executable.
+// Its renditions share a decoder there. The process runs while a connection exists, and the last
+// one kills it without waiting. Thread-safe.
+class TranscodeWorker {
+ public:
+  // Starts a process if none is running. Throws Error("worker_failed").
+  [[nodiscard]] std::unique_ptr<TranscodeConnection> open_connection();
+
+ private:
+  std::mutex mutex_;
+  std::weak_ptr<TranscodeProcess> process_;
+};
+
+// For the worker process: blocks until the node passes a connection over the socket `control`.
+// Returns nothing once the node has closed that.
+[[nodiscard]] std::optional<http::FileDescriptor> accept_connection(int control);
 
 // A message on the socket is a u32 length in host byte order, then the serialized message. Both
 // functions block, and return false on end of file, a timeout or a malformed message.

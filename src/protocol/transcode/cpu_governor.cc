@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "core/channel.h"
+#include "core/rendition_cost.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -60,9 +61,23 @@ std::vector<LogId> CpuGovernor::rank_primaries() const {
 
 void CpuGovernor::handle_tick() {
   if (!sample_throttle_.try_acquire(context_.get_time(), kSampleInterval)) return;
+  assign_decoder_costs();
   measure_capacity();
   shed_load();
   restore_load();
+}
+
+// A channel's lowest running rendition, which is shed last, pays for the decoder.
+void CpuGovernor::assign_decoder_costs() {
+  std::optional<ChannelId> decoded_channel_id;
+  for (const auto& [log_id, transcoder] : boost::adaptors::reverse(transcoders_)) {
+    Primary* primary = transcoder.find_primary();
+    if (primary == nullptr) continue;
+    const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id.channel_id);
+    if (!has_decoder(get_rendition(config, log_id.number))) continue;
+    primary->set_shares_decoder(decoded_channel_id == log_id.channel_id);
+    if (primary->is_running()) decoded_channel_id = log_id.channel_id;
+  }
 }
 
 void CpuGovernor::measure_capacity() {
@@ -119,7 +134,7 @@ void CpuGovernor::shed_load() {
     Primary& primary = *transcoder.find_primary();
     if (!primary.is_running() || primary.get_required_cores() == 0) continue;
     if (primary.is_pausing() || request_handover(transcoder)) {
-      leaving_cores += primary.get_required_cores();
+      leaving_cores += primary.get_load();
       continue;
     }
     if (!is_pausable(log_id)) continue;
@@ -147,7 +162,7 @@ void CpuGovernor::restore_load() {
     if (primary.is_running() || primary.has_failed() || ownership_duration < kSampleInterval)
       continue;
     if (!is_pausable(log_id) ||
-        get_load() + primary.get_required_cores() <= kResumeUtilization * get_capacity()) {
+        get_load() + primary.get_load() <= kResumeUtilization * get_capacity()) {
       primary.resume();
     } else {
       request_handover(transcoder);

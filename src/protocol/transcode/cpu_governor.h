@@ -35,6 +35,7 @@ class CpuGovernor {
   [[nodiscard]] double get_load() const;
   [[nodiscard]] bool is_pausable(LogId log_id) const;
   [[nodiscard]] std::vector<LogId> rank_primaries() const;
+  void assign_decoder_costs();
   void measure_capacity();
   void shed_load();
   void restore_load();

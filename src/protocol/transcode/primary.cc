@@ -8,6 +8,7 @@
 #include "core/defects.h"
 #include "core/ingest_protocol.h"
 #include "core/merges.h"
+#include "core/rendition_cost.h"
 #include "transcode/part_cutter.h"
 
 namespace vmesh::transcode {
@@ -327,6 +328,7 @@ void Primary::handle_encoder_result(EncoderFinished result) {
     failed_ = true;
     return stop();
   }
+  if (result.output.needs_replay) return restart_encoder();
   if (jobs_.front().begins_session) encoded_.clear_encoder_error();
   if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
     record_error("input_concealed", result.output.warning);
@@ -362,7 +364,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
   *chunk_.mutable_trailing_payload() += output.trailing_payload;
   if (job.has_frame) {
     ++chunk_frame_count_;
-    encoded_cost_ += std::chrono::microseconds(get_config().cpu_us_per_frame());
+    encoded_cost_ += std::chrono::microseconds(get_cpu_us_per_frame(get_config(), shares_decoder_));
   }
   if (job.segment_duration_us) {
     chunk_.set_ends_segment(true);
@@ -462,11 +464,22 @@ void Primary::stop_encoder() {
   if (encoder_id_ != 0) context_.emit(StopEncoder{std::exchange(encoder_id_, 0)});
 }
 
-void Primary::stop() {
+// Continues as a successor would, but under the same epoch.
+void Primary::restart_encoder() {
+  context_.report({.name = "decoder_restarted", .log_id = log_id_, .epoch = writer_.get_epoch()});
+  discard_input();
+  read_from(log::get_resume_index(encoded_));
+}
+
+void Primary::discard_input() {
   stop_encoder();
   reader_.reset();
   jobs_.clear();
   submitted_ = encoded_;
+}
+
+void Primary::stop() {
+  discard_input();
   skipping_ = false;
   is_pausing_ = false;
   backfill_start_time_.reset();
@@ -493,9 +506,10 @@ bool Primary::is_on_air() const {
   return context_.get_time() - frame_commit_time_ <= kOffAirTimeout;
 }
 
-double Primary::get_required_cores() const {
+double Primary::get_cores(bool shares_decoder) const {
   if (!has_video_ || !is_on_air()) return 0;
-  return static_cast<double>(get_config().cpu_us_per_frame()) * fps_ / kMicrosecondsPerSecond;
+  return static_cast<double>(get_cpu_us_per_frame(get_config(), shares_decoder)) * fps_ /
+         kMicrosecondsPerSecond;
 }
 
 }  // namespace vmesh::transcode

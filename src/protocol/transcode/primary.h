@@ -61,7 +61,10 @@ class Primary {
   // True if a frame was committed recently.
   [[nodiscard]] bool is_on_air() const;
   // Cores that encoding in real time takes. 0 while no frames arrive.
-  [[nodiscard]] double get_required_cores() const;
+  [[nodiscard]] double get_required_cores() const { return get_cores(false); }
+  // The same on this node, where another rendition's load may include the decoder.
+  [[nodiscard]] double get_load() const { return get_cores(shares_decoder_); }
+  void set_shares_decoder(bool shares_decoder) { shares_decoder_ = shares_decoder; }
   // Estimated viewers, as the current replicas last reported them.
   [[nodiscard]] std::uint64_t get_audience() const;
   // CPU time of all frames encoded so far, at the configured cost.
@@ -81,6 +84,7 @@ class Primary {
 
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
   [[nodiscard]] std::string format_name() const;  // As in URLs.
+  [[nodiscard]] double get_cores(bool shares_decoder) const;
   void read_from(LogIndex next_index);
   void observe_frame_commit(LogIndex commit_index);
   void commit_pause();
@@ -92,7 +96,9 @@ class Primary {
   void begin_generation(LogIndex input_index, Sequence next_sequence);
   void run_encoder(codec::EncoderJob job);
   void start_encoder();
+  void restart_encoder();
   void stop_encoder();
+  void discard_input();  // Everything after encoded_, with the encoder.
   void record_error(std::string_view event_name, const std::string& error);
   void complete_job(codec::EncoderOutput output);
   [[nodiscard]] bool is_chunk_complete() const;
@@ -112,6 +118,7 @@ class Primary {
   bool has_video_ = true;
   bool media_session_ended_ = false;
   bool failed_ = false;
+  bool shares_decoder_ = false;
   bool stops_at_keyframe_ = false;
   bool is_pausing_ = false;
   pb::Checkpoint submitted_;  // After the last job.

@@ -210,7 +210,7 @@ double Transcoder::get_load() const {
   const bool is_reserved =
       context_.get_time() - reservation_time_ < context_.get_settings().lease_duration;
   if (primary_ && primary_->is_on_air()) {
-    return primary_->is_running() ? primary_->get_required_cores() : 0;
+    return primary_->is_running() ? primary_->get_load() : 0;
   }
   return is_reserved ? reserved_cores_ : 0;
 }
