@@ -128,6 +128,27 @@ TEST_F(LifecycleTest, FillsReturnedNodeGraduallyAfterRebalanceDelayAndThenStops)
   EXPECT_EQ(cluster.get_store().get_revision(), revision);
 }
 
+TEST_F(LifecycleTest, RegroupsH264LadderAfterTakeoversHaveSplitIt) {
+  const auto get_primaries = [&] {
+    const pb::ChannelConfig config = cluster.get_stored_config("video");
+    std::set<NodeId> node_ids;
+    for (const int index : {1, 2, 3}) node_ids.insert(config.renditions(index).candidates(0));
+    return node_ids;
+  };
+  const RequestId request_id =
+      cluster.start_request("c1-controller", {.kind = ControlRequest::Kind::kCreateChannel,
+                                              .body = R"({"channel": "video", "codec": "h264"})"});
+  ASSERT_EQ(cluster.wait_for_reply(request_id).status, 200);
+  ASSERT_EQ(get_primaries().size(), 1);
+  cluster.set_isolated(*get_primaries().begin(), true);
+  cluster.run_for(590s);
+  EXPECT_GT(get_primaries().size(), 1);
+  ASSERT_TRUE(cluster.wait_until([&] { return get_primaries().size() == 1; }, 200s));
+  cluster.run_for(200s);
+  EXPECT_EQ(get_primaries().size(), 1);
+  EXPECT_EQ(cluster.get_event_count("ladder_regrouped"), 1);
+}
+
 TEST_F(LifecycleTest, MovesNothingToNodeThatKeepsFailing) {
   cluster.set_isolated("c5-n1", true);
   cluster.run_for(10s);

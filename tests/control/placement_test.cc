@@ -16,6 +16,7 @@ namespace vmesh::control {
 namespace {
 
 constexpr double kBudgetCores = 3;
+constexpr double kDecoderCores = 0.24;
 
 // Measures a placement from the channel records alone, without LoadModel's counters.
 struct Spread {
@@ -25,6 +26,7 @@ struct Spread {
   double max_cores = 0;
   double max_cores_after_loss = 0;
   int off_slot_count = 0;
+  int decoder_count = 0;
 };
 
 class Fleet {
@@ -42,11 +44,11 @@ class Fleet {
     }
   }
 
-  bool add_channels(int count) {
+  bool add_channels(int count, std::string_view codec = "synthetic") {
     for (int index = 0; index < count; ++index) {
       pb::ChannelRecord& record = records.emplace_back();
-      *record.mutable_config() =
-          parse_channel_request(fmt::format(R"({{"channel": "{}"}})", records.size()));
+      *record.mutable_config() = parse_channel_request(
+          fmt::format(R"({{"channel": "{}", "codec": "{}"}})", records.size(), codec));
       record.mutable_config()->set_id(random_());
       if (!place_channel(model, record)) return false;
     }
@@ -91,11 +93,15 @@ class Fleet {
     std::map<std::pair<std::string, NodeId>, std::pair<int, double>> node_takeovers;
     for (const pb::ChannelRecord& record : records) {
       EXPECT_EQ(count_cabinets(record.config().membership().replicas()), 3);
+      std::set<NodeId> decoding_ids;
       for (const pb::RenditionConfig& rendition : record.config().renditions()) {
         EXPECT_EQ(count_cabinets(rendition.candidates()), 3);
         const std::string cabinet = get_cabinet(rendition.candidates(0));
         const double cost = rendition.cpu_us_per_frame() * 30e-6;
         cores[rendition.candidates(0)] += cost;
+        if (rendition.width() != 0 && !decoding_ids.insert(rendition.candidates(0)).second) {
+          cores[rendition.candidates(0)] -= kDecoderCores;
+        }
         ++primary_counts[cabinet];
         ++pair_counts[{cabinet, get_cabinet(rendition.candidates(1))}];
         ++node_takeovers[{cabinet, rendition.candidates(1)}].first;
@@ -104,6 +110,7 @@ class Fleet {
           if (model.find_node(id)->slot != record.config().slot()) ++spread.off_slot_count;
         }
       }
+      spread.decoder_count += static_cast<int>(decoding_ids.size());
     }
     for (const auto& [cabinets, count] : pair_counts) {
       const double share =
@@ -165,6 +172,47 @@ TEST(PlacementTest, KeepsTakeoverBoundAndConvergesAfterLossInRandomFleets) {
   }
 }
 
+// As in scenarios/multi_host_reference_network.json. A cabinet that returns is suppressed at first.
+TEST(PlacementTest, LeavesCpuForCatchUpWhileCabinetsFailInRotation) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Fleet fleet(4, 3, seed);
+    ASSERT_TRUE(fleet.add_channels(10));
+    const auto set_health = [&](int loss_index, NodeHealth health) {
+      fleet.set_cabinet(1 + loss_index % 4, health);
+      for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+    };
+    const int suppressed_count = 1 + static_cast<int>(seed % 2);
+    for (int loss_index = 0; loss_index < 20; ++loss_index) {
+      set_health(loss_index, NodeHealth::kDown);
+      EXPECT_LE(fleet.measure_spread().max_cores, 0.7 * kBudgetCores);
+      set_health(loss_index, NodeHealth::kSuppressed);
+      set_health(loss_index + 4 - suppressed_count, NodeHealth::kHealthy);
+    }
+  }
+}
+
+TEST(PlacementTest, GivesEachH264LadderOneDecoderAndSpreadsItsTakeovers) {
+  Fleet fleet(25, 8);
+  ASSERT_TRUE(fleet.add_channels(250, "h264"));
+  for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+  const Spread spread = fleet.measure_spread();
+  EXPECT_EQ(spread.decoder_count, 250);
+  EXPECT_LE(spread.max_bound_excess, 0);
+  EXPECT_LE(spread.max_cores_after_loss, 0.71 * kBudgetCores);
+}
+
+TEST(PlacementTest, SplitsH264LadderThatFitsNoNode) {
+  Fleet fleet(4, 1);
+  for (int cabinet = 1; cabinet <= 4; ++cabinet) {
+    pb::NodeInfo info = create_node_info(cabinet, 1);
+    info.set_cores(1);
+    fleet.model.set_node(info, NodeHealth::kHealthy, false);
+  }
+  ASSERT_TRUE(fleet.add_channels(1, "h264"));
+  EXPECT_EQ(fleet.measure_spread().decoder_count, 3);
+}
+
 TEST(PlacementTest, BalancesLoadWhenCapacityIsShort) {
   Fleet fleet(3, 1);
   ASSERT_TRUE(fleet.add_channels(30));
@@ -182,7 +230,7 @@ TEST(PlacementTest, UsesSuppressedCabinetOnlyWithoutAlternative) {
 }
 
 TEST(PlacementTest, UsesSuppressedCabinetForExactlyTheTakeoversAboveTheBound) {
-  Fleet fleet(3, 2);
+  Fleet fleet(3, 20);  // CPU is ample.
   ASSERT_TRUE(fleet.add_channels(30));
   for (const bool was_down : {false, true}) {
     SCOPED_TRACE(fmt::format("was_down={}", was_down));

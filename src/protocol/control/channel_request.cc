@@ -11,6 +11,7 @@
 
 #include "core/channel.h"
 #include "core/error.h"
+#include "core/rendition_cost.h"
 
 namespace vmesh::control {
 namespace {
@@ -88,7 +89,9 @@ void set_picture_size(pb::RenditionConfig& rendition) {
 
 // Follows the lines through the default ladders' costs: in pixels for H.264, and else in bitrate.
 std::uint64_t estimate_cpu_us_per_frame(const pb::RenditionConfig& rendition, pb::Codec codec) {
-  if (codec == pb::CODEC_H264) return 8000 + rendition.width() * rendition.height() * 10 / 576;
+  if (codec == pb::CODEC_H264) {
+    return kDecoderCpuUsPerFrame + rendition.width() * rendition.height() * 10 / 576;
+  }
   return rendition.bitrate_bps() * 16 / 3000;
 }
 

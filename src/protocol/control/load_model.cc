@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/rendition_cost.h"
 
 namespace vmesh::control {
 namespace {
@@ -17,14 +18,48 @@ NodeHealth get_takeover_health(const LoadModel::Node& node) {
   return node.is_draining ? std::max(node.health, NodeHealth::kSilent) : node.health;
 }
 
+Microcores compute_cost(const pb::ChannelRecord& record, const pb::RenditionConfig& rendition,
+                        bool shares_decoder) {
+  const double frames_per_second =
+      record.frames_per_second() > 0 ? record.frames_per_second() : kDefaultFramesPerSecond;
+  return kPrimaryOverhead +
+         static_cast<Microcores>(get_cpu_us_per_frame(rendition, shares_decoder) *
+                                 frames_per_second);
+}
+
 }  // namespace
 
 Microcores get_rendition_cost(const pb::ChannelRecord& record,
                               const pb::RenditionConfig& rendition) {
-  const double frames_per_second =
-      record.frames_per_second() > 0 ? record.frames_per_second() : kDefaultFramesPerSecond;
-  return kPrimaryOverhead +
-         static_cast<Microcores>(rendition.cpu_us_per_frame() * frames_per_second);
+  return compute_cost(record, rendition, false);
+}
+
+std::vector<int> list_decoding_renditions(const pb::ChannelConfig& config) {
+  std::vector<int> indexes;
+  for (int index = 0; index < config.renditions_size(); ++index) {
+    if (has_decoder(config.renditions(index))) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::vector<int> list_decoder_group(const pb::ChannelRecord& record, int index) {
+  const pb::RenditionConfig& rendition = record.config().renditions(index);
+  if (!has_decoder(rendition)) return {index};
+  std::vector<int> indexes = list_decoding_renditions(record.config());
+  std::erase_if(indexes, [&](int other_index) {
+    const auto& candidates = record.config().renditions(other_index).candidates();
+    return candidates.empty() || candidates[0] != rendition.candidates(0);
+  });
+  return indexes;
+}
+
+// As on a node, the lowest rendition pays for the decoder.
+Microcores get_group_cost(const pb::ChannelRecord& record, const std::vector<int>& indexes) {
+  Microcores cost = 0;
+  for (const int index : indexes) {
+    cost += compute_cost(record, record.config().renditions(index), index != indexes.back());
+  }
+  return cost;
 }
 
 LoadModel::Takeover LoadModel::Node::get_takeover(std::size_t lost_cabinet_index) const {
@@ -84,16 +119,18 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
                          .byte_count = static_cast<std::int64_t>(record.repair_bytes())});
     }
   }
-  for (const pb::RenditionConfig& rendition : config.renditions()) {
+  for (int index = 0; index < config.renditions_size(); ++index) {
+    const pb::RenditionConfig& rendition = config.renditions(index);
     const Node* primary =
         rendition.candidates().empty() ? nullptr : find_node(rendition.candidates(0));
     if (primary == nullptr) continue;
+    const bool shares_decoder = index != list_decoder_group(record, index).back();
     for (int rank = 0; rank < rendition.candidates_size(); ++rank) {
       const Role::Kind standby_kind = rank == 1 ? Role::Kind::kFirstStandby : Role::Kind::kStandby;
       add_role(rendition.candidates(rank),
                {.kind = rank == 0 ? Role::Kind::kPrimary : standby_kind,
                 .primary_cabinet_index = static_cast<std::uint32_t>(primary->cabinet_index),
-                .cost = get_rendition_cost(record, rendition)});
+                .cost = compute_cost(record, rendition, rank == 0 && shares_decoder)});
     }
   }
 }

@@ -23,9 +23,20 @@ enum class NodeHealth : std::uint8_t {
   kDown,        // Marked down in the store.
 };
 
-// Returns the CPU that the primary of `rendition` needs.
+// Returns the CPU that the primary of `rendition` needs on a node of its own.
 [[nodiscard]] Microcores get_rendition_cost(const pb::ChannelRecord& record,
                                             const pb::RenditionConfig& rendition);
+
+// Returns the indexes of the renditions that have a decoder.
+[[nodiscard]] std::vector<int> list_decoding_renditions(const pb::ChannelConfig& config);
+
+// Returns the indexes of the renditions of `record` whose primaries share a decoder with that of
+// rendition `index`, and `index` itself, in ascending order.
+[[nodiscard]] std::vector<int> list_decoder_group(const pb::ChannelRecord& record, int index);
+
+// Returns the CPU that these renditions need together on one node.
+[[nodiscard]] Microcores get_group_cost(const pb::ChannelRecord& record,
+                                        const std::vector<int>& indexes);
 
 // The load that the configured roles put on each node, now and after the loss of a cabinet. It
 // counts a rendition's first candidate as its primary.
@@ -114,6 +125,11 @@ class LoadModel {
 [[nodiscard]] inline double get_utilization(const LoadModel::Node& node,
                                             Microcores added_load = 0) {
   return static_cast<double>(node.primary_load + added_load) / static_cast<double>(node.budget);
+}
+
+// True if `node` can carry `added_load`, and still its takeovers from any one cabinet.
+[[nodiscard]] inline bool has_reserve(const LoadModel::Node& node, Microcores added_load) {
+  return get_utilization(node, node.get_max_takeover_load() + added_load) <= 1;
 }
 
 }  // namespace vmesh::control

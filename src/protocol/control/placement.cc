@@ -9,6 +9,7 @@
 
 #include "control/slot_balance.h"
 #include "core/digest.h"
+#include "core/rendition_cost.h"
 
 namespace vmesh::control {
 namespace {
@@ -17,17 +18,31 @@ using Node = LoadModel::Node;
 
 // Below this share of its budget, a node keeps a new primary even if others have less load.
 constexpr double kBusyUtilization = 0.4;
+// A successor encodes its backlog at several times its cost, so a node that is merely within its
+// budget after a takeover catches up slowly. Above this share, first standbys go by load.
+constexpr double kCatchUpUtilization = 0.5;
+constexpr double kUtilizationStep = 0.1;  // Nodes within one step tie, so that the slot can decide.
+// Above this many steps, a first standby is replaced, if necessary by a suppressed node.
+constexpr int kMaxPressure = 2;
 
 // Returns 0 if `added_load` fits into the node's budget.
 double get_overload(const Node& node, Microcores added_load) {
   return std::max(0.0, get_utilization(node, added_load) - 1);
 }
 
-// How the first standbys of one cabinet's primaries are spread over the other cabinets.
+Microcores get_encoder_cost(const pb::ChannelRecord& record, const pb::RenditionConfig& rendition) {
+  return rendition.cpu_us_per_frame() == 0 ? 0 : get_rendition_cost(record, rendition);
+}
+
+// How the first standbys of one cabinet's primaries are spread over the other cabinets, and how
+// well each node suits one more rendition, whose encoder needs `cost`.
 class TakeoverSpread {
  public:
-  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count)
-      : cabinet_index_(cabinet_index), counts_(model.get_takeover_counts(cabinet_index)) {
+  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count,
+                 Microcores cost)
+      : cabinet_index_(cabinet_index),
+        cost_(cost),
+        counts_(model.get_takeover_counts(cabinet_index)) {
     const int total_count = std::accumulate(counts_.begin(), counts_.end(), added_count);
     const auto compute_limit = [&](double factor, NodeHealth worst_health) {
       const int cabinet_count =
@@ -44,21 +59,29 @@ class TakeoverSpread {
   [[nodiscard]] bool is_full(const Node& node) const {
     return node.is_draining || get_count(node) >= max_count_;
   }
-  [[nodiscard]] double get_takeover_overload(const Node& node, Microcores added_load) const {
-    return get_overload(node, node.get_takeover(cabinet_index_).load + added_load);
+  // Stops counting one rendition whose first standby is `node`.
+  void remove_standby(const Node& node) { --counts_[node.cabinet_index]; }
+  // Returns the steps by which the loss of the cabinet takes `node` above kCatchUpUtilization. A
+  // rendition without an encoder does not compete for CPU, and gets 0.
+  [[nodiscard]] int get_pressure(const Node& node, bool includes_rendition = false) const {
+    const Microcores load =
+        node.get_takeover(cabinet_index_).load + (includes_rendition ? 0 : cost_);
+    const double excess = get_utilization(node, load) - kCatchUpUtilization;
+    return cost_ == 0 || excess <= 0 ? 0 : static_cast<int>(std::ceil(excess / kUtilizationStep));
   }
+  [[nodiscard]] bool lacks_cpu(const Node& node) const { return get_pressure(node) > kMaxPressure; }
 
-  // Scores `node` as the first standby of one more rendition. Lower is better.
-  [[nodiscard]] auto get_score(const Node& node, Microcores cost, std::uint32_t slot) const {
+  // Lower is better.
+  [[nodiscard]] auto get_score(const Node& node, std::uint32_t slot) const {
     const int count = get_count(node);
-    const LoadModel::Takeover takeover = node.get_takeover(cabinet_index_);
-    return std::tuple(get_overload(node, takeover.load + cost), count >= target_count_,
-                      takeover.count, node.slot != slot, count,
-                      get_utilization(node, node.get_max_takeover_load() + cost));
+    return std::tuple(get_pressure(node), count >= target_count_,
+                      node.get_takeover(cabinet_index_).count, node.slot != slot, count,
+                      get_utilization(node, node.get_max_takeover_load() + cost_));
   }
 
  private:
   std::size_t cabinet_index_;
+  Microcores cost_;
   std::vector<int> counts_;
   int target_count_ = 0;  // Per cabinet, unless CPU is short.
   int max_count_ = 0;     // Per cabinet, in any case.
@@ -72,7 +95,7 @@ struct Constraints {
   std::optional<std::int64_t> required_bytes;
   const Node* excluded_node = nullptr;
   const std::set<NodeId>* avoided_nodes = nullptr;
-  // For a first standby. Its bound outranks suppression.
+  // For a first standby. Its bound and its CPU outrank suppression.
   const TakeoverSpread* spread = nullptr;
   std::uint64_t seed = 0;
 };
@@ -95,6 +118,7 @@ const Node* choose_node(const LoadModel& model, const Constraints& constraints,
         constraints.avoided_nodes != nullptr && constraints.avoided_nodes->contains(node.id);
     const std::uint64_t tie_breaker = (node.id_hash ^ constraints.seed) * 0x9E3779B97F4A7C15ULL;
     return std::tuple(constraints.spread != nullptr && constraints.spread->is_full(node),
+                      constraints.spread != nullptr && constraints.spread->lacks_cpu(node),
                       is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
                       tie_breaker);
   };
@@ -120,6 +144,17 @@ std::optional<NodeId> get_id(const Node* node) {
   return node == nullptr ? std::nullopt : std::optional(node->id);
 }
 
+// Returns the best node for a group of primaries that needs `cost`.
+const Node* choose_primary(const LoadModel& model, std::uint32_t slot, Microcores cost,
+                           const Constraints& constraints) {
+  return choose_node(model, constraints, [&](const Node& node) {
+    // Room for takeovers counts only among the nodes that can run the primary at all.
+    const bool lacks_reserve = !has_reserve(node, cost);
+    return std::tuple(get_overload(node, cost), lacks_reserve, !lacks_reserve && node.slot != slot,
+                      get_utilization(node, cost));
+  });
+}
+
 const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecord& record,
                                   const pb::RenditionConfig& rendition, Constraints constraints) {
   const std::uint32_t slot = record.config().slot();
@@ -128,25 +163,30 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
   constraints.excluded_cabinet_indexes = cabinets;
   constraints.seed = compute_hash(rendition.name(), record.config().id() + cabinets.size());
 
-  if (cabinets.empty()) {
-    return choose_node(model, constraints, [&](const Node& node) {
-      // Room for takeovers counts only among the nodes that can run the primary at all.
-      const bool lacks_reserve = get_overload(node, node.get_max_takeover_load() + cost) > 0;
-      return std::tuple(get_overload(node, cost), lacks_reserve,
-                        !lacks_reserve && node.slot != slot, get_utilization(node, cost));
-    });
-  }
+  if (cabinets.empty()) return choose_primary(model, slot, cost, constraints);
   // A second standby becomes the first standby of the candidate before it.
-  const TakeoverSpread spread(model, cabinets.back(), 1);
+  const TakeoverSpread spread(model, cabinets.back(), 1, get_encoder_cost(record, rendition));
   if (cabinets.size() == 1) {
     constraints.spread = &spread;
     return choose_node(model, constraints,
-                       [&](const Node& node) { return spread.get_score(node, cost, slot); });
+                       [&](const Node& node) { return spread.get_score(node, slot); });
   }
   return choose_node(model, constraints, [&](const Node& node) {
     return std::tuple(get_overload(node, cost) > 0, node.slot != slot, node.standby_count,
                       spread.get_count(node));
   });
+}
+
+// Returns the node for all renditions with a decoder, or null if none has the reserve for them.
+const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& record,
+                               const std::set<NodeId>& avoided_nodes) {
+  const std::vector<int> ladder = list_decoding_renditions(record.config());
+  if (ladder.empty()) return nullptr;
+  const Microcores cost = get_group_cost(record, ladder);
+  const Node* node =
+      choose_primary(model, record.config().slot(), cost,
+                     {.avoided_nodes = &avoided_nodes, .seed = record.config().id()});
+  return has_reserve(*node, cost) ? node : nullptr;
 }
 
 double get_mean_utilization(const LoadModel& model) {
@@ -160,10 +200,11 @@ double get_mean_utilization(const LoadModel& model) {
   return static_cast<double>(load) / static_cast<double>(std::max<Microcores>(1, budget));
 }
 
-// Returns null if the primary of `rendition` can stay.
+// Returns null if the primaries of `group`, which share a node, can stay.
 const Node* choose_less_loaded_primary(const LoadModel& model, const pb::ChannelRecord& record,
-                                       const pb::RenditionConfig& rendition) {
-  const Microcores cost = get_rendition_cost(record, rendition);
+                                       const std::vector<int>& group) {
+  const pb::RenditionConfig& rendition = record.config().renditions(group.front());
+  const Microcores cost = get_group_cost(record, group);
   const Node* primary = model.find_node(rendition.candidates(0));
   const double mean = get_mean_utilization(model);
   if (cost == 0 || primary == nullptr || get_utilization(*primary, 0) < kBusyUtilization ||
@@ -204,9 +245,12 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
   }
 
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_candidates();
+  // Only the primaries share a node. Separate standbys spread the catch-up after its loss.
+  const Node* ladder_node = choose_ladder_node(model, record, avoided_nodes);
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) {
+    if (ladder_node != nullptr && has_decoder(rendition)) rendition.add_candidates(ladder_node->id);
     // The replicas' three cabinets qualify, so there is always a next candidate.
-    for (int rank = 0; rank < kCandidateCount; ++rank) {
+    while (rendition.candidates_size() < kCandidateCount) {
       rendition.add_candidates(
           choose_next_candidate(model, record, rendition, {.avoided_nodes = &avoided_nodes})->id);
     }
@@ -217,20 +261,24 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
 
 bool spread_primaries(LoadModel& model, pb::ChannelRecord& record) {
   bool has_changed = false;
-  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
-    const Node* primary = choose_less_loaded_primary(model, record, rendition);
+  for (int first_index = 0; first_index < record.config().renditions_size(); ++first_index) {
+    const std::vector<int> group = list_decoder_group(record, first_index);
+    if (group.front() != first_index) continue;
+    const Node* primary = choose_less_loaded_primary(model, record, group);
     if (primary == nullptr) continue;
-    pb::RenditionConfig replacement = rendition;
-    replacement.clear_candidates();
-    replacement.add_candidates(primary->id);
-    while (replacement.candidates_size() < kCandidateCount) {
-      const Node* standby = choose_next_candidate(model, record, replacement, {});
-      if (standby == nullptr) return has_changed;
-      replacement.add_candidates(standby->id);
+    for (const int index : group) {
+      pb::RenditionConfig replacement = record.config().renditions(index);
+      replacement.clear_candidates();
+      replacement.add_candidates(primary->id);
+      while (replacement.candidates_size() < kCandidateCount) {
+        const Node* standby = choose_next_candidate(model, record, replacement, {});
+        if (standby == nullptr) return has_changed;
+        replacement.add_candidates(standby->id);
+      }
+      *record.mutable_config()->mutable_renditions(index) = std::move(replacement);
+      model.set_channel(record);
+      has_changed = true;
     }
-    rendition = std::move(replacement);
-    model.set_channel(record);
-    has_changed = true;
   }
   return has_changed;
 }
@@ -259,16 +307,17 @@ std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
 }
 
 bool exceeds_takeover_bound(const LoadModel& model, const pb::RenditionConfig& rendition) {
-  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0);
+  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0, 0);
   return spread.get_count(*model.find_node(rendition.candidates(1))) > spread.get_max_count();
 }
 
-bool has_healthy_standby_capacity(const LoadModel& model, const NodeId& primary_id) {
-  const std::size_t cabinet_index = model.find_node(primary_id)->cabinet_index;
-  const TakeoverSpread spread(model, cabinet_index, 0);
+bool has_healthy_standby_capacity(const LoadModel& model, const pb::ChannelRecord& record,
+                                  const pb::RenditionConfig& rendition) {
+  const std::size_t cabinet_index = model.find_node(rendition.candidates(0))->cabinet_index;
+  const TakeoverSpread spread(model, cabinet_index, 0, get_encoder_cost(record, rendition));
   return std::ranges::any_of(model.get_nodes(), [&](const Node& node) {
     return node.health == NodeHealth::kHealthy && node.cabinet_index != cabinet_index &&
-           !spread.is_full(node);
+           !spread.is_full(node) && !spread.lacks_cpu(node);
   });
 }
 
@@ -276,33 +325,43 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
                                             const pb::RenditionConfig& rendition) {
   const Node& primary = *model.find_node(rendition.candidates(0));
   const Node& standby = *model.find_node(rendition.candidates(1));
-  const TakeoverSpread spread(model, primary.cabinet_index, 0);
+  TakeoverSpread spread(model, primary.cabinet_index, 0, get_encoder_cost(record, rendition));
   const int count = spread.get_count(standby);
-  if (count <= spread.get_target_count() && spread.get_takeover_overload(standby, 0) == 0) {
-    return std::nullopt;
-  }
-  const Microcores cost = get_rendition_cost(record, rendition);
+  const int pressure = spread.get_pressure(standby, /*includes_rendition=*/true);
+  if (count <= spread.get_target_count() && pressure <= kMaxPressure) return std::nullopt;
+  spread.remove_standby(standby);
+  const std::uint32_t slot = record.config().slot();
   const Constraints constraints{
-      .excluded_cabinet_indexes = {primary.cabinet_index, standby.cabinet_index},
+      .excluded_cabinet_indexes = {primary.cabinet_index},
+      .excluded_node = &standby,
       .spread = &spread,
       .seed = compute_hash(rendition.name(), record.config().id() + record.config().version())};
-  const std::uint32_t slot = record.config().slot();
   // Several controllers may correct one excess at once. Many nodes tie under the coarse score, so
   // that they do not all choose the same one.
   const auto get_coarse_score = [&](const Node& node) {
-    return std::tuple(spread.get_takeover_overload(node, cost) > 0,
-                      spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
+    return std::tuple(spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
   };
-  const auto get_score = [&](const Node& node) { return spread.get_score(node, cost, slot); };
+  const auto get_score = [&](const Node& node) { return spread.get_score(node, slot); };
   const Node* best = count > spread.get_max_count()
                          ? choose_node(model, constraints, get_coarse_score)
                          : choose_node(model, constraints, get_score);
-  if (best == nullptr) return std::nullopt;
-  const bool fits = best->health == NodeHealth::kHealthy &&
-                    spread.get_count(*best) < spread.get_target_count() &&
-                    spread.get_takeover_overload(*best, cost) == 0;
-  const bool restores_bound = count > spread.get_max_count() && !spread.is_full(*best);
-  return fits || restores_bound ? std::optional(best->id) : std::nullopt;
+  if (best == nullptr || spread.is_full(*best)) return std::nullopt;
+  const bool restores_bound = count > spread.get_max_count();
+  const bool is_healthy = best->health == NodeHealth::kHealthy;
+  const bool lowers_count = is_healthy && spread.get_pressure(*best) == 0 &&
+                            spread.get_count(*best) < spread.get_target_count();
+  const bool lowers_pressure = pressure > kMaxPressure && spread.get_pressure(*best) < pressure &&
+                               (is_healthy || !spread.lacks_cpu(*best));
+  return restores_bound || lowers_count || lowers_pressure ? std::optional(best->id) : std::nullopt;
+}
+
+void set_first_standby(pb::RenditionConfig& rendition, const NodeId& node_id,
+                       const LoadModel& model) {
+  const Node* standby = model.find_node(rendition.candidates(1));
+  if (standby != nullptr && standby->cabinet_index != model.find_node(node_id)->cabinet_index) {
+    rendition.set_candidates(2, standby->id);
+  }
+  rendition.set_candidates(1, node_id);
 }
 
 }  // namespace vmesh::control

@@ -14,8 +14,9 @@ inline constexpr int kReplicaCount = 3;
 inline constexpr int kCandidateCount = 3;
 
 // Sets the slot, the replicas and the candidates of `record`, and adds them to `model`. Nodes in
-// `avoided_nodes` rank as suppressed. If CPU is short, it uses the least loaded nodes. Returns
-// false, with the channel removed from `model`, unless three cabinets have a node with a disk.
+// `avoided_nodes` rank as suppressed. The renditions with a decoder get one primary node, if one
+// has the reserve. If CPU is short, it uses the least loaded nodes. Returns false, with the channel
+// removed from `model`, unless three cabinets have a node with a disk.
 [[nodiscard]] bool place_channel(LoadModel& model, pb::ChannelRecord& record,
                                  const std::set<NodeId>& avoided_nodes = {});
 
@@ -49,15 +50,22 @@ struct ReplicaSize {
 [[nodiscard]] bool exceeds_takeover_bound(const LoadModel& model,
                                           const pb::RenditionConfig& rendition);
 
-// True if a healthy node can become a first standby for `primary_id`, which is in `model`, within
-// that bound.
-[[nodiscard]] bool has_healthy_standby_capacity(const LoadModel& model, const NodeId& primary_id);
+// True if a healthy node can become the first standby of `rendition`, within that bound and with
+// CPU to spare. Requires its first candidate in `model`.
+[[nodiscard]] bool has_healthy_standby_capacity(const LoadModel& model,
+                                                const pb::ChannelRecord& record,
+                                                const pb::RenditionConfig& rendition);
 
 // Returns a better first standby if the loss of the primary's cabinet would send too many
-// renditions to the current one's cabinet, or overload its node. Applying the results repeatedly
-// reaches a fixed point. Requires at least two candidates, both in `model`.
+// renditions to the current one's cabinet, or leave its node busier than another. Applying the
+// results repeatedly reaches a fixed point. Requires at least two candidates, both in `model`.
 [[nodiscard]] std::optional<NodeId> choose_better_standby(const LoadModel& model,
                                                           const pb::ChannelRecord& record,
                                                           const pb::RenditionConfig& rendition);
+
+// Makes `node_id` the first standby. It replaces the standby in its cabinet, or else the last one.
+// Requires three candidates, and `node_id` in `model` and outside the primary's cabinet.
+void set_first_standby(pb::RenditionConfig& rendition, const NodeId& node_id,
+                       const LoadModel& model);
 
 }  // namespace vmesh::control

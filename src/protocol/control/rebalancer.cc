@@ -1,9 +1,11 @@
 #include "control/rebalancer.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <tuple>
 
 #include "control/placement.h"
 #include "core/channel.h"
@@ -20,14 +22,8 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr double kMinUtilizationGap = 0.25;
 constexpr int kMinReplicaCountGap = 3;
 
-// Makes `successor` the first standby, in place of the standby in its cabinet or else the last one.
-void insert_successor(pb::RenditionConfig& rendition, const Node& successor,
-                      const LoadModel& model) {
-  const Node* standby = model.find_node(rendition.candidates(1));
-  if (standby != nullptr && standby->cabinet_index != successor.cabinet_index) {
-    rendition.set_candidates(2, standby->id);
-  }
-  rendition.set_candidates(1, successor.id);
+LogId get_log_id(const pb::ChannelRecord& record, int rendition_index) {
+  return {record.config().id(), kSourceLog + static_cast<LogNumber>(rendition_index)};
 }
 
 }  // namespace
@@ -48,7 +44,12 @@ void Rebalancer::handle_tick() {
       continue;
     }
     pb::ChannelRecord record = entry.record;
-    std::optional<RepairStep> step = plan_primary_move(record, fleet);
+    std::optional<RepairStep> step;
+    // A ladder that split under pressure would otherwise return to it every minute.
+    if (now - entry.update_time >= context_.get_settings().rebalance_delay) {
+      step = plan_ladder_move(record, fleet);
+    }
+    if (!step) step = plan_primary_move(record, fleet);
     if (!step) step = plan_replica_move(record, fleet);
     if (step) return state_.write_channel(record, *std::move(step));
   }
@@ -86,36 +87,83 @@ Rebalancer::Fleet Rebalancer::list_stable_nodes() {
   return fleet;
 }
 
+bool Rebalancer::can_move(const pb::ChannelRecord& record, const std::vector<int>& group) const {
+  return std::ranges::all_of(group, [&](int index) {
+    const pb::RenditionConfig& rendition = record.config().renditions(index);
+    const auto* primary = state_.get_reports().find_primary(get_log_id(record, index));
+    return primary != nullptr && !rendition.has_handover() &&
+           rendition.candidates_size() == kCandidateCount &&
+           rendition.candidates(0) == primary->node_id && is_stable(primary->node_id);
+  });
+}
+
+std::string Rebalancer::start_handovers(pb::ChannelRecord& record, const std::vector<int>& indexes,
+                                        const Node& successor) {
+  std::vector<std::string> moves;
+  for (const int index : indexes) {
+    pb::RenditionConfig& rendition = *record.mutable_config()->mutable_renditions(index);
+    set_first_standby(rendition, successor.id, state_.get_load_model());
+    rendition.mutable_handover()->set_epoch(
+        state_.get_reports().find_primary(get_log_id(record, index))->report.epoch());
+    rendition.mutable_handover()->set_successor(successor.id);
+    moves.push_back(
+        fmt::format("rendition={}, from={}", rendition.name(), rendition.candidates(0)));
+  }
+  return fmt::format("{}, to={}", fmt::join(moves, ", "), successor.id);
+}
+
+std::optional<RepairStep> Rebalancer::plan_ladder_move(pb::ChannelRecord& record,
+                                                       const Fleet& fleet) {
+  const LoadModel& model = state_.get_load_model();
+  std::vector<int> ladder = list_decoding_renditions(record.config());
+  if (ladder.empty() || !can_move(record, ladder) ||
+      list_decoder_group(record, ladder.front()) == ladder) {
+    return std::nullopt;
+  }
+  std::map<const Node*, Microcores> holder_loads;
+  for (const int index : ladder) {
+    holder_loads[model.find_node(record.config().renditions(index).candidates(0))] =
+        get_group_cost(record, list_decoder_group(record, index));
+  }
+  const Microcores cost = get_group_cost(record, ladder);
+  const auto get_rank = [&](const Node* node) {
+    const Microcores added_load = cost - (holder_loads.contains(node) ? holder_loads.at(node) : 0);
+    // A successor is a standby first, so it cannot share a cabinet with another holder.
+    const bool qualifies =
+        has_reserve(*node, added_load) &&
+        std::ranges::none_of(holder_loads, [&](const auto& holder) {
+          return holder.first != node && holder.first->cabinet_index == node->cabinet_index;
+        });
+    return std::tuple(!qualifies, get_utilization(*node, added_load),
+                      node->slot != record.config().slot());
+  };
+  const Node* target = std::ranges::min(fleet.nodes, {}, get_rank);
+  if (std::get<0>(get_rank(target))) return std::nullopt;
+  std::erase_if(ladder, [&](int index) {
+    return record.config().renditions(index).candidates(0) == target->id;
+  });
+  return RepairStep{"ladder_regrouped", start_handovers(record, ladder, *target)};
+}
+
 std::optional<RepairStep> Rebalancer::plan_primary_move(pb::ChannelRecord& record,
                                                         const Fleet& fleet) {
   const LoadModel& model = state_.get_load_model();
-  LogId log_id{record.config().id(), kFrameLog};
-  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
-    ++log_id.number;
-    const ChannelReports::Primary* primary = state_.get_reports().find_primary(log_id);
-    if (primary == nullptr || rendition.cpu_us_per_frame() == 0 || rendition.has_handover() ||
-        rendition.candidates_size() != kCandidateCount ||
-        rendition.candidates(0) != primary->node_id || !is_stable(primary->node_id)) {
-      continue;
-    }
-    const Node& source = *model.find_node(primary->node_id);
-    if (get_utilization(source) <= fleet.mean_utilization) continue;
-    const Microcores cost = get_rendition_cost(record, rendition);
+  for (int index = 0; index < record.config().renditions_size(); ++index) {
+    const pb::RenditionConfig& rendition = record.config().renditions(index);
+    if (rendition.cpu_us_per_frame() == 0 || !can_move(record, {index})) continue;
+    const std::vector<int> group = list_decoder_group(record, index);
+    const Node& source = *model.find_node(rendition.candidates(0));
+    if (!can_move(record, group) || get_utilization(source) <= fleet.mean_utilization) continue;
+    const Microcores cost = get_group_cost(record, group);
     // The target stays below the source's present load by a margin, so no move is ever undone.
     const auto target = std::ranges::find_if(fleet.nodes, [&](const Node* node) {
       return get_utilization(*node) < fleet.mean_utilization &&
              get_utilization(source) - get_utilization(*node) >= kMinUtilizationGap &&
              get_utilization(*node, cost) <= get_utilization(source) - kMinUtilizationGap / 2 &&
-             node->cabinet_index != source.cabinet_index &&
-             get_utilization(*node, cost + node->get_max_takeover_load()) <= 1;
+             node->cabinet_index != source.cabinet_index && has_reserve(*node, cost);
     });
     if (target == fleet.nodes.end()) continue;
-    insert_successor(rendition, **target, model);
-    rendition.mutable_handover()->set_epoch(primary->report.epoch());
-    rendition.mutable_handover()->set_successor((*target)->id);
-    return RepairStep{
-        "primary_rebalanced",
-        fmt::format("rendition={}, from={}, to={}", rendition.name(), source.id, (*target)->id)};
+    return RepairStep{"primary_rebalanced", start_handovers(record, group, **target)};
   }
   return std::nullopt;
 }

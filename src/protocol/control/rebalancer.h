@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "control/cluster_state.h"
@@ -8,7 +9,8 @@
 namespace vmesh::control {
 
 // Moves primaries and replicas of this controller's channels from loaded nodes to idle ones, one at
-// a time. Only load decides: a role never returns to a node because it was there before.
+// a time. Primaries that share a decoder move together. Only load decides: a role never returns to
+// a node because it was there before.
 class Rebalancer {
  public:
   Rebalancer(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
@@ -28,6 +30,14 @@ class Rebalancer {
 
   [[nodiscard]] Fleet list_stable_nodes();
   [[nodiscard]] bool is_stable(const NodeId& node_id) const;
+  // True if each rendition of `group` has a known, stable holder and no handover.
+  [[nodiscard]] bool can_move(const pb::ChannelRecord& record, const std::vector<int>& group) const;
+  // Requires can_move. Returns a description for the log.
+  [[nodiscard]] std::string start_handovers(pb::ChannelRecord& record,
+                                            const std::vector<int>& indexes, const Node& successor);
+  // Returns the renditions with a decoder to one node, after takeovers have split them.
+  [[nodiscard]] std::optional<RepairStep> plan_ladder_move(pb::ChannelRecord& record,
+                                                           const Fleet& fleet);
   [[nodiscard]] std::optional<RepairStep> plan_primary_move(pb::ChannelRecord& record,
                                                             const Fleet& fleet);
   [[nodiscard]] std::optional<RepairStep> plan_replica_move(pb::ChannelRecord& record,

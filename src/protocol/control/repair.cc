@@ -144,11 +144,11 @@ const NodeId* find_holder(const pb::ChannelConfig& config, LogNumber number, con
 void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& rendition,
                         const NodeId* holder, const LoadModel& model) {
   std::vector<NodeId> previous(rendition.candidates().begin(), rendition.candidates().end());
-  // A suppressed first standby stays if the healthy cabinets are at the takeover bound.
+  // A suppressed first standby stays if the healthy cabinets are at the takeover bound, or busy.
   const bool retains_standby = holder != nullptr && previous.size() > 1 && previous[0] == *holder &&
                                model.get_health(previous[1]) == NodeHealth::kSuppressed &&
                                !model.find_node(previous[1])->is_draining &&
-                               !has_healthy_standby_capacity(model, *holder);
+                               !has_healthy_standby_capacity(model, record, rendition);
   // A deposed primary ranks last: it may be on a link that flaps.
   if (holder != nullptr && !previous.empty() && previous.front() != *holder) {
     std::rotate(previous.begin(), previous.begin() + 1, previous.end());
@@ -191,14 +191,13 @@ std::string format_candidates(const pb::RenditionConfig& rendition) {
   return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
 }
 
-// The current first standby of `rendition`, which is part of `record`, becomes the second.
+// `rendition` is part of `record`.
 std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
                                                 pb::RenditionConfig& rendition,
                                                 const LoadModel& model) {
   const std::optional<NodeId> standby = choose_better_standby(model, record, rendition);
   if (!standby) return std::nullopt;
-  rendition.set_candidates(2, rendition.candidates(1));
-  rendition.set_candidates(1, *standby);
+  set_first_standby(rendition, *standby, model);
   return RepairStep{"standby_rebalanced", format_candidates(rendition)};
 }
 
