@@ -485,6 +485,18 @@ TEST_F(TranscodeTest, RenditionThatLosesItsDecoderContinuesUnderTheSameEpoch) {
   expect_complete_first_segment();
 }
 
+TEST_F(TranscodeTest, RenditionsOnOneNodeReceiveEachFrameOnce) {
+  start_stream();
+  int record_count = 0;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.destination == "x") record_count += send.message.log().read_reply().records_size();
+    return false;
+  };
+  send_frames(100);
+  EXPECT_EQ(record_count, 100);
+  EXPECT_EQ(nodes["x"].encoded_frame_count, 3 * 110);
+}
+
 TEST_F(TranscodeTest, RenditionsOnOneNodePayForOneDecoder) {
   width = 640;
   start_stream(2.9, 0.1);  // Each of the three cores includes 0.08 for a decoder.

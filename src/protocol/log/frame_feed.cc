@@ -27,14 +27,25 @@ void FrameFeed::handle_request(const NodeId& source, LogNumber reader_log,
 }
 
 void FrameFeed::push_records() {
+  Batches batches;
   for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
     const auto& [reader, reader_log] = entry->first;
-    entry =
-        push_to(reader, reader_log, entry->second) ? std::next(entry) : subscriptions_.erase(entry);
+    entry = add_batches(reader, reader_log, entry->second, batches) ? std::next(entry)
+                                                                    : subscriptions_.erase(entry);
   }
+  for (auto& [key, message] : batches) context_.send(std::get<NodeId>(key), std::move(message));
 }
 
-bool FrameFeed::push_to(const NodeId& reader, LogNumber reader_log, Subscription& subscription) {
+pb::Message FrameFeed::create_reply(LogNumber reader_log) const {
+  pb::Message message = context_.create_message({channel_id_, reader_log});
+  pb::ReadReply& reply = *message.mutable_log()->mutable_read_reply();
+  reply.set_commit_epoch(frames_.get_commit().epoch);
+  reply.set_commit_index(frames_.get_commit_index());
+  return message;
+}
+
+bool FrameFeed::add_batches(const NodeId& reader, LogNumber reader_log, Subscription& subscription,
+                            Batches& batches) {
   if (context_.get_time() >= subscription.expiry_time) return false;
   if (subscription.last_pushed.index >
           std::max(subscription.commit_index, frames_.get_base_index()) &&
@@ -42,26 +53,28 @@ bool FrameFeed::push_to(const NodeId& reader, LogNumber reader_log, Subscription
     // A new epoch has replaced records that the reader holds.
     subscription.next_index = std::max(subscription.commit_index, frames_.get_base_index()) + 1;
   }
-  const bool trimmed = subscription.next_index <= frames_.get_base_index();
+  if (subscription.next_index <= frames_.get_base_index()) {
+    pb::Message message = create_reply(reader_log);
+    message.mutable_log()->mutable_read_reply()->set_trimmed_index(subscription.next_index);
+    context_.send(reader, std::move(message));
+    return false;
+  }
   const LogIndex last_index = std::min(subscription.limit_index, frames_.get_tail().index);
-  while (trimmed || subscription.next_index <= last_index) {
-    pb::Message message = context_.create_message({channel_id_, reader_log});
-    pb::ReadReply& reply = *message.mutable_log()->mutable_read_reply();
-    reply.set_commit_epoch(frames_.get_commit().epoch);
-    reply.set_commit_index(frames_.get_commit_index());
-    if (trimmed) {
-      reply.set_trimmed_index(subscription.next_index);
-      context_.send(reader, std::move(message));
-      return false;
-    }
+  while (subscription.next_index <= last_index) {
+    const LogIndex first_index = subscription.next_index;
     for (std::size_t size = 0; size < kBatchBytes && subscription.next_index <= last_index;) {
       const pb::Record& record = frames_.get_record(subscription.next_index++);
-      *reply.add_records() = record;
       size += get_record_size(record);
       subscription.last_pushed = get_position(record);
-      subscription.commit_index = frames_.get_commit_index();
     }
-    context_.send(reader, std::move(message));
+    subscription.commit_index = frames_.get_commit_index();
+    const auto [batch, is_new] = batches.try_emplace(
+        {reader, first_index, subscription.last_pushed.index}, create_reply(reader_log));
+    pb::ReadReply& reply = *batch->second.mutable_log()->mutable_read_reply();
+    if (!is_new) reply.add_other_log_numbers(reader_log);
+    for (LogIndex index = first_index; is_new && index < subscription.next_index; ++index) {
+      *reply.add_records() = frames_.get_record(index);
+    }
   }
   return true;
 }

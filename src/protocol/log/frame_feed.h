@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "log/record_log.h"
@@ -9,7 +10,7 @@
 namespace vmesh::log {
 
 // Pushes the records of a replica's frame log to its subscribers as they arrive, so that they
-// travel while they commit.
+// travel while they commit. Subscribers on one node that need the same records get one message.
 class FrameFeed {
  public:
   FrameFeed(Context& context, ChannelId channel_id, const RecordLog& frames)
@@ -29,8 +30,13 @@ class FrameFeed {
     LogIndex commit_index = 0;  // When last_pushed was sent.
   };
 
+  // By node, first index and last index.
+  using Batches = std::map<std::tuple<NodeId, LogIndex, LogIndex>, pb::Message>;
+
   // Returns false if the subscription has ended.
-  bool push_to(const NodeId& reader, LogNumber reader_log, Subscription& subscription);
+  bool add_batches(const NodeId& reader, LogNumber reader_log, Subscription& subscription,
+                   Batches& batches);
+  [[nodiscard]] pb::Message create_reply(LogNumber reader_log) const;
 
   Context& context_;
   ChannelId channel_id_;

@@ -31,6 +31,7 @@ class FrameReader {
   // popped or lies beyond the next record to commit.
   [[nodiscard]] bool try_skip_to(LogIndex index);
   [[nodiscard]] std::optional<pb::Record> pop_record();
+  [[nodiscard]] const NodeId& get_source() const { return source_; }
   // Of the committed records that have not been popped.
   [[nodiscard]] std::size_t get_record_count() const { return committed_count_; }
   // The highest index that is known to be committed.

@@ -65,12 +65,12 @@ codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
 }  // namespace
 
 Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
-                 std::unique_ptr<log::FrameReader> reader)
+                 std::unique_ptr<log::FrameReader> reader, NodeId frame_source)
     : context_(context),
       log_id_(log_id),
       writer_(context, log_id, grant, transcode::create_first_record(grant)),
       move_policy_(context, log_id.channel_id, grant.move_penalty),
-      frame_source_(grant.tail_source),
+      frame_source_(std::move(frame_source)),
       submitted_(writer_.get_state().checkpoint()),
       encoded_(submitted_),
       fps_(encoded_.fps() != 0 ? encoded_.fps() : kAssumedFps) {

@@ -18,9 +18,10 @@ namespace vmesh::transcode {
 // the output in chunks. Each chunk carries the checkpoint after it, so they commit atomically.
 class Primary {
  public:
-  // `reader` holds the frames that this node fetched as a standby, and may be null.
+  // `reader` holds the frames that this node fetched as a standby, and may be null. Another reader
+  // starts at the replica `frame_source`.
   Primary(Context& context, LogId log_id, const log::Grant& grant,
-          std::unique_ptr<log::FrameReader> reader);
+          std::unique_ptr<log::FrameReader> reader, NodeId frame_source);
   Primary(const Primary&) = delete;
   Primary& operator=(const Primary&) = delete;
 
@@ -49,6 +50,8 @@ class Primary {
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
   [[nodiscard]] log::MovePolicy& get_move_policy() { return move_policy_; }
   [[nodiscard]] const log::MovePolicy& get_move_policy() const { return move_policy_; }
+  // Requires is_running().
+  [[nodiscard]] const NodeId& get_frame_source() const { return reader_->get_source(); }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
   [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
   [[nodiscard]] bool is_pausing() const { return is_pausing_; }

@@ -37,13 +37,34 @@ void TranscodeService::remove_unlisted_standbys() {
 }
 
 void TranscodeService::handle_message(const NodeId& source, pb::Message message) {
-  const auto transcoder = transcoders_.find(get_log_id(message));
+  for (const LogNumber number : message.log().read_reply().other_log_numbers()) {
+    route_message(source, {message.channel_id(), number}, message);
+  }
+  const LogId log_id = get_log_id(message);
+  route_message(source, log_id, std::move(message));
+}
+
+void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Message message) {
+  const auto transcoder = transcoders_.find(log_id);
   if (transcoder == transcoders_.end()) return;
   const double spare_cores =
       message.log().has_standby_checkpoint() || message.log().has_core_request()
           ? governor_.get_spare_cores()
           : 0;
+  if (message.log().has_lease_reply()) {
+    return transcoder->second.handle_lease_reply(source, message,
+                                                 find_frame_source(log_id.channel_id));
+  }
   transcoder->second.handle_message(source, std::move(message), spare_cores);
+}
+
+NodeId TranscodeService::find_frame_source(ChannelId channel_id) const {
+  for (auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
+       entry != transcoders_.end() && entry->first.channel_id == channel_id; ++entry) {
+    const Primary* primary = entry->second.find_primary();
+    if (primary != nullptr && primary->is_running()) return primary->get_frame_source();
+  }
+  return {};
 }
 
 void TranscodeService::handle_sync_notice(const NodeId& source, const pb::Message& message) {

@@ -27,6 +27,9 @@ class TranscodeService {
 
  private:
   void remove_unlisted_standbys();
+  void route_message(const NodeId& source, LogId log_id, pb::Message message);
+  // Returns the replica that a primary of the channel reads from, or an empty id.
+  [[nodiscard]] NodeId find_frame_source(ChannelId channel_id) const;
 
   Context& context_;
   Transcoders transcoders_;

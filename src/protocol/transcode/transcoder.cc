@@ -55,8 +55,6 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
     send_status(source, spare_cores, accepts);
   } else if (body.has_read_reply() && prefetch_reader_) {
     prefetch_reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
-  } else if (body.has_lease_reply()) {
-    handle_lease_reply(source, message);
   }
 }
 
@@ -67,7 +65,9 @@ void Transcoder::handle_standby_status(const NodeId& standby, const pb::StandbyS
   }
 }
 
-void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& message) {
+void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& message,
+                                    const NodeId& frame_source) {
+  if (primary_) return;
   const pb::LeaseReply& reply = message.log().lease_reply();
   if (reply.result() == pb::LeaseReply::RESULT_EXPIRING) {
     expiry_notice_time_ = context_.get_time();
@@ -82,7 +82,8 @@ void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& me
   candidate_.reset();
   // At a handover, the grant can overtake the previous primary's last checkpoint.
   store_checkpoint(grant->tail.state().checkpoint(), "lease_grant");
-  primary_ = std::make_unique<Primary>(context_, log_id_, *grant, std::move(prefetch_reader_));
+  primary_ = std::make_unique<Primary>(context_, log_id_, *grant, std::move(prefetch_reader_),
+                                       frame_source.empty() ? grant->tail_source : frame_source);
   acquisition_time_ = context_.get_time();
   acquisition_cause_ = grant->cause;
   // The standbys have just failed to take the lease, so it does not return to them at once.

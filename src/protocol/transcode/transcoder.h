@@ -16,6 +16,10 @@ class Transcoder {
 
   // `spare_cores` is what this node offers to the primary as a standby.
   void handle_message(const NodeId& source, pb::Message message, double spare_cores);
+  // A new primary reads from `frame_source`, unless that is empty, so that the channel's frames
+  // reach this node once.
+  void handle_lease_reply(const NodeId& replica, const pb::Message& message,
+                          const NodeId& frame_source);
   void handle_tick();
 
   // Stops being the primary, if it is. `successor` is woken first.
@@ -46,7 +50,6 @@ class Transcoder {
 
   [[nodiscard]] const pb::ChannelConfig& get_config() const;
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
-  void handle_lease_reply(const NodeId& replica, const pb::Message& message);
   // Returns the first standby that recently offered at least `cores`.
   [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
   // Returns the first standby whose links justify a move.
