@@ -79,7 +79,9 @@ def cluster(unstarted_cluster):
     """Six cabinets of one node. Every process must be running at the end of the test."""
     yield unstarted_cluster.start()
     states = unstarted_cluster.get_process_states()
-    assert {name: state for name, state in states.items() if state != "running"} == {}
+    unstarted_cluster.vmesh.check_sanitizer_reports()  # pytest shows only the first failure.
+    for name, state in states.items():
+        assert state == "running", f"{name}: {unstarted_cluster.read_last_output(name)}"
 
 
 @pytest.fixture

@@ -160,6 +160,10 @@ class Cluster:
         lines = (self.directory / process_id / "log.jsonl").read_text().split("\n")[:-1]
         return [entry for entry in map(json.loads, lines) if entry.get("event") == event]
 
+    def read_last_output(self, process_id):
+        paths = [self.directory / process_id / name for name in ("log.jsonl", "output.log")]
+        return "".join(path.read_text(errors="replace")[-2000:] for path in paths if path.exists())
+
     def check_keys_are_secret(self, *keys):
         """No log, configuration or data file of the cluster holds a key."""
         for path in self.directory.rglob("*"):
