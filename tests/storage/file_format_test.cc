@@ -73,6 +73,23 @@ TEST(WalFormatTest, IgnoresBatchWithAnotherSalt) {
   EXPECT_THAT(decode_entries(file), testing::IsEmpty());
 }
 
+TEST(WalFormatTest, RejectsReferenceBeyondTheEarlierBatches) {
+  for (const std::uint64_t offset : {kWalHeaderSize - 3, kWalHeaderSize + 1, ~std::size_t{0}}) {
+    std::string body;
+    append_wal_entry(body, "data", std::array{Reference{0, 4, kSalt, offset}});
+    const std::string file =
+        encode_wal_header({kSalt}) + encode_wal_batch_header(kSalt, kWalHeaderSize, body) + body;
+    EXPECT_THAT(test::get_error_text([&] { return decode_entries(file); }),
+                StartsWith("corrupt_file"));
+  }
+}
+
+TEST(WalFormatTest, ReaderOfVersion1RefusesTheFile) {
+  EXPECT_THAT(
+      test::get_error_text([] { return decode_file_header(kWalMagic, encode_wal_header({}), 1); }),
+      StartsWith("unsupported_format"));
+}
+
 TEST(SegmentFormatTest, RejectsEveryBitFlipEveryTruncationAndAnotherKey) {
   pb::SegmentInfo info;
   info.set_size(4);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "storage/disk.h"
 #include "storage/handlers.h"
 #include "support/blocking_queue.h"
@@ -9,6 +11,14 @@
 #include "support/temporary_directory.h"
 
 namespace vmesh::storage {
+
+// Returns incompressible bytes, as media is.
+inline std::string generate_bytes(std::uint64_t seed, std::size_t size) {
+  std::mt19937_64 random(seed);
+  std::string bytes(size, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random());
+  return bytes;
+}
 
 class StorageFixture : public testing::Test {
  public:

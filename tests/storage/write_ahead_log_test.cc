@@ -56,6 +56,35 @@ TEST_F(WriteAheadLogTest, TrimDeletesOnlyEarlierFiles) {
   EXPECT_EQ(list_files().size(), 1);
 }
 
+TEST_F(WriteAheadLogTest, WritesRepeatedBytesOncePerFile) {
+  const std::string first = generate_bytes(1, 10'000), second = generate_bytes(2, 10'000);
+  const std::string chunk = "prefix" + first + "infix" + second + "suffix";
+  sync_entry("frame" + first);
+  sync_entry("frame" + second);
+  const std::uint64_t used_bytes = disk.get_used_bytes();
+  sync_entry(chunk);
+  EXPECT_LT(disk.get_used_bytes(), used_bytes + 200);
+  EXPECT_THAT(restart_log(), ElementsAre("frame" + first, "frame" + second, chunk));
+
+  sync_entry(first);
+  log->submit_commands({RotateWal{}});
+  sync_entry(chunk);
+  log->submit_commands({TrimWal{}});
+  EXPECT_THAT(restart_log(), ElementsAre(chunk));
+}
+
+TEST_F(WriteAheadLogTest, NeverRefersToBytesWhoseSyncFailed) {
+  const std::string frame = generate_bytes(1, 10'000);
+  sync_entry("a");
+  disk.set_faults({.disk_fails_sync = true});
+  submit_entry(frame);
+  pop_input<WalFailed>();
+  disk.set_faults({});
+  log->submit_commands({RotateWal{}});
+  sync_entry(frame);
+  EXPECT_THAT(restart_log(), ElementsAre("a", frame));
+}
+
 TEST_F(WriteAheadLogTest, DropsTornLastBatchAndContinuesAfterIt) {
   sync_entry("complete");
   sync_entry("torn");
@@ -134,7 +163,7 @@ TEST_F(WriteAheadLogTest, TreatsDamagedEndOfEarlierFileAsCorruption) {
 
 TEST_F(WriteAheadLogTest, RefusesToStartOnUnknownVersionAndKeepsTheFile) {
   sync_entry("a");
-  test::write_file(list_files()[0], encode_file_header(kWalMagic, "future", 2));
+  test::write_file(list_files()[0], encode_file_header(kWalMagic, "future", kWalFormatVersion + 1));
   EXPECT_THAT(test::get_error_text([&] { return restart_log(); }),
               testing::StartsWith("unsupported_format"));
   EXPECT_EQ(list_files().size(), 1);

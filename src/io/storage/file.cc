@@ -21,6 +21,22 @@ struct stat get_status(int descriptor, const std::filesystem::path& path) {
   return status;
 }
 
+// `read_part` has the last two parameters of read(2), and then the count of bytes so far.
+template <typename Reader>
+std::string read_fully(const std::filesystem::path& path, std::size_t size,
+                       const Reader& read_part) {
+  std::string bytes(size, '\0');
+  std::size_t read_size = 0;
+  while (read_size < size) {
+    const ssize_t count = read_part(bytes.data() + read_size, size - read_size, read_size);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) throw_file_error("read", path, errno);
+    if (count > 0) read_size += static_cast<std::size_t>(count);
+  }
+  bytes.resize(read_size);
+  return bytes;
+}
+
 }  // namespace
 
 void throw_file_error(std::string_view operation, const std::filesystem::path& path,
@@ -48,16 +64,15 @@ std::uint64_t File::get_size() const {
 bool File::is_deleted() const { return get_status(descriptor_, path_).st_nlink == 0; }
 
 std::string File::read_bytes(std::size_t size) const {
-  std::string bytes(size, '\0');
-  std::size_t offset = 0;
-  while (offset < size) {
-    const ssize_t count = ::read(descriptor_, bytes.data() + offset, size - offset);
-    if (count == 0) break;
-    if (count < 0 && errno != EINTR) throw_file_error("read", path_, errno);
-    if (count > 0) offset += static_cast<std::size_t>(count);
-  }
-  bytes.resize(offset);
-  return bytes;
+  return read_fully(path_, size, [this](char* buffer, std::size_t count, std::size_t) {
+    return ::read(descriptor_, buffer, count);
+  });
+}
+
+std::string File::read_range(std::uint64_t offset, std::size_t size) const {
+  return read_fully(path_, size, [&](char* buffer, std::size_t count, std::size_t read_size) {
+    return ::pread(descriptor_, buffer, count, static_cast<off_t>(offset + read_size));
+  });
 }
 
 void File::write_bytes(std::initializer_list<std::string_view> parts) const {

@@ -57,6 +57,8 @@ class File {
 
   // Reads `size` bytes at the current offset, or fewer at the end of the file.
   [[nodiscard]] std::string read_bytes(std::size_t size) const;
+  // The same at `offset`. Leaves the current offset unchanged.
+  [[nodiscard]] std::string read_range(std::uint64_t offset, std::size_t size) const;
   // Writes `parts` at the current offset, in one system call unless the kernel accepts fewer.
   void write_bytes(std::initializer_list<std::string_view> parts) const;
   void truncate(std::uint64_t size) const;

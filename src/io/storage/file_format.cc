@@ -16,6 +16,7 @@ constexpr std::size_t kChecksumSize = 8;
 constexpr std::size_t kSegmentKeySize = 20;
 constexpr std::string_view kBatchMagic = "VWB1";
 constexpr std::size_t kBatchHeaderSize = 28;
+constexpr std::uint32_t kHasReferencesFlag = 1U << 31U;  // In an entry's size.
 
 // Consumes a number and the character after it. The caller checks the whole name afterwards.
 template <typename Integer>
@@ -53,13 +54,24 @@ std::optional<std::string_view> decode_batch(std::string_view file, std::size_t 
   return body;
 }
 
-void decode_entries(std::string_view body, std::vector<std::string>& entries) {
+// `earlier_bytes` are those of the file before the batch.
+void decode_entries(std::string_view body, std::string_view earlier_bytes,
+                    std::vector<std::string>& entries) {
+  const auto read_reference = [&](const Reference& reference) {
+    return std::string(
+        earlier_bytes.substr(std::min(reference.offset, earlier_bytes.size()), reference.size));
+  };
   while (!body.empty()) {
-    if (body.size() < 4 || body.size() - 4 < load_little_endian<std::uint32_t>(body, 0)) {
+    const std::uint32_t prefix = body.size() < 4 ? 0 : load_little_endian<std::uint32_t>(body, 0);
+    const std::size_t size = prefix & ~kHasReferencesFlag;
+    if (body.size() < 4 + size) {
       throw Error("corrupt_file", "entry {} exceeds its batch", entries.size());
     }
-    entries.emplace_back(body.substr(4, load_little_endian<std::uint32_t>(body, 0)));
-    body.remove_prefix(4 + entries.back().size());
+    const std::string_view entry = body.substr(4, size);
+    entries.push_back((prefix & kHasReferencesFlag) == 0
+                          ? std::string(entry)
+                          : decode_with_references(entry, read_reference));
+    body.remove_prefix(4 + size);
   }
 }
 
@@ -75,7 +87,8 @@ std::string encode_file_header(std::string_view magic, std::string_view payload,
   return header;
 }
 
-FileHeader decode_file_header(std::string_view magic, std::string_view file) {
+FileHeader decode_file_header(std::string_view magic, std::string_view file,
+                              std::uint32_t max_version) {
   if (file.size() < kFilePrefixSize || !file.starts_with(magic)) {
     throw Error("corrupt_file", "the file does not start with a {} header", magic);
   }
@@ -85,8 +98,9 @@ FileHeader decode_file_header(std::string_view magic, std::string_view file) {
           compute_hash(file.substr(0, checked_size))) {
     throw Error("corrupt_file", "the {} header is truncated or fails its checksum", magic);
   }
-  if (const auto version = load_little_endian<std::uint32_t>(file, 8); version != kFormatVersion) {
-    throw Error("unsupported_format", "format_version={}, expected {}", version, kFormatVersion);
+  if (const auto version = load_little_endian<std::uint32_t>(file, 8); version > max_version) {
+    throw Error("unsupported_format", "format_version={}, expected at most {}", version,
+                max_version);
   }
   return {file.substr(kFilePrefixSize, checked_size - kFilePrefixSize),
           checked_size + kChecksumSize};
@@ -143,12 +157,19 @@ std::string encode_wal_header(const WalHeader& header) {
   append_little_endian(payload, header.salt);
   append_little_endian(payload, header.previous.file_number);
   append_little_endian(payload, header.previous.size);
-  return encode_file_header(kWalMagic, payload);
+  return encode_file_header(kWalMagic, payload, kWalFormatVersion);
 }
 
-void append_wal_entry(std::string& batch_body, std::string_view entry) {
-  append_little_endian(batch_body, static_cast<std::uint32_t>(entry.size()));
-  batch_body += entry;
+void append_wal_entry(std::string& batch_body, std::string_view entry,
+                      std::span<const Reference> references) {
+  if (references.empty()) {
+    append_little_endian(batch_body, static_cast<std::uint32_t>(entry.size()));
+    batch_body += entry;
+    return;
+  }
+  const std::string encoded = encode_with_references(entry, references);
+  append_little_endian(batch_body, static_cast<std::uint32_t>(encoded.size()) | kHasReferencesFlag);
+  batch_body += encoded;
 }
 
 std::string encode_wal_batch_header(std::uint64_t salt, std::uint64_t offset,
@@ -163,7 +184,7 @@ std::string encode_wal_batch_header(std::uint64_t salt, std::uint64_t offset,
 std::optional<WalContent> decode_wal_file(std::string_view file) {
   FileHeader header;
   try {
-    header = decode_file_header(kWalMagic, file);
+    header = decode_file_header(kWalMagic, file, kWalFormatVersion);
   } catch (const Error& error) {
     // The header is synced before the first batch is written.
     if (error.get_code() == "corrupt_file" && file.size() <= kWalHeaderSize) return std::nullopt;
@@ -177,7 +198,7 @@ std::optional<WalContent> decode_wal_file(std::string_view file) {
                                  load_little_endian<std::uint64_t>(header.payload, 16)}},
                      .valid_size = header.size};
   while (const auto body = decode_batch(file, content.valid_size, content.header.salt)) {
-    decode_entries(*body, content.entries);
+    decode_entries(*body, file.substr(0, content.valid_size), content.entries);
     content.valid_size += kBatchHeaderSize + body->size();
   }
   for (std::size_t offset = file.find(kBatchMagic, content.valid_size);

@@ -4,15 +4,18 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "runtime/effects.h"
+#include "storage/references.h"
 
 namespace vmesh::storage {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kWalFormatVersion = 2;  // Version 1 has no references.
 inline constexpr std::string_view kWalMagic = "VMESHWAL";
 inline constexpr std::string_view kSegmentMagic = "VMESHSEG";
 inline constexpr std::string_view kDirectoryMagic = "VMESHDIR";
@@ -27,8 +30,9 @@ struct FileHeader {
                                              std::uint32_t version = kFormatVersion);
 
 // Throws Error("corrupt_file") if the header is incomplete or fails its checksum, and
-// Error("unsupported_format") if it is intact but has another version.
-[[nodiscard]] FileHeader decode_file_header(std::string_view magic, std::string_view file);
+// Error("unsupported_format") if it is intact but has a version above `max_version`.
+[[nodiscard]] FileHeader decode_file_header(std::string_view magic, std::string_view file,
+                                            std::uint32_t max_version = kFormatVersion);
 
 // A segment file is this header, then segment.body().
 [[nodiscard]] std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info);
@@ -47,13 +51,15 @@ struct WalPosition {
 };
 
 struct WalHeader {
-  std::uint64_t salt = 0;  // Random, so that no entry's content can pass for a batch.
+  FileId salt = 0;  // Random, so that no entry's content can pass for a batch.
   WalPosition previous;
 };
 inline constexpr std::size_t kWalHeaderSize = 48;
 
 [[nodiscard]] std::string encode_wal_header(const WalHeader& header);
-void append_wal_entry(std::string& batch_body, std::string_view entry);
+// `references` name earlier batches of the same file, so that each file decodes by itself.
+void append_wal_entry(std::string& batch_body, std::string_view entry,
+                      std::span<const Reference> references = {});
 // A batch at `offset` of its file is this header, then `batch_body`.
 [[nodiscard]] std::string encode_wal_batch_header(std::uint64_t salt, std::uint64_t offset,
                                                   std::string_view batch_body);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/range/adaptor/reversed.hpp>
 #include <cerrno>
 #include <iterator>
@@ -73,13 +74,13 @@ std::optional<WalContent> WalFiles::read_content(std::uint64_t file_number, std:
   }
 }
 
-void WalFiles::append_batch(std::string_view batch_body) {
+void WalFiles::append_batch(std::span<const std::string> entries) {
   if (!file_) {
-    create_file(batch_body);
+    create_file(entries);
     return;
   }
   try {
-    write_batch(*file_, end_.size, batch_body);
+    write_batch(*file_, end_.size, entries);
     end_.size = file_->get_size();
   } catch (const Error&) {
     // After a failed sync the kernel may have discarded the dirty pages, so the file is not reused.
@@ -90,14 +91,14 @@ void WalFiles::append_batch(std::string_view batch_body) {
   }
 }
 
-void WalFiles::create_file(std::string_view first_batch_body) {
-  salt_ = generate_seed();
+void WalFiles::create_file(std::span<const std::string> first_entries) {
   File file = disk_.create_file(get_path(++last_file_number_));
   try {
-    disk_.append_bytes(file, {encode_wal_header({salt_, end_})});
+    index_ = std::make_shared<IndexedFile>(file.get_path(), generate_seed());
+    disk_.append_bytes(file, {encode_wal_header({index_->get_id(), end_})});
     disk_.sync_file(file);
     disk_.sync_directory(directory_);
-    write_batch(file, kWalHeaderSize, first_batch_body);
+    write_batch(file, kWalHeaderSize, first_entries);
     end_ = {last_file_number_, file.get_size()};
   } catch (const Error&) {
     disk_.remove_file(file.get_path());
@@ -106,10 +107,17 @@ void WalFiles::create_file(std::string_view first_batch_body) {
   file_.emplace(std::move(file));
 }
 
-void WalFiles::write_batch(const File& file, std::uint64_t offset, std::string_view batch_body) {
-  disk_.append_bytes(file, {encode_wal_batch_header(salt_, offset, batch_body), batch_body});
+void WalFiles::write_batch(const File& file, std::uint64_t offset,
+                           std::span<const std::string> entries) {
+  const std::array<IndexedFilePointer, 1> files{index_};
+  std::string body;
+  for (const std::string& entry : entries)
+    append_wal_entry(body, entry, find_references(entry, files));
+  const std::string header = encode_wal_batch_header(index_->get_id(), offset, body);
+  disk_.append_bytes(file, {header, body});
   disk_.sync_file(file);
   if (file.is_deleted()) throw_file_error("write", file.get_path(), ENOENT);
+  index_->add_synced_bytes(offset + header.size(), body);
 }
 
 void WalFiles::delete_closed_files() {

@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "storage/disk.h"
 #include "storage/file_format.h"
+#include "storage/indexed_file.h"
 
 namespace vmesh::storage {
 
@@ -26,8 +28,9 @@ class WalFiles {
   // which only writing the entries again makes them durable.
   void sync_recovered_entries();
 
-  // Writes and syncs one batch. If it throws Error, the next batch starts a new file.
-  void append_batch(std::string_view batch_body);
+  // Writes and syncs one batch. Bytes that the file already holds become references, as the frames
+  // in a source rendition's chunk do. If it throws Error, the next batch starts a new file.
+  void append_batch(std::span<const std::string> entries);
   // The next batch starts a new file.
   void close_file() { file_.reset(); }
   // Deletes every file but the open one. Throws Error.
@@ -40,15 +43,15 @@ class WalFiles {
                                                        std::size_t max_size);
   [[nodiscard]] std::vector<std::string> read_chain(const std::vector<std::uint64_t>& file_numbers,
                                                     const std::function<void(Event)>& on_event);
-  void create_file(std::string_view first_batch_body);
-  void write_batch(const File& file, std::uint64_t offset, std::string_view batch_body);
+  void create_file(std::span<const std::string> first_entries);
+  void write_batch(const File& file, std::uint64_t offset, std::span<const std::string> entries);
 
   Disk& disk_;
   std::filesystem::path directory_;
   std::uint64_t last_file_number_ = 0;
-  WalPosition end_;           // Of the last synced batch.
-  std::optional<File> file_;  // If set, it is the file of end_.
-  std::uint64_t salt_ = 0;
+  WalPosition end_;                     // Of the last synced batch.
+  std::optional<File> file_;            // If set, it is the file of end_.
+  std::shared_ptr<IndexedFile> index_;  // Of file_, if that is set.
 };
 
 }  // namespace vmesh::storage

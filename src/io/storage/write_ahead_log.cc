@@ -59,8 +59,8 @@ void WriteAheadLog::run_writer() {
       items.swap(queue_);
       queued_bytes_ = 0;
     }
-    for (const QueueItem& item : items) {
-      if (const auto* command = std::get_if<WalCommand>(&item)) {
+    for (QueueItem& item : items) {
+      if (auto* command = std::get_if<WalCommand>(&item)) {
         execute_command(*command);
       } else {
         flush_batch();
@@ -71,10 +71,10 @@ void WriteAheadLog::run_writer() {
   }
 }
 
-void WriteAheadLog::execute_command(const WalCommand& command) {
-  if (const auto* append = std::get_if<AppendWal>(&command)) {
+void WriteAheadLog::execute_command(WalCommand& command) {
+  if (auto* append = std::get_if<AppendWal>(&command)) {
     if (failed_) return;
-    append_wal_entry(batch_body_, append->entry);
+    batch_.push_back(std::move(append->entry));
     last_entry_number_ = append->entry_number;
     return;
   }
@@ -94,9 +94,9 @@ void WriteAheadLog::execute_command(const WalCommand& command) {
 }
 
 void WriteAheadLog::flush_batch() {
-  if (batch_body_.empty()) return;
+  if (batch_.empty()) return;
   try {
-    files_.append_batch(std::exchange(batch_body_, {}));
+    files_.append_batch(std::exchange(batch_, {}));
     handlers_.on_input(WalSynced{last_entry_number_});
   } catch (const Error& error) {
     fail_log(error.what());

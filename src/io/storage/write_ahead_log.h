@@ -42,7 +42,7 @@ class WriteAheadLog {
   using QueueItem = std::variant<WalCommand, QueueOverflow>;
 
   void run_writer();
-  void execute_command(const WalCommand& command);
+  void execute_command(WalCommand& command);
   void flush_batch();
   void fail_log(std::string reason);
 
@@ -52,7 +52,7 @@ class WriteAheadLog {
   std::vector<std::string> recovered_entries_;
 
   // Used only by the writer thread.
-  std::string batch_body_;
+  std::vector<std::string> batch_;
   std::uint64_t last_entry_number_ = 0;
   bool failed_ = false;
 
