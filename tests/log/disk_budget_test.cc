@@ -21,7 +21,7 @@ class DiskBudgetTest : public testing::Test {
     std::uint64_t free_bytes =
         kCapacityBytes + settings.disk_reserve_bytes + settings.wal_file_bytes;
     for (const DiskUsage& usage : usages) free_bytes -= usage.stored_bytes;
-    budget.handle_sample(free_bytes, 0, usages);
+    budget.handle_sample(free_bytes, usages);
     return budget.assign_shares(usages);
   }
 
@@ -83,6 +83,14 @@ TEST_F(DiskBudgetTest, ShareIsExhaustedOnceTheLargestFrameNoLongerFits) {
   EXPECT_EQ(assign_shares({usage, create_usage(300, 300)})[0].remaining_bytes, 10);
   usage.max_frame_bytes = 100;
   EXPECT_TRUE(assign_shares({usage, create_usage(300, 300)})[0].is_exhausted());
+}
+
+TEST_F(DiskBudgetTest, FullRetentionWindowContinuesWhileALogFileWaitsToBeFreed) {
+  const std::vector<DiskUsage> usages{create_usage(900, 20'000), create_usage(300, 300)};
+  budget.handle_sample(/*free_bytes=*/1, usages);
+  const std::vector<DiskShare> shares = budget.assign_shares(usages);
+  EXPECT_TRUE(shares[0].is_exhausted());
+  EXPECT_FALSE(shares[1].is_exhausted());
 }
 
 TEST_F(DiskBudgetTest, NewChannelLeavesAFullRetentionWindowItsPeak) {

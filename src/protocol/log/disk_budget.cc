@@ -24,13 +24,11 @@ std::int64_t DiskShare::charge_frame(const pb::Record& record) {
   return byte_count;
 }
 
-void DiskBudget::handle_sample(std::uint64_t free_bytes, std::uint64_t wal_bytes,
-                               std::span<const DiskUsage> usages) {
+void DiskBudget::handle_sample(std::uint64_t free_bytes, std::span<const DiskUsage> usages) {
   free_bytes_ = std::min<std::uint64_t>(free_bytes, kUnlimitedBytes);
-  const std::uint64_t wal_growth_bytes =
-      settings_.wal_file_bytes - std::min(wal_bytes, settings_.wal_file_bytes);
-  capacity_bytes_ = static_cast<std::int64_t>(free_bytes_) -
-                    static_cast<std::int64_t>(settings_.disk_reserve_bytes + wal_growth_bytes);
+  capacity_bytes_ =
+      static_cast<std::int64_t>(free_bytes_) -
+      static_cast<std::int64_t>(settings_.disk_reserve_bytes + settings_.wal_file_bytes);
   for (const DiskUsage& usage : usages) capacity_bytes_ += usage.stored_bytes;
 }
 
@@ -58,10 +56,11 @@ std::int64_t DiskBudget::compute_remaining_bytes(std::span<const DiskUsage> usag
         std::max(remainder / std::ssize(usages), get_remainder(usage.used_bytes + remainder));
   }
   if (!usage.is_window_full) return remainder;
-  // Another replica overshoots its share if its frames grow. This one then continues at its own
-  // rate, in half of the reserve.
-  const auto reserve_bytes = static_cast<std::int64_t>(settings_.disk_reserve_bytes);
-  return std::max(remainder, std::min(unused_bytes + reserve_bytes / 2,
+  // Another replica overshoots its share if its frames grow, and space is freed one log file at a
+  // time. This one continues at its own rate, in that file's allowance and in half of the reserve.
+  const auto margin_bytes =
+      static_cast<std::int64_t>(settings_.wal_file_bytes + settings_.disk_reserve_bytes / 2);
+  return std::max(remainder, std::min(unused_bytes + margin_bytes,
                                       (1 + kOutputCopyCount) * usage.bytes_per_second));
 }
 

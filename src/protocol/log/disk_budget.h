@@ -49,9 +49,8 @@ class DiskBudget {
  public:
   explicit DiskBudget(const Settings& settings) : settings_(settings) {}
 
-  // `usages` and `wal_bytes` describe the moment at which `free_bytes` was measured.
-  void handle_sample(std::uint64_t free_bytes, std::uint64_t wal_bytes,
-                     std::span<const DiskUsage> usages);
+  // `usages` describe the moment at which `free_bytes` was measured.
+  void handle_sample(std::uint64_t free_bytes, std::span<const DiskUsage> usages);
   // Returns the share of each of `usages`, and updates the offer.
   [[nodiscard]] std::vector<DiskShare> assign_shares(std::span<const DiskUsage> usages);
 

@@ -144,7 +144,7 @@ void ReplicaService::expire_unclaimed() {
 
 void ReplicaService::handle_disk_sample(std::uint64_t free_bytes) {
   const std::vector<DiskUsage> usages = list_disk_usages();
-  disk_budget_.handle_sample(free_bytes, wal_.get_byte_count(), usages);
+  disk_budget_.handle_sample(free_bytes, usages);
   assign_disk_shares(usages);
 }
 

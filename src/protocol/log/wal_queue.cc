@@ -41,14 +41,13 @@ void WalQueue::report_after_sync(Event event) {
 }
 
 void WalQueue::rotate() {
-  old_byte_count_ += std::exchange(file_byte_count_, 0);
+  file_byte_count_ = 0;
   for (auto& [channel_id, bytes] : channel_bytes_) bytes.in_file = 0;
   file_entry_number_ = last_entry_number_ + 1;
   context_.emit(RotateWal{});
 }
 
 void WalQueue::trim() {
-  old_byte_count_ = 0;
   for (auto& [channel_id, bytes] : channel_bytes_) bytes.total = bytes.in_file;
   std::erase_if(channel_bytes_, [](const auto& entry) { return entry.second.total == 0; });
   lineage_.set_first_required_entry(file_entry_number_);

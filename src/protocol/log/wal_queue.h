@@ -56,7 +56,6 @@ class WalQueue {
   [[nodiscard]] bool accepts_records() const;
   [[nodiscard]] std::uint64_t get_file_byte_count() const { return file_byte_count_; }
   // Of all files that this process has written and not trimmed.
-  [[nodiscard]] std::uint64_t get_byte_count() const { return old_byte_count_ + file_byte_count_; }
   [[nodiscard]] std::uint64_t get_byte_count(ChannelId channel_id) const;
   // Returns why the disk has failed, or an empty string.
   [[nodiscard]] std::string describe_error() const;
@@ -80,7 +79,6 @@ class WalQueue {
   std::deque<std::size_t> unsynced_sizes_;  // Of the entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
   std::uint64_t file_byte_count_ = 0;
-  std::uint64_t old_byte_count_ = 0;
   std::map<ChannelId, ChannelBytes> channel_bytes_;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
   std::deque<std::pair<std::uint64_t, Event>> waiting_events_;
