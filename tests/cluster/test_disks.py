@@ -1,5 +1,6 @@
 """Disks that lose, corrupt or refuse data."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -7,6 +8,8 @@ import pytest
 
 from support.ingest import GOP_FRAMES, IngestConnection, create_hello
 from support.waiting import wait_until
+
+PAYLOAD_SIZE = 10_000  # Large enough that the source rendition refers to the write-ahead log.
 
 
 def flip_middle_bit(path):
@@ -28,13 +31,43 @@ def damage_disk(damage, data_directory, backup_directory):
         wal = get_newest_wal(data_directory)
         wal.write_bytes(wal.read_bytes().rstrip(b"\0")[:-1001])
     else:
+        # The newest log file is also an extent.
         for path in [*data_directory.glob("segments/*.seg"), get_newest_wal(data_directory)]:
             flip_middle_bit(path)
+        flip_middle_bit(max(data_directory.glob("segments/*.ref")))
+
+
+def test_deleted_channel_frees_its_part_of_shared_extents(unstarted_cluster, create_stream):
+    cluster = unstarted_cluster.start("--node-option", "wal_file_mib=1", cabinet_sizes="1,1,1")
+    payload_size, frame_count = 100_000, 2 * GOP_FRAMES
+    kept, deleted = create_stream("kept"), create_stream("deleted")
+    for broadcaster in [
+        stream.start_broadcaster(frame_count=frame_count, payload_size=payload_size)
+        for stream in (kept, deleted)
+    ]:
+        broadcaster.finish()
+    for stream in (kept, deleted):
+        stream.verify()
+        stream.stop()
+
+    def get_used_bytes(node):
+        metrics = cluster.fetch_metrics(node)
+        return float(re.search(r"^vmesh_disk_used_bytes (.+)", metrics, re.MULTILINE)[1])
+
+    assert list(Path(cluster.nodes[0]["data_directory"]).glob("segments/*.ref"))
+    cluster.run_command("channel", "delete", "deleted")
+    wait_until(
+        lambda: max(map(get_used_bytes, cluster.nodes)) < 1.4 * frame_count * payload_size,
+        "the space of one channel",
+    )
+    cluster.stop()
+    cluster.start(cabinet_sizes="1,1,1")
+    kept.verify()
 
 
 @pytest.mark.parametrize("damage", ["empty", "rolled_back", "torn", "bit_flipped"])
 def test_replica_with_a_damaged_disk_is_repaired_and_votes_again(cluster, stream, tmp_path, damage):
-    broadcaster = stream.start_broadcaster()
+    broadcaster = stream.start_broadcaster(payload_size=PAYLOAD_SIZE)
     stream.wait_for_progress()
     damaged, healthy, _ = cluster.get_replicas(stream.channel)
     data_directory, backup_directory = Path(damaged["data_directory"]), tmp_path / "backup"
@@ -59,7 +92,7 @@ def test_replica_with_a_damaged_disk_is_repaired_and_votes_again(cluster, stream
 
 @pytest.mark.parametrize("disk", [{"full": True}, {"fail_sync": True}, {"iops": 5}], ids=str)
 def test_stream_continues_while_one_disk_fails(cluster, stream, disk):
-    broadcaster = stream.start_broadcaster()
+    broadcaster = stream.start_broadcaster(payload_size=PAYLOAD_SIZE)
     stream.wait_for_progress()
     failing, healthy, _ = cluster.get_replicas(stream.channel)
     with cluster.emulate_faults([failing], disk=disk):
@@ -72,7 +105,7 @@ def test_stream_continues_while_one_disk_fails(cluster, stream, disk):
 
 @pytest.mark.parametrize("disk", [{"full": True}, {"fail_sync": True}], ids=str)
 def test_broadcaster_is_refused_and_history_is_served_while_all_disks_fail(cluster, stream, disk):
-    stream.start_broadcaster(frame_count=2 * GOP_FRAMES).finish()
+    stream.start_broadcaster(frame_count=2 * GOP_FRAMES, payload_size=PAYLOAD_SIZE).finish()
     stream.verify()
     with cluster.emulate_faults(cluster.nodes, disk=disk):
         with IngestConnection(cluster.nodes[0]) as connection:

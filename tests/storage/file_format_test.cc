@@ -109,7 +109,19 @@ TEST(SegmentFormatTest, RejectsEveryBitFlipEveryTruncationAndAnotherKey) {
 TEST(FileNameTest, ParsesOnlyCanonicalNames) {
   EXPECT_EQ(parse_segment_file_name("0000000000000abc-2-1841.seg"), kKey);
   EXPECT_EQ(parse_wal_file_name("00000000000000000007.wal"), 7);
-  for (const char* name : {"", "abc-2-1841.seg", "0000000000000abc-2-1841.seg.tmp", "7.wal"}) {
+  EXPECT_EQ(parse_extent_file_name("00000000000000ff.ext"), 255);
+  const std::string reference_name =
+      "0000000000000abc-2-1841.5000.0000000000000001.00000000000000ff.ref";
+  const ReferenceFileName parsed =
+      parse_reference_file_name(reference_name).value_or(ReferenceFileName{});
+  EXPECT_EQ(parsed.key, kKey);
+  EXPECT_EQ(parsed.size, 5000);
+  EXPECT_THAT(parsed.extent_ids, ElementsAre(1, 255));
+  EXPECT_FALSE(parse_reference_file_name(reference_name + ".tmp"));
+  for (const char* name : {"", "abc-2-1841.seg", "0000000000000abc-2-1841.seg.tmp", "7.wal",
+                           "ff.ext", "0000000000000abc-2-1841.5000..ref"}) {
+    EXPECT_FALSE(parse_reference_file_name(name)) << name;
+    EXPECT_FALSE(parse_extent_file_name(name)) << name;
     EXPECT_FALSE(parse_segment_file_name(name)) << name;
     EXPECT_FALSE(parse_wal_file_name(name)) << name;
   }

@@ -73,21 +73,23 @@ TEST_F(IndexedFileTest, AnyMixOfRepeatsRunsAndNewBytesDecodesToItself) {
     const auto read_reference = [&](const Reference& reference) {
       return content.substr(reference.offset, reference.size);
     };
-    ASSERT_EQ(decode_with_references(encoded, read_reference), data) << "seed=" << seed;
+    ASSERT_EQ(decode_with_references(encoded, data.size(), read_reference), data)
+        << "seed=" << seed;
   }
   EXPECT_GT(reference_count, 50);
 }
 
-TEST(ReferencesTest, RejectsTruncatedListAndMisplacedReference) {
+TEST(ReferencesTest, RejectsTruncationMisplacedReferenceAndExcessSize) {
   const auto decode = [](const std::string& encoded) {
     return test::get_error_text(
-        [&] { return decode_with_references(encoded, [](const Reference&) { return "x"; }); });
+        [&] { return decode_with_references(encoded, 4, [](const Reference&) { return "x"; }); });
   };
   const std::string encoded =
       encode_with_references("axbx", std::array{Reference{1, 1}, Reference{3, 1}});
   for (std::size_t size = 0; size < encoded.size(); ++size) {
     EXPECT_THAT(decode(encoded.substr(0, size)), testing::StartsWith("corrupt_file")) << size;
   }
+  EXPECT_THAT(decode(encoded + "c"), testing::StartsWith("corrupt_file"));
   EXPECT_THAT(decode(encode_with_references("xx", std::array{Reference{1, 1}, Reference{0, 1}})),
               testing::StartsWith("corrupt_file"));
 }

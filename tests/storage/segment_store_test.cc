@@ -1,8 +1,8 @@
 #include "storage/segment_store.h"
 
-#include "core/digest.h"
 #include "storage/file_format.h"
 #include "storage/storage_fixture.h"
+#include "storage/write_ahead_log.h"
 
 namespace vmesh::storage {
 namespace {
@@ -13,13 +13,7 @@ using testing::IsEmpty;
 constexpr SegmentKey kKey{{7, 2}, 1841};
 constexpr SegmentKey kOtherKey{{7, 2}, 1842};
 
-SegmentPointer create_segment(const std::string& body) {
-  auto segment = std::make_shared<pb::Segment>();
-  segment->set_body(body);
-  segment->mutable_info()->set_size(body.size());
-  segment->mutable_info()->set_digest(compute_digest(body));
-  return segment;
-}
+std::vector<IndexedFilePointer> get_no_files() { return {}; }
 
 class SegmentStoreTest : public StorageFixture {
  public:
@@ -36,7 +30,7 @@ class SegmentStoreTest : public StorageFixture {
     return pop_loaded_body();
   }
 
-  SegmentStore store{disk, create_handlers()};
+  SegmentStore store{disk, create_handlers(), get_no_files};
 };
 
 TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
@@ -57,7 +51,7 @@ TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
 TEST_F(SegmentStoreTest, RecoversKeysAndDeletesIncompleteFiles) {
   ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
   test::write_file(root / "segments" / (format_segment_file_name(kOtherKey) + ".tmp"), "partial");
-  EXPECT_THAT(SegmentStore(disk, create_handlers()).recover_sizes(),
+  EXPECT_THAT(SegmentStore(disk, create_handlers(), get_no_files).recover_sizes(),
               testing::ElementsAre(testing::Pair(kKey, testing::Gt(4))));
   EXPECT_EQ(list_directory(root / "segments").size(), 1);
 }
@@ -109,6 +103,33 @@ TEST_F(SegmentStoreTest, RefusesStoreAtStorageLimitUntilDeleteFreesSpace) {
   store.execute(DeleteSegment{kKey});
   EXPECT_EQ(load_body(kKey), "null");
   EXPECT_THAT(store_segment(kOtherKey, body), IsEmpty());
+}
+
+TEST_F(SegmentStoreTest, StoresBesideARotatingLogAndReclaimsEverythingAfterDeletion) {
+  constexpr std::uint64_t kSegmentCount = 20;
+  Disk large_disk(root, 0);
+  WriteAheadLog log(large_disk, {.on_input = [](const Input&) {}});
+  SegmentStore shared_store(large_disk, create_handlers(), [&] { return log.get_indexed_files(); });
+  ASSERT_THAT(shared_store.recover_sizes(), IsEmpty());
+  for (std::uint64_t sequence = 0; sequence < kSegmentCount; ++sequence) {
+    const std::string body = generate_bytes(sequence, 20'000);
+    log.submit_commands({AppendWal{sequence + 1, body}, RotateWal{}});
+    if (sequence % 2 == 0) log.submit_commands({TrimWal{}});
+    std::this_thread::sleep_for(1ms * sequence);  // Varies the order of the two threads' steps.
+    shared_store.execute(StoreSegment{{kKey.log_id, sequence}, create_segment(body)});
+    ASSERT_THAT(pop_input<SegmentStored>().error, IsEmpty());
+  }
+  log.submit_commands({TrimWal{}});
+  for (std::uint64_t sequence = 0; sequence < kSegmentCount; ++sequence) {
+    shared_store.execute(LoadSegment{{kKey.log_id, sequence}});
+    EXPECT_EQ(pop_loaded_body(), generate_bytes(sequence, 20'000));
+    shared_store.execute(DeleteSegment{{kKey.log_id, sequence}});
+  }
+  const MonotonicTime deadline = MonotonicClock::now() + 60s;
+  while (large_disk.get_used_bytes() > 0 && MonotonicClock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(large_disk.get_used_bytes(), 0);
 }
 
 TEST_F(SegmentStoreTest, KeepsPreviousContentWhenSyncFails) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "core/digest.h"
 #include "storage/disk.h"
 #include "storage/handlers.h"
 #include "support/blocking_queue.h"
@@ -18,6 +19,14 @@ inline std::string generate_bytes(std::uint64_t seed, std::size_t size) {
   std::string bytes(size, '\0');
   for (char& byte : bytes) byte = static_cast<char>(random());
   return bytes;
+}
+
+inline SegmentPointer create_segment(const std::string& body) {
+  auto segment = std::make_shared<pb::Segment>();
+  segment->set_body(body);
+  segment->mutable_info()->set_size(body.size());
+  segment->mutable_info()->set_digest(compute_digest(body));
+  return segment;
 }
 
 class StorageFixture : public testing::Test {

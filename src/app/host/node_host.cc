@@ -39,7 +39,7 @@ NodeHost::NodeHost(const NodeConfig& config)
       disk_(config.process.data_directory, config.storage_limit_bytes),
       evidence_file_(config.process.data_directory),
       wal_(disk_, create_storage_handlers()),
-      segment_store_(disk_, create_storage_handlers()),
+      segment_store_(disk_, create_storage_handlers(), [this] { return wal_.get_indexed_files(); }),
       directory_store_(disk_, create_storage_handlers()),
       core_(create_core(config.settings)),
       transport_(

@@ -14,17 +14,18 @@
 namespace vmesh::storage {
 namespace {
 
-// Counts an unreadable part as empty.
-std::uint64_t get_tree_size(const std::filesystem::path& path) {
-  std::uint64_t size = get_file_size(path);
+// Returns the regular files at and below `path`. Omits an unreadable part.
+std::vector<struct stat> list_tree(const std::filesystem::path& path) {
+  std::vector<struct stat> files;
+  if (const auto file = find_file_status(path)) files.push_back(*file);
   std::error_code error;
   for (std::filesystem::recursive_directory_iterator
            entry(path, std::filesystem::directory_options::skip_permission_denied, error),
        end;
        !error && entry != end; entry.increment(error)) {
-    size += get_file_size(entry->path());
+    if (const auto file = find_file_status(entry->path())) files.push_back(*file);
   }
-  return size;
+  return files;
 }
 
 }  // namespace
@@ -32,7 +33,7 @@ std::uint64_t get_tree_size(const std::filesystem::path& path) {
 Disk::Disk(std::filesystem::path root, std::uint64_t limit_bytes)
     : root_(std::move(root)), limit_bytes_(limit_bytes) {
   retry_file_operation([this] { ensure_directory(root_); });
-  used_bytes_ = get_tree_size(root_);
+  ledger_.add_files(list_tree(root_));
 }
 
 std::uint64_t Disk::get_free_bytes() const {
@@ -42,12 +43,7 @@ std::uint64_t Disk::get_free_bytes() const {
   // A deleted root says nothing about the disk; the next write creates it again.
   if (faults_.disk_full || (error && error.value() != ENOENT)) return 0;
   if (limit_bytes_ == 0) return available_bytes;
-  return std::min(available_bytes, limit_bytes_ - std::min(limit_bytes_, used_bytes_));
-}
-
-std::uint64_t Disk::get_used_bytes() const {
-  const std::lock_guard lock(mutex_);
-  return used_bytes_;
+  return std::min(available_bytes, limit_bytes_ - std::min(limit_bytes_, get_used_bytes()));
 }
 
 void Disk::set_faults(const net::EmulatedFaults& faults) {
@@ -77,16 +73,15 @@ void Disk::append_bytes(const File& file, std::initializer_list<std::string_view
   {
     const std::lock_guard lock(mutex_);
     if (faults_.disk_full) throw_file_error("write (emulated fault)", file.get_path(), ENOSPC);
-    if (limit_bytes_ != 0 && used_bytes_ + size > limit_bytes_) {
-      throw Error("disk_full", "cannot write {} bytes to {}: {} bytes are used, the limit is {}",
-                  size, file.get_path().string(), used_bytes_, limit_bytes_);
-    }
-    used_bytes_ += size;
+  }
+  if (!ledger_.try_add_bytes(size, limit_bytes_)) {
+    throw Error("disk_full", "cannot write {} bytes to {}: {} bytes are used, the limit is {}",
+                size, file.get_path().string(), get_used_bytes(), limit_bytes_);
   }
   try {
     file.write_bytes(parts);
   } catch (const Error&) {
-    release_bytes(expected_file_size - file.get_size());
+    ledger_.release_bytes(expected_file_size - file.get_size());
     throw;
   }
 }
@@ -95,7 +90,12 @@ void Disk::truncate_file(const File& file, std::uint64_t size) {
   const std::uint64_t previous_size = file.get_size();
   if (previous_size <= size) return;
   file.truncate(size);
-  release_bytes(previous_size - size);
+  ledger_.release_bytes(previous_size - size);
+}
+
+void Disk::punch_hole(const File& file, std::uint64_t offset, std::uint64_t size) {
+  file.punch_hole(offset, size);
+  ledger_.update_holes(file.get_status());
 }
 
 void Disk::sync_file(const File& file) {
@@ -111,10 +111,23 @@ void Disk::sync_directory(const std::filesystem::path& path) {
   sync_file(File(path, O_RDONLY | O_DIRECTORY));
 }
 
+bool Disk::link_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  ensure_directory(target.parent_path());
+  // Counted first, since another thread may remove `source`. The open file keeps its inode number.
+  const File file(source, O_RDONLY);
+  const struct stat status = file.get_status();
+  ledger_.add_name(status);
+  if (::link(source.c_str(), target.c_str()) == 0) return true;
+  const int error_number = errno;
+  ledger_.remove_name(status);
+  if (error_number != EEXIST) throw_file_error("link", target, error_number);
+  return false;
+}
+
 void Disk::remove_file(const std::filesystem::path& path) {
-  const std::uint64_t size = get_file_size(path);
+  const std::optional<struct stat> file = find_file_status(path);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_file_error("delete", path, errno);
-  release_bytes(size);
+  if (file) ledger_.remove_name(*file);
 }
 
 void Disk::replace_file(const std::filesystem::path& path,
@@ -124,9 +137,9 @@ void Disk::replace_file(const std::filesystem::path& path,
     const File file = create_file(temporary_path);
     append_bytes(file, parts);
     sync_file(file);
-    const std::uint64_t previous_size = get_file_size(path);
+    const std::optional<struct stat> previous_file = find_file_status(path);
     rename_file(temporary_path, path);
-    release_bytes(previous_size);
+    if (previous_file) ledger_.remove_name(*previous_file);
   } catch (const Error&) {
     remove_file(temporary_path);
     throw;
@@ -150,20 +163,18 @@ void Disk::quarantine_path(const std::filesystem::path& path) {
       entries.begin(), entries.end(),
       [&](const auto& entry) { return !std::filesystem::is_directory(entry, error); });
   if (first_directory != entries.end()) entries.pop_back();
-  std::uint64_t total_size = get_tree_size(directory);
+  std::uint64_t total_size = 0;
+  for (const struct stat& file : list_tree(directory)) total_size += file.st_size;
   for (const std::filesystem::path& entry : entries) {
     if (total_size <= max_size) break;
-    const std::uint64_t size = get_tree_size(entry);
+    const std::vector<struct stat> files = list_tree(entry);
     std::filesystem::remove_all(entry, error);
     if (error) continue;
-    release_bytes(size);
-    total_size -= std::min(size, total_size);
+    for (const struct stat& file : files) {
+      ledger_.remove_name(file);
+      total_size -= std::min<std::uint64_t>(file.st_size, total_size);
+    }
   }
-}
-
-void Disk::release_bytes(std::uint64_t size) {
-  const std::lock_guard lock(mutex_);
-  used_bytes_ -= std::min(size, used_bytes_);
 }
 
 void Disk::wait_for_operation_slot() {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "storage/file.h"
+#include "storage/space_ledger.h"
 #include "system/faults.h"
 
 namespace vmesh::storage {
@@ -18,10 +19,11 @@ class Disk {
  public:
   // Creates `root` if it is missing. A `limit_bytes` of 0 leaves only the file system's limit.
   Disk(std::filesystem::path root, std::uint64_t limit_bytes);
+  virtual ~Disk() = default;
 
   [[nodiscard]] const std::filesystem::path& get_root() const { return root_; }
   [[nodiscard]] std::uint64_t get_free_bytes() const;  // Does not throw.
-  [[nodiscard]] std::uint64_t get_used_bytes() const;
+  [[nodiscard]] std::uint64_t get_used_bytes() const { return ledger_.get_used_bytes(); }
   void set_faults(const net::EmulatedFaults& faults);
 
   [[nodiscard]] std::string read_file(const std::filesystem::path& path);
@@ -29,8 +31,12 @@ class Disk {
   [[nodiscard]] File create_file(const std::filesystem::path& path);
   void append_bytes(const File& file, std::initializer_list<std::string_view> parts);
   void truncate_file(const File& file, std::uint64_t size);
-  void sync_file(const File& file);
+  void punch_hole(const File& file, std::uint64_t offset, std::uint64_t size);
+  virtual void sync_file(const File& file);  // The power loss tests observe it.
   void sync_directory(const std::filesystem::path& path);
+  // Gives `source` the second name `target`, or returns false if that exists. Syncs nothing.
+  [[nodiscard]] bool link_file(const std::filesystem::path& source,
+                               const std::filesystem::path& target);
   // Needs no free space. Ignores a missing file.
   void remove_file(const std::filesystem::path& path);
   // Replaces `path` atomically and durably, through `path` + kTemporarySuffix.
@@ -45,14 +51,13 @@ class Disk {
   static constexpr std::string_view kTemporarySuffix = ".tmp";
 
  private:
-  void release_bytes(std::uint64_t size);
   void wait_for_operation_slot();
 
   const std::filesystem::path root_;
   const std::uint64_t limit_bytes_;
+  SpaceLedger ledger_;
   mutable std::mutex mutex_;  // Never held during I/O.
   std::mutex quarantine_mutex_;
-  std::uint64_t used_bytes_ = 0;
   net::EmulatedFaults faults_;
   MonotonicTime next_operation_time_ = kDistantPast;
 };

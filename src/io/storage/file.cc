@@ -15,12 +15,6 @@
 namespace vmesh::storage {
 namespace {
 
-struct stat get_status(int descriptor, const std::filesystem::path& path) {
-  struct stat status {};
-  if (::fstat(descriptor, &status) != 0) throw_file_error("stat", path, errno);
-  return status;
-}
-
 // `read_part` has the last two parameters of read(2), and then the count of bytes so far.
 template <typename Reader>
 std::string read_fully(const std::filesystem::path& path, std::size_t size,
@@ -57,11 +51,15 @@ File::~File() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }
 
-std::uint64_t File::get_size() const {
-  return static_cast<std::uint64_t>(get_status(descriptor_, path_).st_size);
+struct stat File::get_status() const {
+  struct stat status {};
+  if (::fstat(descriptor_, &status) != 0) throw_file_error("stat", path_, errno);
+  return status;
 }
 
-bool File::is_deleted() const { return get_status(descriptor_, path_).st_nlink == 0; }
+std::uint64_t File::get_size() const { return get_status().st_size; }
+
+bool File::is_deleted() const { return ::access(path_.c_str(), F_OK) != 0 && errno == ENOENT; }
 
 std::string File::read_bytes(std::size_t size) const {
   return read_fully(path_, size, [this](char* buffer, std::size_t count, std::size_t) {
@@ -101,6 +99,13 @@ void File::truncate(std::uint64_t size) const {
   }
 }
 
+void File::punch_hole(std::uint64_t offset, std::uint64_t size) const {
+  if (::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
+    throw_file_error("punch a hole into", path_, errno);
+  }
+}
+
 void File::sync() const {
   if (::fdatasync(descriptor_) != 0) throw_file_error("sync", path_, errno);
 }
@@ -127,10 +132,15 @@ std::optional<std::string> read_optional_file(const std::filesystem::path& path)
   });
 }
 
+std::optional<struct stat> find_file_status(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return status;
+}
+
 std::uint64_t get_file_size(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::uint64_t size = std::filesystem::file_size(path, error);
-  return error ? 0 : size;
+  const std::optional<struct stat> status = find_file_status(path);
+  return status ? status->st_size : 0;
 }
 
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <initializer_list>
@@ -52,8 +54,9 @@ class File {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] struct stat get_status() const;
   [[nodiscard]] std::uint64_t get_size() const;
-  [[nodiscard]] bool is_deleted() const;
+  [[nodiscard]] bool is_deleted() const;  // At its path. It may have another name.
 
   // Reads `size` bytes at the current offset, or fewer at the end of the file.
   [[nodiscard]] std::string read_bytes(std::size_t size) const;
@@ -62,6 +65,8 @@ class File {
   // Writes `parts` at the current offset, in one system call unless the kernel accepts fewer.
   void write_bytes(std::initializer_list<std::string_view> parts) const;
   void truncate(std::uint64_t size) const;
+  // Frees the range, which then reads as zeros. The size stays.
+  void punch_hole(std::uint64_t offset, std::uint64_t size) const;
   void sync() const;  // fdatasync, which on a directory makes its entries durable.
 
   // Takes an exclusive flock until the file is closed. Returns false if another holder has it.
@@ -75,6 +80,8 @@ class File {
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 // For startup, with retry_file_operation. Returns nothing if `path` does not exist.
 [[nodiscard]] std::optional<std::string> read_optional_file(const std::filesystem::path& path);
+// For accounting: returns nothing after any error, or if `path` is not a regular file.
+[[nodiscard]] std::optional<struct stat> find_file_status(const std::filesystem::path& path);
 // For accounting: returns 0 after any error.
 [[nodiscard]] std::uint64_t get_file_size(const std::filesystem::path& path);
 // Replaces `target` atomically. Syncs nothing.

@@ -35,6 +35,37 @@ std::string encode_segment_key(const SegmentKey& key) {
   return bytes;
 }
 
+SegmentKey consume_segment_key(std::string_view& text) {
+  SegmentKey key;
+  key.log_id.channel_id = consume_number<ChannelId>(text, 16);
+  key.log_id.number = consume_number<LogNumber>(text, 10);
+  key.sequence = consume_number<std::uint64_t>(text, 10);
+  return key;
+}
+
+std::string format_segment_key(const SegmentKey& key) {
+  return fmt::format("{:016x}-{}-{}", key.log_id.channel_id, key.log_id.number, key.sequence);
+}
+
+// Returns a segment without a body.
+pb::Segment decode_segment_header(const SegmentKey& key, const FileHeader& header) {
+  pb::Segment segment;
+  if (!header.payload.starts_with(encode_segment_key(key)) ||
+      !segment.mutable_info()->ParseFromString(
+          std::string(header.payload.substr(kSegmentKeySize)))) {
+    throw Error("corrupt_file", "the header describes another segment");
+  }
+  return segment;
+}
+
+void set_verified_body(pb::Segment& segment, std::string body) {
+  if (body.size() != segment.info().size() || compute_digest(body) != segment.info().digest()) {
+    throw Error("corrupt_file", "the body fails its digest (size={}, expected_size={})",
+                body.size(), segment.info().size());
+  }
+  segment.set_body(std::move(body));
+}
+
 // Returns the body of the batch at `offset`, if that is valid.
 std::optional<std::string_view> decode_batch(std::string_view file, std::size_t offset,
                                              std::uint64_t salt) {
@@ -70,7 +101,7 @@ void decode_entries(std::string_view body, std::string_view earlier_bytes,
     const std::string_view entry = body.substr(4, size);
     entries.push_back((prefix & kHasReferencesFlag) == 0
                           ? std::string(entry)
-                          : decode_with_references(entry, read_reference));
+                          : decode_with_references(entry, kHasReferencesFlag, read_reference));
     body.remove_prefix(4 + size);
   }
 }
@@ -106,37 +137,66 @@ FileHeader decode_file_header(std::string_view magic, std::string_view file,
           checked_size + kChecksumSize};
 }
 
-std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info) {
-  return encode_file_header(kSegmentMagic, encode_segment_key(key) + info.SerializeAsString());
+std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info,
+                                  std::string_view magic) {
+  return encode_file_header(magic, encode_segment_key(key) + info.SerializeAsString());
 }
 
 pb::Segment decode_segment_file(const SegmentKey& key, std::string file) {
   const FileHeader header = decode_file_header(kSegmentMagic, file);
-  pb::Segment segment;
-  if (!header.payload.starts_with(encode_segment_key(key)) ||
-      !segment.mutable_info()->ParseFromString(
-          std::string(header.payload.substr(kSegmentKeySize)))) {
-    throw Error("corrupt_file", "the header describes another segment");
-  }
+  pb::Segment segment = decode_segment_header(key, header);
   file.erase(0, header.size);
-  if (file.size() != segment.info().size() || compute_digest(file) != segment.info().digest()) {
-    throw Error("corrupt_file", "the body fails its digest (size={}, expected_size={})",
-                file.size(), segment.info().size());
-  }
-  segment.set_body(std::move(file));
+  set_verified_body(segment, std::move(file));
   return segment;
 }
 
+std::string encode_reference_file(const SegmentKey& key, const pb::Segment& segment,
+                                  std::span<const Reference> references) {
+  return encode_segment_header(key, segment.info(), kReferenceMagic) +
+         encode_with_references(segment.body(), references);
+}
+
+pb::Segment decode_reference_file(const SegmentKey& key, std::string_view file,
+                                  const ReferenceReader& read_reference) {
+  const FileHeader header = decode_file_header(kReferenceMagic, file);
+  pb::Segment segment = decode_segment_header(key, header);
+  set_verified_body(segment, decode_with_references(file.substr(header.size), segment.info().size(),
+                                                    read_reference));
+  return segment;
+}
+
+std::string format_reference_file_name(const ReferenceFileName& name) {
+  return fmt::format("{}.{}.{:016x}.ref", format_segment_key(name.key), name.size,
+                     fmt::join(name.extent_ids, "."));
+}
+
+std::optional<ReferenceFileName> parse_reference_file_name(std::string_view name) {
+  std::string_view remainder = name;
+  ReferenceFileName result{consume_segment_key(remainder)};
+  result.size = consume_number<std::uint64_t>(remainder, 10);
+  while (!remainder.empty() && remainder != "ref") {
+    result.extent_ids.insert(consume_number<FileId>(remainder, 16));
+  }
+  if (result.extent_ids.empty() || format_reference_file_name(result) != name) return std::nullopt;
+  return result;
+}
+
+std::string format_extent_file_name(FileId file_id) { return fmt::format("{:016x}.ext", file_id); }
+
+std::optional<FileId> parse_extent_file_name(std::string_view name) {
+  std::string_view remainder = name;
+  const auto file_id = consume_number<FileId>(remainder, 16);
+  if (format_extent_file_name(file_id) != name) return std::nullopt;
+  return file_id;
+}
+
 std::string format_segment_file_name(const SegmentKey& key) {
-  return fmt::format("{:016x}-{}-{}.seg", key.log_id.channel_id, key.log_id.number, key.sequence);
+  return format_segment_key(key) + ".seg";
 }
 
 std::optional<SegmentKey> parse_segment_file_name(std::string_view name) {
   std::string_view remainder = name;
-  SegmentKey key;
-  key.log_id.channel_id = consume_number<ChannelId>(remainder, 16);
-  key.log_id.number = consume_number<LogNumber>(remainder, 10);
-  key.sequence = consume_number<std::uint64_t>(remainder, 10);
+  const SegmentKey key = consume_segment_key(remainder);
   if (format_segment_file_name(key) != name) return std::nullopt;
   return key;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,7 +19,12 @@ inline constexpr std::uint32_t kFormatVersion = 1;
 inline constexpr std::uint32_t kWalFormatVersion = 2;  // Version 1 has no references.
 inline constexpr std::string_view kWalMagic = "VMESHWAL";
 inline constexpr std::string_view kSegmentMagic = "VMESHSEG";
+inline constexpr std::string_view kReferenceMagic = "VMESHREF";
 inline constexpr std::string_view kDirectoryMagic = "VMESHDIR";
+
+inline constexpr std::string_view kWalDirectory = "wal";
+inline constexpr std::string_view kSegmentDirectory = "segments";
+inline constexpr std::string_view kExtentDirectory = "extents";
 
 // Every file starts with this header, whose layout is the same in all format versions.
 struct FileHeader {
@@ -35,10 +41,30 @@ struct FileHeader {
                                             std::uint32_t max_version = kFormatVersion);
 
 // A segment file is this header, then segment.body().
-[[nodiscard]] std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info);
+[[nodiscard]] std::string encode_segment_header(const SegmentKey& key, const pb::SegmentInfo& info,
+                                                std::string_view magic = kSegmentMagic);
 // Throws as decode_file_header does, also if the file has another key or a damaged body.
 [[nodiscard]] pb::Segment decode_segment_file(const SegmentKey& key, std::string file);
 
+// A reference file has the header of a segment file under kReferenceMagic, then the body as
+// encode_with_references returns it.
+[[nodiscard]] std::string encode_reference_file(const SegmentKey& key, const pb::Segment& segment,
+                                                std::span<const Reference> references);
+// Throws as decode_segment_file does.
+[[nodiscard]] pb::Segment decode_reference_file(const SegmentKey& key, std::string_view file,
+                                                const ReferenceReader& read_reference);
+
+// Holds all that a node needs to know at startup, so that it reads no reference file.
+struct ReferenceFileName {
+  SegmentKey key;
+  std::uint64_t size = 0;  // Of the body.
+  std::set<FileId> extent_ids;
+};
+
+[[nodiscard]] std::string format_reference_file_name(const ReferenceFileName& name);
+[[nodiscard]] std::optional<ReferenceFileName> parse_reference_file_name(std::string_view name);
+[[nodiscard]] std::string format_extent_file_name(FileId file_id);
+[[nodiscard]] std::optional<FileId> parse_extent_file_name(std::string_view name);
 [[nodiscard]] std::string format_segment_file_name(const SegmentKey& key);
 [[nodiscard]] std::optional<SegmentKey> parse_segment_file_name(std::string_view name);
 [[nodiscard]] std::string format_wal_file_name(std::uint64_t file_number);

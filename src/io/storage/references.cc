@@ -46,11 +46,15 @@ std::vector<Reference> parse_references(std::string_view encoded) {
   return references;
 }
 
-std::string decode_with_references(std::string_view encoded,
+std::string decode_with_references(std::string_view encoded, std::uint64_t max_size,
                                    const ReferenceReader& read_reference) {
   const std::vector<Reference> references = parse_references(encoded);
   std::string_view literals = encoded.substr(kCountSize + references.size() * kReferenceSize);
+  std::uint64_t size = literals.size();
+  for (const Reference& reference : references) size += reference.size;
+  if (size > max_size) throw Error("corrupt_file", "size={}, expected at most {}", size, max_size);
   std::string data;
+  data.reserve(size);
   for (const Reference& reference : references) {
     if (reference.position < data.size() || reference.position - data.size() > literals.size()) {
       throw Error("corrupt_file", "a reference has position={}, expected {} to {}",

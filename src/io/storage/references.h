@@ -28,11 +28,11 @@ struct Reference {
 [[nodiscard]] std::string encode_with_references(std::string_view data,
                                                  std::span<const Reference> references);
 
-// Each throws Error("corrupt_file") if `encoded` is malformed.
+// Each throws Error("corrupt_file") if `encoded` is malformed, or exceeds `max_size` when decoded.
 [[nodiscard]] std::vector<Reference> parse_references(std::string_view encoded);
 // Returns the bytes of a reference, or fewer if its file lacks them.
 using ReferenceReader = std::function<std::string(const Reference&)>;
-[[nodiscard]] std::string decode_with_references(std::string_view encoded,
+[[nodiscard]] std::string decode_with_references(std::string_view encoded, std::uint64_t max_size,
                                                  const ReferenceReader& read_reference);
 
 }  // namespace vmesh::storage

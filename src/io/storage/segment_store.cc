@@ -3,32 +3,32 @@
 #include <boost/asio/post.hpp>
 
 #include "core/error.h"
-#include "storage/file_format.h"
 
 namespace vmesh::storage {
+namespace {
 
-SegmentStore::SegmentStore(Disk& disk, Handlers handlers)
-    : disk_(disk), handlers_(std::move(handlers)), directory_(disk.get_root() / "segments") {}
+constexpr Duration kReclaimInterval = 1s;
+
+}  // namespace
+
+SegmentStore::SegmentStore(Disk& disk, Handlers handlers, WalFileSource get_wal_files)
+    : files_(disk), handlers_(std::move(handlers)), get_wal_files_(std::move(get_wal_files)) {}
 
 SegmentStore::~SegmentStore() {
   reader_.join();
   for (Worker& writer : writers_) writer.join();
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  stop_requested_.notify_one();
+  if (reclaimer_.joinable()) reclaimer_.join();
 }
 
 std::map<SegmentKey, std::uint64_t> SegmentStore::recover_sizes() {
-  return retry_file_operation([this] {
-    std::map<SegmentKey, std::uint64_t> sizes;
-    for (const std::filesystem::path& path : list_directory(directory_)) {
-      if (const auto key = parse_segment_file_name(path.filename().string())) {
-        sizes[*key] = get_file_size(path);
-      } else if (path.extension() == Disk::kTemporarySuffix) {
-        disk_.remove_file(path);
-      }
-    }
-    // After a process crash, a rename may be only in the page cache.
-    if (!sizes.empty()) disk_.sync_directory(directory_);
-    return sizes;
-  });
+  auto sizes = retry_file_operation([this] { return files_.recover_sizes(); });
+  reclaimer_ = std::thread([this] { run_reclaimer(); });
+  return sizes;
 }
 
 void SegmentStore::execute(StoreSegment effect) {
@@ -42,8 +42,7 @@ void SegmentStore::execute(StoreSegment effect) {
   post_task(key, select_writer(), [this, key, segment = std::move(effect.segment)] {
     SegmentStored result{key};
     try {
-      disk_.replace_file(get_path(key),
-                         {encode_segment_header(key, segment->info()), segment->body()});
+      files_.store_segment(key, *segment, get_wal_files_());
     } catch (const Error& error) {
       result.error = error.what();
     }
@@ -56,8 +55,7 @@ void SegmentStore::execute(const LoadSegment& effect) {
   post_task(effect.key, reader_, [this, key = effect.key] {
     SegmentLoaded result{key};
     try {
-      result.segment =
-          std::make_shared<pb::Segment>(decode_segment_file(key, disk_.read_file(get_path(key))));
+      result.segment = std::make_shared<pb::Segment>(files_.load_segment(key));
     } catch (const Error& error) {
       report_failure("segment_file_unreadable", key, error.what());
       const bool is_corrupt = error.get_code() == "corrupt_file";
@@ -71,7 +69,7 @@ void SegmentStore::execute(const LoadSegment& effect) {
 void SegmentStore::execute(const DeleteSegment& effect) {
   post_task(effect.key, select_writer(), [this, key = effect.key] {
     try {
-      disk_.remove_file(get_path(key));
+      files_.delete_segment(key);
     } catch (const Error& error) {
       report_failure("segment_delete_failed", key, error.what());
     }
@@ -80,7 +78,7 @@ void SegmentStore::execute(const DeleteSegment& effect) {
 
 void SegmentStore::quarantine_file(const SegmentKey& key) {
   try {
-    disk_.quarantine_path(get_path(key));
+    files_.quarantine_segment(key);
   } catch (const Error& error) {
     report_failure("segment_delete_failed", key, error.what());
   }
@@ -102,8 +100,22 @@ SegmentStore::Worker& SegmentStore::select_writer() {
   return writers_.at(next_writer_index_++ % writers_.size());
 }
 
-std::filesystem::path SegmentStore::get_path(const SegmentKey& key) const {
-  return directory_ / format_segment_file_name(key);
+void SegmentStore::run_reclaimer() {
+  std::unique_lock lock(mutex_);
+  while (!stop_requested_.wait_for(lock, kReclaimInterval, [this] { return stopping_; })) {
+    lock.unlock();
+    try {
+      files_.reclaim_space();
+    } catch (const Error& error) {
+      // A referrer may be deleted at any time.
+      if (error.get_code() != "file_not_found") {
+        handlers_.on_event({.severity = Severity::kWarning,
+                            .name = "extent_reclaim_failed",
+                            .detail = error.what()});
+      }
+    }
+    lock.lock();
+  }
 }
 
 void SegmentStore::report_failure(std::string_view name, const SegmentKey& key,
@@ -112,7 +124,7 @@ void SegmentStore::report_failure(std::string_view name, const SegmentKey& key,
                       .name = name,
                       .log_id = key.log_id,
                       .sequence = key.sequence,
-                      .detail = fmt::format("{}: {}", get_path(key).string(), cause)});
+                      .detail = fmt::format("{}: {}", files_.get_path(key).string(), cause)});
 }
 
 }  // namespace vmesh::storage

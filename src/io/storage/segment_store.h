@@ -3,18 +3,20 @@
 #include <array>
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
+#include <condition_variable>
 #include <cstddef>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <thread>
 
-#include "storage/disk.h"
 #include "storage/handlers.h"
+#include "storage/segment_files.h"
 
 namespace vmesh::storage {
 
-// Executes the segment effects on its own threads, one file per segment. Effects on one segment run
-// in order, and a load waits for no write of another segment. Reports SegmentStored and
+// Executes the segment effects on its own threads, and reclaims unused extents. Effects on one
+// segment run in order, and a load waits for no write of another segment. Reports SegmentStored and
 // SegmentLoaded. A load quarantines a corrupt file. No method waits for the disk, except
 // recover_sizes and the destructor, which completes the queued effects.
 class SegmentStore {
@@ -22,7 +24,10 @@ class SegmentStore {
   // A store fails at once while this many bytes wait for the disk.
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{512} << 20;
 
-  SegmentStore(Disk& disk, Handlers handlers);
+  // Called on any thread. Returns the write-ahead log's files that may hold a new segment's bytes.
+  using WalFileSource = std::function<std::vector<IndexedFilePointer>()>;
+
+  SegmentStore(Disk& disk, Handlers handlers, WalFileSource get_wal_files);
   ~SegmentStore();
   SegmentStore(const SegmentStore&) = delete;
   SegmentStore& operator=(const SegmentStore&) = delete;
@@ -45,16 +50,19 @@ class SegmentStore {
   void post_task(const SegmentKey& key, Worker& preferred_worker, std::function<void()> task);
   void quarantine_file(const SegmentKey& key);
   [[nodiscard]] Worker& select_writer();
-  [[nodiscard]] std::filesystem::path get_path(const SegmentKey& key) const;
+  void run_reclaimer();
   void report_failure(std::string_view name, const SegmentKey& key, std::string_view cause) const;
 
-  Disk& disk_;
+  SegmentFiles files_;
   const Handlers handlers_;
-  const std::filesystem::path directory_;
+  const WalFileSource get_wal_files_;
   std::atomic<std::size_t> queued_bytes_ = 0;
   std::atomic<std::size_t> next_writer_index_ = 0;
   std::mutex mutex_;
   std::map<SegmentKey, Route> routes_;
+  std::condition_variable stop_requested_;
+  bool stopping_ = false;
+  std::thread reclaimer_;  // Starts in recover_sizes.
   Worker reader_{1};
   std::array<Worker, 2> writers_{Worker(1), Worker(1)};
 };

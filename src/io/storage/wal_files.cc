@@ -85,7 +85,8 @@ void WalFiles::append_batch(std::span<const std::string> entries) {
   } catch (const Error&) {
     // After a failed sync the kernel may have discarded the dirty pages, so the file is not reused.
     const File file = std::move(*file_);
-    file_.reset();
+    close_file();
+    keep_indexed_files(0);
     disk_.truncate_file(file, end_.size);
     throw;
   }
@@ -101,10 +102,29 @@ void WalFiles::create_file(std::span<const std::string> first_entries) {
     write_batch(file, kWalHeaderSize, first_entries);
     end_ = {last_file_number_, file.get_size()};
   } catch (const Error&) {
+    close_file();
     disk_.remove_file(file.get_path());
     throw;
   }
   file_.emplace(std::move(file));
+  keep_indexed_files(1);
+  const std::lock_guard lock(mutex_);
+  indexed_files_.insert(indexed_files_.begin(), index_);
+}
+
+void WalFiles::close_file() {
+  file_.reset();
+  index_.reset();
+}
+
+std::vector<IndexedFilePointer> WalFiles::get_indexed_files() const {
+  const std::lock_guard lock(mutex_);
+  return indexed_files_;
+}
+
+void WalFiles::keep_indexed_files(std::size_t max_count) {
+  const std::lock_guard lock(mutex_);
+  indexed_files_.resize(std::min(max_count, indexed_files_.size()));
 }
 
 void WalFiles::write_batch(const File& file, std::uint64_t offset,
@@ -121,6 +141,7 @@ void WalFiles::write_batch(const File& file, std::uint64_t offset,
 }
 
 void WalFiles::delete_closed_files() {
+  keep_indexed_files(file_ ? 1 : 0);
   bool deleted_file = false;
   for (const std::uint64_t file_number : list_file_numbers()) {  // Oldest first.
     if (file_ && file_number == end_.file_number) continue;

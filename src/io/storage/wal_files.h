@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,7 +19,7 @@ namespace vmesh::storage {
 // that file's synced size. Every method blocks on the disk. Not thread-safe.
 class WalFiles {
  public:
-  explicit WalFiles(Disk& disk) : disk_(disk), directory_(disk.get_root() / "wal") {}
+  explicit WalFiles(Disk& disk) : disk_(disk), directory_(disk.get_root() / kWalDirectory) {}
 
   // Call first. Returns the entries in order, or none if the log is corrupt, and then quarantines
   // its files. Throws Error("unsupported_format"), or FileError, after which it may be repeated.
@@ -32,9 +33,13 @@ class WalFiles {
   // in a source rendition's chunk do. If it throws Error, the next batch starts a new file.
   void append_batch(std::span<const std::string> entries);
   // The next batch starts a new file.
-  void close_file() { file_.reset(); }
+  void close_file();
   // Deletes every file but the open one. Throws Error.
   void delete_closed_files();
+
+  // Returns the open file and its predecessor, newest first, as far as this object has written them
+  // without an error and not deleted them. Thread-safe.
+  [[nodiscard]] std::vector<IndexedFilePointer> get_indexed_files() const;
 
  private:
   [[nodiscard]] std::vector<std::uint64_t> list_file_numbers() const;
@@ -44,6 +49,7 @@ class WalFiles {
   [[nodiscard]] std::vector<std::string> read_chain(const std::vector<std::uint64_t>& file_numbers,
                                                     const std::function<void(Event)>& on_event);
   void create_file(std::span<const std::string> first_entries);
+  void keep_indexed_files(std::size_t max_count);
   void write_batch(const File& file, std::uint64_t offset, std::span<const std::string> entries);
 
   Disk& disk_;
@@ -52,6 +58,8 @@ class WalFiles {
   WalPosition end_;                     // Of the last synced batch.
   std::optional<File> file_;            // If set, it is the file of end_.
   std::shared_ptr<IndexedFile> index_;  // Of file_, if that is set.
+  mutable std::mutex mutex_;
+  std::vector<IndexedFilePointer> indexed_files_;  // Guarded by mutex_.
 };
 
 }  // namespace vmesh::storage

@@ -34,6 +34,11 @@ class WriteAheadLog {
     return std::move(recovered_entries_);
   }
 
+  // See WalFiles.
+  [[nodiscard]] std::vector<IndexedFilePointer> get_indexed_files() const {
+    return files_.get_indexed_files();
+  }
+
   // Consecutive appends in `commands` are written in one batch. Does not wait for the disk.
   void submit_commands(std::vector<WalCommand> commands);
 

@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
+from support.segment_files import read_segment_files
 from support.viewer import fetch_public_route, fetch_url
 from support.waiting import wait_until
 
@@ -149,12 +150,7 @@ class Cluster:
         wait_until(are_active, f"three active replicas of channel {channel.name}")
 
     def read_segment_files(self, node):
-        """Map the name of each segment file of `node` to its bytes."""
-        files = {}
-        for path in Path(node["data_directory"]).glob("segments/*.seg"):
-            with contextlib.suppress(FileNotFoundError):
-                files[path.name] = path.read_bytes()
-        return files
+        return read_segment_files(Path(node["data_directory"]))
 
     def read_events(self, process_id, event):
         lines = (self.directory / process_id / "log.jsonl").read_text().split("\n")[:-1]

@@ -13,7 +13,6 @@ from support.waiting import LIVENESS_TIMEOUT_S, BackgroundTask, wait_until
 
 FPS = 15
 GOP_FRAMES = 2 * FPS
-PAYLOAD_SIZE = 1000
 SILENCE_TIMEOUT_S = 0.6
 READY_TIMEOUT_S = 2
 
@@ -88,7 +87,7 @@ class Broadcaster(BackgroundTask):
     Each transmission of a frame has a new payload, so the use of a superseded one is detected.
     """
 
-    def __init__(self, channel, nodes, frame_count=None, sends_end=True):
+    def __init__(self, channel, nodes, frame_count=None, sends_end=True, payload_size=1000):
         super().__init__()
         self.channel, self.nodes = channel, nodes
         self.frame_count, self.sends_end = frame_count, sends_end
@@ -96,6 +95,7 @@ class Broadcaster(BackgroundTask):
         self.payloads = []
         self.acknowledged_count = 0
         self.error = None  # The non-retryable ERROR that ended the session.
+        self._payload_size = payload_size
         self._sent_count = 0
         self._start_time = time.monotonic()
 
@@ -150,7 +150,7 @@ class Broadcaster(BackgroundTask):
                 connection.send_bytes(encode_message(MessageType.END))
             return False
         if time.monotonic() >= self._start_time + index / FPS:
-            self.payloads.append(random.randbytes(PAYLOAD_SIZE))
+            self.payloads.append(random.randbytes(self._payload_size))
             self._sent_count = max(self._sent_count, index + 1)
             connection.send_bytes(create_frame(index, self.payloads[index]))
         return True
