@@ -279,6 +279,15 @@ std::pair<int, int> count_edge_messages(TestNetwork& network, Duration delay, Du
   return counts;
 }
 
+// With the shortest timers. Twice those would exceed it.
+constexpr Duration kMaxFallbackDuration = 350ms;
+
+// Kills the relays of c3-n2. Returns the time until it serves a new segment.
+Duration measure_fallback(TestNetwork& network) {
+  network.dead_nodes = {"c3-n0", "c3-n1"};
+  return network.measure_delivery({"c3-n2"});
+}
+
 TEST(RelayTreeTest, KeepsMessageRateAndAsksNoReplicaWhileRelaysAreCongested) {
   TestNetwork network(4, 3);
   network.save_segments();
@@ -288,8 +297,8 @@ TEST(RelayTreeTest, KeepsMessageRateAndAsksNoReplicaWhileRelaysAreCongested) {
   EXPECT_LE(total_count, healthy_count * 5 / 4);
   EXPECT_EQ(replica_count, 0);
 
-  count_edge_messages(network, 0s, 20s);
-  EXPECT_EQ(network.get_node("c3-n2").service.get_backoff_factor(), 1);
+  count_edge_messages(network, 0s, 5s);
+  EXPECT_LT(measure_fallback(network), kMaxFallbackDuration);
 }
 
 TEST(RelayTreeTest, FallsBackToReplicasWhenCongestedRelaysDie) {
@@ -309,7 +318,7 @@ TEST(RelayTreeTest, KeepsRetryTimersAfterOneOutage) {
   count_edge_messages(network, 0s, 2s);
   network.dead_nodes.clear();
   count_edge_messages(network, 0s, 1s);
-  EXPECT_EQ(network.get_node("c3-n2").service.get_backoff_factor(), 1);
+  EXPECT_LT(measure_fallback(network), kMaxFallbackDuration);
 }
 
 TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {

@@ -187,7 +187,7 @@ TEST_P(PeerHandshakeTest, CompletesDespiteOneLostDatagram) {
 TEST_F(PeerTransportTest, BusyReceiverHandlesDatagramsFirstAndExpectsLateReplies) {
   constexpr std::size_t kCount = 100;
   std::vector<std::uint64_t> numbers;
-  Duration reply_timeout{};
+  Duration processing_delay{};
   PeerTransportOptions options = create_peer_options("c", test::kLoopbackHost);
   PeerTransport busy_peer(
       io_context, options,
@@ -195,7 +195,7 @@ TEST_F(PeerTransportTest, BusyReceiverHandlesDatagramsFirstAndExpectsLateReplies
         if (numbers.empty())
           sender.transport.send("c", Lane::kDatagram, create_numbered_message(0));
         numbers.push_back(message.config_version());
-        reply_timeout = std::max(reply_timeout, busy_peer.get_link("a").get_reply_timeout());
+        processing_delay = std::max(processing_delay, busy_peer.get_link("a").processing_delay);
         std::this_thread::sleep_for(2ms);
       },
       [](const Event&) {});
@@ -206,7 +206,7 @@ TEST_F(PeerTransportTest, BusyReceiverHandlesDatagramsFirstAndExpectsLateReplies
   }
   ASSERT_TRUE(run_until(io_context, [&] { return numbers.size() == kCount + 1; }));
   EXPECT_LT(std::ranges::find(numbers, 0) - numbers.begin(), 10);
-  EXPECT_GT(reply_timeout, 400ms);
+  EXPECT_GT(processing_delay, 100ms);
 }
 
 TEST_F(PeerTransportTest, DeliversBothWaysAfterSimultaneousOpen) {

@@ -71,6 +71,7 @@ Totals run_seeds(const Arguments& arguments) {
           format_replay_command(seed, arguments.options.topology) +
           (arguments.options.runs_maintenance ? " --maintenance" : "") +
           (arguments.options.runs_second_failure ? " --second-failure" : "") +
+          (arguments.options.runs_cpu_quota ? " --cpu-quota" : "") +
           (arguments.options.runs_degraded_link ? " --degraded-link" : "") +
           (arguments.options.low_latency ? " --low-latency" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
@@ -108,6 +109,9 @@ int run_command(int argument_count, char** argument_values) {
   app.add_flag("--second-failure", arguments.options.runs_second_failure,
                "Restart or roll back a replica while the cabinet of another is lost")
       ->excludes("--maintenance", "--degraded-link");
+  app.add_flag("--cpu-quota", arguments.options.runs_cpu_quota,
+               "Give every node less CPU time than it needs, and then little more")
+      ->excludes("--maintenance", "--degraded-link", "--second-failure");
   app.add_flag("--low-latency", arguments.options.low_latency, "Create channels that have parts");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

@@ -27,11 +27,12 @@ class Maintenance {
   void lose_cabinet_during_move(FaultInjector& faults);
   // Mixes random operations with random faults, then heals and reactivates everything.
   void run_with_faults(FaultInjector& faults);
+  // Stops `node` as SIGTERM does, starts it again, and waits until it is ready.
+  void restart_node(NodeHost& node);
 
  private:
   void wait_until(const std::string& description, Duration timeout,
                   const std::function<bool()>& condition);
-  void restart_node(NodeHost& node);
   void send_lifecycle(const std::vector<NodeHost*>& nodes, const std::string& lifecycle,
                       const ControllerHost::ResponseCallback& callback);
   // Repeats the request until a controller accepts it.

@@ -86,6 +86,7 @@ void NodeHost::handle_stop() {
 }
 
 void NodeHost::handle_input(Input input) {
+  count_operation();
   const auto execute_effect =
       Overloaded{[](UpdatePeer&) {},
                  [](AdminResponse&) {},

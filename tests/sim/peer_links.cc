@@ -16,7 +16,9 @@ link::Link& PeerLinks::use_link(Address peer) {
 }
 
 LinkEstimate PeerLinks::get_estimate(Address peer, MonotonicTime now) const {
-  if (std::cmp_greater_equal(peer, entries_.size()) || !entries_[peer].link) return {};
+  if (std::cmp_greater_equal(peer, entries_.size()) || !entries_[peer].link) {
+    return {.processing_delay = group_.processing_delay.get_delay(now)};
+  }
   return entries_[peer].link->get_estimate(now);
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "link/inbox.h"
 #include "link/link.h"
 #include "sim/network.h"
 
@@ -17,6 +18,8 @@ class PeerLinks {
   // Creates the link on first use. The next flush_links visits it.
   [[nodiscard]] link::Link& use_link(Address peer);
   [[nodiscard]] LinkEstimate get_estimate(Address peer, MonotonicTime now) const;
+  [[nodiscard]] link::Inbox<NodeId>& get_inbox() { return inbox_; }
+  [[nodiscard]] link::ProcessingDelay& get_processing_delay() { return group_.processing_delay; }
   // Sends the packets that are due. Returns when to call it again.
   MonotonicTime flush_links(MonotonicTime now,
                             const std::function<void(Address, const std::string&)>& send_packet);
@@ -29,6 +32,7 @@ class PeerLinks {
 
   Random& random_;
   link::LinkGroup group_;
+  link::Inbox<NodeId> inbox_{group_.statistics};
   std::vector<Entry> entries_;  // By address.
   std::string packet_;
 };

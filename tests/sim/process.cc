@@ -45,6 +45,27 @@ void Process::set_clock_rate(double clock_rate) {
   clock_rate_ = clock_rate;
 }
 
+void Process::set_cpu_quota(double operations_per_second, Duration period) {
+  operation_cost_ = operations_per_second == 0 ? 0s : from_seconds(1 / operations_per_second);
+  quota_period_ = period;
+}
+
+void Process::count_operation() {
+  ++operation_count_;
+  const MonotonicTime now = get_environment().get_time();
+  quota_time_ = std::max(quota_time_, now - quota_period_) + operation_cost_;
+  if (quota_time_ <= now || std::exchange(is_throttled_, true)) return;
+  pause();
+  wait_for_cpu_quota();
+}
+
+void Process::wait_for_cpu_quota() {
+  const Duration wait = quota_time_ + quota_period_ - get_environment().get_time();
+  if (wait > 0s) return get_environment().schedule(wait, [this] { wait_for_cpu_quota(); });
+  is_throttled_ = false;
+  resume();
+}
+
 MonotonicTime Process::get_local_time() const {
   return local_origin_ + std::chrono::duration_cast<Duration>(
                              (get_environment().get_time() - real_origin_) * clock_rate_);
@@ -78,6 +99,7 @@ LinkEstimate Process::get_link(const NodeId& peer) const {
 }
 
 void Process::execute(SendMessage& effect) {
+  count_operation();
   Environment& environment = get_environment();
   const std::size_t size = effect.message.ByteSizeLong();
   environment.add_to_fingerprint(size);
@@ -133,16 +155,33 @@ void Process::handle_packet(Process& source, const std::string& packet,
   if (!links_) return;
   std::vector<std::string> messages;
   peers_[source.address_] = &source;
-  links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
-  for (const std::string& bytes : messages) {
-    PeerMessage input{source.get_id()};
-    require(input.message.ParseFromString(bytes), "interface",
-            "node={} received a corrupt message from {}", get_id(), source.get_id());
-    if (is_running()) handle_peer_message(std::move(input));
+  const std::size_t datagram_count =
+      links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
+  for (std::size_t index = 0; index < messages.size() && links_; ++index) {
+    link::Inbox<NodeId>::Message message{source.get_id(), std::move(messages[index]), arrival_time};
+    if (index < datagram_count) {
+      handle_message(message);
+    } else {
+      links_->get_inbox().push_message(std::move(message));
+    }
   }
 }
 
+void Process::handle_message(const link::Inbox<NodeId>::Message& message) {
+  const MonotonicTime now = get_local_time();
+  links_->get_processing_delay().record_wait(now - message.arrival_time, now);
+  PeerMessage input{message.source};
+  require(input.message.ParseFromString(message.bytes), "interface",
+          "node={} received a corrupt message from {}", get_id(), message.source);
+  handle_peer_message(std::move(input));
+}
+
 void Process::flush_links() {
+  while (links_ && pause_count_ == 0) {
+    const auto message = links_->get_inbox().pop_message(get_local_time());
+    if (!message) break;
+    handle_message(*message);
+  }
   if (!links_) return;
   const MonotonicTime now = get_local_time();
   const MonotonicTime time =

@@ -57,6 +57,11 @@ class Process {
   void pause() { ++pause_count_; }
   void resume();
   void set_clock_rate(double clock_rate);
+  // One operation is an input or a sent message. The count includes earlier runs.
+  [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
+  // Like a control group: the process pauses for a `period` whenever it has used up that period's
+  // share of `operations_per_second`. A rate of 0 ends the limit.
+  void set_cpu_quota(double operations_per_second, Duration period);
 
  protected:
   [[nodiscard]] ProcessContext& get_context() const { return context_; }
@@ -71,6 +76,7 @@ class Process {
 
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
 
+  void count_operation();
   void execute(SendMessage& effect);
   void execute(const Event& event);
 
@@ -82,7 +88,9 @@ class Process {
   [[nodiscard]] Task create_delivery(Process& peer, pb::Message message);
   void receive_packet(Process& source, const std::string& packet);
   void handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time);
+  void handle_message(const link::Inbox<NodeId>::Message& message);
   void flush_links();
+  void wait_for_cpu_quota();
 
   ProcessContext& context_;
   pb::NodeInfo info_;
@@ -96,6 +104,11 @@ class Process {
   MonotonicTime flush_time_ = MonotonicTime::max();  // Of the scheduled flush_links.
   // Replaces the links' estimates on a network that carries none.
   std::map<NodeId, MonotonicTime> receive_times_;
+  std::uint64_t operation_count_ = 0;
+  Duration operation_cost_{};
+  Duration quota_period_{};
+  MonotonicTime quota_time_;  // The real time up to which the quota is used up.
+  bool is_throttled_ = false;
   double clock_rate_ = 1;
   MonotonicTime real_origin_;
   MonotonicTime local_origin_;  // The local time at real_origin_.

@@ -40,9 +40,10 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 }  // namespace
 
 std::string_view get_profile_name(Profile profile) {
-  constexpr std::array kNames = {
-      "short_outages", "single_fault", "flapping_link", "permanent_loss", "double_disk_loss",
-      "chaos",         "small_disks",  "maintenance",   "degraded_link",  "second_failure"};
+  constexpr std::array kNames = {"short_outages",  "single_fault",     "flapping_link",
+                                 "permanent_loss", "double_disk_loss", "chaos",
+                                 "small_disks",    "maintenance",      "degraded_link",
+                                 "second_failure", "cpu_quota"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -101,6 +102,18 @@ Scenario draw_second_failure_scenario(Random& random, Topology topology) {
   while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
   scenario.profile = Profile::kSecondFailure;
   scenario.controller_settings.merge_timeout = random.draw_element({2s, 10s, 60s});
+  return scenario;
+}
+
+Scenario draw_cpu_quota_scenario(Random& random, Topology topology) {
+  if (topology.cabinet_count == 0) topology.cabinet_count = 5 + random.draw_index(2);
+  if (topology.nodes_per_cabinet == 0) topology.nodes_per_cabinet = 1;
+  if (topology.channel_count == 0) topology.channel_count = 4 + random.draw_index(3);
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kCpuQuota;
+  scenario.fps = random.draw_element({10, 30});
+  scenario.retention = 600s;
   return scenario;
 }
 

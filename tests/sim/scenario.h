@@ -23,6 +23,7 @@ enum class Profile : std::uint8_t {
   kMaintenance,    // Only on request: no seed draws it.
   kDegradedLink,   // The same.
   kSecondFailure,  // The same.
+  kCpuQuota,       // The same.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
@@ -66,6 +67,7 @@ struct Scenario {
 [[nodiscard]] Scenario draw_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_degraded_link_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_second_failure_scenario(Random& random, Topology topology);
+[[nodiscard]] Scenario draw_cpu_quota_scenario(Random& random, Topology topology);
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 
 }  // namespace vmesh::sim

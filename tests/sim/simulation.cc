@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "sim/cpu_quota.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/second_failure.h"
@@ -12,8 +13,9 @@ namespace vmesh::sim {
 namespace {
 
 constexpr Duration kStartupTimeout = 10s;
-constexpr Duration kCatchUpTimeout = 10s;  // P14.
-constexpr Duration kRecoveryTimeout = 4s;  // P9.
+constexpr Duration kCatchUpTimeout = 10s;           // P14.
+constexpr Duration kRecoveryTimeout = 4s;           // P9.
+constexpr Duration kOverloadRecoveryTimeout = 15s;  // P15.
 constexpr Duration kHealTimeout = 60s;
 constexpr Duration kRepairTimeout = 120s;  // P19.
 constexpr Duration kMaxHarmlessOutage = 500ms;
@@ -65,6 +67,9 @@ class Simulation {
         break;
       case Profile::kDegradedLink:
         run_degraded_link();
+        break;
+      case Profile::kCpuQuota:
+        run_cpu_quota();
         break;
     }
     workload_.finish_sessions();
@@ -160,6 +165,21 @@ class Simulation {
                            /*spares_store=*/true);
       environment_.run_for(duration);
     }
+  }
+
+  void run_cpu_quota() {
+    CpuQuota quota(cluster_);
+    const auto initial_move_counts = count_moves();
+    workload_.set_limits({});
+    quota.run_overload();
+    wait_for_live_edge("P15", kOverloadRecoveryTimeout);
+    environment_.run_for(kCatchUpTimeout);  // The nodes forget the capacity that they measured.
+    // A lease may move to a node that has CPU time to spare. That node must then keep it.
+    check_move_counts(initial_move_counts, 1);
+    workload_.set_limits(LivenessLimits());
+    quota.run_rolling_restart(maintenance_);
+    quota.run_cabinet_loss(faults_);
+    wait_for_live_edge("P14", kCatchUpTimeout);
   }
 
   void run_permanent_loss() {
@@ -362,6 +382,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   const auto draw = options.runs_maintenance      ? draw_maintenance_scenario
                     : options.runs_second_failure ? draw_second_failure_scenario
                     : options.runs_degraded_link  ? draw_degraded_link_scenario
+                    : options.runs_cpu_quota      ? draw_cpu_quota_scenario
                                                   : draw_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;

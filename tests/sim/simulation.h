@@ -16,6 +16,7 @@ struct RunOptions {
   bool runs_maintenance = false;     // Replaces the profile that the seed selects.
   bool runs_second_failure = false;  // The same.
   bool runs_degraded_link = false;   // The same.
+  bool runs_cpu_quota = false;       // The same.
   bool low_latency = false;          // The channels have parts, under any profile.
 };
 

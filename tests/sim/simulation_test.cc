@@ -61,6 +61,15 @@ TEST_P(DegradedLinkSeedTest, KeepsEveryPromiseWhileStreamsAreSlowAndDatagramsPas
 
 INSTANTIATE_TEST_SUITE_P(FirstSeed, DegradedLinkSeedTest, testing::Values(1, 11, 21));
 
+class CpuQuotaSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(CpuQuotaSeedTest, KeepsLeasesAndRecoversWhenEveryNodeLacksCpuTime) {
+  const RunResult result = run_simulation(GetParam(), {.runs_cpu_quota = true});
+  EXPECT_EQ(result.violated_promise, "") << format_failure(GetParam(), result);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, CpuQuotaSeedTest, testing::Range<std::uint64_t>(1, 5));
+
 class SecondFailureSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SecondFailureSeedTest, KeepsEveryPromiseWhenAReplicaFailsDuringACabinetLoss) {

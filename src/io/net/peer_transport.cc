@@ -2,12 +2,12 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
 
 #include "core/error.h"
+#include "link/inbox.h"
 #include "link/link.h"
 #include "net/association_table.h"
 #include "net/peer_authorization.h"
@@ -25,16 +25,6 @@ constexpr Duration kRevocationInterval = 500ms;
 constexpr Duration kDialInterval = 250ms;
 // The event loop reads its sockets, and so handles heartbeats, between slices of other messages.
 constexpr Duration kDeliverySlice = 1ms;
-constexpr Duration kMaxInboxAge = 3s;
-constexpr std::size_t kMaxInboxBytes = std::size_t{64} << 20;
-
-struct ReceivedMessage {
-  security::Identity source;
-  std::string bytes;
-  MonotonicTime time;
-
-  [[nodiscard]] std::size_t get_size() const { return sizeof(ReceivedMessage) + bytes.size(); }
-};
 
 struct Peer {
   NodeId id;
@@ -134,12 +124,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   [[nodiscard]] LinkEstimate get_link(const NodeId& id) const {
     const auto entry = peers_.find(id);
-    if (entry == peers_.end() || !entry->second.link) return {};
     const MonotonicTime now = MonotonicClock::now();
-    LinkEstimate estimate = entry->second.link->get_estimate(now);
-    // A reply also waits in the inbox, so a busy process must repeat its requests less often.
-    if (!inbox_.empty()) estimate.round_trip_variation += now - inbox_.front().time;
-    return estimate;
+    if (entry != peers_.end() && entry->second.link) return entry->second.link->get_estimate(now);
+    return {.processing_delay = link_group_.processing_delay.get_delay(now)};
   }
 
   [[nodiscard]] std::vector<LinkStatus> list_links() const {
@@ -187,22 +174,17 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       deliver_messages();
       is_turn_scheduled_ = false;
       flush_links();
-      if (!inbox_.empty()) schedule_turn();
+      if (!inbox_.is_empty()) schedule_turn();
     });
   }
 
   void deliver_messages() {
     const MonotonicTime start_time = MonotonicClock::now();
-    for (MonotonicTime now = start_time; !inbox_.empty() && now - start_time < kDeliverySlice;
+    for (MonotonicTime now = start_time; now - start_time < kDeliverySlice;
          now = MonotonicClock::now()) {
-      const ReceivedMessage message = std::move(inbox_.front());
-      inbox_.pop_front();
-      inbox_bytes_ -= message.get_size();
-      if (now - message.time > kMaxInboxAge) {
-        ++statistics_.dropped_message_count;
-      } else {
-        handle_message(message.source, message.bytes);
-      }
+      const auto message = inbox_.pop_message(now);
+      if (!message) return;
+      handle_message(message->source, message->bytes, message->arrival_time);
     }
   }
 
@@ -282,17 +264,17 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
     for (std::size_t index = 0; index < messages.size(); ++index) {
       if (index < datagram_count) {
-        handle_message(source, messages[index]);
-      } else if (inbox_bytes_ < kMaxInboxBytes) {
-        inbox_.push_back({source, std::move(messages[index]), MonotonicClock::now()});
-        inbox_bytes_ += inbox_.back().get_size();
+        handle_message(source, messages[index], arrival_time);
       } else {
-        ++statistics_.dropped_message_count;
+        inbox_.push_message({source, std::move(messages[index]), arrival_time});
       }
     }
   }
 
-  void handle_message(const security::Identity& source, const std::string& bytes) {
+  void handle_message(const security::Identity& source, const std::string& bytes,
+                      MonotonicTime arrival_time) {
+    const MonotonicTime now = MonotonicClock::now();
+    link_group_.processing_delay.record_wait(now - arrival_time, now);
     const auto peer = peers_.find(source.id);
     if (peer == peers_.end() || is_revoked(source.id)) return;
     pb::Message message;
@@ -391,8 +373,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   // Learned peers are bounded by AssociationTable::kMaxAssociationCount.
   std::unordered_map<NodeId, Peer> peers_;
   AssociationTable associations_;
-  std::deque<ReceivedMessage> inbox_;  // Of the reliable lanes.
-  std::size_t inbox_bytes_ = 0;
+  link::Inbox<security::Identity> inbox_{link_group_.statistics};
   bool is_turn_scheduled_ = false;
   std::vector<Peer*> flush_queue_;
   std::set<std::pair<MonotonicTime, Peer*>> wake_times_;

@@ -13,7 +13,7 @@ constexpr std::uint32_t kSnapshotFormatVersion = 1;
 constexpr Revision kNoChangesNeeded = std::numeric_limits<Revision>::max();
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kRegistrationInterval = 200ms;
-constexpr Duration kResponseTimeout = 500ms;
+constexpr Duration kMinResponseTimeout = 500ms;
 constexpr Duration kProbeInterval = 5s;
 // After this many silent controllers, several are probed at once: a walk through many lost ones
 // would outlast node_timeout. Their number doubles, because each costs two handshakes.
@@ -82,8 +82,10 @@ Duration Agent::get_response_timeout() const {
   // A controller that accepts no connection is lost, and is left promptly.
   const bool is_slow = std::ranges::any_of(
       slow_controllers_, [&](const NodeId& id) { return controllers_.is_selected(id); });
-  return kResponseTimeout *
-         (is_slow ? 1 << std::min(slow_controllers_.size(), kMaxTimeoutExponent) : 1);
+  return std::max<Duration>(
+      2 * controllers_.get_link().get_reply_timeout(),
+      kMinResponseTimeout *
+          (is_slow ? 1 << std::min(slow_controllers_.size(), kMaxTimeoutExponent) : 1));
 }
 
 void Agent::handle_tick() {

@@ -50,6 +50,10 @@ bool ControllerSelector::is_selected(const NodeId& controller_id) const {
   return !ranking_.empty() && ranking_[selected_index_] == controller_id;
 }
 
+LinkEstimate ControllerSelector::get_link() const {
+  return ranking_.empty() ? LinkEstimate() : context_.get_link(ranking_[selected_index_]);
+}
+
 void ControllerSelector::select_next() {
   if (++selected_index_ >= ranking_.size()) selected_index_ = 0;
 }

@@ -20,6 +20,8 @@ class ControllerSelector {
   [[nodiscard]] bool contains(const NodeId& controller_id) const;
   [[nodiscard]] std::size_t get_count() const { return ranking_.size(); }
   [[nodiscard]] bool is_selected(const NodeId& controller_id) const;
+  // Of the selected controller.
+  [[nodiscard]] LinkEstimate get_link() const;
   void select_next();
   // Selects `controller_id` if it ranks above the selected controller.
   void select_if_preferred(const NodeId& controller_id);

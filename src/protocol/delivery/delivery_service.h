@@ -33,10 +33,8 @@ class DeliveryService {
   void handle_resource_sample(const ResourceSample& sample);
   void handle_tick();
 
-  // False while one tick per 250 ms is enough. Otherwise ticks are 10 ms apart, times the
-  // backoff factor.
+  // False while one tick per 250 ms is enough. Otherwise ticks are 10 ms apart.
   [[nodiscard]] bool is_busy() const;
-  [[nodiscard]] int get_backoff_factor() const { return streams_.get_backoff_factor(); }
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
   // Returns the estimated viewers that this node's replica of `log_id` supplies.

@@ -87,11 +87,11 @@ bool SegmentFetcher::has_attempt_failed(MediaId media_id, const Fetch& fetch) co
   if (link == nullptr || fetch.refused_tokens.contains(fetch.token)) return true;
   if (fetch.awaits_push && !Upstream::will_push(*link, media_id)) return true;
   const Duration age = context_.get_time() - fetch.attempt_time;
-  if (!link->subscribed || !fetch.link_was_healthy) {
-    return age >= kUnmonitoredTimeout * upstream_.get_backoff_factor();
-  }
+  const bool has_timed_out = age >= kUnmonitoredTimeout * upstream_.get_backoff_factor();
+  if (!link->subscribed || !fetch.link_was_healthy) return has_timed_out;
   return !upstream_.is_healthy(*link) ||
-         age >= std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout);
+         (has_timed_out &&
+          age >= std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout));
 }
 
 std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& fetch) const {
@@ -101,14 +101,7 @@ std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& 
   const auto is_available = [&](const Upstream::Link* link) {
     return link->subscribed && upstream_.is_healthy(*link);
   };
-  if (std::none_of(links.begin(), links.end(), is_available)) {
-    // While the fallback is deferred, so are fetches from the replicas.
-    if (upstream_.get_backoff_factor() > 1 &&
-        std::ranges::any_of(links, &Upstream::Link::subscribed)) {
-      std::erase_if(links, std::not_fn(&Upstream::Link::subscribed));
-    }
-    return links;
-  }
+  if (std::none_of(links.begin(), links.end(), is_available)) return links;
   // Such a source is only slow. Copies from the replicas would spread its overload to their
   // uplinks.
   std::erase_if(links, std::not_fn(is_available));

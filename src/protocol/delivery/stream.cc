@@ -42,13 +42,13 @@ bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
 
 }  // namespace
 
-Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender,
-               CongestionBackoff& backoff, LogId log_id, const Route& route)
+Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
+               const Route& route)
     : context_(context),
       cache_(cache),
       sender_(sender),
       log_id_(log_id),
-      upstream_(context, backoff, log_id),
+      upstream_(context, log_id),
       barrier_(context, upstream_),
       fetcher_(context, upstream_),
       subscribers_(context, sender, log_id) {

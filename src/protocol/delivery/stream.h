@@ -24,8 +24,8 @@ namespace vmesh::delivery {
 // in a FetchResult matches its digest.
 class Stream {
  public:
-  Stream(Context& context, SegmentCache& cache, SegmentSender& sender, CongestionBackoff& backoff,
-         LogId log_id, const Route& route);
+  Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
+         const Route& route);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
 

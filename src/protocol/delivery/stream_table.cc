@@ -17,8 +17,7 @@ const Route& StreamTable::get_route(const pb::ChannelConfig& config) {
 Stream& StreamTable::get_stream(const pb::ChannelConfig& config, LogNumber number) {
   Channel& channel = get_channel(config);
   return channel.streams
-      .try_emplace(number, context_, cache_, sender_, backoff_, LogId{config.id(), number},
-                   channel.route)
+      .try_emplace(number, context_, cache_, sender_, LogId{config.id(), number}, channel.route)
       .first->second;
 }
 

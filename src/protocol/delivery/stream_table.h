@@ -12,10 +12,7 @@ namespace vmesh::delivery {
 class StreamTable {
  public:
   StreamTable(Context& context, SegmentSender& sender)
-      : context_(context),
-        sender_(sender),
-        cache_(context.get_settings().cache_bytes),
-        backoff_(context) {}
+      : context_(context), sender_(sender), cache_(context.get_settings().cache_bytes) {}
 
   // Each creates its entry on first use. `config` is the directory's.
   [[nodiscard]] const Route& get_route(const pb::ChannelConfig& config);
@@ -29,7 +26,6 @@ class StreamTable {
   void remove_expired();
 
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const { return cache_.get_size_bytes(); }
-  [[nodiscard]] int get_backoff_factor() const { return backoff_.get_factor(); }
 
  private:
   struct Channel {
@@ -45,7 +41,6 @@ class StreamTable {
   Context& context_;
   SegmentSender& sender_;
   SegmentCache cache_;
-  CongestionBackoff backoff_;
   std::map<ChannelId, Channel> channels_;
 };
 

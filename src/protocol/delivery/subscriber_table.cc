@@ -49,7 +49,6 @@ void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe
   pb::DeliveryMessage message = create_notice(subscriber, live_edge);
   pb::Notice& notice = *message.mutable_notice();
   notice.set_is_reply(true);
-  if (request.has_send_time_ns()) notice.set_request_time_ns(request.send_time_ns());
   notice.set_connected(connected && !context_.is_stopping());
   if (notice.next_log_index() > request.next_log_index()) *notice.mutable_live_edge() = *live_edge;
   send_message(context_, source, log_id_, std::move(message));

@@ -15,24 +15,16 @@ constexpr Duration kLiveRenewalInterval = 5s;
 constexpr Duration kAnnouncementTimeout = 2200ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kMaxRetryInterval = 2s;
-// Per step of the backoff factor above 1. A fallback costs the replicas two handshakes each.
-constexpr Duration kFallbackDelay = 500ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kMinReplyTimeout = 150ms;
-constexpr Duration kMaxReplyTimeout = 1s;
+constexpr int kMaxBackoffFactor = 16;
+constexpr Duration kMinFeederTimeout = 1s;
 // A notice may trail another source's by this much plus one round trip.
 constexpr Duration kLagTolerance = 50ms;
 // The push returns to a preferred source after it has been healthy for this long.
 constexpr Duration kDemotionDuration = 6s;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
-
-// Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
-// relay would overload it.
-bool has_failed(const Upstream::Link& feeder, MonotonicTime now) {
-  return !feeder.connected ||
-         (feeder.unanswered_since && now - *feeder.unanswered_since >= kMaxReplyTimeout);
-}
 
 }  // namespace
 
@@ -71,9 +63,6 @@ void Upstream::set_next_log_index(LogIndex next_log_index) {
 
 void Upstream::handle_notice(const pb::Notice& notice) {
   Link& link = *find_mutable_link(notice.token());
-  if (notice.has_request_time_ns() && !context_.is_connecting(link.source.node_id)) {
-    backoff_.record_reply(MonotonicTime(Duration(notice.request_time_ns())));
-  }
   if (!link.subscribed) return;
   if (notice.is_reply()) link.unanswered_since.reset();
   if (!notice.is_reply()) link.announcement_time = context_.get_time();
@@ -89,7 +78,14 @@ void Upstream::handle_notice(const pb::Notice& notice) {
 
 void Upstream::update(bool push) {
   const MonotonicTime now = context_.get_time();
-  update_fallback();
+  using_fallback_ = true;
+  backoff_factor_ = kMaxBackoffFactor;
+  for (const Link& link : links_) {
+    if (link.source.role != Source::Role::kRegular) continue;
+    using_fallback_ &= !is_responsive(link);
+    backoff_factor_ =
+        std::min(backoff_factor_, static_cast<int>(get_reply_timeout(link) / kMinReplyTimeout));
+  }
   for (Link& link : links_) {
     if (!is_healthy(link)) link.unhealthy_time = now;
     if (!is_enabled(link)) cancel_subscription(link);
@@ -111,7 +107,7 @@ void Upstream::update(bool push) {
 void Upstream::probe_link(std::uint64_t token) {
   Link* link = find_mutable_link(token);
   if (link != nullptr && link->subscribed && !link->unanswered_since &&
-      context_.get_time() - link->request_time >= kProbeInterval * backoff_.get_factor()) {
+      context_.get_time() - link->request_time >= kProbeInterval * backoff_factor_) {
     send_subscribe(*link, link->push_requested);
   }
 }
@@ -152,9 +148,12 @@ bool Upstream::is_healthy(const Link& link) const {
   if (!link.lagging_since) return true;
   Duration round_trip_time{};
   for (const Link& other : links_) {
-    if (other.subscribed) round_trip_time = std::max(round_trip_time, get_round_trip_time(other));
+    if (other.subscribed)
+      round_trip_time =
+          std::max(round_trip_time, context_.get_link(other.source.node_id).round_trip);
   }
-  return context_.get_time() - *link.lagging_since < kLagTolerance + round_trip_time;
+  return context_.get_time() - *link.lagging_since <
+         kLagTolerance * backoff_factor_ + round_trip_time;
 }
 
 bool Upstream::will_push(const Link& link, MediaId media_id) {
@@ -162,22 +161,27 @@ bool Upstream::will_push(const Link& link, MediaId media_id) {
 }
 
 bool Upstream::is_connected() const {
-  if (silent_since_ && !using_fallback_) return true;
   return std::any_of(links_.begin(), links_.end(),
                      [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
 }
 
-Duration Upstream::get_round_trip_time(const Link& link) const {
-  return context_.get_link(link.source.node_id).round_trip;
+Duration Upstream::get_reply_timeout(const Link& link) const {
+  return std::max(kMinReplyTimeout, 2 * context_.get_link(link.source.node_id).get_reply_timeout());
 }
 
 bool Upstream::is_responsive(const Link& link) const {
   // Leaving a source for a slow handshake would start more handshakes.
-  const Duration timeout =
-      std::clamp(3 * get_round_trip_time(link), kMinReplyTimeout, kMaxReplyTimeout);
   return link.connected &&
-         (!link.unanswered_since || context_.get_time() - *link.unanswered_since < timeout ||
+         (!link.unanswered_since ||
+          context_.get_time() - *link.unanswered_since < get_reply_timeout(link) ||
           context_.is_connecting(link.source.node_id));
+}
+
+// Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
+// relay would overload it.
+bool Upstream::has_failed(const Link& feeder) const {
+  return !feeder.connected || (!is_responsive(feeder) &&
+                               context_.get_time() - *feeder.unanswered_since >= kMinFeederTimeout);
 }
 
 bool Upstream::is_enabled(const Link& link) const {
@@ -193,7 +197,7 @@ int Upstream::compute_penalty(const Link& link) const {
 }
 
 Duration Upstream::get_renewal_interval(const Link& link) const {
-  if (!is_healthy(link)) return std::min(kRetryInterval * backoff_.get_factor(), kMaxRetryInterval);
+  if (!is_healthy(link)) return std::min(kRetryInterval * backoff_factor_, kMaxRetryInterval);
   const bool is_live = context_.get_time() - link.announcement_time < kAnnouncementTimeout;
   const bool has_stale_audience = link.push_requested && link.audience != audience_;
   return is_live && !has_stale_audience ? kLiveRenewalInterval : kRenewalInterval;
@@ -216,21 +220,8 @@ const Upstream::Link* Upstream::select_push_link() const {
   return best_link;
 }
 
-void Upstream::update_fallback() {
-  if (std::any_of(links_.begin(), links_.end(), [&](const Link& link) {
-        return link.source.role == Source::Role::kRegular && is_responsive(link);
-      })) {
-    silent_since_.reset();
-    using_fallback_ = false;
-    return;
-  }
-  const MonotonicTime now = context_.get_time();
-  if (!silent_since_) silent_since_ = now;
-  using_fallback_ |= now - *silent_since_ >= kFallbackDelay * (backoff_.get_factor() - 1);
-}
-
 void Upstream::update_feeder(bool push) {
-  if (has_feeder() && has_failed(links_.front(), context_.get_time())) {
+  if (has_feeder() && has_failed(links_.front())) {
     feeder_failure_time_ = context_.get_time();
     context_.report({.severity = Severity::kDebug,
                      .name = "feeder_failed",
@@ -261,7 +252,6 @@ void Upstream::send_subscribe(Link& link, bool push) {
   pb::DeliveryMessage request;
   request.mutable_subscribe()->set_token(link.token);
   request.mutable_subscribe()->set_next_log_index(next_log_index_);
-  request.mutable_subscribe()->set_send_time_ns(link.request_time.time_since_epoch().count());
   request.mutable_subscribe()->set_push(push);
   request.mutable_subscribe()->set_accepts_feeder(link.accepts_feeder);
   request.mutable_subscribe()->set_accepts_chunks(push);

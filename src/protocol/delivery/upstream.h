@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "core/parts.h"
-#include "delivery/congestion_backoff.h"
 #include "delivery/relay_tree.h"
 #include "runtime/context.h"
 
@@ -39,8 +38,7 @@ class Upstream {
     std::optional<MonotonicTime> lagging_since;
   };
 
-  Upstream(Context& context, CongestionBackoff& backoff, LogId log_id)
-      : context_(context), backoff_(backoff), log_id_(log_id) {}
+  Upstream(Context& context, LogId log_id) : context_(context), log_id_(log_id) {}
 
   // Keeps the links whose source stays, and cancels the others. Invalidates pointers to links.
   void set_route(const Route& route);
@@ -65,18 +63,21 @@ class Upstream {
   [[nodiscard]] std::vector<const Link*> rank_links() const;
   [[nodiscard]] bool is_healthy(const Link& link) const;
   [[nodiscard]] static bool will_push(const Link& link, MediaId media_id);
-  // True if a subscribed source is responsive, or the fallback is being deferred.
+  // True if a subscribed source is responsive.
   [[nodiscard]] bool is_connected() const;
-  // True if no regular source was responsive at the last update, nor during the backoff's delay.
+  // True if no regular source was responsive at the last update.
   [[nodiscard]] bool is_using_fallback() const { return using_fallback_; }
   [[nodiscard]] bool has_feeder() const {
     return !links_.empty() && links_.front().source.role == Source::Role::kFeeder;
   }
   [[nodiscard]] LogIndex get_next_log_index() const { return next_log_index_; }
-  [[nodiscard]] int get_backoff_factor() const { return backoff_.get_factor(); }
+  // The factor by which to lengthen retry timers: 1 unless the link estimate of every regular
+  // source is slow. Retries and fallbacks would then only add to the load.
+  [[nodiscard]] int get_backoff_factor() const { return backoff_factor_; }
 
  private:
-  [[nodiscard]] Duration get_round_trip_time(const Link& link) const;
+  [[nodiscard]] Duration get_reply_timeout(const Link& link) const;
+  [[nodiscard]] bool has_failed(const Link& feeder) const;
   [[nodiscard]] bool is_responsive(const Link& link) const;
   [[nodiscard]] bool is_enabled(const Link& link) const;
   [[nodiscard]] int compute_penalty(const Link& link) const;
@@ -85,20 +86,18 @@ class Upstream {
   [[nodiscard]] bool accepts_feeder(const Link& link) const;
   // Returns the link that should push or name a feeder. Null if no link is enabled.
   [[nodiscard]] const Link* select_push_link() const;
-  void update_fallback();
   void update_feeder(bool push);
   void send_subscribe(Link& link, bool push);
   void cancel_subscription(Link& link);
 
   Context& context_;
-  CongestionBackoff& backoff_;
   LogId log_id_;
   Tier tier_ = pb::DeliveryMessage::TIER_EDGE;
   std::vector<Link> links_;  // A feeder is first.
   MonotonicTime feeder_failure_time_ = kDistantPast;
   LogIndex next_log_index_ = 0;
   std::uint32_t audience_ = 0;
-  std::optional<MonotonicTime> silent_since_;  // Empty while a regular source is responsive.
+  int backoff_factor_ = 1;
   bool has_viewers_ = true;
   bool using_fallback_ = false;
 };

@@ -43,7 +43,9 @@ void AckTracker::insert_number(PacketNumber number) {
   ranges.insert(ranges.begin() + index, {number, number});
 }
 
-void AckTracker::write_ack(std::string& packet, std::size_t max_size, MonotonicTime now) {
+void AckTracker::write_ack(std::string& packet, std::size_t max_size, Duration processing_delay,
+                           MonotonicTime now) {
+  ack_.processing_delay = processing_delay;
   ack_.delay = now - highest_arrival_time_;
   if (!has_new_packet_ || !try_append_ack(packet, ack_, max_size)) return;
   has_new_packet_ = false;

@@ -12,7 +12,8 @@ class AckTracker {
  public:
   void record_packet(const PacketHeader& header, std::size_t size, MonotonicTime arrival_time);
   // Appends an acknowledgement if a packet has arrived since the last one, and if it fits.
-  void write_ack(std::string& packet, std::size_t max_size, MonotonicTime now);
+  void write_ack(std::string& packet, std::size_t max_size, Duration processing_delay,
+                 MonotonicTime now);
   // When an acknowledgement needs a packet of its own.
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
 

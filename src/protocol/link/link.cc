@@ -50,6 +50,7 @@ std::size_t Link::handle_packet(std::string_view bytes, MonotonicTime arrival_ti
 }
 
 void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
+  peer_processing_delay_.record_wait(ack.processing_delay, arrival_time);
   const auto stall_time = loss_detector_.get_stall_time();
   const auto round_trip = loss_detector_.handle_ack(ack, arrival_time);
   if (loss_detector_.get_stall_time()) return;
@@ -70,6 +71,7 @@ void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
 void Link::reset_peer_state() {
   receivers_ = {};
   ack_tracker_ = {};
+  peer_processing_delay_ = {};
   loss_detector_.abandon_packets();
   for (LaneSender& sender : senders_) sender.restart_messages();
 }
@@ -122,7 +124,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     rate_controller_.set_waiting(can_send_shards());
     return false;
   }
-  ack_tracker_.write_ack(packet, max_size, now);
+  ack_tracker_.write_ack(packet, max_size, group_.processing_delay.get_delay(now), now);
   store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency});
   sent.size = static_cast<std::uint16_t>(packet.size());
   if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
@@ -195,6 +197,8 @@ LinkEstimate Link::get_estimate(MonotonicTime now) const {
   const auto unsent_bytes = static_cast<double>(senders_[0].get_unsent_bytes());
   estimate.queue_delay =
       estimate.network_queue_delay + from_seconds(unsent_bytes / get_send_rate());
+  estimate.processing_delay =
+      group_.processing_delay.get_delay(now) + peer_processing_delay_.get_delay(now);
   return estimate;
 }
 

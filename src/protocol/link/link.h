@@ -13,6 +13,7 @@
 #include "link/lane_sender.h"
 #include "link/link_estimator.h"
 #include "link/loss_detector.h"
+#include "link/processing_delay.h"
 #include "link/rate_controller.h"
 
 namespace vmesh::link {
@@ -26,6 +27,7 @@ struct LinkStatistics {
 // What the links of one process share. Outlives them.
 struct LinkGroup {
   LossHistory loss;
+  ProcessingDelay processing_delay;  // The host records the wait of each message that it handles.
   LinkStatistics statistics;
   Packet parsed_packet;  // Scratch space.
 };
@@ -88,6 +90,7 @@ class Link final : private LossDetector::Listener {
   std::array<LaneSender, 2> senders_{LaneSender(Lane::kStream), LaneSender(Lane::kBulk)};
   std::array<LaneReceiver, 2> receivers_;
   AckTracker ack_tracker_;
+  ProcessingDelay peer_processing_delay_;
   MonotonicTime last_probe_time_ = kDistantPast;
   bool is_circuit_open_ = false;
   bool passes_large_packets_ = false;

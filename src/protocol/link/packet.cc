@@ -11,7 +11,7 @@ enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkSh
 
 constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
 constexpr std::size_t kNumberSize = 6;
-constexpr std::size_t kAckHeaderSize = 16;
+constexpr std::size_t kAckHeaderSize = 18;
 constexpr std::size_t kAckRangeSize = 4;
 constexpr std::uint64_t kMaxRangeField = UINT16_MAX;
 
@@ -33,6 +33,7 @@ AckFrame read_ack(ByteReader& reader) {
   AckFrame ack;
   ack.link_id = reader.read_integer(4);
   ack.delay = std::chrono::microseconds(reader.read_integer(4));
+  ack.processing_delay = std::chrono::milliseconds(reader.read_integer(2));
   PacketNumber number = read_number(reader);
   const std::size_t range_count = reader.read_integer(1);
   if (range_count == 0 || range_count > kMaxAckRangeCount) {
@@ -128,6 +129,7 @@ bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_si
   packet.push_back(kAck);
   append_big_endian(packet, ack.link_id, 4);
   append_big_endian(packet, std::clamp<std::int64_t>(ack.delay / 1us, 0, UINT32_MAX), 4);
+  append_big_endian(packet, ack.processing_delay / 1ms, 2);
   PacketNumber number = ack.ranges.front().last;
   append_big_endian(packet, number, kNumberSize);
   const std::size_t count_offset = packet.size();

@@ -72,6 +72,7 @@ struct AckFrame {
   LinkId link_id = 0;  // Of the link that sent the acknowledged packets.
   Duration delay{};    // Since the arrival of the highest one.
   AckRanges ranges;
+  Duration processing_delay{};  // Of the process that acknowledges. See ProcessingDelay.
 };
 
 struct ShardFrame {

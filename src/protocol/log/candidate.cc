@@ -70,7 +70,8 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
   if (has_quorum(get_membership(), [&](const NodeId& replica) {
         const Reply* notice = find_reply(replica, pb::LeaseReply::RESULT_AVAILABLE);
         return notice != nullptr &&
-               context_.get_time() - notice->time < context_.get_settings().lease_duration / 2;
+               context_.get_time() - notice->time < context_.get_settings().lease_duration / 2 +
+                                                        context_.get_link(replica).processing_delay;
       })) {
     begin_request(highest_epoch_ + 1, reply, context_.get_time());
   }
@@ -168,16 +169,15 @@ std::optional<Grant> Candidate::collect_grant() {
 void Candidate::handle_tick() {
   if (request_) {
     const Duration age = context_.get_time() - request_->start_time;
-    if (age >= context_.get_settings().lease_duration ||
+    if (age >= context_.get_settings().lease_duration +
+                   get_quorum_processing_delay(context_, get_membership()) ||
         (request_->refused && !request_->quorum_time && age >= request_->refusal_timeout)) {
       withdraw();
     }
   }
   if (!request_ && !is_probing()) return;
   request_busy_tick(context_);
-  const Duration wait = context_.get_time() - (request_ ? request_->start_time : probe_start_time_);
-  if (send_throttle_.try_acquire(context_.get_time(), back_off(get_resend_interval(), wait)))
-    send_request();
+  if (send_throttle_.try_acquire(context_.get_time(), get_resend_interval())) send_request();
 }
 
 void Candidate::send_request() {

@@ -71,7 +71,8 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
     begin_epoch(epoch, source, request.token());
     if (has_new_attempt) record_claim(request.claim());
   }
-  if (epoch != 0 && request.token() == fence_.holder_token() && renew(epoch, context_.get_time())) {
+  if (epoch != 0 && request.token() == fence_.holder_token() &&
+      renew(epoch, context_.get_time() + context_.get_link(source).processing_delay)) {
     reply.set_result(pb::LeaseReply::RESULT_GRANTED);
     reply.set_promised_epoch(epoch);
   }

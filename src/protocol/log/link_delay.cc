@@ -11,6 +11,12 @@ namespace {
 
 constexpr double kLatePacketRatio = 0.01;
 
+Duration get_network_timeout(const Settings& settings, const LinkEstimate& link) {
+  return std::max(
+      settings.heartbeat_interval,
+      std::min(link.get_reply_timeout() - link.processing_delay, settings.lease_duration / 2));
+}
+
 }  // namespace
 
 Duration get_link_delay(const Context& context, const NodeId& peer) {
@@ -18,11 +24,13 @@ Duration get_link_delay(const Context& context, const NodeId& peer) {
   const double loss_ratio = std::clamp(link.loss_ratio, kLatePacketRatio, 1 - kLatePacketRatio);
   const double retransmission_count = std::log(kLatePacketRatio) / std::log(loss_ratio) - 1;
   return link.round_trip + link.queue_delay +
-         from_seconds(retransmission_count * to_seconds(get_retry_interval(context, peer)));
+         from_seconds(retransmission_count *
+                      to_seconds(get_network_timeout(context.get_settings(), link)));
 }
 
 Duration get_session_delay(const Context& context, const NodeId& replica) {
-  const Duration silence = context.get_time() - context.get_link(replica).last_ack_time;
+  const LinkEstimate link = context.get_link(replica);
+  const Duration silence = context.get_time() - link.last_ack_time - link.processing_delay;
   return std::max(get_link_delay(context, replica),
                   silence - context.get_settings().heartbeat_interval);
 }
@@ -49,9 +57,14 @@ bool is_measurably_lower(const Context& context, Duration alternative, Duration 
 }
 
 Duration get_retry_interval(const Context& context, const NodeId& peer) {
-  const Settings& settings = context.get_settings();
-  return std::max(settings.heartbeat_interval, std::min(context.get_link(peer).get_reply_timeout(),
-                                                        settings.lease_duration / 2));
+  const LinkEstimate link = context.get_link(peer);
+  return get_network_timeout(context.get_settings(), link) + link.processing_delay;
+}
+
+Duration get_quorum_processing_delay(const Context& context, const pb::Membership& membership) {
+  return get_quorum_delay(context, membership, [&](const Context&, const NodeId& replica) {
+    return context.get_link(replica).processing_delay;
+  });
 }
 
 }  // namespace vmesh::log

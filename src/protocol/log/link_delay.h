@@ -1,13 +1,13 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 
 #include "runtime/context.h"
 
 namespace vmesh::log {
 
-// Returns the time in which `peer` receives and answers 99 of 100 packets.
+// Returns the time in which `peer` receives and answers 99 of 100 packets. It describes the
+// network alone, and so excludes the processing delay.
 [[nodiscard]] Duration get_link_delay(const Context& context, const NodeId& peer);
 
 // The same for a replica that answers this node's heartbeats, whose silence counts as delay too.
@@ -22,13 +22,12 @@ namespace vmesh::log {
 [[nodiscard]] bool is_measurably_lower(const Context& context, Duration alternative,
                                        Duration delay);
 
-// Returns the interval at which to repeat a request that has been unanswered for `wait`. It grows,
-// because a peer that is short of CPU time has every copy still to handle.
-[[nodiscard]] inline Duration back_off(Duration retry_interval, Duration wait) {
-  return std::max(retry_interval, wait / 4);
-}
-
-// Returns the time after which to first repeat a request that `peer` has not answered.
+// Returns the time after which to repeat a request that `peer` has not answered. An earlier copy
+// has left both inboxes by then.
 [[nodiscard]] Duration get_retry_interval(const Context& context, const NodeId& peer);
+
+// Returns the processing delay within which a quorum of `membership` answers this node.
+[[nodiscard]] Duration get_quorum_processing_delay(const Context& context,
+                                                   const pb::Membership& membership);
 
 }  // namespace vmesh::log

@@ -28,9 +28,13 @@ void MovePolicy::record_lag(Duration network_lag, Duration backlog) {
     const Duration round_trip = get_quorum_delay(context_, get_voters(), get_round_trip);
     network_lag += round_trip - std::min(round_trip, get_best_link_delay());
   }
-  network_lag_ = network_lag;
   const Duration lag = std::max(network_lag, backlog);
-  if (lag <= context_.get_settings().lease_duration) return lags_.clear();
+  const Duration budget = context_.get_settings().lease_duration;
+  if (lag <= budget) return lags_.clear();
+  // A wait for a protocol thread is due to neither the link nor the encoder, and a move adds to it.
+  const Duration processing_delay = get_quorum_processing_delay(context_, get_voters());
+  if (lag <= budget + processing_delay) return lags_.clear();
+  network_lag_ = network_lag - processing_delay;
   // Thins the samples of a node that ticks often.
   if (lags_.size() >= 2 &&
       context_.get_time() - lags_[lags_.size() - 2].first < kBusyTickInterval) {

@@ -59,7 +59,15 @@ void PrimarySupervisor::check_progress() {
   LeaseGrantor& lease = log_.get_lease();
   const MonotonicTime progress_time =
       std::max({idle_time_, log_.get_append_time(), lease.get_grant_time()});
-  lease.set_stalled(now - progress_time > context_.get_settings().progress_timeout);
+  const Settings& settings = context_.get_settings();
+  const Duration wait = now - progress_time;
+  peak_processing_delay_ =
+      wait < settings.lease_duration
+          ? Duration::zero()
+          : std::max(peak_processing_delay_,
+                     context_.get_link(lease.get_fence().holder()).processing_delay);
+  // The frames wait for both processes, and then the output.
+  lease.set_stalled(wait > settings.progress_timeout + 2 * peak_processing_delay_);
 }
 
 void PrimarySupervisor::announce_expiry(const NodeId& standby) {
@@ -81,16 +89,19 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys,
   const Settings& settings = context_.get_settings();
   // A lease that stays vacant has no reachable standby or no quorum.
   const Duration interval = std::clamp((context_.get_time() - wake_time) / 4, kBusyTickInterval,
-                                       2 * settings.heartbeat_interval);
+                                       2 * settings.heartbeat_interval) +
+                            context_.get_link(standbys.front()).processing_delay / 2;
   if (interval < settings.heartbeat_interval) request_busy_tick(context_);
   if (!vacancy_throttle_.try_acquire(context_.get_time(), interval)) return;
   for (const NodeId& standby : standbys) {
     if (context_.get_time() < wake_time) return;
     send_notice(standby, lease.create_vacancy_notice(standby));
     // Leaves time for a notice, a request and its repetition, so that standbys rarely compete.
-    wake_time += lease.is_unassigned() ? kInitialRankDelay
-                                       : std::min(3 * get_retry_interval(context_, standby),
-                                                  settings.lease_duration / 3);
+    wake_time += lease.is_unassigned()
+                     ? kInitialRankDelay
+                     : std::min(3 * get_retry_interval(context_, standby),
+                                settings.lease_duration / 3 +
+                                    2 * context_.get_link(standby).processing_delay);
   }
 }
 

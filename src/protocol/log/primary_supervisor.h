@@ -33,6 +33,7 @@ class PrimarySupervisor {
   MonotonicTime consume_time_ = context_.get_time();
   MonotonicTime idle_time_ = context_.get_time();  // When the primary last had nothing to do.
   std::optional<MonotonicTime> demand_time_;       // Since when needs_primary has been true.
+  Duration peak_processing_delay_{};  // Of the link to the primary, since its progress became late.
   Throttle expiry_throttle_;
   Throttle vacancy_throttle_;
 };

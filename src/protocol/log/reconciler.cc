@@ -5,11 +5,11 @@
 
 #include "core/channel.h"
 #include "log/incarnations.h"
+#include "log/link_delay.h"
 
 namespace vmesh::log {
 namespace {
 
-constexpr Duration kRequestInterval = 100ms;
 constexpr int kRandomBitCount = 32;
 
 using NodeSet = google::protobuf::RepeatedPtrField<std::string>;
@@ -147,7 +147,9 @@ bool Reconciler::advance() {
       is_joining ? select_sources_for_joining() : select_sources_after_restart();
   is_copying_ |= !sources.empty();
   if (!sources.empty() && copy_missing_records(sources)) return true;
-  if (request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) {
+  if (request_throttle_.try_acquire(
+          context_.get_time(),
+          2 * get_quorum_delay(context_, config_.membership(), get_retry_interval))) {
     for (const NodeId& peer : get_members(config_.membership())) {
       if (peer != context_.get_node_id()) send_request(peer);
     }

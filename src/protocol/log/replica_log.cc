@@ -217,7 +217,7 @@ void ReplicaLog::request_copy(const NodeId& peer) {
       !environment_.wal.accepts_records()) {
     return;
   }
-  copy_deadline_ = context_.get_time() + kCopyTimeout;
+  copy_deadline_ = context_.get_time() + kCopyTimeout + context_.get_link(peer).processing_delay;
   pb::Message message = context_.create_message(log_id_);
   *message.mutable_log()->mutable_copy_request() = records_.create_copy_request();
   context_.send(peer, std::move(message));

@@ -86,7 +86,7 @@ void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
 }
 
 void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
-  const MonotonicTime renewal_time = answer_heartbeat(context_, heartbeat);
+  const MonotonicTime renewal_time = answer_heartbeat(context_, source, heartbeat);
   for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
     if (ChannelReplica* replica = find_replica(lease.channel_id())) {
       replica->handle_heartbeat(source, renewal_time, lease);

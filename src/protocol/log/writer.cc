@@ -200,18 +200,20 @@ void Writer::handle_tick() {
   if (final_status_) return;
   update_membership();
   const MonotonicTime now = context_.get_time();
-  if (now >= renewal_time_ + context_.get_settings().lease_duration + kSuspensionTimeout &&
-      !ignores_deposition()) {
+  const Duration lease_duration = context_.get_settings().lease_duration;
+  // Replicas extend the lease by the processing delay.
+  Duration renewal_age = now - renewal_time_;
+  if (renewal_age >= lease_duration / 4)
+    renewal_age -= get_quorum_processing_delay(context_, get_membership());
+  if (renewal_age >= lease_duration + kSuspensionTimeout && !ignores_deposition()) {
     context_.report(
         {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "expired"});
     request_busy_tick(context_);
     return release(pb::CAUSE_LEASE_EXPIRED);
   }
-  if (!uncommitted_.empty() || now - renewal_time_ >= context_.get_settings().lease_duration / 4) {
-    request_busy_tick(context_);
-  }
+  if (!uncommitted_.empty() || renewal_age >= lease_duration / 4) request_busy_tick(context_);
   // An overdue lease is renewed at every tick, so that a short outage costs it no further interval.
-  const bool is_overdue = now - renewal_time_ >= context_.get_settings().lease_duration / 2;
+  const bool is_overdue = renewal_age >= lease_duration / 2;
   const pb::Heartbeat::Lease lease = create_lease();
   for (auto& [node_id, replica] : replicas_) {
     context_.get_liveness_sessions().renew_lease(node_id, lease, is_overdue);
@@ -223,7 +225,7 @@ void Writer::handle_tick() {
     const bool waiting =
         get_stall_duration() >= retry_interval && get_synced_index(node_id) < tail_.index;
     if ((!replica.needs_retransmission && !waiting) ||
-        !replica.retry_throttle.try_acquire(now, back_off(retry_interval, get_stall_duration()))) {
+        !replica.retry_throttle.try_acquire(now, retry_interval)) {
       continue;
     }
     if (replica.needs_retransmission) {

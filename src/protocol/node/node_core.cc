@@ -82,11 +82,9 @@ class NodeCore::Services {
         (has_logs && has_log_input_) || channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
                                   tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
-    if (delivery_.is_busy()) {
-      time = std::min(time, tick_time_ + kBusyTickInterval * delivery_.get_backoff_factor());
-    }
+    if (delivery_.is_busy()) time = std::min(time, tick_time_ + kBusyTickInterval);
     if (has_logs) time = std::min(time, next_heartbeat_time_);
-    return std::max({time, tick_time_ + kMinTickInterval, context_.get_time()});
+    return std::max({time, tick_time_ + min_tick_interval_, context_.get_time()});
   }
 
   void set_link_source(LinkEstimateSource source) { context_.set_link_source(std::move(source)); }
@@ -239,6 +237,11 @@ class NodeCore::Services {
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
     context_.clear_tick_request();
+    // Ticks and their heartbeats overtake waiting messages, so a backlog makes them rarer.
+    min_tick_interval_ = std::max(
+        kMinTickInterval, std::min(context_.get_link(context_.get_node_id()).processing_delay,
+                                   context_.get_settings().lease_duration) /
+                              4);
     has_log_input_ = false;
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
@@ -269,6 +272,7 @@ class NodeCore::Services {
   DrainMonitor drain_{context_};
   IsolationMonitor isolation_{context_};
   MonotonicTime tick_time_ = kDistantPast;
+  Duration min_tick_interval_ = kMinTickInterval;
   MonotonicTime next_heartbeat_time_;
   bool has_log_input_ = false;  // Since the last tick.
   Throttle release_throttle_;

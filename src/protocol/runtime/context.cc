@@ -20,8 +20,12 @@ bool Context::is_draining() const {
 }
 
 LinkEstimate Context::get_link(const NodeId& peer) const {
-  if (peer != get_node_id()) return link_source_(peer);
-  return {.round_trip = {}, .round_trip_variation = {}, .last_ack_time = now_};
+  const LinkEstimate link = link_source_(peer);
+  if (peer != get_node_id()) return link;
+  return {.round_trip = {},
+          .round_trip_variation = {},
+          .processing_delay = link.processing_delay,
+          .last_ack_time = now_};
 }
 
 void Context::record_handshake(const NodeId& peer) {

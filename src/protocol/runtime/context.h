@@ -55,7 +55,8 @@ class Context {
   [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
 
   void set_link_source(LinkEstimateSource source) { link_source_ = std::move(source); }
-  // The link of a node to itself has no delay, and is never silent.
+  // The link of a node to itself has only the processing delay of this process, and is never
+  // silent.
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
 
   void record_handshake(const NodeId& peer);

@@ -15,13 +15,19 @@ struct LinkEstimate {
   Duration round_trip_variation = 10ms;
   Duration queue_delay{};  // Of a message to the peer: in the send queue and in the network.
   Duration network_queue_delay{};  // The part of queue_delay that the round trip shows.
-  double loss_ratio = 0;           // Of recent packets to the peer. An outage is silence, not loss.
+  // How long a message and its reply wait for the protocol threads at both ends. It is in none of
+  // the fields above. A process that is short of CPU time is late, but has neither failed nor lost
+  // the message, so a timeout that would repeat or move work must add this.
+  Duration processing_delay{};
+  double loss_ratio = 0;  // Of recent packets to the peer. An outage is silence, not loss.
   std::uint64_t delivery_bytes_per_second = 0;
   // When the peer last acknowledged a new packet, which proves both directions of the path.
   MonotonicTime last_ack_time = kDistantPast;
 
   // The time within which a reply to a small message normally arrives.
-  [[nodiscard]] Duration get_reply_timeout() const { return round_trip + 4 * round_trip_variation; }
+  [[nodiscard]] Duration get_reply_timeout() const {
+    return round_trip + 4 * round_trip_variation + processing_delay;
+  }
 };
 
 using LinkEstimateSource = std::function<LinkEstimate(const NodeId& peer)>;

@@ -77,7 +77,8 @@ void LivenessSessions::send_leases(const NodeId& replica, const Session& session
   }
 }
 
-MonotonicTime answer_heartbeat(const Context& context, pb::Heartbeat& heartbeat) {
+MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,
+                               pb::Heartbeat& heartbeat) {
   const MonotonicTime now = context.get_time();
   const Duration lease_duration = context.get_settings().lease_duration;
   // A third of the lease covers a heartbeat interval, a round trip and a lost reply.
@@ -85,7 +86,7 @@ MonotonicTime answer_heartbeat(const Context& context, pb::Heartbeat& heartbeat)
   const MonotonicTime echo_time =
       heartbeat.has_reply_time_ns() ? MonotonicTime(Duration(heartbeat.reply_time_ns())) : now;
   heartbeat.set_reply_time_ns(now.time_since_epoch().count());
-  return now -
+  return now + context.get_link(holder).processing_delay -
          (min_fresh_time - std::clamp(echo_time, min_fresh_time - lease_duration, min_fresh_time));
 }
 

@@ -49,7 +49,9 @@ class LivenessSessions {
 
 // The replica's end, which needs no state. Returns the time from which `heartbeat` renews its
 // leases, and stamps it as the reply. An old echo shows that the heartbeat has waited in a queue,
-// or that the holder hears no replies, and its leases then count from an earlier time.
-[[nodiscard]] MonotonicTime answer_heartbeat(const Context& context, pb::Heartbeat& heartbeat);
+// or that the holder hears no replies, and its leases then count from an earlier time. A
+// processing delay makes it later: a node that is short of CPU time keeps its leases for longer.
+[[nodiscard]] MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,
+                                             pb::Heartbeat& heartbeat);
 
 }  // namespace vmesh

@@ -3,11 +3,12 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "log/link_delay.h"
 
 namespace vmesh::transcode {
 namespace {
 
-constexpr Duration kRetryInterval = 250ms;
+constexpr int kRetryIntervalFactor = 4;  // Nothing waits for a checkpoint.
 // Repeats the last checkpoint while no segment ends, which keeps the standbys' connections open.
 constexpr Duration kRepeatInterval = 2500ms;
 
@@ -23,7 +24,9 @@ void CheckpointSender::send_checkpoint(const pb::RenditionConfig& rendition,
   for (const NodeId& node_id : rendition.candidates()) {
     if (node_id == context_.get_node_id()) continue;
     Standby& standby = standbys_[node_id];
-    const Duration interval = standby.has_replied ? kRepeatInterval : kRetryInterval;
+    const Duration interval =
+        standby.has_replied ? kRepeatInterval
+                            : kRetryIntervalFactor * log::get_retry_interval(context_, node_id);
     if (!standby.throttle.try_acquire(context_.get_time(), interval)) continue;
     standby.has_replied = false;
     pb::Message message = context_.create_message(log_id_);

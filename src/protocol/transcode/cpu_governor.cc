@@ -29,6 +29,12 @@ bool CpuGovernor::is_starved() const {
   return context_.get_time() - starvation_time_ < kMeasurementLifetime;
 }
 
+double CpuGovernor::get_offered_cores() const {
+  const bool has_backlog = context_.get_link(context_.get_node_id()).processing_delay >
+                           context_.get_settings().heartbeat_interval;
+  return has_backlog ? std::min(get_spare_cores(), 0.0) : get_spare_cores();
+}
+
 double CpuGovernor::get_capacity() const {
   const double configured_cores = context_.get_settings().self.cores();
   return is_starved() ? std::min(configured_cores, measured_cores_) : configured_cores;

@@ -23,6 +23,8 @@ class CpuGovernor {
   void handle_tick();
 
   [[nodiscard]] double get_spare_cores() const { return get_capacity() - get_load(); }
+  // The spare cores, or none while messages wait for this node's protocol thread.
+  [[nodiscard]] double get_offered_cores() const;
   [[nodiscard]] bool is_starved() const;
 
  private:

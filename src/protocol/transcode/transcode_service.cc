@@ -49,7 +49,7 @@ void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Mes
   if (transcoder == transcoders_.end()) return;
   const double spare_cores =
       message.log().has_standby_checkpoint() || message.log().has_core_request()
-          ? governor_.get_spare_cores()
+          ? governor_.get_offered_cores()
           : 0;
   if (message.log().has_lease_reply()) {
     return transcoder->second.handle_lease_reply(source, message,
