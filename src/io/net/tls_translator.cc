@@ -40,6 +40,13 @@ void TlsTranslator::encode_message(std::uint8_t type, std::string_view body, std
 }
 
 bool TlsTranslator::decrypt_record(std::string& output) {
+  if (SSL_version(session_.get()) == TLS1_2_VERSION && key_updater_.is_due(session_.get()) &&
+      SSL_CIPHER_get_cipher_nid(SSL_get_current_cipher(session_.get())) != NID_chacha20_poly1305) {
+    throw Error(
+        "tls_failed",
+        "the connection has reached the byte limit of one AES-GCM key, which TLS 1.2 cannot "
+        "replace; reconnect, or use TLS 1.3 or ChaCha20");
+  }
   plaintext_.resize(SSL3_RT_MAX_PLAIN_LENGTH);
   std::size_t size = 0;
   ERR_clear_error();
