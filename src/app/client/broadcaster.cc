@@ -134,9 +134,9 @@ class Broadcaster {
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
     if (!resends_frames()) hello["role"] = config_.role;
-    if (const auto& credentials = config_.srt_credentials) {
+    if (const auto& attestation = config_.srt_attestation) {
       hello.update(
-          {{"srt_token", credentials->token}, {"srt_passphrase", credentials->passphrase}});
+          {{"srt_token", attestation->token}, {"gateway_secret", attestation->gateway_secret}});
     }
     if (config_.input != nullptr) {
       hello["codec"] = "h264";

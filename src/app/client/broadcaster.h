@@ -23,7 +23,7 @@ class MediaInput;
 struct BroadcastConfig {
   std::string channel;
   std::string stream_key;
-  std::optional<SrtCredentials> srt_credentials;  // Replaces stream_key.
+  std::optional<SrtAttestation> srt_attestation;  // Replaces stream_key.
   // If "main" or "backup", the first node buffers the frames, and the session is never resumed.
   std::string role;
   std::vector<cluster::Process> nodes;  // Tried in order. Not empty.

@@ -9,6 +9,7 @@
 
 #include "core/channel.h"
 #include "core/host.h"
+#include "security/secret.h"
 
 namespace vmesh::node {
 namespace {
@@ -110,6 +111,7 @@ NodeConfig read_node_config(TomlTable table) {
   settings.self = config.process.self;
   read_node_info(table, settings.self);
   settings.controllers = read_controllers(table);
+  settings.srt_gateway_secret = security::generate_secret();
   read_durations(table, settings);
   config.storage_limit_bytes = read_mebibytes(table, "storage_limit_mib", 0, 0);
   scale_defaults(config.storage_limit_bytes, settings);

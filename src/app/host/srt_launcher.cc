@@ -40,6 +40,7 @@ SrtLauncher::SrtLauncher(Process& process, const NodeConfig& config,
     : process_(process),
       arguments_{"srt-gateway", ingest_endpoint.address().to_string(),
                  std::to_string(ingest_endpoint.port())},
+      gateway_secret_(config.settings.srt_gateway_secret),
       input_handler_(std::move(input_handler)),
       endpoint_(asio::ip::make_address(config.process.bind_host),
                 static_cast<std::uint16_t>(config.settings.self.srt_port())),
@@ -54,7 +55,10 @@ SrtLauncher::~SrtLauncher() = default;
 void SrtLauncher::execute(const PassphraseResponse& response) {
   const auto [address, request_id] = requests_.at(response.request_id);
   nlohmann::json reply = {{"request_id", request_id}};
-  if (!response.passphrase.empty()) reply["passphrase"] = response.passphrase;
+  if (!response.passphrase.empty()) {
+    reply["passphrase"] = response.passphrase;
+    reply["gateway_secret"] = gateway_secret_;
+  }
   if (response.refusal) {
     reply["code"] = response.refusal->get_code();
     reply["message"] = response.refusal->get_message();

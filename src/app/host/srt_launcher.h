@@ -23,7 +23,7 @@ namespace vmesh::node {
 //
 // A gateway's standard output is a private socket that carries a JSON object per line. The gateway
 // sends a PassphraseRequest, or a failure with "channel", "code" and "message". It receives
-// "request_id" with "passphrase", with "code" and "message", or alone.
+// "request_id" with "passphrase" and "gateway_secret", with "code" and "message", or alone.
 class SrtLauncher {
  public:
   using InputHandler = std::function<void(Input)>;
@@ -49,6 +49,7 @@ class SrtLauncher {
 
   Process& process_;
   std::vector<std::string> arguments_;
+  std::string gateway_secret_;
   InputHandler input_handler_;
   boost::asio::ip::udp::endpoint endpoint_;
   http::FileDescriptor socket_;

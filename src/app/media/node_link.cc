@@ -15,15 +15,15 @@ constexpr std::size_t kMaxMessageSize = 512;
 
 }  // namespace
 
-std::string NodeLink::fetch_passphrase(const source::PublishAddress& address,
-                                       Duration lookup_timeout) {
+NodeLink::Admission NodeLink::fetch_admission(const source::PublishAddress& address,
+                                              Duration lookup_timeout) {
   send_line(
       {{"request_id", ++request_id_}, {"channel", address.channel}, {"token", address.srt_token}});
   MonotonicTime deadline = MonotonicClock::now() + kFirstReplyTimeout;
   while (true) {
     const auto reply = nlohmann::json::parse(receive_line(deadline));
     if (reply.at("request_id") != request_id_) continue;
-    if (reply.contains("passphrase")) return reply.at("passphrase");
+    if (reply.contains("passphrase")) return {reply.at("passphrase"), reply.at("gateway_secret")};
     if (reply.contains("code")) throw Error(reply.at("code"), "{}", reply.value("message", ""));
     deadline = MonotonicClock::now() + lookup_timeout;
   }

@@ -13,12 +13,17 @@ namespace vmesh::media {
 // The SRT gateway's end of the socket that node::SrtLauncher describes.
 class NodeLink {
  public:
+  struct Admission {
+    std::string passphrase;
+    std::string gateway_secret;  // See Settings::srt_gateway_secret.
+  };
+
   explicit NodeLink(int socket) : socket_(socket) {}
 
   // Waits for `lookup_timeout` if the node has to ask a controller. Throws Error with the node's
   // code, or "unavailable". Not thread-safe.
-  [[nodiscard]] std::string fetch_passphrase(const source::PublishAddress& address,
-                                             Duration lookup_timeout);
+  [[nodiscard]] Admission fetch_admission(const source::PublishAddress& address,
+                                          Duration lookup_timeout);
 
   // Has the node log `error`, and record it as a refusal of `channel` unless that is empty.
   // Thread-safe.

@@ -236,10 +236,10 @@ class Gateway {
           long_wait_throttle_.try_acquire(MonotonicClock::now(), kLongWaitInterval);
       const Duration timeout = may_wait ? kLongAdmissionTimeout : kShortAdmissionTimeout;
       if (address.stream_key.empty()) {
-        const std::string passphrase = node_.fetch_passphrase(
+        const NodeLink::Admission admission = node_.fetch_admission(
             address, publisher_count_ == 0 && may_wait ? kIdleLookupTimeout : timeout);
-        set_passphrase(socket, passphrase);
-        start_publisher(socket, address, {{address.srt_token, passphrase}});
+        set_passphrase(socket, admission.passphrase);
+        start_publisher(socket, address, {{address.srt_token, admission.gateway_secret}});
         return 0;
       }
       if (options_.requires_passphrase) {
@@ -257,19 +257,19 @@ class Gateway {
 
   std::shared_ptr<Publisher> start_publisher(SRTSOCKET socket,
                                              const source::PublishAddress& address,
-                                             const std::optional<SrtCredentials>& credentials) {
+                                             const std::optional<SrtAttestation>& attestation) {
     const cluster::Process node{
         .id = options_.host, .host = options_.host, .ingest_port = options_.ingest_port};
     auto publisher =
         std::make_shared<Publisher>(node_, socket,
                                     client::BroadcastConfig{.channel = address.channel,
                                                             .stream_key = address.stream_key,
-                                                            .srt_credentials = credentials,
+                                                            .srt_attestation = attestation,
                                                             .role = address.role,
                                                             .nodes = {node},
                                                             .progress_timeout = 10s});
     add_publisher_count(1);
-    std::thread([this, publisher, is_encrypted = credentials.has_value()] {
+    std::thread([this, publisher, is_encrypted = attestation.has_value()] {
       is_encrypted ? publisher->run_after_handshake() : publisher->run();
       add_publisher_count(-1);
     }).detach();

@@ -12,6 +12,9 @@ namespace vmesh {
 struct Settings {
   pb::NodeInfo self;
   std::vector<pb::NodeInfo> controllers;  // Only id, host and peer_port are set.
+  // Random for each process, and never stored. With it, the SRT gateway attests in a HELLO that its
+  // caller has the passphrase.
+  std::string srt_gateway_secret;
 
   Duration lease_duration = 660ms;
   Duration heartbeat_interval = 50ms;

@@ -15,6 +15,12 @@ struct SrtCredentials {
   std::string passphrase;  // Never crosses the network. Nodes store it, since libsrt needs it.
 };
 
+// What the SRT gateway sends in a HELLO, once libsrt has checked the caller's passphrase.
+struct SrtAttestation {
+  std::string token;
+  std::string gateway_secret;  // See Settings::srt_gateway_secret.
+};
+
 [[nodiscard]] SrtCredentials derive_srt_credentials(std::string_view stream_key);
 
 // Sets every field of `config` that depends on the stream key.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/error.h"
+#include "core/settings.h"
 #include "ingest/hello.h"
 #include "runtime/channel_resolver.h"
 
@@ -14,5 +15,8 @@ namespace vmesh::ingest {
 // hello.channel after `resolution`, or null.
 [[nodiscard]] std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
                                                 const pb::ChannelConfig* config);
+
+// Throws Error("unauthorized") if `hello` has an SRT token, and does not come from the gateway.
+void check_gateway_secret(const Hello& hello, const Settings& settings);
 
 }  // namespace vmesh::ingest

@@ -87,7 +87,7 @@ Hello parse_hello(std::string_view body) {
   hello.role = get_role(json, hello.codec);
   if (hello.role != Role::kNone) hello.resumable = false;
   if (json.contains("srt_token")) {
-    hello.srt_credentials = {get_string(json, "srt_token"), get_string(json, "srt_passphrase")};
+    hello.srt_attestation = {get_string(json, "srt_token"), get_string(json, "gateway_secret")};
   }
   if (hello.codec == pb::CODEC_SYNTHETIC) hello.fps = get_fps(json);
   if (!is_valid_name(hello.channel)) {

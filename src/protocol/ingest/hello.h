@@ -17,7 +17,7 @@ enum class Role : std::uint8_t { kNone, kMain, kBackup };
 struct Hello {
   std::string channel;
   std::string stream_key;
-  std::optional<SrtCredentials> srt_credentials;  // Replaces stream_key.
+  std::optional<SrtAttestation> srt_attestation;  // Replaces stream_key.
   std::uint64_t session_id = 0;
   std::uint64_t attempt = 0;
   pb::Codec codec = pb::CODEC_SYNTHETIC;

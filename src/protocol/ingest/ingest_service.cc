@@ -8,16 +8,6 @@
 #include "ingest/native_session.h"
 
 namespace vmesh::ingest {
-namespace {
-
-// Returns the HELLO that the SRT gateway would send. `config` may be null.
-Hello create_srt_hello(const PassphraseRequest& request, const pb::ChannelConfig* config) {
-  return {.channel = request.channel,
-          .srt_credentials = {{request.token, config != nullptr ? config->srt_passphrase() : ""}},
-          .codec = pb::CODEC_H264};
-}
-
-}  // namespace
 
 void IngestService::handle_client_message(IngestMessage message) {
   const auto entry = sessions_.find(message.connection_id);
@@ -34,6 +24,7 @@ void IngestService::open_session(const IngestMessage& message) {
                   message.type, message.body.size());
     }
     hello = parse_hello(message.body);
+    check_gateway_secret(hello, context_.get_settings());
     if (context_.is_draining()) throw create_draining_error();
   } catch (const Error& error) {
     return client.refuse(error, {});
@@ -58,8 +49,10 @@ void IngestService::handle_passphrase_request(const PassphraseRequest& request) 
     return context_.get_directory().find_channel(name);
   };
   const auto is_answered = std::make_shared<bool>(false);
-  resolve_channel(create_srt_hello(request, find_channel()), [=, this](Resolution resolution) {
-    const Hello hello = create_srt_hello(request, find_channel());
+  const Hello hello{.channel = request.channel,
+                    .srt_attestation = {{.token = request.token}},
+                    .codec = pb::CODEC_H264};
+  resolve_channel(hello, [=, this](Resolution resolution) {
     PassphraseResponse response{.request_id = request.request_id,
                                 .refusal = find_refusal(hello, resolution, find_channel())};
     if (!response.refusal) response.passphrase = find_channel()->srt_passphrase();
