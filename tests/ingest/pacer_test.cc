@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "codec/media_config.h"
+#include "ingest/media_segmenter.h"
+#include "support/media_frames.h"
 
 namespace vmesh::ingest {
 namespace {
@@ -37,6 +39,19 @@ class PacerTest : public testing::Test {
     pacer.value().add_frame(previous, state, byte_count);
   }
 
+  // Adds a keyframe `step` after the previous one, through the segmenter.
+  void add_picture(Duration step) {
+    dts += step / 1ms * codec::kTicksPerMillisecond;
+    const std::string payload = test::create_video_frame(dts, 9000, true).SerializeAsString();
+    const pb::FrameState previous = state;
+    state = add_media_frame(previous, payload, context.get_unix_time_ms()).after;
+    pacer.value().add_frame(previous, state, payload.size());
+  }
+
+  [[nodiscard]] std::int64_t get_date_ms(std::int64_t time) const {
+    return state.media().unix_time_offset_ms() + time / codec::kTicksPerMillisecond;
+  }
+
   // Returns the number of frames that the pacer accepts at once.
   int send_burst(std::size_t byte_count = 100, Duration media_duration = {}) {
     int frame_count = 0;
@@ -47,6 +62,7 @@ class PacerTest : public testing::Test {
   Context context{Settings(), 1, MonotonicTime()};
   pb::FrameState state;
   std::optional<Pacer> pacer;
+  std::int64_t dts = 0;
 };
 
 TEST_F(PacerTest, LimitsFastPublisherToRealTimeAfterItsLead) {
@@ -73,16 +89,32 @@ TEST_F(PacerTest, NeverDelaysPublisherWithSlightlyFastClock) {
 }
 
 TEST_F(PacerTest, TimestampJumpDelaysNoFrame) {
-  add_frame(100, 100ms);
-  add_frame(100, 29s);
+  add_picture(100ms);
+  add_picture(29s);
   EXPECT_TRUE(pacer.value().accepts_frame());
+}
+
+TEST_F(PacerTest, NoTimestampsMoveTheDatesAheadOrBackwards) {
+  const std::int64_t start_time_ms = context.get_unix_time_ms();
+  for (const Duration step : {100ms, 2400ms, 5000ms, 29'000ms}) {
+    for (int count = 0; count < 200; ++count) {
+      while (!pacer.value().accepts_frame()) advance_time(100ms);
+      const std::int64_t previous_date_ms = get_date_ms(state.media().end_time());
+      add_picture(step);
+      ASSERT_GE(get_date_ms(state.media().frame_time()), previous_date_ms);
+      // One frame beyond the lead, and a clock that is 0.2% fast.
+      const std::int64_t now_ms = context.get_unix_time_ms();
+      ASSERT_LE(get_date_ms(state.media().end_time()) - now_ms,
+                Pacer::kMaxLead / 1ms + 2450 + (now_ms - start_time_ms) / 500);
+    }
+  }
 }
 
 TEST_F(PacerTest, GapInMediaTimeIsNoBacklog) {
   add_frame(100, 1s);
   advance_time(9s);
   add_frame(100, 9s);
-  EXPECT_EQ(send_burst(100, 1s), 11);
+  EXPECT_EQ(send_burst(100, 1s), 10);  // The first frame is still 1 s ahead.
 }
 
 TEST_F(PacerTest, NewConnectionOrSessionGetsNoNewLead) {

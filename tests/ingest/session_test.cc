@@ -2,6 +2,7 @@
 
 #include "core/digest.h"
 #include "core/stream_key.h"
+#include "support/media_frames.h"
 #include "support/scripted_cluster.h"
 
 namespace vmesh::test {
@@ -101,6 +102,7 @@ class SrtSessionTest : public SessionTest {
   void SetUp() override {
     config.set_codec(pb::CODEC_H264);
     set_stream_key(config, kStreamKey);
+    nodes["d"].settings.srt_gateway_secret = "secret";
     SessionTest::SetUp();
   }
 
@@ -135,16 +137,28 @@ TEST_F(SrtSessionTest, WrongTokenRevealsNothing) {
   EXPECT_EQ(responses[0].passphrase + responses[1].passphrase, "");
 }
 
-TEST_F(SrtSessionTest, NeitherCredentialIsAStreamKeyOrSufficesAlone) {
-  const auto format_fields = [](const std::string& token, const std::string& passphrase) {
-    return fmt::format(R"("stream_key":"","srt_token":"{}","srt_passphrase":"{}")", token,
-                       passphrase);
+TEST_F(SrtSessionTest, CredentialsAreNoStreamKeysAndPassOnlyThroughTheGateway) {
+  const auto format_fields = [](const std::string& token, const std::string& secret) {
+    return fmt::format(R"("stream_key":"","srt_token":"{}","gateway_secret":"{}")", token, secret);
   };
   for (const std::string& value : {credentials.token, credentials.passphrase}) {
     EXPECT_FALSE(is_accepted(fmt::format(R"("stream_key":"{}")", value)));
-    EXPECT_FALSE(is_accepted(format_fields(value, value)));
+    EXPECT_FALSE(is_accepted(format_fields(credentials.token, value)));
   }
-  EXPECT_TRUE(is_accepted(format_fields(credentials.token, credentials.passphrase)));
+  EXPECT_FALSE(is_accepted(format_fields(credentials.passphrase, "secret")));
+  EXPECT_TRUE(is_accepted(format_fields(credentials.token, "secret")));
+}
+
+TEST_F(SrtSessionTest, NewH264SessionGetsNoBacklogForAHighAttempt) {
+  send_hello("d", fmt::format(R"({{"version":1,"channel":"live","codec":"h264","session_id":1,)"
+                              R"("attempt":9,"stream_key":"{}"}})",
+                              kStreamKey));
+  for (std::int64_t index = 0; index < 11; ++index) {
+    send_ingest(ingest::kFrame,
+                ingest::encode_frame_index(index) +
+                    create_video_frame(index * 90'000, 90'000, true).SerializeAsString());
+  }
+  EXPECT_EQ(nodes["d"].paused_connections.size(), 1);
 }
 
 TEST_F(SrtSessionTest, ChannelStatusKeepsTheLastRefusal) {

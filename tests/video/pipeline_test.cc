@@ -117,6 +117,18 @@ class PipelineTest : public ::testing::Test, protected Pipeline {
   }
 };
 
+TEST_F(PipelineTest, LastSegmentKeepsTheAudioThatFollowsItsLastPicture) {
+  publish_input(create_video_input(3) + create_audio_input(3.3));
+  const auto list_sizes = [&](const std::string& name) {
+    return probe_file(name, "a", "frame=nb_samples");
+  };
+  for (const auto& parameters : {kSource, kTranscoded}) {
+    const std::string name = write_segments(encode_rendition(parameters, 1));
+    EXPECT_EQ(list_sizes(name), list_sizes("in.ts"));
+    EXPECT_EQ(decode_pictures(name).size(), 45);
+  }
+}
+
 struct TimingCase {
   std::string name;
   std::string arguments;

@@ -82,6 +82,8 @@ void FrameBuilder::finish() {
   if (mode_ == Mode::kStarting) try_start(true);
   if (mode_ != Mode::kVideo || pending_audio_.empty()) return;
   emit_hold_frames(pending_audio_.back().time);
+  if (pending_audio_.empty() || pending_audio_.front().format != audio_format_) return;
+  emit_frame(frame_duration_, kEndOfTime).set_hold_time(frame_time_ - origin_);
 }
 
 void FrameBuilder::try_start(bool is_finished) {

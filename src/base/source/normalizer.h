@@ -27,8 +27,7 @@ class Normalizer {
   void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
   void add_audio(std::string_view bytes, std::optional<Ticks> pts);
 
-  // Call at the end of the input. Less than kMaxFrameDuration of audio after the last picture is
-  // dropped.
+  // Call at the end of the input.
   void finish() { builder_.finish(); }
 
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }

@@ -7,6 +7,7 @@
 #include "codec/media_config.h"
 #include "core/error.h"
 #include "core/ingest_protocol.h"
+#include "ingest/pacer.h"
 #include "ingest/stream_position.h"
 #include "log/sessions.h"
 
@@ -27,9 +28,11 @@ constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
 // Covers timestamps in milliseconds, and is less than a frame at 240 fps.
 constexpr std::int64_t kReorderTolerance = 3 * kTicksPerMillisecond;
 constexpr std::int64_t kMaxTime = std::int64_t{1} << 45U;  // 12 years.
-// Exceeds any pause that a session survives. A longer gap is a timestamp jump, which would move the
-// dates of all later segments into the future.
+// Exceeds any pause that a session survives. A longer gap is a timestamp jump.
 constexpr std::int64_t kMaxGapDuration = 30 * kTicksPerSecond;
+// A gap moves the dates no further ahead of the wall clock, so the pacer delays no frame for it.
+constexpr std::int64_t kMaxGapLeadMs =
+    Pacer::kMaxLead / 1ms - kSegmentDuration / kTicksPerMillisecond;
 // A takeover decodes the GOP again, from the replicas' memory.
 constexpr std::int64_t kMaxGopDuration = 20 * kTicksPerSecond;
 constexpr std::uint64_t kMaxGopByteCount = 48 << 20;
@@ -103,13 +106,17 @@ class FrameStep {
     const pb::MediaConfig config = changes_config ? frame_.config() : media_.config();
     check_packets(frame_, config);
     read_times(config);
+    if (frame_.has_hold_time() && !changes_config &&
+        time_ + media_.time_offset() == media_.frame_time()) {
+      return add_trailing_audio();
+    }
     media_.set_awaits_picture(false);
     if (changes_config && (frame_.video().keyframe() || !config.has_video())) {
       if (!begins_session) begin_discontinuity();
       *media_.mutable_config() = config;
       restart_timeline(begins_session ? std::optional(unix_time_ms) : std::nullopt);
     } else {
-      continue_timeline();
+      continue_timeline(unix_time_ms);
       if (changes_config) {
         begin_discontinuity();
         *media_.mutable_config() = config;
@@ -150,6 +157,20 @@ class FrameStep {
     duration_ = std::min(duration, kSegmentDuration);
   }
 
+  // A segment for this audio alone would have to repeat the last picture.
+  FrameStates add_trailing_audio() {
+    const bool is_discarded = state_.segment_frame_count() == 0;
+    if (is_discarded) {
+      state_.set_next_frame_index(state_.next_frame_index() + 1);
+    } else {
+      media_.set_gop_frame_count(media_.gop_frame_count() + 1);
+      count_frame();
+      if (is_segment_full()) log::end_segment(state_);
+      advance_position(*state_.mutable_stream_position(), frame_);
+    }
+    return {.after = std::move(state_), .is_discarded = is_discarded};
+  }
+
   // The timeline never runs backwards, so a player that ignores discontinuities still plays.
   void restart_timeline(std::optional<std::int64_t> unix_time_ms) {
     const std::int64_t composition_offset = frame_.video().composition_offset();
@@ -170,7 +191,7 @@ class FrameStep {
     media_.set_reorder_delay(frame_.video().composition_offset());
   }
 
-  void continue_timeline() {
+  void continue_timeline(std::int64_t unix_time_ms) {
     time_ += media_.time_offset();
     if (time_ <= media_.frame_time()) {
       throw Error("bad_message", "the frame has time={}, expected above the previous frame's {}",
@@ -192,6 +213,11 @@ class FrameStep {
           std::max<std::int64_t>(time_ - media_.end_time() - kMaxGapDuration, 0);
       media_.set_time_offset(media_.time_offset() - excess);
       time_ -= excess;
+      const std::int64_t date_ms =
+          std::max(media_.unix_time_offset_ms() + media_.end_time() / kTicksPerMillisecond,
+                   unix_time_ms + kMaxGapLeadMs);
+      media_.set_unix_time_offset_ms(
+          std::min(media_.unix_time_offset_ms(), date_ms - time_ / kTicksPerMillisecond));
       media_.set_keyframe_time(media_.keyframe_time() + time_ - media_.end_time());
       media_.set_end_time(time_);
     }
@@ -283,16 +309,20 @@ class FrameStep {
     }
     media_.set_frame_time(time_);
     set_end_time(time_ + duration_);
-    media_.set_segment_audio_packet_count(media_.segment_audio_packet_count() +
-                                          frame_.audio_size());
     state_.set_fps(
         std::clamp<std::int64_t>((kTicksPerSecond + duration_ / 2) / duration_, 1, kMaxFps));
-    state_.set_next_frame_index(state_.next_frame_index() + 1);
-    state_.set_segment_frame_count(state_.segment_frame_count() + 1);
-    state_.set_segment_byte_count(state_.segment_byte_count() + byte_count_);
+    count_frame();
     if (ends_segment_after()) log::end_segment(state_);
     if (!awaits_reordered_frame()) media_.set_reorder_end_time(media_.end_time());
     media_.set_awaits_picture(frame_.has_hold_time() || awaits_reordered_frame());
+  }
+
+  void count_frame() {
+    state_.set_next_frame_index(state_.next_frame_index() + 1);
+    state_.set_segment_frame_count(state_.segment_frame_count() + 1);
+    state_.set_segment_byte_count(state_.segment_byte_count() + byte_count_);
+    media_.set_segment_audio_packet_count(media_.segment_audio_packet_count() +
+                                          frame_.audio_size());
   }
 
   // Presentation times are the decoding times, reordered and delayed. A picture beyond the least
@@ -302,12 +332,14 @@ class FrameStep {
            media_.max_presentation_time() > time_ + media_.reorder_delay() + kReorderTolerance;
   }
 
+  [[nodiscard]] bool is_segment_full() const {
+    return std::max(state_.segment_frame_count(), media_.segment_audio_packet_count()) >=
+               kMaxSegmentSampleCount ||
+           state_.segment_byte_count() >= kMaxGopByteCount;
+  }
+
   [[nodiscard]] bool ends_segment_after() const {
-    if (std::max(state_.segment_frame_count(), media_.segment_audio_packet_count()) >=
-            kMaxSegmentSampleCount ||
-        state_.segment_byte_count() >= kMaxGopByteCount) {
-      return true;
-    }
+    if (is_segment_full()) return true;
     if (awaits_reordered_frame() || has_open_duration()) return false;
     const std::int64_t elapsed = media_.end_time() - media_.segment_start_time();
     const std::int64_t reorder_duration =

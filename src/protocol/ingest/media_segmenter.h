@@ -13,14 +13,16 @@ struct FrameStates {
   // Set if the segment in progress ends before the frame, with a record that has no body.
   std::optional<pb::FrameState> before;
   pb::FrameState after;
+  bool is_discarded = false;  // Trailing audio after a complete segment. Its record has no body.
 };
 
 // Applies the checks that need no earlier frame. Throws Error("bad_message").
 [[nodiscard]] pb::MediaFrame parse_media_frame(std::string_view payload);
 
 // Validates `payload`, a serialized MediaFrame, and decides the segment boundaries around it. See
-// src/base/source/README.md for the rules. `unix_time_ms` is used only at the first frame of a
-// session. Throws Error with code bad_message or gop_too_long.
+// src/base/source/README.md for the rules. `unix_time_ms`, the frame's arrival time, dates a new
+// session and limits how far a gap advances the dates. Throws Error with code bad_message or
+// gop_too_long.
 [[nodiscard]] FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
                                           std::int64_t unix_time_ms);
 

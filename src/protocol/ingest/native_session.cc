@@ -88,7 +88,9 @@ void NativeSession::begin_stream(const pb::FrameState& committed) {
     return refuse(Error("bad_message", "HELLO field fps is {}, expected the session's fps={}",
                         get_hello().fps, committed.fps()));
   }
-  start_pacing(committed, /*is_retry=*/get_hello().attempt > 1);
+  // A new session's dates start at its first frame's arrival, so its backlog would move them ahead.
+  start_pacing(committed,
+               /*is_retry=*/get_hello().attempt > 1 && get_hello().codec == pb::CODEC_SYNTHETIC);
   send_ready(committed.next_frame_index());
   get_client().set_paused(!get_pacer().accepts_frame());
 }

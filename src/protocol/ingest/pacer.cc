@@ -13,25 +13,29 @@ using std::chrono::milliseconds;
 
 // A publisher's clock may be this much faster than the node's without ever being delayed.
 constexpr double kMaxClockRate = 1.002;
-// A longer step of media time is a gap or a timestamp jump, for which no frame is delayed.
-constexpr Duration kMaxFrameDuration = std::chrono::seconds(kSegmentSeconds);
+// Exceeds what one frame adds to a lead of kMaxLead.
+constexpr Duration kMaxOvershoot = 2 * std::chrono::seconds(kSegmentSeconds);
 
 Duration get_initial_lead(const pb::FrameState& state, std::int64_t unix_time_ms, bool is_retry) {
   const bool resumes = state.next_frame_index() > 0;
   const Duration min_lead = resumes || is_retry ? -Pacer::kMaxBacklog : Duration::zero();
   const milliseconds lead(state.schedule_unix_time_ms() - unix_time_ms);
   // No pacer permits such a lead, so the clocks of two nodes differ.
-  if (lead > Pacer::kMaxLead + 2 * kMaxFrameDuration) return min_lead;
+  if (lead > Pacer::kMaxLead + kMaxOvershoot) return min_lead;
   if (resumes) return std::max<Duration>(lead, min_lead);
   return min_lead + std::max(lead, 0ms);
 }
 
+// Returns how far the frame advances the channel's dates, with the gap before it.
 Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState& state) {
   if (!state.has_media()) return Duration(1s) / state.fps();
   const pb::MediaState& media = state.media();
-  const std::int64_t start_time =
-      previous.next_frame_index() == 0 ? media.frame_time() : previous.media().end_time();
-  return from_seconds(static_cast<double>(media.end_time() - start_time) / codec::kTicksPerSecond);
+  const bool is_first = previous.next_frame_index() == 0;
+  const std::int64_t start_time = is_first ? media.frame_time() : previous.media().end_time();
+  const milliseconds date_step(
+      is_first ? 0 : media.unix_time_offset_ms() - previous.media().unix_time_offset_ms());
+  return date_step +
+         from_seconds(static_cast<double>(media.end_time() - start_time) / codec::kTicksPerSecond);
 }
 
 }  // namespace
@@ -44,9 +48,7 @@ Pacer::Pacer(Context& context, const pb::FrameState& state, bool is_retry)
 void Pacer::add_frame(const pb::FrameState& previous, pb::FrameState& state,
                       std::size_t byte_count) {
   apply_elapsed_time();
-  const Duration duration = get_frame_duration(previous, state);
-  lead_ = std::max(lead_ + std::min(duration, kMaxFrameDuration),
-                   std::min(lead_ + duration, Duration::zero()));
+  lead_ += get_frame_duration(previous, state);
   byte_count_ += static_cast<double>(byte_count);
   state.set_schedule_unix_time_ms(unix_time_ms_ + lead_ / 1ms);
 }

@@ -82,6 +82,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   log::Writer& writer = *find_writer();
   pb::Record record;
   pb::FrameState& state = *record.mutable_state()->mutable_frames() = writer.get_state().frames();
+  bool is_discarded = false;
   if (hello_.codec == pb::CODEC_SYNTHETIC) {
     add_synthetic_frame(state, payload.size());
   } else {
@@ -92,9 +93,10 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
       writer.append(std::move(boundary));
     }
     state = std::move(states.after);
+    is_discarded = states.is_discarded;
   }
   get_pacer().add_frame(writer.get_state().frames(), state, payload.size());
-  record.mutable_frame()->set_payload(std::move(payload));
+  if (!is_discarded) record.mutable_frame()->set_payload(std::move(payload));
   writer.append(std::move(record));
 }
 
