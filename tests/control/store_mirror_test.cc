@@ -40,6 +40,16 @@ TEST_F(StoreMirrorTest, WritesNothingToStoreThatWasRestoredAfterItsLastRead) {
   EXPECT_FALSE(write_channel("second"));
 }
 
+TEST_F(StoreMirrorTest, DetectsLostOwnWriteWhoseRevisionAnotherControllerRepeated) {
+  read_store();
+  const MemoryStore old_store = store;
+  ASSERT_TRUE(write_channel("first"));
+  store = old_store;
+  ASSERT_NE(store.execute(StoreWrite{.key = "other", .value = "1"}).revision, 0);
+  read_store();
+  EXPECT_TRUE(mirror.has_diverged());
+}
+
 TEST_F(StoreMirrorTest, WritesNothingToStoreThatStartedEraAfterItsLastRead) {
   read_store();
   ASSERT_NE(store.execute(StoreWrite{.key = std::string(kEraKey), .value = "1"}).revision, 0);

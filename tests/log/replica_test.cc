@@ -430,6 +430,29 @@ TEST_F(ReplicaTest, RetentionSettingOfOneNodeDeletesNothing) {
   for (const char* id : {"a", "b", "c"}) EXPECT_TRUE(nodes[id].segments.contains(kFirstSegment));
 }
 
+TEST_F(ReplicaTest, NewMemberHasItsShareOfTheDiskBeforeItsFirstTick) {
+  deliver_input("d", ResourceSample{nodes["d"].settings.disk_reserve_bytes});
+  begin_joint_phase();
+  EXPECT_TRUE(get_status("d").disk_error().starts_with("disk_full"));
+}
+
+TEST_F(ReplicaTest, ChannelLosesTheDiskReserveOnceItsBitrateRises) {
+  config.set_retention_ms(1000);
+  start_stream(600);
+  const auto may_use_reserve = [&] {
+    deliver_input("a", ResourceSample{nodes["a"].settings.disk_reserve_bytes * 3 / 2 - (1 << 20)});
+    return get_status("a").disk_error().empty();
+  };
+  EXPECT_TRUE(may_use_reserve());
+  deliver_input("a", ResourceSample{});
+  // A whole segment of larger frames, which no playlist shows yet.
+  nodes["x"].encoder_hangs = true;
+  for (int index = 600; index < 620; ++index) {
+    send_ingest(ingest::kFrame, ingest::encode_frame_index(index) + std::string(1000, 'x'));
+  }
+  EXPECT_FALSE(may_use_reserve());
+}
+
 TEST_F(ReplicaTest, ReplicaWithoutSpaceStoresOnlyWhatAQuorumNeeds) {
   constexpr SegmentKey kLastSegment{kFirstSegment.log_id, 6};
   deliver_input("a", ResourceSample{nodes["a"].settings.disk_reserve_bytes});
