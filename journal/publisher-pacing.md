@@ -21,8 +21,17 @@ quartz that is 100 ppm fast would use up the 10 s in 28 hours.
 A new session has no schedule, yet a native client that could not connect for 30 s has a real backlog. `attempt > 1` is the evidence for that.
 The backlog limit began at 60 s; the simulator's second-failure profile then showed a permanent delay after longer stalls, so it is 120 s.
 
-A step of media time counts as 2 s at most, so that a timestamp jump does not stall a live stream. A publisher can therefore still move its own dates
-ahead with jumps, or with frames that are over 2 s apart; so can a native client that starts each session with a high `attempt`.
+## Dates
+
+At first a step of media time counted as 2 s at most, so that a timestamp jump would not stall a live stream. But the dates advanced by the whole step, up to 30 s,
+and `attempt > 1` gave each new session another 120 s. The two clocks, the pacer's and the dates', were the defect: the pacer now counts the dates' own step, without a cap.
+
+| Case | Options | Choice |
+| --- | --- | --- |
+| A gap that real time has not covered | Wait it out: a 29 s jump stalls a live stream for 19 s. Shorten the timeline: a slideshow sent without `-re` loses its times | The timeline keeps the gap, and the dates take only what puts them 8 s ahead of the clock |
+| A new H.264 session with a high `attempt` | Backdate it: its backlog is unknown. Trust it once: still 120 s | No credit. A client that could not connect for 30 s stays 20 s late; RTMP and SRT never had the credit. Synthetic channels have no dates, and keep it |
+
+The dates now lead by at most 10 s and one frame, plus the 0.2% that a fast clock is allowed.
 
 ## Wrong guess
 

@@ -122,3 +122,13 @@ own base. Requiring that without a gap would make the report false for up to 500
 A second reader showed that this rule omits retiring replicas, whose commit index no longer advances. Their inventory from the joint phase
 stayed valid for 2 s, and could predate their last segment. A membership change now discards all inventories. Statuses are accepted only
 under the current number, and nobody copies a base from a replica that retires under it. No seed had shown this case.
+
+## The last open seeds of 0.3.0
+
+Only 47385 still failed on trunk. The others were replayed at 326a41b, and pass there with these fixes.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 20183, 47385, 70236 (`small_disks`: P9, P13) | A fast publisher took 200 to 330 KiB beyond the disk's shares, of a reserve that gives others 192. A share of 1 byte admitted a frame that costs 144 KiB. And at a segment boundary no segment is in progress, so the risen bitrate was invisible, and the channel got the reserve of an established one | A share covers the replica's largest frame so far. The rise is read from all frames in memory. The two were not tried separately |
+| `--degraded-link` 185 | Forgetting a packet records the link's first loss, which shortens the timeout of packets in flight, after they were checked. It was one needless wakeup, not the endless loop that the message suggests | The detection repeats |
+| `--degraded-link` 8962 (P9) | With 99% loss outbound, a heartbeat passed about twice a second, which kept the lease. The replicas' own packets kept the silence at 0, and the loss ratio needs acknowledgements, so no node looked better | Silence counts from the last acknowledgement of a new packet |

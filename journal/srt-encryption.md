@@ -61,7 +61,11 @@ also works for RTMPS. It was also a construction that nobody had reviewed.
 libsrt needs the passphrase in the clear, so the last row is the best available. Both values come from the key by HKDF instead of from
 the random generator: the response to a creation stays a function of the key, so a retried request returns the same URL.
 
-The gateway no longer has a key for its `HELLO`, and sends both values instead. They are thus valid on the native port too. A ticket per
-gateway process would prevent that, and was not built: whoever has both values can publish over SRT anyway.
+The gateway no longer has a key for its `HELLO`. At first it sent both values, which made them valid on the native port too, even where a firewall closes SRT. It now sends the
+token and a secret that its node draws at each start, and keeps only in memory.
+
+Publishing over SRT with a disk and a recording cannot be prevented. The caller picks a salt, and wraps the media key with PBKDF2 of the passphrase and that salt. A listener must
+be able to compute the same for any salt, so whatever it holds lets it act as a caller; and the stream id, the only other input, is sent in the clear. Fetching the passphrase
+at each handshake would put a controller on the media path. Encrypting it with the node's key helps only if the thief leaves the rest of the cabinet.
 
 Channels of 0.2.0 have no passphrase, and none can be derived from a hash, so encrypted SRT needs one `rotate-key`.

@@ -39,7 +39,36 @@ makes the record look accepted. The code requested copies only afterwards, but a
 An outside run with three faults showed what remains. One replica lagged by 5 s, a second was lost, and the third was restored from a 7 s older copy. Neither
 survivor knew of segments 5 and 6, so the old playlist went from [1,7) to [0,5) and ended. Answering 503 whenever a disk is unproven was rejected: a merge
 happens only then, so no old playlist would ever end, and every player would wait on 503 after an ordinary power loss, to be right in a case with one intact disk.
-The survivors hold no evidence that tells the two cases apart. The limit is in `docs/guarantees.md`.
+The survivors hold no evidence that tells the two cases apart.
+
+## What a second reviewer could and could not close
+
+**P8 after a rollback.** Take two histories. In the first, all power fails at time t, and C never returns. In the second, B is cut off at t, A and C list k more segments, all power
+fails, A is restored to its image of t, and C never returns. Both disks are equal in the two, and so is etcd, which is not on the media path. So the old playlist's URL gets the same
+answer. If that is a playlist that never goes backwards for any k, it must skip beyond every possible number.
+
+| Answer | First history | Second history |
+| --- | --- | --- |
+| 503 for good | No playlist ever ends, against design section 4 | P8 holds |
+| An empty, ended playlist at a number far ahead | A gap, against section 4 and P4 | P8 holds |
+| The survivors' last window, ended | Right | Goes backwards |
+
+No design that keeps to section 4 is right in both, unless the request tells them apart. Two kinds of request do, and both were answered wrongly:
+
+- A blocking reload beyond the merged end shows that the viewer saw more. It now gets 503.
+- A segment of an old name beyond that end got 404, which the survivors cannot know. It now gets 503, as the contract asks of a node that cannot tell.
+
+The simulator had skipped every check of such a rendition except P5. It now applies P3's 404 and 410 rules, and P8 for blocking reloads. Only a plain reload can still go backwards,
+and only after two replicas have lost synced data.
+
+**P3 for a segment without proof.** A holds a segment that B lacks, and C is lost. Either C learned of the commit and listed it just before the power failed, or A's copy is a deposed
+primary's, B was rolled back, and B and C listed another version. Serving A's bytes breaks P5 in the second case, which `merge_keeps_names` shows; refusing breaks P3 in the first.
+
+| Option | Cost |
+| --- | --- |
+| List only after two replicas have synced the *commit*, or all three the record | A second sync and one more trip, about 15 ms on the reference network, for every segment during a cabinet loss, and so for the main number. Design section 5 lists after one round. Not built |
+| Put the epoch into each segment URI, so that the request proves which version was listed | None in time, but the contract fixes `N.seg`, and a request without the query stays undecidable |
+| **503, and the same frames under the new name** | Kept. It needs a cabinet's permanent loss, a second replica's power loss within milliseconds of a commit, and a third that lacks the record |
 
 ## Names and epochs
 

@@ -20,10 +20,12 @@ I missed one defect in the grantor, which simulator seed 38514 then found: a gra
 Read without a further finding: the commit rule at learners across epochs, memberships and incarnations; the reader's chain of uncommitted records; the prefetch against
 trimming; grants to a probe; `has_quorum` preemption; `Duration::max()` for an archive's empty membership; channel deletion in each role; the bounds of each new map.
 
-Found by reading, not tested, and left because they only cost time:
+Two more were found by reading, and a second reviewer later confirmed and fixed both:
 
-- The excluded replica's heartbeat reply can still raise a primary's commit index. That looks like lag until the log reaches the index, or the lease moves.
-- Two candidates on one node can ask for one epoch. The loser's release then ends the winner's renewals at one replica.
+| Defect | Fix | Test |
+| --- | --- | --- |
+| The excluded replica's heartbeat reply raised a primary's commit index, which looked like lag | A reader ignores a position that the merge has voided | `CommitIndexOfAnExcludedReplicaIsNoLagOfThePrimary` |
+| Two candidates on one node asked for one epoch, and the loser's withdrawal ended the winner's renewals at one replica | A writer of that epoch cancels a withdrawal. A token in each heartbeat would also do, at 9 bytes per lease | `WithdrawalOfLosingCandidateDoesNotEndTheWinnersRenewals` |
 
 ## Changed tests
 
@@ -57,4 +59,21 @@ Found by reading, not tested, and left because they only cost time:
 | `UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss` (new in 0.3.0) | The first frame after the MTU falls may take 150 ms instead of 120 | Looser, justified: a clean link now probes before it repeats packets. The limit rose in the commit of that change |
 | `MovePolicyTest` (new in 0.3.0) | Two replicas report, and a link estimate replaces `input_delay` | Equal for the new rule. A late frame alone no longer moves a lease, and a new test says so |
 
-The table covers commits up to 195d061.
+The table covers commits up to 195d061. A second reviewer, who wrote none of these changes either, continued to cac8815:
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| Simulator, `check_frames` (3537026) | After a merge of a rolled-back disk, a segment may match an earlier attempt | **The old check was wrong, and the new one too loose.** The survivors cannot have an attempt that only the lost suffix held. But it also excused segments under the old names, and let each segment and rendition match another attempt. Now only the new names qualify, and one attempt must match them all. 1,200 `--second-failure` seeds pass, among them four of the five that had failed |
+| `regression_seeds.h` | Two more seeds; 36308 was the only test of its fix | **Weak**, see below |
+| Load generator's origin | Monotonic instead of converted | Stricter in effect: no tolerance was added |
+| `store_restore_test.cc`, `read_barrier_test.cc`, `test_network.h` | Only additions | Equal |
+
+## Regression seeds
+
+Any protocol change alters a seed's run, so the 18 seeds were only more random runs. They are removed.
+
+| Seeds | Scripted test |
+| --- | --- |
+| 11320; 33136; 36308 | New, and each fails with its fix reverted: `ChannelLosesTheDiskReserveOnceItsBitrateRises`; `NewMemberHasItsShareOfTheDiskBeforeItsFirstTick`; `DetectsLostOwnWriteWhoseRevisionAnotherControllerRepeated` |
+| 3815, 4143, 5822, 13893, 96195, 104130, 206815, 827985; maintenance 984, 1264, 1419, 10082; degraded link 32056, 55714 | Matched to existing tests by name or commit; their fixes were not reverted again |
+| 18665 (a primary that is still marked down is unassigned) | None. It costs one needless move |

@@ -30,7 +30,7 @@ The counters of the session's BIOs give the bytes of both directions, so one sma
 6 Mbit/s broadcast. Ingest therefore waits for 256 GiB, four days, which is still below the cipher's limit.
 
 TLS 1.2 has no key update. A viewer's connection closes after its next response. Closing a broadcast loses frames, so ingest prefers ChaCha20 instead. A TLS 1.2
-encoder that offers only AES-GCM keeps its key for the whole connection.
+encoder that offers only AES-GCM is closed after the same 256 GiB. Refusing it at once would break encoders that 0.2.0 accepted.
 
 ## A full admin port
 

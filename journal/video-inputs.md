@@ -36,6 +36,21 @@ Things that only the comparison of pictures showed:
   `StreamInput` instead signals an end of input, which flushes both, once every PES packet has ended in padding and either the
   input is idle for 100 ms or the audio has advanced by 250 ms. One picture in 184 fills its last packet exactly, and is still late.
 
+The repeated picture makes finding B2's clip 271 pictures in a transcoded rendition, and 270 in the source. That stays. The contract wants segments of 2 s, and an IDR
+frame at the start of each transcoded one. A 3 s pause with audio therefore has a segment that must show something, and the input shows its last picture then too.
+
+## Audio after the last picture
+
+A multiplexer sends some audio after the last picture, and under 0.5 s of it was dropped. It cannot ride on that picture, which has left by then.
+
+| Option | Result |
+| --- | --- |
+| Hold frames, as for a longer tail | Each clip of a multiple of 2 s gets one more segment, of milliseconds, and a repeated picture. A hold frame also takes the time of a backup's next picture |
+| Delay each picture until the next one | A frame of delay at every segment's end |
+| **A hold frame at the last picture's own time, which only adds audio** | Chosen. No time, duration or picture changes |
+
+If the last picture completed its segment, as in 1 of 60 broadcasts and most test clips, the audio is still dropped: its own segment would repeat a picture. No segmenter can know that a picture is the last.
+
 ## A constant set of tracks
 
 Keeping the previous session's tracks cannot work when the first session is the one without audio: the viewer's SourceBuffer already
