@@ -183,7 +183,7 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
                  str(options.build / "vmesh-delivery-load"), node["host"],
                  str(server["http_port" if mode == "http" else "https_port"]), mode,
                  manifest["https_ca_file"], str(options.connections), str(options.seconds),
-                 *targets], server["pid"])
+                 "inf", *targets], server["pid"])
             rates[name].append(rate)
             # A viewer takes two responses every 2 s.
             unit = f"viewers/core, {seconds_per_gb:.3f} s/GB" if has_segments else "requests/CPU s"

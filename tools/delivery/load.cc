@@ -1,8 +1,9 @@
 // The load generator of tools/delivery_benchmark.py. It links nothing from src/, decrypts with
 // OpenSSL's own AES-GCM, and compares every body with a file.
 //
-// Usage: vmesh-delivery-load HOST PORT MODE CA_FILE CONNECTION_COUNT SECONDS TARGET FILE...
-// MODE is http, https, full or resumed. The last two reconnect for each request.
+// Usage: vmesh-delivery-load HOST PORT MODE CA_FILE CONNECTION_COUNT SECONDS MBPS TARGET FILE...
+// MODE is http, https, full or resumed. The last two reconnect for each request. MBPS limits the
+// rate of all bodies, and may be inf.
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
@@ -31,6 +32,8 @@ struct Workload {
   std::string mode;
   SSL_CTX* tls_context = nullptr;
   std::vector<Resource> resources;
+  double max_bps = 0;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   std::atomic<bool> stopping = false;
   std::atomic<std::uint64_t> response_count = 0;
   std::atomic<std::uint64_t> body_bytes = 0;
@@ -128,6 +131,9 @@ void run_clients(Workload& workload, std::size_t client_count, std::size_t first
       client = std::make_unique<Client>(workload, session);
       SSL_SESSION_free(session);
     }
+    const std::chrono::duration<double> due(8 * static_cast<double>(workload.body_bytes) /
+                                            workload.max_bps);
+    std::this_thread::sleep_until(workload.start_time + due);
     client->send_request(get_resource(index + 1));
   }
 }
@@ -138,8 +144,9 @@ void run_clients(Workload& workload, std::size_t client_count, std::size_t first
 int main(int argument_count, char** argument_values) {
   constexpr std::size_t kThreadCount = 8;
   const std::vector<std::string> arguments(argument_values + 1, argument_values + argument_count);
-  require_condition(arguments.size() >= 8, "expected at least 8 arguments");
+  require_condition(arguments.size() >= 9, "expected at least 9 arguments");
   Workload workload{.mode = arguments[2], .tls_context = SSL_CTX_new(TLS_client_method())};
+  workload.max_bps = 1e6 * std::stod(arguments[6]);
   inet_pton(AF_INET, arguments[0].c_str(), &workload.address.sin_addr);
   workload.address.sin_port = htons(std::stoi(arguments[1]));
   SSL_CTX_load_verify_file(workload.tls_context, arguments[3].c_str());
@@ -148,7 +155,7 @@ int main(int argument_count, char** argument_values) {
   SSL_CTX_set_ciphersuites(workload.tls_context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(workload.tls_context, "X25519");  // The key share that browsers send.
   SSL_CTX_set_read_ahead(workload.tls_context, 1);
-  for (std::size_t index = 6; index + 1 < arguments.size(); index += 2) {
+  for (std::size_t index = 7; index + 1 < arguments.size(); index += 2) {
     std::ifstream file(arguments[index + 1], std::ios::binary);
     workload.resources.push_back({"GET " + arguments[index] + " HTTP/1.1\r\nHost: load\r\n\r\n",
                                   {std::istreambuf_iterator<char>(file), {}}});

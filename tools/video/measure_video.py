@@ -57,8 +57,8 @@ class Cluster:
     def run_command(self, *arguments: object) -> str:
         return run_program(self.vmesh, *arguments, "--dir", self.directory)
 
-    def show_channel(self) -> Any:
-        return json.loads(self.run_command("channel", "show", "video", "--json"))
+    def show_channel(self, name: str = "video") -> Any:
+        return json.loads(self.run_command("channel", "show", name, "--json"))
 
     def get_processes(self) -> list[Any]:
         return list(json.loads((self.directory / "cluster.json").read_text())["processes"])
@@ -73,32 +73,48 @@ class Cluster:
                 if re.search("cpu_overload|rendition_paused|concealed|restarted|no_progress", line):
                     print(line)
 
+    def create_channel(self, name: str, *options: str) -> str:
+        """Return the stream key."""
+        channel = self.run_command("channel", "create", name, *options, "--json")
+        return str(json.loads(channel)["stream_key"])
+
     @contextlib.contextmanager
-    def start_channel(self) -> Iterator[str]:
-        """Run the cluster inside the block, and yield the stream key."""
-        self.run_command("cluster", "up", "--cabinets", 6, "--nodes-per-cabinet", 1)
+    def start_nodes(self, *options: object, cabinet_count: int = 6) -> Iterator[None]:
+        """Run the cluster inside the block."""
+        self.run_command("cluster", "up", "--cabinets", cabinet_count, "--nodes-per-cabinet", 1,
+                         *options)
         try:
-            channel = self.run_command("channel", "create", "video", "--codec", "h264", "--json")
-            yield json.loads(channel)["stream_key"]
+            yield
         finally:
             self.run_command("cluster", "down")
             self.print_overload_events()
 
     @contextlib.contextmanager
+    def start_channel(self) -> Iterator[str]:
+        """Run the cluster inside the block, and yield the stream key."""
+        with self.start_nodes():
+            yield self.create_channel("video", "--codec", "h264")
+
+    @contextlib.contextmanager
+    def start_publisher(self, name: str, stream_key: str, *options: object) -> Iterator[None]:
+        with subprocess.Popen(
+            [self.vmesh, "publish", name, *map(str, options), "--dir", self.directory],
+            env=os.environ | {"VMESH_STREAM_KEY": stream_key},
+            stdout=subprocess.DEVNULL,
+        ) as publisher:
+            try:
+                yield
+            finally:
+                publisher.kill()
+
+    @contextlib.contextmanager
     def publish_clip(self, clip: Path) -> Iterator[None]:
-        with self.start_channel() as stream_key, contextlib.ExitStack() as stack:
-            publisher = subprocess.Popen(
-                [self.vmesh, "publish", "video", "--input", clip, "--dir", self.directory],
-                env=os.environ | {"VMESH_STREAM_KEY": stream_key},
-                stdout=subprocess.DEVNULL,
-            )
-            stack.callback(publisher.wait)
-            stack.callback(publisher.kill)
+        with self.start_channel() as key, self.start_publisher("video", key, "--input", clip):
             yield
 
 
-def fetch_resource(node: Any, path: str) -> bytes:
-    url = f"http://{node['host']}:{node['http_port']}/live/video/{path}"
+def fetch_resource(node: Any, path: str, channel: str = "video") -> bytes:
+    url = f"http://{node['host']}:{node['http_port']}/live/{channel}/{path}"
     for _ in range(MAX_ATTEMPT_COUNT):
         try:
             with urllib.request.urlopen(url, timeout=10) as response:
@@ -110,14 +126,19 @@ def fetch_resource(node: Any, path: str) -> bytes:
     raise SystemExit(f"{url} answered 503 to {MAX_ATTEMPT_COUNT} requests")
 
 
-def follow_rendition(node: Any, name: str, segment_count: int) -> tuple[bytes, list[float]]:
+def follow_rendition(
+    node: Any, name: str, segment_count: int, channel: str = "video"
+) -> tuple[bytes, list[float]]:
     """Return the MP4 file, and each segment's delay after its last frame's scheduled time."""
+    def fetch_file(path: str) -> bytes:
+        return fetch_resource(node, f"{name}/{path}", channel)
+
     data, delays = b"", []
     for sequence in range(segment_count):
-        playlist = fetch_resource(node, f"{name}/playlist.m3u8?_HLS_msn={sequence}").decode()
+        playlist = fetch_file(f"playlist.m3u8?_HLS_msn={sequence}").decode()
         if not data:
-            data = fetch_resource(node, name + "/" + re.findall('MAP:URI="(.*)"', playlist)[0])
-        data += fetch_resource(node, f"{name}/{sequence}.m4s")
+            data = fetch_file(re.findall('MAP:URI="(.*)"', playlist)[0])
+        data += fetch_file(f"{sequence}.m4s")
         date, duration = re.findall(rf"TIME:(.*)\n#EXTINF:(.*),\n{sequence}\.m4s", playlist)[0]
         end_time = datetime.fromisoformat(date).timestamp() + float(duration)
         delays.append(time.time() - end_time + 1 / FPS)
