@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 #include <numeric>
 #include <tuple>
 #include <utility>
@@ -33,12 +32,6 @@ double get_overload(const Node& node, Microcores added_load) {
 
 Microcores get_encoder_cost(const pb::ChannelRecord& record, const pb::RenditionConfig& rendition) {
   return rendition.cpu_us_per_frame() == 0 ? 0 : get_rendition_cost(record, rendition);
-}
-
-// An experiment: journal/ladder-placement.md.
-bool has_variant(std::string_view name) {
-  const char* variants = std::getenv("VMESH_LADDER");  // NOLINT(concurrency-mt-unsafe)
-  return variants != nullptr && std::string_view(variants).find(name) != std::string_view::npos;
 }
 
 // How the first standbys of one cabinet's primaries are spread over the other cabinets, and how
@@ -187,13 +180,8 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
 // Returns the node for all renditions with a decoder, or null if none has the reserve for them.
 const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& record,
                                const std::set<NodeId>& avoided_nodes) {
-  std::vector<int> ladder = list_decoding_renditions(record.config());
-  if (has_variant("synthetic")) {
-    ladder.resize(record.config().renditions_size() - 1);
-    std::iota(ladder.begin(), ladder.end(), 1);
-  }
-  if (ladder.empty() || has_variant("spread")) return nullptr;
-  if (has_variant("replica")) return model.find_node(record.config().membership().replicas(0));
+  const std::vector<int> ladder = list_decoding_renditions(record.config());
+  if (ladder.empty()) return nullptr;
   const Microcores cost = get_group_cost(record, ladder);
   const Node* node =
       choose_primary(model, record.config().slot(), cost,
@@ -260,11 +248,7 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
   // Only the primaries share a node. Separate standbys spread the catch-up after its loss.
   const Node* ladder_node = choose_ladder_node(model, record, avoided_nodes);
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) {
-    if (ladder_node != nullptr && rendition.bitrate_bps() != 0) {
-      if (has_variant("standbys"))
-        *rendition.mutable_candidates() = config.renditions(1).candidates();
-      if (rendition.candidates().empty()) rendition.add_candidates(ladder_node->id);
-    }
+    if (ladder_node != nullptr && has_decoder(rendition)) rendition.add_candidates(ladder_node->id);
     // The replicas' three cabinets qualify, so there is always a next candidate.
     while (rendition.candidates_size() < kCandidateCount) {
       rendition.add_candidates(
@@ -276,7 +260,6 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
 }
 
 bool spread_primaries(LoadModel& model, pb::ChannelRecord& record) {
-  if (has_variant("synthetic")) return false;
   bool has_changed = false;
   for (int first_index = 0; first_index < record.config().renditions_size(); ++first_index) {
     const std::vector<int> group = list_decoder_group(record, first_index);
@@ -340,7 +323,6 @@ bool has_healthy_standby_capacity(const LoadModel& model, const pb::ChannelRecor
 
 std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::ChannelRecord& record,
                                             const pb::RenditionConfig& rendition) {
-  if (has_variant("standbys")) return std::nullopt;
   const Node& primary = *model.find_node(rendition.candidates(0));
   const Node& standby = *model.find_node(rendition.candidates(1));
   TakeoverSpread spread(model, primary.cabinet_index, 0, get_encoder_cost(record, rendition));
