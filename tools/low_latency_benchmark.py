@@ -26,7 +26,7 @@ from local_cluster import LocalCluster, create_cluster
 
 SEGMENT_S = 2
 WARMUP_S = 6
-MEDIAMTX_RTMP_PORT, MEDIAMTX_HTTPS_PORT = 1936, 8888
+MEDIAMTX_RTMP_PORT, MEDIAMTX_HTTPS_PORT = 19350, 18888
 CLIP_OPTIONS = ("-f lavfi -i testsrc2=s=640x360:r=30:d=4,noise=alls=30:allf=t -c:v libx264 "
                 "-preset ultrafast -g 60 -b:v 3M -maxrate 3M -bufsize 1M")
 
