@@ -59,6 +59,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Memory per viewer](viewer-memory.md)
 - [Memory of slow viewers](slow-viewers.md)
 - [Batched sends of playlists](playlist-sends.md)
+- [Low-latency parts](low-latency-parts.md)
 - [HTTPS delivery](https-delivery.md)
 - [HTTPS without AVX-512](https-without-avx512.md)
 - [Player failover and content steering](player-failover.md)

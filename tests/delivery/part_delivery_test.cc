@@ -140,6 +140,17 @@ TEST_F(PartDeliveryTest, NeverContinuesPlaylistWhoseOpenSegmentWasAbandoned) {
   EXPECT_NE(get_part({1, 1}).status, kStatusOk);
 }
 
+TEST_F(PartDeliveryTest, OverloadGivesJoinsWholeSegmentsAndAltersNoLivePlaylist) {
+  commit_parts(2);
+  const std::string playlist = *network_.get_playlist(kEdge).body;
+  for (const NodeId& node_id : network_.get_node_ids()) {
+    network_.egress_bps[node_id] = 0.88 * TestNetwork::kUplinkBps;
+  }
+  network_.run_for(10s);
+  EXPECT_THAT(*network_.join_channel(kEdge).body, HasSubstr("&parts=0\n"));
+  EXPECT_EQ(*network_.get_playlist(kEdge).body, playlist);
+}
+
 TEST_F(PartDeliveryTest, JoinWithoutPartsLeadsToPlaylistsWithoutParts) {
   commit_parts(2);
   EXPECT_THAT(*network_.join_channel(kEdge).body, Not(HasSubstr("parts=0")));

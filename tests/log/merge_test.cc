@@ -115,6 +115,16 @@ TEST_F(PartMergeTest, NeverContinuesOrEndsPlaylistThatListedPartOfTheSegmentInPr
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 0, 1).body, "3,4,5,");
 }
 
+TEST_F(PartMergeTest, ViewerOfPartsThatARollbackLostGetsNoShorterPlaylist) {
+  send_frames(20);
+  advance_time(200ms);
+  roll_back_frames(7);
+  merge_tails();
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 1, 2).status, 503);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1, 1).status, 503);
+}
+
 // The lost replica and a rolled-back one may have committed another version of that part.
 TEST_F(PartMergeTest, PartWithoutProofOfItsCommitNeverAppearsUnderTheOldName) {
   send_frames(21);

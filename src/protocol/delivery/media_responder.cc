@@ -215,8 +215,9 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   const bool has_parts = lists_parts(request, config);
   if (live_edge->has_ended() && held.generation == live_edge->ended().generation()) {
     const pb::LiveEdge& ended = live_edge->ended();
-    // The viewer has seen a segment that the merge lacks, so this playlist would go backwards.
-    if (request.sequence.value_or(0) > ended.next_sequence() &&
+    // The viewer has seen media that the merge lacks, so this playlist would go backwards.
+    if (MediaId(request.sequence.value_or(0), request.part_index.value_or(0)) >
+            get_next_part(ended) &&
         is_renamed_segment(config, stream.get_log_id().number, held.generation,
                            ended.next_sequence())) {
       return create_shed(request);

@@ -154,7 +154,7 @@ void CpuGovernor::shed_load() {
                      .detail = fmt::format("load={:.3g} cores, expected at most capacity={:.3g}",
                                            get_load(), get_capacity())});
     primary.pause();
-    if (primary.is_pausing()) leaving_cores += primary.get_required_cores();
+    if (primary.is_pausing()) leaving_cores += primary.get_load();
   }
 }
 

@@ -21,6 +21,7 @@ CLIENT_ADDRESSES = "127.200.0.0/14"
 
 # Low enough that a process stays punctual when a segment wakes all its viewers at once.
 MAX_VIEWERS_PER_PROCESS = 9000
+PARTS_PER_SEGMENT = 6
 # A generator host runs no node, so it spreads a smaller load over its cores too.
 MIN_VIEWERS_PER_PROCESS = 1000
 MAX_VIEWER_BPS_PER_PROCESS = 500e6
@@ -160,6 +161,9 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
     limit_ms = scenario["pass"]["steady_delay_p99_ms"] or math.inf
     max_bps = min(MAX_VIEWER_BPS_PER_PROCESS, VIEWER_BPS_PER_MS_OF_DELAY_LIMIT * limit_ms)
     preferred_count = total_bps / max_bps
+    if any(group["low_latency"] for group in scenario["channels"]):
+        request_load = PARTS_PER_SEGMENT * viewer_count / MAX_VIEWERS_PER_PROCESS
+        preferred_count = max(preferred_count, request_load)
     if scenario["platform"] == "multi_host":
         preferred_count = max(preferred_count, viewer_count / MIN_VIEWERS_PER_PROCESS)
     load: float = max(viewer_count / max_viewer_count, min(useful_count, preferred_count))
