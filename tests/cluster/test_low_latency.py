@@ -72,3 +72,7 @@ def test_parts_survive_the_loss_of_the_primary_inside_a_segment(
     text = viewer.fetch_file("playlist.m3u8").decode()
     assert '#EXT-X-RENDITION-REPORT:URI="../72p/playlist.m3u8"' in text
     assert "PART" not in viewer.fetch_file("playlist.m3u8?parts=0").decode()
+
+    cluster.stop()
+    cluster.start()
+    assert viewer.fetch_file("1.3.m4s") == viewer.bodies[1, 3]
