@@ -63,7 +63,7 @@ The table covers commits up to 195d061. A second reviewer, who wrote none of the
 
 | Test or check | Change | Verdict |
 | --- | --- | --- |
-| Simulator, `check_frames` (3537026) | After a merge of a rolled-back disk, a segment may match an earlier attempt | **The old check was wrong, and the new one too loose.** The survivors cannot have an attempt that only the lost suffix held. But it also excused segments under the old names, and let each segment and rendition match another attempt. Now only the new names qualify, and one attempt must match them all. 1,200 `--second-failure` seeds pass, among them four of the five that had failed |
+| Simulator, `check_frames` (3537026) | After a merge of a rolled-back disk, a segment may match an earlier attempt | **The old check was wrong, and the new one too loose.** The survivors cannot have an attempt that only the lost suffix held. But it also excused segments under the old names, and let each segment and rendition match another attempt. Now only the new names qualify, and one attempt must match them all. 1,600 `--second-failure` seeds pass, and so do the five that had failed, replayed at 326a41b with this check |
 | `regression_seeds.h` | Two more seeds; 36308 was the only test of its fix | **Weak**, see below |
 | Load generator's origin | Monotonic instead of converted | Stricter in effect: no tolerance was added |
 | `store_restore_test.cc`, `read_barrier_test.cc`, `test_network.h` | Only additions | Equal |
