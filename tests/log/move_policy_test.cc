@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "log/link_delay.h"
 #include "support/scripted_cluster.h"
 
 namespace vmesh::log {
@@ -36,6 +37,14 @@ class MovePolicyTest : public testing::Test {
   Context context{{}, 1, MonotonicTime(1h)};
   MovePolicy policy{context, test::kChannelId, {}};
 };
+
+TEST_F(MovePolicyTest, QuorumDelayIsFiniteWhileEstimatesGrowBetweenCalls) {
+  context.set_link_source([round_trip = Duration(30ms)](const NodeId&) mutable {
+    return LinkEstimate{.round_trip = round_trip += 1us};
+  });
+  const pb::Membership membership = test::create_channel_config().membership();
+  EXPECT_LT(get_quorum_delay(context, membership, get_link_delay), 31ms);
+}
 
 TEST_F(MovePolicyTest, LagWithinLeaseDurationIsNotLagging) {
   record_lags(2s, 650ms, 0);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "core/channel.h"
 
@@ -28,13 +29,16 @@ Duration get_session_delay(const Context& context, const NodeId& replica) {
 
 Duration get_quorum_delay(const Context& context, const pb::Membership& membership,
                           const std::function<Duration(const Context&, const NodeId&)>& get_delay) {
-  Duration quorum_delay = Duration::max();
+  // Each estimate is read once, since it grows with the wait of the link's queue.
+  std::map<NodeId, Duration> delays;
   for (const NodeId& replica : get_members(membership)) {
-    const Duration delay = get_delay(context, replica);
-    if (delay < quorum_delay && has_quorum(membership, [&](const NodeId& member) {
-          return get_delay(context, member) <= delay;
-        })) {
-      quorum_delay = delay;
+    delays.emplace(replica, get_delay(context, replica));
+  }
+  Duration quorum_delay = Duration::max();
+  for (const auto& entry : delays) {
+    const Duration delay = entry.second;
+    if (has_quorum(membership, [&](const NodeId& member) { return delays.at(member) <= delay; })) {
+      quorum_delay = std::min(quorum_delay, delay);
     }
   }
   return quorum_delay;
