@@ -155,11 +155,12 @@ def find_children(pid: int) -> list[int]:
     return [int(child) for path in paths for child in path.read_text().split()]
 
 
-def format_encoder_options(name: str, bitrate_bps: int) -> list[str]:
+def format_encoder_options(name: str, bitrate_bps: int, thread_count: int = 1) -> list[str]:
     """The preset, VBV and GOP of vmesh, in one continuous encoder."""
     size, nominal_bps = LADDER[name]
     return (
-        f"-vf scale={size} -c:v libx264 -preset veryfast -tune zerolatency -threads 1 "
+        f"-vf scale={size} -c:v libx264 -preset veryfast -tune zerolatency "
+        f"-threads {thread_count} "
         f"-b:v {bitrate_bps} -maxrate {nominal_bps * 11 // 10} -bufsize {nominal_bps // 2} "
         f"-g {SEGMENT_S * FPS} -sc_threshold 0 -fps_mode passthrough -c:a copy"
     ).split()
@@ -177,16 +178,19 @@ def measure_quality(path: Path, clip: Path, name: str) -> tuple[float, int]:
     return float(re.findall(r"PSNR y:(\S+)", log)[0]), 8 * FPS * sum(map(int, sizes)) // len(sizes)
 
 
+def start_ffmpeg(clip: Path, thread_count: int) -> subprocess.Popen[bytes]:
+    """Encode the ladder in real time. A `thread_count` of 0 is ffmpeg's default."""
+    command = [*FFMPEG, *f"-v error -re -filter_threads {thread_count}".split(),
+               "-threads", str(thread_count), "-i", str(clip)]
+    for name, (_, bitrate_bps) in LADDER.items():
+        command += [*format_encoder_options(name, bitrate_bps, thread_count), "-f", "null", "-"]
+    return subprocess.Popen(command)
+
+
 def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
-    """Both run at the same time, so they share the machine's load."""
+    """All run at the same time, so they share the machine's load."""
     work_directory = cluster.directory.parent
-    outputs = [
-        option
-        for name, (_, bitrate_bps) in LADDER.items()
-        for option in format_encoder_options(name, bitrate_bps) + [f"{work_directory}/{name}.mp4"]
-    ]
-    command = [*FFMPEG, *"-v error -re -filter_threads 1 -threads 1 -i".split(), str(clip)]
-    with cluster.publish_clip(clip), subprocess.Popen(command + outputs) as ffmpeg:
+    with cluster.publish_clip(clip), start_ffmpeg(clip, 0) as ffmpeg, start_ffmpeg(clip, 1) as one:
         nodes = cluster.get_nodes()
         time.sleep(SEGMENT_S)
         groups = {"nodes": [node["pid"] for node in nodes]}
@@ -203,10 +207,10 @@ def compare_with_ffmpeg(cluster: Cluster, clip: Path, seconds: int) -> None:
                 name: (sum(map(get_cpu_seconds, pids)) - before[name]) / interval_s
                 for name, pids in groups.items()
             }
-        usage = os.wait4(ffmpeg.pid, 0)[2]  # With one thread, ffmpeg is slower than real time.
-        cores["ffmpeg"] = (usage.ru_utime + usage.ru_stime) / seconds
-    ratio = sum(cores[name] for name in groups) / cores["ffmpeg"]
-    print("cores:", *(f"{name}={value:.2f}" for name, value in cores.items()), f"{ratio=:.2f}")
+        for name, process in {"ffmpeg": ffmpeg, "ffmpeg_one_thread": one}.items():
+            usage = os.wait4(process.pid, 0)[2]  # One thread may be slower than real time.
+            cores[name] = (usage.ru_utime + usage.ru_stime) / seconds
+    print("cores:", *(f"{name}={value:.2f}" for name, value in cores.items()))
     for name, future in futures.items():
         data, delays = future.result()
         path = work_directory / f"{name}.mp4"
