@@ -104,8 +104,9 @@ std::shared_future<SharedDecoder::Result> SharedDecoder::fetch_result(
       DecoderCache::Entry{std::move(call), promise.get_future()});
   if (!options_->is_private) cache_.entries_.push_back(entry);
   std::unique_ptr<VideoDecoder> decoder = std::move(state_->decoder);
+  const std::size_t rendition_count = cache_.renditions_.size();
   lock.unlock();
-  Result result = run_decoder(std::move(decoder), entry->call, packet);
+  Result result = run_decoder(std::move(decoder), entry->call, packet, rendition_count);
   lock.lock();
   entry->byte_count =
       count_bytes(result.pictures) + (packet == nullptr ? 0 : packet->data().size());
@@ -115,13 +116,14 @@ std::shared_future<SharedDecoder::Result> SharedDecoder::fetch_result(
 }
 
 SharedDecoder::Result SharedDecoder::run_decoder(std::unique_ptr<VideoDecoder> decoder,
-                                                 const Call& call,
-                                                 const pb::VideoPacket* packet) const {
+                                                 const Call& call, const pb::VideoPacket* packet,
+                                                 std::size_t rendition_count) const {
   if (!call.state && (!decoder || decoder->get_thread_count() != options_->thread_count ||
                       decoder->get_configuration() != options_->configuration)) {
     decoder = std::make_unique<VideoDecoder>(options_->configuration, options_->thread_count,
                                              options_->is_replay);
   }
+  decoder->set_rendition_count(rendition_count);
   Result result{.state = std::make_shared<DecoderCache::State>()};
   Pictures pictures;
   if (packet != nullptr) {

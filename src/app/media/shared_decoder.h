@@ -111,7 +111,8 @@ class SharedDecoder {
   // `packet` is null for advance_output.
   [[nodiscard]] std::shared_future<Result> fetch_result(Call call, const pb::VideoPacket* packet);
   [[nodiscard]] Result run_decoder(std::unique_ptr<VideoDecoder> decoder, const Call& call,
-                                   const pb::VideoPacket* packet) const;
+                                   const pb::VideoPacket* packet,
+                                   std::size_t rendition_count) const;
   void apply_result(const Result& result, SharedPictures& pictures);
 
   DecoderCache& cache_;

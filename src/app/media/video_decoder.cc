@@ -15,15 +15,15 @@ namespace {
 // libavcodec answers a packet that has only this NAL unit with its next delayed picture.
 constexpr std::string_view kEndOfSequence("\0\0\0\1\x0a", 5);
 
-// Terminates the process if `clock` advances by 1 s during the object's lifetime.
+// Terminates the process if `clock` advances by `seconds` during the object's lifetime.
 class CpuTimeLimit {
  public:
-  explicit CpuTimeLimit(clockid_t clock) {
+  CpuTimeLimit(clockid_t clock, std::size_t seconds) {
     sigevent event{.sigev_signo = SIGPROF, .sigev_notify = SIGEV_SIGNAL};
     if (timer_create(clock, &event, &timer_) != 0) {
       throw std::system_error(errno, std::generic_category(), "timer_create");
     }
-    const itimerspec limit{.it_value = {.tv_sec = 1}};
+    const itimerspec limit{.it_value = {.tv_sec = static_cast<time_t>(seconds)}};
     timer_settime(timer_, 0, &limit, nullptr);
   }
   ~CpuTimeLimit() { timer_delete(timer_); }
@@ -72,8 +72,9 @@ void VideoDecoder::send_packet(std::string_view data, std::int64_t time, Picture
   if (av_new_packet(packet.get(), static_cast<int>(data.size())) < 0) throw std::bad_alloc();
   std::memcpy(packet->data, data.data(), data.size());
   packet->pts = time;
-  // Only the process's clock counts libavcodec's threads. It also counts the other renditions.
-  const CpuTimeLimit limit(thread_count_ == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_PROCESS_CPUTIME_ID);
+  const CpuTimeLimit limit = thread_count_ == 1
+                                 ? CpuTimeLimit(CLOCK_THREAD_CPUTIME_ID, 1)
+                                 : CpuTimeLimit(CLOCK_PROCESS_CPUTIME_ID, rendition_count_);
   record_error("decode a packet", avcodec_send_packet(context_.get(), packet.get()));
   for (int status = 0; status == 0;) {
     Picture picture = take_ownership(av_frame_alloc());

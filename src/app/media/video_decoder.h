@@ -28,6 +28,10 @@ class VideoDecoder {
   // Pushes out at most one delayed picture. Unlike draining, this keeps the reference pictures.
   void advance_output(Pictures& pictures);
 
+  // The process's clock, which alone counts a decoder's threads, also counts other renditions. A
+  // decoder with threads therefore gets 1 s for each.
+  void set_rendition_count(std::size_t rendition_count) { rendition_count_ = rendition_count; }
+
   [[nodiscard]] const std::string& get_configuration() const { return configuration_; }
   [[nodiscard]] const AVCodecContext& get_context() const { return *context_; }
   [[nodiscard]] int get_thread_count() const { return thread_count_; }
@@ -39,6 +43,7 @@ class VideoDecoder {
 
   std::string configuration_;
   int thread_count_;
+  std::size_t rendition_count_ = 1;
   CodecContext context_;
   std::string error_;
 };
