@@ -73,6 +73,7 @@ class Pipeline {
   [[nodiscard]] std::vector<pb::MediaFrame> demux_file(const std::string& name) const;
   void publish_session(const std::vector<pb::MediaFrame>& frames);
   // All renditions of a pipeline share one worker.
+  [[nodiscard]] codec::TranscodeWorker& get_worker() const { return *worker_; }
   [[nodiscard]] Rendition start_rendition(const codec::EncoderParameters& parameters,
                                           bool has_parts = false) const {
     return {records_, parameters, has_parts, worker_};

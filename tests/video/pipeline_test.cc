@@ -4,10 +4,14 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <cmath>
+#include <csignal>
+#include <fstream>
 #include <future>
 #include <random>
+#include <thread>
 
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
@@ -296,6 +300,41 @@ TEST_F(PipelineTest, SharedDecoderChangesNoByteWhicheverRenditionLeads) {
     EXPECT_TRUE(
         std::ranges::equal(rendition.get_segments(), expected, {}, &Segment::body, &Segment::body));
   }
+}
+
+// Requires that the calling thread has one child.
+pid_t find_worker_pid() {
+  pid_t pid = 0;
+  if (!(std::ifstream("/proc/thread-self/children") >> pid)) throw std::runtime_error("no worker");
+  return pid;
+}
+
+TEST_F(PipelineTest, StarvedWorkerLosesNoPicture) {
+  publish_input(create_video_input(0.4, "15", "1920x1080") + "-preset superfast -bf 0");
+  const auto connection = get_worker().open_connection();  // Starts the process.
+  // Emulates a CPU quota that is too small for an answer within 4 s.
+  const std::jthread throttle([pid = find_worker_pid()] {
+    for (int period_index = 0; period_index < 80; ++period_index) {
+      kill(pid, SIGSTOP);
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+      kill(pid, SIGCONT);
+    }
+  });
+  Rendition starved = start_rendition(kTranscoded);
+  while (!starved.has_finished()) ASSERT_TRUE(starved.encode_record());
+  expect_pictures(decode_pictures(write_segments(starved.get_segments())),
+                  decode_pictures("in.ts", kFit));
+}
+
+TEST_F(PipelineTest, BlockedWorkerIsKilled) {
+  publish_input(create_video_input(1));
+  Rendition rendition = start_rendition(kTranscoded);
+  for (int index = 0; index < 5; ++index) ASSERT_TRUE(rendition.encode_record());
+  const pid_t pid = find_worker_pid();
+  ASSERT_EQ(kill(pid, SIGSTOP), 0);
+  ASSERT_EQ(waitpid(pid, nullptr, WUNTRACED), pid);
+  EXPECT_THAT([&] { rendition.encode_record(); },
+              ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("was blocked")));
 }
 
 TEST_F(PipelineTest, StalledRenditionDelaysNoOtherAndLosesNoPictureBeyondTheDecoderCache) {

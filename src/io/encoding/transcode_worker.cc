@@ -8,26 +8,34 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <system_error>
 #include <thread>
 
 #include "core/error.h"
 #include "encoding/media_process.h"
 #include "system/spawn.h"
+#include "system/system.h"
 
 namespace vmesh::codec {
 namespace {
 
-constexpr timeval kTimeout{.tv_sec = 3};
+constexpr timeval kProgressCheckInterval{.tv_sec = 1};
+constexpr Duration kMaxRequestCpuTime = 3s;  // Per rendition, since they share the CPU clock.
 constexpr std::uint32_t kMaxMessageSize = 64 << 20;
 
 // Repeats `transfer`, which is send or recv, until it has moved `size` bytes.
 template <typename Transfer>
-bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size) {
+bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size,
+                  const std::function<void()>& on_timeout) {
   while (size > 0) {
-    errno = 0;
     const ssize_t count = transfer(socket, data, size, MSG_NOSIGNAL);
     if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && errno == EAGAIN && on_timeout) {
+      on_timeout();
+      continue;
+    }
     if (count <= 0) return false;
     data += count;
     size -= count;
@@ -62,6 +70,19 @@ std::string describe_exit(int status) {
   return fmt::format("was terminated by SIG{}", name == nullptr ? "RT" : name);
 }
 
+// True if a thread of `pid` runs, or waits for a core or the disk.
+bool has_active_thread(pid_t pid) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end;
+       !error && task != end; task.increment(error)) {
+    std::string line;
+    std::getline(std::ifstream(task->path() / "stat"), line);
+    const std::string fields = line.substr(line.rfind(')') + 1);
+    if (fields.starts_with(" R") || fields.starts_with(" D")) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // Its standard input is the control socket, and it exits when that closes. Thread-safe.
@@ -89,13 +110,16 @@ class TranscodeProcess {
     return ::sendmsg(control_.get_value(), &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
   }
 
-  // Returns why the process ended. Every connection gets the cause that the first one saw.
-  [[nodiscard]] std::string terminate(bool has_timed_out) {
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+
+  // Returns why the process ended: `cause`, or its exit status if that is empty. Every connection
+  // gets the cause that the first one saw.
+  [[nodiscard]] std::string terminate(std::string_view cause = {}) {
     const std::lock_guard lock(mutex_);
     if (!exit_cause_.empty()) return exit_cause_;
     ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
     exit_cause_ = describe_exit(reap_child(pid_));
-    if (has_timed_out) exit_cause_ = fmt::format("did not answer within {} s", kTimeout.tv_sec);
+    if (!cause.empty()) exit_cause_ = cause;
     return exit_cause_;
   }
 
@@ -106,10 +130,38 @@ class TranscodeProcess {
   std::string exit_cause_;  // Empty until the process is reaped.
 };
 
+namespace {
+
+// Tells a hung process from a starved one during one request. Elapsed time cannot, and a failure
+// turns valid pictures black.
+class ProgressMonitor {
+ public:
+  // Kills a hung `process`, and throws Error("worker_failed").
+  void check_progress(TranscodeProcess& process, std::int64_t rendition_count) {
+    const bool is_active = has_active_thread(process.get_pid());
+    clockid_t clock{};
+    if (::clock_getcpuclockid(process.get_pid(), &clock) != 0) return;  // The socket has closed.
+    const Duration cpu_time = read_cpu_time(clock);
+    if (!first_cpu_time_) first_cpu_time_ = cpu_time;
+    const bool is_blocked = std::exchange(last_cpu_time_, cpu_time) == cpu_time && !is_active;
+    if (is_blocked || cpu_time - *first_cpu_time_ > kMaxRequestCpuTime * rendition_count) {
+      throw Error("worker_failed", "vmesh-media {}",
+                  process.terminate(is_blocked ? "was blocked during a request"
+                                               : "exceeded its CPU time limit for one request"));
+    }
+  }
+
+ private:
+  std::optional<Duration> first_cpu_time_;
+  std::optional<Duration> last_cpu_time_;
+};
+
+}  // namespace
+
 std::unique_ptr<TranscodeConnection> TranscodeWorker::open_connection() {
   auto [socket, worker_socket] = create_socket_pair();
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    ::setsockopt(socket.get_value(), SOL_SOCKET, option, &kTimeout, sizeof(kTimeout));
+    ::setsockopt(socket.get_value(), SOL_SOCKET, option, &kProgressCheckInterval, sizeof(timeval));
   }
   const std::lock_guard lock(mutex_);
   std::shared_ptr<TranscodeProcess> process = process_.lock();
@@ -123,9 +175,11 @@ std::unique_ptr<TranscodeConnection> TranscodeWorker::open_connection() {
 
 pb::TranscodeResponse TranscodeConnection::execute_request(const pb::TranscodeRequest& request) {
   pb::TranscodeResponse response;
-  if (!write_message(socket_.get_value(), request) ||
-      !read_message(socket_.get_value(), response)) {
-    throw Error("worker_failed", "vmesh-media {}", process_->terminate(errno == EAGAIN));
+  ProgressMonitor monitor;
+  const auto on_timeout = [&] { monitor.check_progress(*process_, process_.use_count()); };
+  if (!write_message(socket_.get_value(), request, on_timeout) ||
+      !read_message(socket_.get_value(), response, on_timeout)) {
+    throw Error("worker_failed", "vmesh-media {}", process_->terminate());
   }
   if (!response.failure().empty()) throw Error("worker_failed", "{}", response.failure());
   return response;
@@ -141,20 +195,24 @@ std::optional<http::FileDescriptor> accept_connection(int control) {
   return http::FileDescriptor(socket);
 }
 
-bool write_message(int socket, const google::protobuf::MessageLite& message) {
+bool write_message(int socket, const google::protobuf::MessageLite& message,
+                   const std::function<void()>& on_timeout) {
   const auto size = static_cast<std::uint32_t>(message.ByteSizeLong());
   std::string bytes(reinterpret_cast<const char*>(&size), sizeof(size));
-  return message.AppendToString(&bytes) && transfer_all(::send, socket, bytes.data(), bytes.size());
+  return message.AppendToString(&bytes) &&
+         transfer_all(::send, socket, bytes.data(), bytes.size(), on_timeout);
 }
 
-bool read_message(int socket, google::protobuf::MessageLite& message) {
+bool read_message(int socket, google::protobuf::MessageLite& message,
+                  const std::function<void()>& on_timeout) {
   std::uint32_t size = 0;
-  if (!transfer_all(::recv, socket, reinterpret_cast<char*>(&size), sizeof(size)) ||
+  if (!transfer_all(::recv, socket, reinterpret_cast<char*>(&size), sizeof(size), on_timeout) ||
       size > kMaxMessageSize) {
     return false;
   }
   std::string bytes(size, '\0');
-  return transfer_all(::recv, socket, bytes.data(), size) && message.ParseFromString(bytes);
+  return transfer_all(::recv, socket, bytes.data(), size, on_timeout) &&
+         message.ParseFromString(bytes);
 }
 
 }  // namespace vmesh::codec

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -17,8 +18,8 @@ class TranscodeConnection {
   TranscodeConnection(std::shared_ptr<TranscodeProcess> process, http::FileDescriptor socket)
       : process_(std::move(process)), socket_(std::move(socket)) {}
 
-  // Throws Error("worker_failed") if the request fails or the process dies. It kills a process that
-  // is silent for 3 s. The object is then unusable.
+  // Throws Error("worker_failed") if the request fails or the process dies. The object is then
+  // unusable. It kills a process that is blocked or spins, and waits for one that lacks CPU.
   [[nodiscard]] pb::TranscodeResponse execute_request(const pb::TranscodeRequest& request);
 
  private:
@@ -44,8 +45,11 @@ class TranscodeWorker {
 [[nodiscard]] std::optional<http::FileDescriptor> accept_connection(int control);
 
 // A message on the socket is a u32 length in host byte order, then the serialized message. Both
-// functions block, and return false on end of file, a timeout or a malformed message.
-[[nodiscard]] bool write_message(int socket, const google::protobuf::MessageLite& message);
-[[nodiscard]] bool read_message(int socket, google::protobuf::MessageLite& message);
+// functions block, and return false on end of file or a malformed message. If the socket has a
+// timeout, they call `on_timeout` after each, and continue unless that throws.
+[[nodiscard]] bool write_message(int socket, const google::protobuf::MessageLite& message,
+                                 const std::function<void()>& on_timeout = {});
+[[nodiscard]] bool read_message(int socket, google::protobuf::MessageLite& message,
+                                const std::function<void()>& on_timeout = {});
 
 }  // namespace vmesh::codec
