@@ -122,6 +122,15 @@ TEST_F(SegmentFilesTest, MissingExtentIsCorruptionButAnUnreadableOneIsNot) {
   EXPECT_THAT(get_load_error(kKey), StartsWith("io_error"));
 }
 
+// A replica backfills only the segments that it knows to be missing.
+TEST_F(SegmentFilesTest, RecoveryOmitsSegmentsWhoseExtentIsMissing) {
+  trim_wal();
+  store_segment(kOtherKey);
+  large_disk.remove_file(list_directory(root / "extents").at(0));
+  EXPECT_THAT(restart(), testing::ElementsAre(testing::Key(kOtherKey)));
+  EXPECT_EQ(list_directory(root / "segments").size(), 1);
+}
+
 TEST_F(SegmentFilesTest, ReclaimsNothingWhileReadsOrSyncsFail) {
   trim_wal();
   files->delete_segment(kKey);

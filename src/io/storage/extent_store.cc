@@ -27,12 +27,15 @@ void punch_unused_blocks(Disk& disk, const File& file, std::vector<Reference> re
 
 }  // namespace
 
-void ExtentStore::recover_extents() {
+std::set<FileId> ExtentStore::recover_extents() {
+  std::set<FileId> file_ids;
   for (const std::filesystem::path& path : list_directory(directory_)) {
     if (const auto file_id = parse_extent_file_name(path.filename().string())) {
       delay_extent(*file_id);
+      file_ids.insert(*file_id);
     }
   }
+  return file_ids;
 }
 
 void ExtentStore::link_file(const IndexedFilePointer& file) {

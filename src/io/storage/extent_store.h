@@ -28,8 +28,8 @@ class ExtentStore {
 
   explicit ExtentStore(Disk& disk) : disk_(disk), directory_(disk.get_root() / kExtentDirectory) {}
 
-  // Call after adding the stored referrers, and before reclaim_space. Throws FileError.
-  void recover_extents();
+  // Returns the stored extents. Add their referrers before calling reclaim_space. Throws FileError.
+  [[nodiscard]] std::set<FileId> recover_extents();
   // Durably makes `file` an extent, which stays whole while `file` has owners. Throws FileError.
   void link_file(const IndexedFilePointer& file);
   [[nodiscard]] std::filesystem::path get_path(FileId file_id) const;

@@ -18,16 +18,17 @@ std::map<SegmentKey, std::uint64_t> SegmentFiles::recover_sizes() {
       disk_.remove_file(path);
     }
   }
+  const std::set<FileId> extent_ids = extents_.recover_extents();
   for (const std::filesystem::path& path : paths) {
     const auto name = parse_reference_file_name(path.filename().string());
     if (!name) continue;
-    if (sizes.try_emplace(name->key, name->size).second) {
+    if (std::ranges::includes(extent_ids, name->extent_ids) &&
+        sizes.try_emplace(name->key, name->size).second) {
       add_reference_name(*name);
     } else {
-      disk_.remove_file(path);  // A crash has interrupted its replacement.
+      disk_.remove_file(path);  // An extent is lost, or a crash has interrupted its replacement.
     }
   }
-  extents_.recover_extents();
   return sizes;
 }
 
