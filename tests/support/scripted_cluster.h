@@ -87,6 +87,7 @@ class ScriptedCluster {
       Settings& settings = nodes[node_id].settings;
       settings.self.set_id(node_id);
       settings.self.set_cores(4);
+      settings.frame_batch_duration = {};
       settings.controllers.emplace_back().set_id("controller");
     }
   }

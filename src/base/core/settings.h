@@ -22,6 +22,8 @@ struct Settings {
   Duration progress_timeout = 1500ms;
   // Media duration of one chunk, which bounds the replay after a takeover.
   Duration chunk_duration = 200ms;
+  // The ingest node replicates frames in batches of up to this duration. 0 sends each at once.
+  Duration frame_batch_duration = 200ms;
   // A session ends this long after its last frame.
   Duration session_timeout = 10s;
   // A rendition that lags by more than this cannot backfill, and returns under a new name.

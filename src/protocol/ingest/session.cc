@@ -97,7 +97,21 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   }
   get_pacer().add_frame(writer.get_state().frames(), state, payload.size());
   if (!is_discarded) record.mutable_frame()->set_payload(std::move(payload));
-  writer.append(std::move(record));
+  const MonotonicTime now = get_context().get_time();
+  const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
+  // Half an interval separates the deadline from the expected arrivals.
+  const Duration max_delay = get_batch_duration(state, interval) - interval / 2;
+  writer.append(std::move(record), now + max_delay, now + interval);
+}
+
+// Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
+// time has finished them when the last frame arrives (journal/channel-cost.md).
+Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame_interval) const {
+  const pb::ChannelConfig& config = *get_context().get_directory().find_channel(get_channel_id());
+  if (state.segment_frame_count() == 0 || config.low_latency()) return {};
+  const Duration remaining =
+      std::chrono::seconds(kSegmentSeconds) - state.segment_frame_count() * frame_interval;
+  return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);
 }
 
 void Session::append_end() {

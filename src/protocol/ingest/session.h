@@ -72,6 +72,9 @@ class Session : public FrameLogOwner {
   virtual void handle_frame(std::string payload, std::int64_t unix_time_ms) = 0;
 
   void parse_frame(IngestMessage message);
+  // Returns the duration of the longest batch that may begin with the last frame of `state`.
+  [[nodiscard]] Duration get_batch_duration(const pb::FrameState& state,
+                                            Duration frame_interval) const;
 
   ClientConnection client_;
   RefusalReporter& refusals_;

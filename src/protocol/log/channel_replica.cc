@@ -105,6 +105,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (message.membership_number() == config_.membership().number()) {
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
+    if (is_active()) delay_tracker_.observe_logs();
     if (number != kFrameLog) return;
     frame_feed_.push_records();
     if (is_active()) track_session();
@@ -234,7 +235,7 @@ void ChannelReplica::handle_tick() {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
-  delay_tracker_.handle_tick();
+  delay_tracker_.observe_logs();
   backfill_.handle_tick();
   is_idle_ = can_idle();
 }
@@ -261,9 +262,11 @@ void ChannelReplica::supervise_primary(LogNumber number) {
 // a replica those of all frames, become known with the writer's next append or heartbeat.
 std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
   const RecordLog& records = logs_[number]->get_records();
-  // The last committed record counts too, since a peer may still need this acknowledgement of it.
-  bool is_awaited = config_.low_latency() || records.get_commit().epoch != records.get_tail().epoch;
-  for (LogIndex index = records.get_commit_index(); index <= records.get_tail().index; ++index) {
+  const Position tail = records.get_tail();
+  bool is_awaited = config_.low_latency() || records.get_commit().epoch != tail.epoch;
+  // A committed tail counts too, since a peer may still need this acknowledgement of it.
+  for (LogIndex index = std::min<LogIndex>(records.get_commit_index() + 1, tail.index);
+       index <= tail.index; ++index) {
     is_awaited |=
         is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration);
   }
@@ -347,7 +350,14 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
 
 void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers) {
   pb::Message message = context_.create_message({config_.id(), kFrameLog});
-  *message.mutable_log()->mutable_peer_status() = create_status(0);
+  pb::ReplicaStatus& status = *message.mutable_log()->mutable_peer_status() = create_status(0);
+  // Peers use only the positions and the ranges, which fit into one packet.
+  for (pb::LogStatus& log : *status.mutable_logs()) {
+    log.clear_fence();
+    log.clear_live_edge();
+    log.mutable_tail()->clear_state();
+    log.mutable_tail()->clear_epoch_start();
+  }
   for (const NodeId& peer : peers) {
     if (peer != context_.get_node_id()) context_.send(peer, message);
   }

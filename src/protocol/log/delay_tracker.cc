@@ -11,7 +11,7 @@ constexpr Duration kStallDelay = 4s;
 
 }  // namespace
 
-void DelayTracker::handle_tick() {
+void DelayTracker::observe_logs() {
   const MonotonicTime now = context_.get_time();
   const RecordLog& frames = logs_[kFrameLog]->get_records();
   const Sequence input_sequence =

@@ -32,7 +32,7 @@ Duration get_session_delay(const Context& context, const NodeId& replica) {
   const LinkEstimate link = context.get_link(replica);
   const Duration silence = context.get_time() - link.last_ack_time - link.processing_delay;
   return std::max(get_link_delay(context, replica),
-                  silence - context.get_settings().heartbeat_interval);
+                  silence - get_reply_interval(context.get_settings()));
 }
 
 Duration get_quorum_delay(const Context& context, const pb::Membership& membership,

@@ -184,10 +184,11 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   *reply.mutable_incarnations() = environment_.incarnations;
   pb::Message notice = context_.create_message(log_id_);
   *notice.mutable_log()->mutable_sync_notice() = reply;
-  environment_.wal.send_after_sync(writer, std::move(message));
-  for (const NodeId& learner : environment_.get_learners(log_id_.number)) {
-    environment_.wal.send_after_sync(learner, notice);
-  }
+  const std::vector<NodeId> learners = environment_.get_learners(log_id_.number);
+  // If nobody waits for the commit, the next reply or the writer's probe replaces a lost one.
+  environment_.wal.send_after_sync(writer, std::move(message),
+                                   learners.empty() ? Lane::kDatagram : Lane::kStream);
+  for (const NodeId& learner : learners) environment_.wal.send_after_sync(learner, notice);
 }
 
 void ReplicaLog::handle_sync_notice(const NodeId& source, const pb::AppendReply& notice,

@@ -92,6 +92,11 @@ void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartb
       replica->handle_heartbeat(source, renewal_time, lease);
     }
   }
+  // A holder learns at once that a lease is over.
+  if (heartbeat.omits_reply() &&
+      std::ranges::all_of(heartbeat.leases(), &pb::Heartbeat::Lease::renewed)) {
+    return;
+  }
   pb::Message reply;
   *reply.mutable_log()->mutable_heartbeat_reply() = std::move(heartbeat);
   context_.send(source, std::move(reply), Lane::kDatagram);

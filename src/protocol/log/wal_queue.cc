@@ -25,12 +25,12 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   context_.emit(AppendWal{++last_entry_number_, std::move(bytes)});
 }
 
-void WalQueue::send_after_sync(const NodeId& destination, pb::Message message) {
+void WalQueue::send_after_sync(const NodeId& destination, pb::Message message, Lane lane) {
   if (is_synced(last_entry_number_) || has_defect("no_sync")) {
-    context_.send(destination, std::move(message));
+    context_.send(destination, std::move(message), lane);
   } else if (state_ != State::kFailed && waiting_messages_.size() < kMaxWaitingMessages) {
     waiting_messages_.emplace_back(last_entry_number_,
-                                   SendMessage{destination, Lane::kStream, std::move(message)});
+                                   SendMessage{destination, lane, std::move(message)});
   }
 }
 

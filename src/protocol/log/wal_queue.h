@@ -28,7 +28,7 @@ class WalQueue {
   void append(LogId log_id, pb::WalEntry entry);
 
   // Sends `message` once every entry appended so far is durable, or drops it if the disk fails.
-  void send_after_sync(const NodeId& destination, pb::Message message);
+  void send_after_sync(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream);
 
   // Reports `event` once the entry appended last is durable, or drops it if the disk fails.
   void report_after_sync(Event event);

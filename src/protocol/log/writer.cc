@@ -1,6 +1,8 @@
 #include "log/writer.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "core/cause.h"
 #include "core/channel.h"
@@ -12,6 +14,7 @@ namespace vmesh::log {
 namespace {
 
 constexpr std::size_t kMaxUncommittedBytes = 8 << 20;
+constexpr std::size_t kMaxBatchBytes = 256 << 10;
 // The holder stops this long before a replica can grant the lease again, to allow for clock drift.
 constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
@@ -95,22 +98,37 @@ pb::Message Writer::create_append(const Replica& replica) const {
   return message;
 }
 
-void Writer::append(pb::Record record) {
-  update_membership();
-  record.set_previous_epoch(tail_.epoch);
-  tail_ = {epoch_, tail_.index + 1};
-  record.set_epoch(tail_.epoch);
-  record.set_index(tail_.index);
+void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time) {
   state_ = record.state();
+  batch_bytes_ += get_record_size(record);
+  batch_.push_back(std::move(record));
+  batch_deadline_ = std::min(batch_deadline_, deadline);
+  if (batch_deadline_ <= std::max(context_.get_time(), next_record_time) ||
+      batch_bytes_ >= kMaxBatchBytes) {
+    send_batch();
+  }
+}
+
+void Writer::send_batch() {
+  update_membership();
+  for (pb::Record& record : batch_) {
+    record.set_previous_epoch(tail_.epoch);
+    tail_ = {epoch_, tail_.index + 1};
+    record.set_epoch(tail_.epoch);
+    record.set_index(tail_.index);
+  }
   for (const auto& [node_id, replica] : replicas_) {
     pb::Message message = create_append(replica);
-    *message.mutable_log()->mutable_append_request()->add_records() = record;
+    message.mutable_log()->mutable_append_request()->mutable_records()->Add(batch_.begin(),
+                                                                            batch_.end());
     context_.send(node_id, std::move(message));
   }
   if (uncommitted_.empty()) progress_time_ = context_.get_time();
-  uncommitted_bytes_ += get_record_size(record);
-  uncommitted_.push_back(std::move(record));
-  append_times_.push_back(context_.get_time());
+  uncommitted_bytes_ += std::exchange(batch_bytes_, 0);
+  append_times_.insert(append_times_.end(), batch_.size(), context_.get_time());
+  std::ranges::move(batch_, std::back_inserter(uncommitted_));
+  batch_.clear();
+  batch_deadline_ = MonotonicTime::max();
 }
 
 void Writer::handle_append_reply(const NodeId& source, const pb::Message& message) {
@@ -129,6 +147,7 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   if (reply.result() == pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
     // Answers to messages sent before the last retransmission say nothing about it.
     replica.needs_retransmission |= reply.round() == replica.round;
+    request_busy_tick(context_);
   }
   if (reply.result() != pb::AppendReply::RESULT_ACCEPTED) return;
 
@@ -211,7 +230,11 @@ void Writer::handle_tick() {
     request_busy_tick(context_);
     return release(pb::CAUSE_LEASE_EXPIRED);
   }
-  if (!uncommitted_.empty() || renewal_age >= lease_duration / 4) request_busy_tick(context_);
+  if (now >= batch_deadline_) send_batch();
+  if (get_stall_duration() >= context_.get_settings().heartbeat_interval ||
+      renewal_age >= lease_duration / 4) {
+    request_busy_tick(context_);
+  }
   // An overdue lease is renewed at every tick, so that a short outage costs it no further interval.
   const bool is_overdue = renewal_age >= lease_duration / 2;
   const pb::Heartbeat::Lease lease = create_lease();

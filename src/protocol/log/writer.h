@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "log/candidate.h"
 #include "log/commit_tracker.h"
@@ -27,8 +28,11 @@ class Writer {
   // Appends `first_record`. No earlier record counts as committed until that one does.
   Writer(Context& context, LogId log_id, const Grant& grant, pb::Record first_record);
 
-  // Sets the position of `record`, and sends it to the replicas.
-  void append(pb::Record record);
+  // Sends `record` to the replicas at the first tick after `deadline`, in one message with those
+  // appended until then. It does not wait if the next record is expected after the earliest such
+  // deadline.
+  void append(pb::Record record, MonotonicTime deadline = kDistantPast,
+              MonotonicTime next_record_time = kDistantPast);
 
   void handle_append_reply(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
@@ -46,12 +50,12 @@ class Writer {
   [[nodiscard]] const pb::LogState& get_state() const { return state_; }
   // The state after the last committed record. Null until the first record is committed.
   [[nodiscard]] const pb::LogState* find_committed_state() const;
-  [[nodiscard]] bool is_all_committed() const { return uncommitted_.empty(); }
+  [[nodiscard]] bool is_all_committed() const { return batch_.empty() && uncommitted_.empty(); }
   // False while so much is uncommitted that the owner should wait.
   [[nodiscard]] bool has_capacity() const;
   // How long the oldest uncommitted record has waited since the last commit.
   [[nodiscard]] Duration get_stall_duration() const;
-  // How long ago the oldest uncommitted record was appended.
+  // How long ago the oldest uncommitted record was sent.
   [[nodiscard]] Duration get_commit_lag() const;
   // True if a replica's last answer was that it has no memory or disk space.
   [[nodiscard]] bool is_replica_full() const;
@@ -69,6 +73,7 @@ class Writer {
 
   [[nodiscard]] const pb::Membership& get_membership() const;
   void update_membership();
+  void send_batch();
   [[nodiscard]] LogIndex get_synced_index(const NodeId& replica) const;
   void advance_commit();
   // Returns the latest time at which a quorum of `membership` has renewed.
@@ -83,8 +88,11 @@ class Writer {
   Epoch epoch_;
   Epoch highest_promise_ = 0;
   std::uint64_t token_;
-  Position tail_;
+  Position tail_;  // Of the records that were sent.
   pb::LogState state_;
+  std::vector<pb::Record> batch_;  // Not sent yet.
+  std::size_t batch_bytes_ = 0;
+  MonotonicTime batch_deadline_ = MonotonicTime::max();
   std::deque<pb::Record> uncommitted_;
   std::deque<MonotonicTime> append_times_;  // Of uncommitted_.
   std::size_t uncommitted_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "control/agent.h"
 #include "core/channel.h"
+#include "core/ingest_protocol.h"
 #include "core/overloaded.h"
 #include "delivery/delivery_service.h"
 #include "ingest/ingest_service.h"
@@ -22,17 +23,33 @@ constexpr Duration kMinTickInterval = 1ms;
 constexpr Duration kIdleTickInterval = 250ms;
 constexpr Duration kDirectoryReleaseInterval = 5s;
 
-// True if a tick may have to continue what the input starts in a log.
-bool concerns_logs(const pb::Message& message) {
-  return !message.has_delivery() && !message.log().has_heartbeat() &&
-         !message.log().has_heartbeat_reply();
+// True if a tick may have to continue what the input starts in a log. The inputs of a steady
+// broadcast need none: their handlers request a tick when something is amiss.
+bool needs_tick(const pb::Message& message) {
+  switch (message.log().body_case()) {
+    case pb::LogMessage::kHeartbeat:
+    case pb::LogMessage::kHeartbeatReply:
+    case pb::LogMessage::kAppendRequest:
+    case pb::LogMessage::kAppendReply:
+    case pb::LogMessage::kSyncNotice:
+    case pb::LogMessage::kReadRequest:
+    case pb::LogMessage::kReadReply:
+    case pb::LogMessage::kPeerStatus:
+    case pb::LogMessage::kStandbyCheckpoint:
+    case pb::LogMessage::kStandbyStatus:
+      return false;
+    default:
+      return !message.has_delivery();
+  }
 }
 
-bool concerns_logs(const Input& input) {
-  if (const auto* peer = std::get_if<PeerMessage>(&input)) return concerns_logs(peer->message);
-  return !std::holds_alternative<Tick>(input) && !std::holds_alternative<ViewerRequest>(input) &&
-         !std::holds_alternative<ResourceSample>(input) &&
-         !std::holds_alternative<PeerHandshakeStarted>(input);
+bool needs_tick(const Input& input) {
+  return std::visit(
+      Overloaded{[](const PeerMessage& peer) { return needs_tick(peer.message); },
+                 [](const IngestMessage& message) { return message.type != ingest::kFrame; },
+                 [](const IngestClosed&) { return true; }, [](const WalFailed&) { return true; },
+                 [](const auto&) { return false; }},
+      input);
 }
 
 }  // namespace
@@ -54,7 +71,7 @@ class NodeCore::Services {
   std::vector<Effect> handle(Input input, MonotonicTime now) {
     context_.set_time(now);
     apply_directory_changes();
-    has_log_input_ |= concerns_logs(input);
+    is_tick_needed_ |= needs_tick(input);
     dispatch(std::move(input));
     std::vector<Effect> effects;
     // Messages to this node are handled here, and may cause further effects.
@@ -65,7 +82,7 @@ class NodeCore::Services {
       for (Effect& effect : batch) {
         auto* send = std::get_if<SendMessage>(&effect);
         if (send != nullptr && send->destination == context_.get_node_id()) {
-          has_log_input_ |= concerns_logs(send->message);
+          is_tick_needed_ |= needs_tick(send->message);
           handle_message(send->destination, std::move(send->message));
           continue;
         }
@@ -79,7 +96,7 @@ class NodeCore::Services {
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const bool has_logs = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy();
     const bool is_busy =
-        (has_logs && has_log_input_) || channel_status_.is_busy() || context_.is_stopping();
+        (has_logs && is_tick_needed_) || channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
                                   tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
     if (delivery_.is_busy()) time = std::min(time, tick_time_ + kBusyTickInterval);
@@ -242,7 +259,7 @@ class NodeCore::Services {
         kMinTickInterval, std::min(context_.get_link(context_.get_node_id()).processing_delay,
                                    context_.get_settings().lease_duration) /
                               4);
-    has_log_input_ = false;
+    is_tick_needed_ = false;
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
     }
@@ -274,7 +291,7 @@ class NodeCore::Services {
   MonotonicTime tick_time_ = kDistantPast;
   Duration min_tick_interval_ = kMinTickInterval;
   MonotonicTime next_heartbeat_time_;
-  bool has_log_input_ = false;  // Since the last tick.
+  bool is_tick_needed_ = false;
   Throttle release_throttle_;
 };
 

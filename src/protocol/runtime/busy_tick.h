@@ -4,8 +4,8 @@
 
 namespace vmesh {
 
-// A node whose logs are all healthy ticks once per heartbeat interval, and within this time of any
-// input for a log other than a heartbeat. Wakeups are most of its CPU time.
+// A node whose logs are all healthy ticks once per heartbeat interval, and within this time of an
+// input that a steady broadcast does not have. Wakeups are most of its CPU time.
 inline constexpr Duration kBusyTickInterval = 10ms;
 
 // Call at each tick while a timer shorter than the heartbeat interval runs.

@@ -33,6 +33,7 @@ void LivenessSessions::handle_reply(const NodeId& replica, const pb::Heartbeat& 
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
   session.reply_time_ns = reply.reply_time_ns();
+  session.answered_time = MonotonicTime(Duration(reply.send_time_ns()));
   for (const pb::Heartbeat::Lease& lease : reply.leases()) {
     if (!lease.has_release()) continue;
     std::erase_if(session.releases, [&](const Release& release) {
@@ -42,30 +43,38 @@ void LivenessSessions::handle_reply(const NodeId& replica, const pb::Heartbeat& 
 }
 
 void LivenessSessions::send_heartbeats(bool is_periodic) {
+  const MonotonicTime now = context_.get_time();
+  const Settings& settings = context_.get_settings();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [replica, session] = *entry;
     std::erase_if(session.releases, [&](const Release& release) {
-      return context_.get_time() - release.time >= context_.get_settings().lease_duration;
+      return now - release.time >= settings.lease_duration;
     });
     if (session.leases.empty() && session.releases.empty()) {
       entry = sessions_.erase(entry);
       continue;
     }
-    if (!std::exchange(session.is_overdue, false) && !is_periodic) session.leases.clear();
+    const bool is_overdue = std::exchange(session.is_overdue, false);
+    if (!is_overdue && !is_periodic) session.leases.clear();
+    const bool omits_reply =
+        !is_overdue && session.releases.empty() &&
+        now + settings.heartbeat_interval <= session.answered_time + get_reply_interval(settings);
     for (const Release& release : session.releases) session.leases.push_back(release.lease);
     if (!session.releases.empty()) request_busy_tick(context_);
-    send_leases(replica, session, session.leases);
+    send_leases(replica, session, session.leases, omits_reply);
     session.leases.clear();
     ++entry;
   }
 }
 
 void LivenessSessions::send_leases(const NodeId& replica, const Session& session,
-                                   const std::vector<pb::Heartbeat::Lease>& leases) {
+                                   const std::vector<pb::Heartbeat::Lease>& leases,
+                                   bool omits_reply) {
   for (auto lease = leases.begin(); lease != leases.end();) {
     pb::Message message;
     pb::Heartbeat& heartbeat = *message.mutable_log()->mutable_heartbeat();
     heartbeat.set_send_time_ns(context_.get_time().time_since_epoch().count());
+    heartbeat.set_omits_reply(omits_reply);
     if (session.reply_time_ns) heartbeat.set_reply_time_ns(*session.reply_time_ns);
     // The envelope is smaller than one renewal.
     for (std::size_t size = kMaxRenewalSize;
@@ -81,7 +90,7 @@ MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,
                                pb::Heartbeat& heartbeat) {
   const MonotonicTime now = context.get_time();
   const Duration lease_duration = context.get_settings().lease_duration;
-  // A third of the lease covers a heartbeat interval, a round trip and a lost reply.
+  // A third of the lease covers a reply interval, a round trip and a lost reply.
   const MonotonicTime min_fresh_time = now - lease_duration / 3;
   const MonotonicTime echo_time =
       heartbeat.has_reply_time_ns() ? MonotonicTime(Duration(heartbeat.reply_time_ns())) : now;

@@ -1,16 +1,23 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "core/ids.h"
+#include "core/settings.h"
 #include "core/time.h"
 #include "proto/log.pb.h"
 
 namespace vmesh {
 
 class Context;
+
+// The longest time between two replies in a healthy session.
+[[nodiscard]] inline Duration get_reply_interval(const Settings& settings) {
+  return std::max(settings.heartbeat_interval, settings.lease_duration / 6);
+}
 
 // The holder's end of one liveness session per replica node, to which all leases at that node
 // attach. A heartbeat names the leases, echoes the node's latest reply, and repeats each release
@@ -38,10 +45,11 @@ class LivenessSessions {
     bool is_overdue = false;
     std::vector<Release> releases;
     std::optional<std::int64_t> reply_time_ns;
+    MonotonicTime answered_time = kDistantPast;  // When the last answered heartbeat was sent.
   };
 
   void send_leases(const NodeId& replica, const Session& session,
-                   const std::vector<pb::Heartbeat::Lease>& leases);
+                   const std::vector<pb::Heartbeat::Lease>& leases, bool omits_reply = false);
 
   Context& context_;
   std::map<NodeId, Session> sessions_;

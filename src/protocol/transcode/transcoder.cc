@@ -13,7 +13,7 @@ namespace vmesh::transcode {
 namespace {
 
 constexpr Duration kOfferLifetime = 3s;
-constexpr Duration kConnectionInterval = 5s;
+constexpr Duration kConnectionInterval = 10s;
 constexpr Duration kReacquireTimeout = 200ms;
 // Exceeds a segment. A primary whose input stalls within one then moves at a chunk boundary.
 constexpr Duration kKeyframeTimeout = 2500ms;
@@ -113,7 +113,8 @@ void Transcoder::send_status(const NodeId& primary, double spare_cores, bool acc
       log::get_quorum_delay(context_, get_config().membership(), log::get_link_delay) / 1ms));
   status.set_accepts_handover(accepts_handover);
   status.set_draining(context_.is_draining());
-  context_.send(primary, std::move(reply));
+  // The primary repeats a checkpoint that has no answer.
+  context_.send(primary, std::move(reply), accepts_handover ? Lane::kStream : Lane::kDatagram);
 }
 
 void Transcoder::handle_tick() {
