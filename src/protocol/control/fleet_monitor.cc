@@ -43,6 +43,7 @@ void FleetMonitor::detect_pause() {
 
 void FleetMonitor::handle_tick() {
   if (summary_throttle_.try_acquire(context_.get_time(), kSummaryInterval)) {
+    summary_time_ = context_.get_time();
     count_cabinets();
     send_summary();
   }

@@ -30,6 +30,8 @@ class FleetMonitor {
   // Call for every input, before handling it, so that a pause is noticed before any decision.
   void detect_pause();
   void handle_tick();
+  // When this controller last sent its summary to the others.
+  [[nodiscard]] MonotonicTime get_summary_time() const { return summary_time_; }
   void handle_report(const NodeId& node_id, const pb::NodeReport& report);
   void handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary);
   // Counts a registration that another controller just wrote as a report.
@@ -111,6 +113,7 @@ class FleetMonitor {
   MonotonicTime owners_change_time_;
   std::vector<NodeId> shard_owners_;
   Throttle summary_throttle_;
+  MonotonicTime summary_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::control

@@ -175,7 +175,8 @@ void NodeService::answer_lookups() {
 }
 
 void NodeService::handle_tick() {
-  send_forwarded_reports();
+  // Reports share the packets and wakeups of the summaries.
+  if (state_.get_monitor().get_summary_time() == context_.get_time()) send_forwarded_reports();
   std::erase_if(uploads_,
                 [&](const auto& entry) { return advance_upload(entry.first, entry.second); });
   while (!lookups_.empty() && lookups_.front().deadline <= context_.get_time()) {
