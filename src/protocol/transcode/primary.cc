@@ -382,7 +382,8 @@ void Primary::complete_job(codec::EncoderOutput output) {
 }
 
 // A chunk is no longer than the rest of its segment. A successor then replays it before the last
-// frame is due, so the replay delays no segment (journal/failover-delay.md).
+// frame is due, so the replay delays no segment (journal/failover-delay.md). A primary that is a
+// whole segment behind saves those messages, and appends once per chunk_duration of work.
 bool Primary::is_chunk_complete() const {
   Duration limit = context_.get_settings().chunk_duration;
   const Duration remaining = std::chrono::seconds(ingest::kSegmentSeconds) -
@@ -390,7 +391,8 @@ bool Primary::is_chunk_complete() const {
   if (remaining > Duration::zero()) limit = std::min(limit, remaining);
   return chunk_.ends_segment() || chunk_.has_part_end() ||
          chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
-         chunk_frame_count_ * Duration(1s) >= fps_ * limit;
+         (chunk_frame_count_ * Duration(1s) >= fps_ * limit &&
+          get_backlog() < std::chrono::seconds(ingest::kSegmentSeconds));
 }
 
 void Primary::append_chunk() {
