@@ -73,8 +73,10 @@ void ExtentStore::reclaim_space(const ReferenceSource& get_references) {
   // A file with another name is still part of a log, and must stay whole.
   std::erase_if(due_extents, [this](const auto& entry) {
     std::error_code error;
-    if (entry.second.empty() || std::filesystem::hard_link_count(get_path(entry.first), error) == 1)
+    if (entry.second.empty() ||
+        std::filesystem::hard_link_count(get_path(entry.first), error) == 1) {
       return false;
+    }
     delay_extent(entry.first);
     return true;
   });

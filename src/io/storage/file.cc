@@ -73,6 +73,11 @@ std::string File::read_range(std::uint64_t offset, std::size_t size) const {
   });
 }
 
+void File::prefetch_range(std::uint64_t offset, std::size_t size) const {
+  ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
+                  POSIX_FADV_WILLNEED);
+}
+
 void File::write_bytes(std::initializer_list<std::string_view> parts) const {
   std::vector<std::string_view> remaining_parts(parts);
   while (true) {

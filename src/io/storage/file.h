@@ -62,6 +62,8 @@ class File {
   [[nodiscard]] std::string read_bytes(std::size_t size) const;
   // The same at `offset`. Leaves the current offset unchanged.
   [[nodiscard]] std::string read_range(std::uint64_t offset, std::size_t size) const;
+  // Starts to read the range into the page cache, and does not wait. Does not throw.
+  void prefetch_range(std::uint64_t offset, std::size_t size) const;
   // Writes `parts` at the current offset, in one system call unless the kernel accepts fewer.
   void write_bytes(std::initializer_list<std::string_view> parts) const;
   void truncate(std::uint64_t size) const;

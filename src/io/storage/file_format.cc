@@ -156,6 +156,10 @@ std::string encode_reference_file(const SegmentKey& key, const pb::Segment& segm
          encode_with_references(segment.body(), references);
 }
 
+std::vector<Reference> list_references(std::string_view file) {
+  return parse_references(file.substr(decode_file_header(kReferenceMagic, file).size));
+}
+
 pb::Segment decode_reference_file(const SegmentKey& key, std::string_view file,
                                   const ReferenceReader& read_reference) {
   const FileHeader header = decode_file_header(kReferenceMagic, file);

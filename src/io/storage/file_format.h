@@ -50,7 +50,8 @@ struct FileHeader {
 // encode_with_references returns it.
 [[nodiscard]] std::string encode_reference_file(const SegmentKey& key, const pb::Segment& segment,
                                                 std::span<const Reference> references);
-// Throws as decode_segment_file does.
+// Each throws as decode_segment_file does. The first does not verify the references.
+[[nodiscard]] std::vector<Reference> list_references(std::string_view file);
 [[nodiscard]] pb::Segment decode_reference_file(const SegmentKey& key, std::string_view file,
                                                 const ReferenceReader& read_reference);
 

@@ -85,11 +85,15 @@ pb::Segment SegmentFiles::load_segment(const SegmentKey& key) {
       if (error.get_code() != "file_not_found") throw;
     }
   }
+  // The disk then reads the ranges in parallel.
+  for (const Reference& reference : list_references(bytes)) {
+    const auto extent = extents.find(reference.file_id);
+    if (extent != extents.end()) extent->second.prefetch_range(reference.offset, reference.size);
+  }
   return decode_reference_file(key, bytes, [&](const Reference& reference) {
     const auto extent = extents.find(reference.file_id);
-    if (extent == extents.end() || reference.offset >= extent->second.get_size())
-      return std::string();
-    return extent->second.read_range(reference.offset, reference.size);
+    const bool is_present = extent != extents.end() && reference.offset < extent->second.get_size();
+    return is_present ? extent->second.read_range(reference.offset, reference.size) : "";
   });
 }
 
@@ -112,9 +116,7 @@ void SegmentFiles::reclaim_space() {
   extents_.reclaim_space([this](const SegmentKey& key) {
     const std::optional<ReferenceFileName> name = find_reference_name(key);
     if (!name) throw_file_error("read the references of", get_path(key), ENOENT);
-    const std::string bytes = disk_.read_file(directory_ / format_reference_file_name(*name));
-    return parse_references(
-        std::string_view(bytes).substr(decode_file_header(kReferenceMagic, bytes).size));
+    return list_references(disk_.read_file(directory_ / format_reference_file_name(*name)));
   });
 }
 

@@ -131,8 +131,9 @@ void WalFiles::write_batch(const File& file, std::uint64_t offset,
                            std::span<const std::string> entries) {
   const std::array<IndexedFilePointer, 1> files{index_};
   std::string body;
-  for (const std::string& entry : entries)
+  for (const std::string& entry : entries) {
     append_wal_entry(body, entry, find_references(entry, files));
+  }
   const std::string header = encode_wal_batch_header(index_->get_id(), offset, body);
   disk_.append_bytes(file, {header, body});
   disk_.sync_file(file);
