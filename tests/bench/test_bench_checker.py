@@ -238,6 +238,15 @@ def test_overloaded_encoders_excuse_second_move(history):
     assert "P17" not in history.create_report()["violation_counts"]
 
 
+@pytest.mark.parametrize(("cores", "violates"), [(4.5, True), (5.5, False)])
+def test_exhausted_cpu_quotas_excuse_refusal(history, cores, violates):
+    history.document["topology"]["node_cores"] = 1
+    for time_s in range(40):
+        history.add_record("resources", time_s, anonymous_kib=1, node_cpu_s=cores * time_s)
+    refuse_join(history, 20)
+    assert ("P15" in history.create_report()["violation_counts"]) == violates
+
+
 def test_viewers_that_leave_are_no_lost_audience(history):
     history.add_audience({1: 1000, 20: 500}, {1: 500, 20: 250})
     refuse_join(history, 20)

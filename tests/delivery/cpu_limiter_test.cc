@@ -20,14 +20,12 @@ class CpuLimiterTest : public testing::Test {
     Duration throttled_time{};
     for (const MonotonicTime end_time = now + duration; now < end_time;) {
       const double viewer_cores = std::min(demand_cores, limiter.get_limit_cores());
-      if (viewer_cores + kProtocolCores > quota_cores) {
-        throttled_time += kInterval;
-        sample.protocol_wait_time_total += scale_interval(0.8);
-      }
+      const bool is_throttled = viewer_cores + kProtocolCores > quota_cores;
+      if (is_throttled) throttled_time += kInterval;
       sample.protocol_cpu_time_total += scale_interval(kProtocolCores);
       sample.viewer_cpu_time_total +=
           scale_interval(std::min(viewer_cores, std::max(quota_cores - kProtocolCores, 0.05)));
-      limiter.add_sample(now += kInterval, sample);
+      limiter.add_sample(now += kInterval, sample, is_throttled ? 300ms : 90ms);
     }
     return to_seconds(throttled_time) / to_seconds(duration);
   }

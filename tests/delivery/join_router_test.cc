@@ -184,6 +184,16 @@ TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
   EXPECT_EQ(get_backup(response), kEdge);
 }
 
+TEST_F(JoinRouterTest, PrefersLessLoadedNodeWhenAllAreBusy) {
+  set_utilization(0.72);
+  set_utilization(0.88, kEdge);
+  network.run_for(4s);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_NE(get_target(network.join_channel(kEdge)), kEdge);
+    network.run_for(1s);
+  }
+}
+
 TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
   std::vector<RequestId> requests(3000);
   for (RequestId& request_id : requests) {
@@ -269,7 +279,7 @@ TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
 
-TEST_F(JoinRouterTest, RefusesJoinAndWithdrawsForItWhenServerThreadsBind) {
+TEST_F(JoinRouterTest, RefusesJoinsAndWithdrawsOnlyForViewersWhenServerThreadsBind) {
   set_utilization(0.3);
   network.server_utilization = 0.69;
   network.run_for(10s);
@@ -277,23 +287,22 @@ TEST_F(JoinRouterTest, RefusesJoinAndWithdrawsForItWhenServerThreadsBind) {
   network.server_utilization = 0.88;
   network.queue_delay = 1900ms;
   network.run_for(20s);
-  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   EXPECT_EQ(network.join_channel(kEdge).status, 503);
-  network.run_for(1s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
+  network.server_utilization = 1;
+  network.run_for(6s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
 
-TEST_F(JoinRouterTest, LengthensRetryAfterWhileHandshakesQueue) {
+TEST_F(JoinRouterTest, LengthensRetryAfterWithTheNumberOfWaitingViewers) {
   network.queue_delay = 4s;
   network.run_for(1s);
   EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
-  network.handshake_backlog_age = 1s;
-  network.run_for(7s);
-  for (int index = 0; index < 10; ++index) {
-    EXPECT_THAT(network.join_channel(kEdge).retry_after_s, testing::AnyOf(10, 20, 30));
+  for (int index = 0; index < 7000; ++index) {
+    network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
   }
-  network.handshake_backlog_age = {};
-  network.run_for(40s);
+  EXPECT_GE(network.join_channel(kEdge).retry_after_s, 10);
+  network.run_for(12s);
   EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
 }
 
@@ -334,7 +343,7 @@ TEST_F(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
   network.join_channel(kEdge);
   set_utilization(0.95);
   network.run_for(20s);
-  set_utilization(0.75);
+  set_utilization(0.6);
   const auto run_joins = [&](int count) {
     for (int step = 0; step < 12; ++step) {
       for (int index = 0; index < count; ++index) {
@@ -344,7 +353,8 @@ TEST_F(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
     }
     return network.get_playlist(kEdge).status;
   };
-  EXPECT_EQ(run_joins(200), 503);
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(run_joins(200), 503);
+  run_joins(0);
   run_joins(0);
   EXPECT_EQ(run_joins(0), 200);
 }

@@ -151,6 +151,18 @@ TEST_F(PartDeliveryTest, OverloadGivesJoinsWholeSegmentsAndAltersNoLivePlaylist)
   EXPECT_EQ(*network_.get_playlist(kEdge).body, playlist);
 }
 
+TEST_F(PartDeliveryTest, CpuOverloadGivesJoinsWholeSegmentsBeforeItRefusesAny) {
+  commit_parts(2);
+  const auto join_at_utilization = [&](double utilization) {
+    network_.server_utilization = utilization;
+    network_.run_for(10s);
+    return network_.join_channel(kEdge);
+  };
+  EXPECT_THAT(*join_at_utilization(0.65).body, Not(HasSubstr("parts=0")));
+  EXPECT_THAT(*join_at_utilization(0.71).body, HasSubstr("&parts=0\n"));
+  EXPECT_EQ(join_at_utilization(0.86).status, kStatusUnavailable);
+}
+
 TEST_F(PartDeliveryTest, JoinWithoutPartsLeadsToPlaylistsWithoutParts) {
   commit_parts(2);
   EXPECT_THAT(*network_.join_channel(kEdge).body, Not(HasSubstr("parts=0")));

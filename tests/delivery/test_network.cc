@@ -311,8 +311,8 @@ void TestNetwork::run_step() {
       node->service.handle_resource_sample(
           {.viewer_bytes_total = static_cast<std::uint64_t>(sent_bytes_[node_id]),
            .viewer_queue_delay = queue_delay,
-           .viewer_busy_time_total = busy_time_total_,
-           .handshake_backlog_age = handshake_backlog_age});
+           .viewer_playing_time_total = busy_time_total_,
+           .viewer_busy_time_total = busy_time_total_});
     }
     if (now_ - node->tick_time >= (node->service.is_busy() ? 10ms : 250ms)) {
       node->tick_time = now_;

@@ -119,9 +119,8 @@ class TestNetwork {
   std::map<NodeId, double> egress_bps;
   std::map<NodeId, Duration> added_delays;  // Of the messages that a node sends.
   double server_utilization = 0;            // Of every node.
-  Duration handshake_backlog_age{};
-  Duration queue_delay{};  // Of every node's viewer server.
-  std::string query;       // Of every request.
+  Duration queue_delay{};                   // Of every node's viewer server.
+  std::string query;                        // Of every request.
   Filter filter;
   double loss_probability = 0;
   Duration max_jitter{};

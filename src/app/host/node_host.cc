@@ -181,18 +181,17 @@ void NodeHost::set_faults(const net::EmulatedFaults& faults) {
 
 void NodeHost::sample_resources() {
   const http::ViewerStatistics viewers = viewer_server_.get_statistics();
-  const SchedulerTimes protocol_times = read_scheduler_times();
   handle_input(ResourceSample{.disk_free_bytes = disk_.get_free_bytes(),
                               .viewer_bytes_total = viewers.bytes_total,
                               .peer_bytes_total = transport_.get_statistics().sent_bytes,
                               .viewer_connection_count = viewers.connection_count,
                               .viewer_queue_delay = viewers.queue_delay,
-                              .viewer_busy_time_total = viewers.busy_time_total,
                               .viewer_start_total = viewers.start_total,
-                              .handshake_backlog_age = viewers.handshake_backlog_age,
+                              .viewer_playing_time_total = viewers.playing_time_total,
+                              .viewer_busy_time_total = viewers.busy_time_total,
+                              .viewer_active_time_total = viewers.active_time_total,
                               .viewer_cpu_time_total = viewers.cpu_time_total,
-                              .protocol_cpu_time_total = protocol_times.run_time,
-                              .protocol_wait_time_total = protocol_times.wait_time,
+                              .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
                               .unix_time_ms = read_unix_time_ms()});
   const delivery::LoadMonitor& load = core_.get_overload_controller().get_monitor();
   viewer_server_.set_limits(load.get_egress_limit_bps(), load.get_cpu_limit_cores());

@@ -29,27 +29,34 @@ Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor d
     : context_(context),
       id_(id),
       socket_(std::move(descriptor)),
-      deadline_(context.now + context.options.idle_timeout) {
-  if (!secure) return;
-  tls_ = std::make_unique<TlsSession>(context.shared->tls_context->create_session(), socket_,
-                                      context.tls_buffers, context.options.tls.key_usage_limit);
-  deadline_ = context.now + context.options.handshake_timeout;
-}
+      needs_tls_session_(secure),
+      deadline_(context.now +
+                (secure ? context.options.handshake_timeout : context.options.idle_timeout)) {}
 
 void Connection::set_response(ResponsePointer response) {
   response_ = std::move(response);
   state_ = State::kResponseReady;
 }
 
+bool Connection::awaits_hello() const {
+  return needs_tls_session_ || (tls_ && tls_->awaits_hello());
+}
+
 bool Connection::needs_key_exchange() const {
-  return tls_ && tls_->awaits_hello() && socket_.is_readable() && !socket_.has_input_ended() &&
-         !is_overdue();
+  return awaits_hello() && socket_.is_readable() && !socket_.has_input_ended() && !is_overdue();
 }
 
 Connection::Progress Connection::advance() {
   // Such a handshake cannot complete in time, so the key exchange would be wasted.
-  if (tls_ && tls_->awaits_hello() && (socket_.has_input_ended() || is_overdue())) {
+  if (awaits_hello() && (socket_.has_input_ended() || socket_.is_closed() || is_overdue())) {
     return Progress::kFinished;
+  }
+  // Under overload most clients time out before their turn, so they get no session until then.
+  if (needs_tls_session_) {
+    if (!socket_.is_readable()) return Progress::kBlocked;
+    needs_tls_session_ = false;
+    tls_ = std::make_unique<TlsSession>(context_.shared->tls_context->create_session(), socket_,
+                                        context_.tls_buffers, context_.options.tls.key_usage_limit);
   }
   if (tls_) tls_->set_socket(socket_);
   int step_count = 0;

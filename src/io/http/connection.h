@@ -26,7 +26,8 @@ struct WorkerCounters {
   std::atomic<std::uint64_t> core_requests_total = 0;
   std::atomic<std::uint64_t> start_total = 0;
   std::atomic<Duration> queue_delay{};
-  std::atomic<Duration> handshake_backlog_age{};
+  std::atomic<Duration> playing_time_total{};
+  std::atomic<Duration> active_time_total{};
   std::atomic<Duration> busy_time_total{};
   std::array<std::atomic<std::uint64_t>, 600> responses_total{};  // Indexed by status code.
 };
@@ -116,6 +117,7 @@ class Connection {
     MonotonicTime retry_time = kDistantPast;
   };
 
+  [[nodiscard]] bool awaits_hello() const;
   // These return false if the connection is blocked.
   bool run_step();
   bool establish_tls();
@@ -142,7 +144,8 @@ class Connection {
   ConnectionContext& context_;
   WaiterId id_;
   ClientSocket socket_;
-  std::unique_ptr<TlsSession> tls_;  // Null for plain HTTP, and while draining.
+  std::unique_ptr<TlsSession> tls_;  // Null for plain HTTP, before any input, and while draining.
+  bool needs_tls_session_;
   State state_ = State::kReading;
   MonotonicTime deadline_;
   std::string input_;  // An incomplete request, or pipelined ones.

@@ -102,8 +102,8 @@ ViewerStatistics ViewerServer::get_statistics() const {
     statistics.bytes_total += counters.bytes_total;
     statistics.connection_count += counters.connection_count;
     statistics.queue_delay = std::max(statistics.queue_delay, counters.queue_delay.load());
-    statistics.handshake_backlog_age =
-        std::max(statistics.handshake_backlog_age, counters.handshake_backlog_age.load());
+    statistics.playing_time_total += counters.playing_time_total.load() / std::ssize(workers_);
+    statistics.active_time_total += counters.active_time_total.load() / std::ssize(workers_);
     statistics.busy_time_total += counters.busy_time_total.load() / std::ssize(workers_);
     statistics.cpu_time_total += worker->read_cpu_time();
     statistics.start_total += counters.start_total;

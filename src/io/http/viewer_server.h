@@ -37,13 +37,13 @@ struct ViewerServerOptions {
 struct ViewerStatistics {
   std::uint64_t bytes_total = 0;  // Bytes of responses, counted when sent.
   std::uint64_t connection_count = 0;
-  Duration queue_delay{};            // How long the oldest paced response has been waiting.
-  Duration handshake_backlog_age{};  // For how long handshakes have queued without a pause.
+  Duration queue_delay{};  // How long the oldest paced response has been waiting.
   Duration cpu_time_total{};
-  // Mean over the threads of the time spent on connections that have requested a segment, or with
-  // segments left waiting.
-  Duration busy_time_total{};
-  std::uint64_t start_total = 0;                 // Such connections.
+  std::uint64_t start_total = 0;  // Connections that have requested a segment.
+  // Elapsed times, as means over the threads.
+  Duration playing_time_total{};                 // Of the work for those connections.
+  Duration busy_time_total{};                    // Of that work, or with segments left waiting.
+  Duration active_time_total{};                  // Of all work.
   std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
 };

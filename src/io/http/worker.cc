@@ -26,8 +26,11 @@ constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kMaxEventCount = 512;
 constexpr std::size_t kMaxAcceptCount = 64;
 constexpr Duration kRequestTimeSlice = 2ms;
-constexpr Duration kHandshakeTimeSlice = 1ms;
-constexpr Duration kSegmentTimeSlice = 4ms;  // Under overload, admitted viewers keep most time.
+constexpr Duration kSegmentTimeSlice = 4ms;
+// Admitted viewers need handshakes too, all at once after a withdrawal or a cabinet loss. But once
+// segments are overdue, their viewers keep most of the time.
+constexpr Duration kHandshakeTimeSlice = 4ms;
+constexpr Duration kOverdueHandshakeTimeSlice = 1ms;
 // Above either limit of the backlog the newest handshake runs first. In order of arrival, an
 // overloaded worker would serve each client just as it times out and reconnects, and so would serve
 // none.
@@ -120,6 +123,7 @@ void Worker::run_loop() {
     const int event_count =
         epoll_wait(epoll_.get_value(), events.data(), kMaxEventCount, get_wait_timeout_ms());
     if (!receive_responses()) return;
+    const MonotonicTime wake_time = context_.now;
     for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
       handle_event(event);
     }
@@ -132,7 +136,7 @@ void Worker::run_loop() {
     run_granted_connections();
     send_batched_responses();
     send_requests();
-    publish_load();
+    publish_load(wake_time);
   }
 }
 
@@ -266,7 +270,10 @@ void Worker::schedule_slot(SlotKey key) {
 }
 
 void Worker::run_handshakes() {
-  const MonotonicTime end_time = get_slice_time() + kHandshakeTimeSlice;
+  const bool is_overdue =
+      context_.scheduler.get_queue_delay(context_.now) >= EgressScheduler::kOverdueDelay;
+  const MonotonicTime end_time =
+      get_slice_time() + (is_overdue ? kOverdueHandshakeTimeSlice : kHandshakeTimeSlice);
   while (!handshake_queue_.empty() && get_slice_time() < end_time) {
     const Slot* oldest = find_slot(handshake_queue_.front());
     const bool takes_oldest =
@@ -339,15 +346,13 @@ void Worker::send_batched_responses() {
   }
 }
 
-void Worker::publish_load() {
+void Worker::publish_load(MonotonicTime wake_time) {
   WorkerCounters& counters = context_.counters;
   const Duration busy_time = backlog_time_ ? context_.now - *backlog_time_ : playing_time_;
   counters.busy_time_total = counters.busy_time_total.load() + busy_time;
   counters.queue_delay = context_.scheduler.get_queue_delay(context_.now);
-  handshake_backlog_time_ = handshake_queue_.empty()
-                                ? std::nullopt
-                                : std::optional(handshake_backlog_time_.value_or(context_.now));
-  counters.handshake_backlog_age = context_.now - handshake_backlog_time_.value_or(context_.now);
+  counters.playing_time_total = counters.playing_time_total.load() + playing_time_;
+  counters.active_time_total = counters.active_time_total.load() + (context_.now - wake_time);
   playing_time_ = {};
   backlog_time_ = context_.scheduler.has_waiters() ? std::optional(context_.now) : std::nullopt;
 }

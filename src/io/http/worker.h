@@ -85,7 +85,7 @@ class Worker {
   void run_connection(SlotKey key);
   void send_batched_responses();
   void send_requests();
-  void publish_load();
+  void publish_load(MonotonicTime wake_time);
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;
 
@@ -106,7 +106,6 @@ class Worker {
   MonotonicTime next_tick_time_ = kDistantPast;
   Duration playing_time_{};                    // Spent on playing connections in this iteration.
   std::optional<MonotonicTime> backlog_time_;  // When the last iteration left segments waiting.
-  std::optional<MonotonicTime> handshake_backlog_time_;  // Since when handshake_queue_ is in use.
   std::time_t date_time_ = 0;
 
   std::mutex mutex_;  // Guards the three members after state_changed_.

@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <random>
 
 namespace vmesh {
@@ -21,13 +20,6 @@ Duration read_cpu_time(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-SchedulerTimes read_scheduler_times() {
-  std::int64_t run_ns = 0;
-  std::int64_t wait_ns = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
-  return {std::chrono::nanoseconds(run_ns), std::chrono::nanoseconds(wait_ns)};
 }
 
 // On Linux the nice value belongs to the thread.

@@ -16,13 +16,6 @@ namespace vmesh {
 // `clock` is CLOCK_PROCESS_CPUTIME_ID or CLOCK_THREAD_CPUTIME_ID.
 [[nodiscard]] Duration read_cpu_time(clockid_t clock);
 
-struct SchedulerTimes {
-  Duration run_time{};
-  Duration wait_time{};  // Runnable, but preempted or throttled.
-};
-// Returns the totals of the calling thread, which are 0 on a kernel without CONFIG_SCHED_INFO.
-[[nodiscard]] SchedulerTimes read_scheduler_times();
-
 // Raises the nice value of the calling thread.
 void lower_thread_priority(int nice_increment);
 

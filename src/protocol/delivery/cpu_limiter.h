@@ -11,13 +11,15 @@ class CpuLimiter {
  public:
   static constexpr double kUnlimitedCores = 1024;
 
-  void add_sample(MonotonicTime now, const ResourceSample& sample);
+  // `processing_delay` is how long messages have recently waited for the protocol thread.
+  void add_sample(MonotonicTime now, const ResourceSample& sample, Duration processing_delay);
   [[nodiscard]] double get_limit_cores() const { return limit_cores_; }
 
  private:
   double limit_cores_ = kUnlimitedCores;
   int increase_count_ = 0;  // Since the last decrease.
   MonotonicTime previous_time_ = kDistantPast;
+  Duration previous_delay_{};
   ResourceSample previous_sample_;
 };
 

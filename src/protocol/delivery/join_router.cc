@@ -34,6 +34,7 @@ constexpr Duration kJoinRateTimeConstant = 10s;
 constexpr double kHotJoinCount = 3;
 // A channel cools within 15 s of a surge of any size.
 constexpr double kMaxRecentJoinCount = 8;
+constexpr double kSpareMargin = 0.1;     // Worth the viewer's second connection.
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 // A draining node spreads a channel's viewers over this many nodes.
 constexpr std::uint64_t kRedirectTargetCount = 4;
@@ -112,8 +113,8 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
     accept_join(reply.token(), *config, *target, reply);
     return;
   }
-  refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime};
-  join.candidates.pop_front();
+  refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime,
+                       reply.spare_utilization()};
   join.ask_time.reset();
   advance_join(reply.token());
 }
@@ -173,6 +174,12 @@ void JoinRouter::advance_join(std::uint64_t token) {
   Join& join = joins_.at(token);
   const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
   for (; config != nullptr && !join.candidates.empty(); join.candidates.pop_front()) {
+    // A node that relays has less room for viewers, so it must not take all that enter there.
+    if (join.candidates.front().bound == pb::AdmitRequest::BOUND_CAPACITY &&
+        std::exchange(join.spare_utilization, 0) >
+            overload_.get_spare_utilization() + kSpareMargin) {
+      join.candidates.push_front({join.spare_node_id, pb::AdmitRequest::BOUND_CAPACITY});
+    }
     const Candidate& candidate = join.candidates.front();
     pb::DeliveryMessage message;
     *message.mutable_admit_request() = create_admit_request(*config, token, candidate.bound);
@@ -182,9 +189,15 @@ void JoinRouter::advance_join(std::uint64_t token) {
       accept_join(token, *config, context_.get_settings().self, reply);
       return;
     }
-    if (has_refused(candidate) || context_.get_time() - join.start_time >= kRemoteSearchTimeout) {
+    if (const Refusal* refusal = find_refusal(candidate)) {
+      if (refusal->bound != pb::AdmitRequest::BOUND_CAPACITY &&
+          refusal->spare_utilization > join.spare_utilization) {
+        join.spare_node_id = candidate.node_id;
+        join.spare_utilization = refusal->spare_utilization;
+      }
       continue;
     }
+    if (context_.get_time() - join.start_time >= kRemoteSearchTimeout) continue;
     send_message(context_, candidate.node_id, {config->id(), kSourceLog}, std::move(message));
     join.ask_time = context_.get_time();
     return;
@@ -249,10 +262,11 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   return candidates;
 }
 
-bool JoinRouter::has_refused(const Candidate& candidate) const {
+const JoinRouter::Refusal* JoinRouter::find_refusal(const Candidate& candidate) const {
   const auto entry = refusals_.find(candidate.node_id);
-  return entry != refusals_.end() && candidate.bound <= entry->second.bound &&
-         context_.get_time() < entry->second.expiry_time;
+  const bool has_refused = entry != refusals_.end() && candidate.bound <= entry->second.bound &&
+                           context_.get_time() < entry->second.expiry_time;
+  return has_refused ? &entry->second : nullptr;
 }
 
 std::string JoinRouter::find_silent_cabinet() const {
@@ -334,7 +348,7 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
 void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code,
                              std::string_view reason, MonotonicTime send_time) {
   ViewerResponse response = create_error_response(request, kStatusUnavailable, code, reason);
-  response.retry_after_s = overload_.draw_retry_after_s();
+  response.retry_after_s = overload_.schedule_retry_s(request.secure);
   if (send_time > context_.get_time() && held_refusals_.size() < kMaxJoinCount) {
     held_refusals_.emplace(send_time, std::move(response));
   } else {

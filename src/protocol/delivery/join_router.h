@@ -48,6 +48,9 @@ class JoinRouter {
     MonotonicTime start_time;
     std::deque<Candidate> candidates;
     std::optional<MonotonicTime> ask_time;  // Set while candidates.front() is being asked.
+    // The least loaded node that has refused below BOUND_CAPACITY.
+    NodeId spare_node_id;
+    double spare_utilization = 0;
   };
   struct JoinRate {
     double count = 0;  // Decays exponentially.
@@ -56,6 +59,7 @@ class JoinRouter {
   struct Refusal {
     Bound bound = pb::AdmitRequest::BOUND_PACK;  // The node refuses this and every lower bound.
     MonotonicTime expiry_time;
+    double spare_utilization = 0;
   };
 
   void advance_join(std::uint64_t token);
@@ -64,7 +68,8 @@ class JoinRouter {
   [[nodiscard]] bool count_join(ChannelId channel_id);
   [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
                                                         bool is_admitted);
-  [[nodiscard]] bool has_refused(const Candidate& candidate) const;
+  // Returns null unless the node has recently refused at the candidate's bound.
+  [[nodiscard]] const Refusal* find_refusal(const Candidate& candidate) const;
   // Returns a cabinet whose heartbeats have just stopped, or an empty name.
   [[nodiscard]] std::string find_silent_cabinet() const;
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,

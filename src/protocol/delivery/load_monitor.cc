@@ -17,8 +17,6 @@ constexpr Duration kPeerLifetime = 5s;
 constexpr Duration kSaturatedQueueDelay = 4s;
 constexpr double kBusyUtilization = 0.85;
 constexpr Duration kSaturationLifetime = 1s;
-// Responses that wait for the pacer also occupy the server, but the uplink is then about as busy.
-constexpr double kMinPacedShare = 0.7;
 // A lower utilization is mostly fixed costs and preemption, and says little about the capacity.
 constexpr double kMinMeasurableUtilization = 0.25;
 
@@ -42,11 +40,14 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   egress_.add_sample(now, bits);
   uplink_time_.add_sample(now, uplink_seconds_total_);
   server_time_.add_sample(now, to_seconds(sample.viewer_busy_time_total));
-  const bool is_busy = get_mean_utilization() >= kBusyUtilization;
+  playing_time_.add_sample(now, to_seconds(sample.viewer_playing_time_total));
+  active_time_.add_sample(now, to_seconds(sample.viewer_active_time_total));
+  cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
+  const bool is_busy = get_sustained_utilization() >= kBusyUtilization;
   if (sample.viewer_queue_delay >= (is_busy ? kTargetDuration : kSaturatedQueueDelay)) {
     saturation_time_ = now;
   }
-  cpu_limiter_.add_sample(now, sample);
+  cpu_limiter_.add_sample(now, sample, context_.get_link(context_.get_node_id()).processing_delay);
   egress_limiter_.add_sample(
       {now, viewer_bits, peer_bits, sample.viewer_queue_delay > 0s, measure_uplink_delay()});
 }
@@ -63,10 +64,6 @@ double LoadMonitor::get_utilization() const {
 }
 
 double LoadMonitor::get_sustained_utilization() const {
-  return std::max(get_mean_utilization(), is_saturated() ? 1.0 : 0.0);
-}
-
-double LoadMonitor::get_mean_utilization() const {
   return std::max(uplink_time_.get_sustained_rate(), server_time_.get_sustained_rate());
 }
 
@@ -74,8 +71,9 @@ bool LoadMonitor::is_saturated() const {
   return context_.get_time() - saturation_time_ < kSaturationLifetime;
 }
 
-bool LoadMonitor::is_cpu_bound() const {
-  return uplink_time_.get_rate() < kMinPacedShare * server_time_.get_rate();
+double LoadMonitor::get_capacity_cores() const {
+  const bool is_measured = cpu_time_.get_rate() > 0 && active_time_.get_rate() > 0;
+  return is_measured ? cpu_time_.get_rate() / active_time_.get_rate() : 1;
 }
 
 double LoadMonitor::get_capacity_bps() const {

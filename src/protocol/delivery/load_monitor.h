@@ -25,10 +25,19 @@ class LoadMonitor {
   [[nodiscard]] double get_utilization() const;  // Of the last 2 s.
   // Ignores a peak of a few seconds, as when viewers refill their buffers after a failover.
   [[nodiscard]] double get_sustained_utilization() const;
+  // Both of the viewer threads alone, and without their handshakes.
+  [[nodiscard]] double get_playing_utilization() const { return playing_time_.get_rate(); }
+  [[nodiscard]] double get_sustained_playing_utilization() const {
+    return playing_time_.get_sustained_rate();
+  }
   // True if demand exceeds the capacity, which a utilization cannot show.
   [[nodiscard]] bool is_saturated() const;
-  // True if the server threads, and not the uplink, decide the utilization.
-  [[nodiscard]] bool is_cpu_bound() const;
+  // True if the viewer threads are busier than the uplink.
+  [[nodiscard]] bool is_cpu_bound() const {
+    return playing_time_.get_rate() > uplink_time_.get_rate();
+  }
+  // The CPU that the viewer threads get while they all have work.
+  [[nodiscard]] double get_capacity_cores() const;
   // The egress at a utilization of 1.
   [[nodiscard]] double get_capacity_bps() const;
   [[nodiscard]] double get_egress_bps() const { return egress_.get_rate(); }
@@ -36,7 +45,6 @@ class LoadMonitor {
   [[nodiscard]] double get_cpu_limit_cores() const { return cpu_limiter_.get_limit_cores(); }
 
  private:
-  [[nodiscard]] double get_mean_utilization() const;
   // Returns the queueing delay that all links with a new measurement share.
   [[nodiscard]] std::optional<Duration> measure_uplink_delay();
 
@@ -49,6 +57,9 @@ class LoadMonitor {
   RateMeter egress_;
   RateMeter uplink_time_;
   RateMeter server_time_;
+  RateMeter playing_time_;
+  RateMeter active_time_;
+  RateMeter cpu_time_;
   MonotonicTime saturation_time_ = kDistantPast;
 };
 

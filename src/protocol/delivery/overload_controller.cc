@@ -3,59 +3,86 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "core/channel.h"
+#include "delivery/playlist.h"
 
 namespace vmesh::delivery {
 namespace {
 
-constexpr double kPackUtilization = 0.50;
-constexpr double kSpillUtilization = 0.70;
-constexpr double kRefusalUtilization = 0.85;
-// Each withdrawal takes seconds, so admission runs ahead by no more than one of them can free.
+// The utilization at which each action begins.
+constexpr double kPackUtilization = 0.50;  // Joins of a cold channel no longer go to its relay.
+constexpr double kBusyUtilization = 0.70;  // Joins go to other nodes, and no rendition returns.
+constexpr double kRewindUtilization = 0.85;
+constexpr double kWithdrawUtilization = 0.92;
+// On the CPU, or with no rendition left to withdraw, joins are refused from a utilization in this
+// range.
+constexpr double kMinFullUtilization = 0.72;
+constexpr double kMaxFullUtilization = 0.85;
+// Before that, admission runs ahead by what a withdrawal frees of an uplink.
 constexpr double kSheddableUtilization = 1.25;
-// A new viewer first fills its buffer, at a multiple of its bitrate.
+
+// A new viewer first fills its buffer, at a multiple of its bitrate. With a larger forecast than
+// the maximum, first segments would take over 2 s.
 constexpr double kStartupFactor = 2;
-// Its first two segments share half of the capacity with those of the other new viewers.
-constexpr double kStartupCostS = 8;
-constexpr Duration kMaxStartupBacklog = 2s;
-// Time constant of a reservation: about the delay until a new viewer shows in the utilization.
-constexpr Duration kReservationLifetime = 2500ms;
+constexpr double kMaxForecastUtilization = 0.3;
+
+// One segment duration for viewers to switch, and one for the meter to show it.
+constexpr Duration kSettleDuration = 2 * kTargetDuration;
 constexpr Duration kRefusalLifetime = 1s;
-constexpr Duration kStartDelay = 1s;  // From a join to the request for its first segment.
-// Added to the counts of starts and joins, so that a few abandoned joins change little.
-constexpr double kPriorJoinCount = 4;
-// Over HTTPS a refusal costs a handshake, so Retry-After grows while those queue.
-constexpr Duration kMaxHandshakeBacklogAge = 100ms;
-constexpr double kRetryIncrease = 1.1;  // Per sample, like kRetryDecrease.
-constexpr double kRetryDecrease = 0.98;
-constexpr double kMaxRetryFactor = 10;
+constexpr Duration kRestoreBackoff = 60s;
+constexpr Duration kPrematureRestoreInterval = 15s;
+constexpr double kFallenLoadRatio = 0.8;
+
+struct RetryCost {
+  double cpu_s = 0;
+  double bits = 0;
+  Duration max_backlog{};  // Enough for five times the viewers that the node can serve.
+};
+constexpr RetryCost kPlainRetryCost{100e-6, 8e3, 20s};
+constexpr RetryCost kSecureRetryCost{600e-6, 32e3, 120s};
+constexpr double kRetryCpuShare = 0.1;
+constexpr double kRetryUplinkShare = 0.05;
 constexpr int kRetrySpreadS = 3;
-constexpr double kShedRewindShare = 0.03;
+constexpr double kRewindShare = 0.03;
+
+// Viewers of a withdrawn rendition take the highest that remains.
+double estimate_bitrate_bps(const pb::AdmitRequest& request, std::size_t withdrawn_count) {
+  const auto& bitrates_bps = request.bitrates_bps();
+  if (bitrates_bps.empty()) return 0;
+  const int top_index = std::min(static_cast<int>(withdrawn_count), bitrates_bps.size() - 1);
+  return std::min(
+      std::accumulate(bitrates_bps.begin(), bitrates_bps.end(), 0.0) / bitrates_bps.size(),
+      static_cast<double>(bitrates_bps[top_index]));
+}
 
 }  // namespace
 
 void OverloadController::handle_resource_sample(const ResourceSample& sample) {
+  const MonotonicTime now = context_.get_time();
   viewer_connection_count_ = sample.viewer_connection_count;
   monitor_.handle_resource_sample(sample);
-  decay_rates();
-  start_count_ += static_cast<double>(
-      sample.viewer_start_total - std::exchange(viewer_start_total_, sample.viewer_start_total));
-  const bool has_backlog = sample.handshake_backlog_age >= kMaxHandshakeBacklogAge;
-  retry_factor_ = std::clamp(retry_factor_ * (has_backlog ? kRetryIncrease : kRetryDecrease), 1.0,
-                             kMaxRetryFactor);
-  const std::pair previous_state{is_refusing_rewind(), get_withdrawn_count()};
-  const double utilization = estimate_demand();
-  shedder_.update(context_.get_time(), utilization, max_withdrawn_count_);
-  if (previous_state == std::pair{is_refusing_rewind(), get_withdrawn_count()}) return;
-  context_.report({.severity = Severity::kWarning,
-                   .name = "bandwidth_shedding_changed",
-                   .detail = fmt::format("utilization={:.2f}, capacity_mbps={:.0f}, "
-                                         "refusing_rewind={}, withdrawn={}",
-                                         utilization, monitor_.get_capacity_bps() / 1e6,
-                                         is_refusing_rewind(), get_withdrawn_count())});
+  forecast_.advance_time(now);
+  forecast_.record_starts(sample.viewer_start_total);
+  // Refused joins get free capacity before a rendition returns.
+  const bool is_refusing = is_refusing_joins();
+  if (is_refusing || monitor_.is_saturated() || predict_utilization() >= kBusyUtilization) {
+    busy_time_ = now;
+  }
+  if (now - change_time_ < kSettleDuration) return;
+  // They may never fetch anything, so they withdraw only on an uplink that viewers have filled. A
+  // withdrawal makes viewers reconnect, which costs more CPU than it frees for tens of seconds.
+  const bool is_uplink_full = is_refusing && !monitor_.is_cpu_bound() &&
+                              monitor_.get_utilization() >= compute_full_utilization();
+  const double utilization = monitor_.is_cpu_bound() ? monitor_.get_sustained_playing_utilization()
+                                                     : monitor_.get_sustained_utilization();
+  if (is_uplink_full || utilization >= kWithdrawUtilization) {
+    withdraw_rendition();
+  } else if (busy_time_ < now) {
+    restore_renditions();
+  }
 }
 
 void OverloadController::register_ladder(const pb::ChannelConfig& config) {
@@ -65,46 +92,63 @@ void OverloadController::register_ladder(const pb::ChannelConfig& config) {
 }
 
 pb::AdmitReply OverloadController::admit_viewer(const pb::AdmitRequest& request) {
-  decay_rates();
   pb::AdmitReply reply;
   reply.set_token(request.token());
   if (context_.is_draining()) return reply;
-  reply.set_admitted(has_capacity(request.bound()));
-  reply.set_withdrawn_count(static_cast<std::uint32_t>(get_withdrawn_count()));
-  reply.set_refuses_rewind(is_refusing_rewind());
-  reply.set_withholds_parts(is_refusing_rewind());
-  if (!reply.admitted() && request.bound() == pb::AdmitRequest::BOUND_CAPACITY) {
-    refusal_time_ = context_.get_time();
+  forecast_.advance_time(context_.get_time());
+  if (!has_capacity(request.bound())) {
+    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refusal_time_ = context_.get_time();
+    reply.set_spare_utilization(get_spare_utilization());
+    return reply;
   }
+  reply.set_admitted(true);
+  reply.set_withdrawn_count(static_cast<std::uint32_t>(withdrawn_count_));
+  reply.set_refuses_rewind(is_refusing_rewind());
+  reply.set_withholds_parts(is_withholding_parts());
   // With every candidate busy, as many admitted viewers leave this node as arrive.
-  if (!reply.admitted() || request.bound() == pb::AdmitRequest::BOUND_NONE) return reply;
-  const double load = estimate_join_load(request);
-  ++new_join_count_;
-  reserved_utilization_ += load;
-  startup_drain_time_ =
-      std::max(startup_drain_time_, context_.get_time()) + from_seconds(kStartupCostS * load);
+  if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
+    forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count_) /
+                       monitor_.get_capacity_bps());
+  }
   return reply;
 }
 
+int OverloadController::schedule_retry_s(bool is_secure) {
+  const MonotonicTime now = context_.get_time();
+  const RetryCost& cost = is_secure ? kSecureRetryCost : kPlainRetryCost;
+  const double interval_s =
+      std::max(cost.cpu_s / (kRetryCpuShare * monitor_.get_capacity_cores()),
+               cost.bits / (kRetryUplinkShare * monitor_.get_egress_limit_bps()));
+  next_retry_time_ =
+      std::min(std::max(next_retry_time_, now) + from_seconds(interval_s), now + cost.max_backlog);
+  return static_cast<int>((next_retry_time_ - now) / 1s) + 1 +
+         static_cast<int>(context_.generate_token() % kRetrySpreadS);
+}
+
 bool OverloadController::admit_rewind(std::uint64_t size) {
-  // Renditions return in steps of several seconds. Rewind need not wait for the last of them, and
-  // after it has only the limit at which shedding begins.
-  const bool is_busy =
-      get_withdrawn_count() > 0
-          ? monitor_.is_saturated() || monitor_.get_utilization() >= kSpillUtilization
-          : monitor_.get_sustained_utilization() >= LoadShedder::kRewindUtilization;
-  if (!is_refusing_rewind() || !is_busy) return true;
+  if (!is_refusing_rewind()) return true;
   if (context_.get_time() < next_rewind_time_) return false;
-  const double rewind_bps = kShedRewindShare * monitor_.get_capacity_bps();
+  const double rewind_bps = kRewindShare * monitor_.get_capacity_bps();
   next_rewind_time_ =
       context_.get_time() + from_seconds(8 * static_cast<double>(size) / rewind_bps);
   return true;
 }
 
-// Jitter keeps refused viewers from returning together.
-int OverloadController::draw_retry_after_s() {
-  const auto base_s = static_cast<double>(1 + context_.generate_token() % kRetrySpreadS);
-  return static_cast<int>(std::lround(base_s * retry_factor_));
+// Renditions return in steps of several seconds, and rewind need not wait for the last of them.
+bool OverloadController::is_refusing_rewind() const {
+  return monitor_.is_saturated() || monitor_.get_sustained_utilization() >= kRewindUtilization ||
+         ((withdrawn_count_ > 0 || is_refusing_joins()) &&
+          monitor_.get_utilization() >= kBusyUtilization);
+}
+
+// Parts cost CPU but no bandwidth, so on the CPU they end before the lowest full utilization.
+bool OverloadController::is_withholding_parts() const {
+  return withdrawn_count_ > 0 || is_refusing_joins() || is_refusing_rewind() ||
+         (monitor_.is_cpu_bound() && !has_capacity(pb::AdmitRequest::BOUND_SPILL));
+}
+
+bool OverloadController::is_refusing_joins() const {
+  return context_.get_time() - refusal_time_ < kRefusalLifetime;
 }
 
 void OverloadController::fill_report(pb::NodeReport& report) const {
@@ -112,57 +156,82 @@ void OverloadController::fill_report(pb::NodeReport& report) const {
   report.set_viewer_connection_count(viewer_connection_count_);
 }
 
-// A refused join may never fetch anything, so it is no demand by itself. On a node that is already
-// full, it withdraws a rendition without waiting for the sustained utilization, and it gets free
-// capacity before a rendition returns.
-double OverloadController::estimate_demand() const {
-  const double utilization = monitor_.get_sustained_utilization();
-  if (context_.get_time() - refusal_time_ >= kRefusalLifetime) return utilization;
-  if (monitor_.get_utilization() >= kRefusalUtilization) return 1;
-  return get_withdrawn_count() > 0 ? std::max(utilization, kRefusalUtilization) : utilization;
+void OverloadController::withdraw_rendition() {
+  if (withdrawn_count_ >= max_withdrawn_count_) return;
+  if (restoration_.time == change_time_ &&
+      context_.get_time() - change_time_ < kPrematureRestoreInterval) {
+    failed_restoration_ = restoration_;
+  }
+  set_withdrawn_count(withdrawn_count_ + 1);
 }
 
-void OverloadController::decay_rates() {
-  const Duration elapsed = context_.get_time() - std::exchange(decay_time_, context_.get_time());
-  const auto compute_decay = [&](Duration lifetime) {
-    return std::exp(-to_seconds(elapsed) / to_seconds(lifetime));
-  };
-  const double due_count = new_join_count_ * (1 - compute_decay(kStartDelay));
-  const double decay = compute_decay(kReservationLifetime);
-  new_join_count_ -= due_count;
-  due_join_count_ = (due_join_count_ + due_count) * decay;
-  start_count_ *= decay;
-  reserved_utilization_ *= decay;
+// Only a trial shows how many viewers prefer a withdrawn rendition. Those that would fit if each
+// doubled the load return at once, and otherwise one per kSettleDuration. A restoration that has
+// failed is repeated only after a backoff, or at a lower load.
+void OverloadController::restore_renditions() {
+  const MonotonicTime now = context_.get_time();
+  double utilization = predict_utilization();
+  std::size_t count = withdrawn_count_;
+  for (bool may_probe = now - busy_time_ >= kSettleDuration; count > 0; may_probe = false) {
+    const bool has_failed = count == failed_restoration_.withdrawn_count &&
+                            now - failed_restoration_.time < kRestoreBackoff &&
+                            utilization >= kFallenLoadRatio * failed_restoration_.utilization;
+    if (has_failed || (!may_probe && 2 * utilization >= kRewindUtilization)) break;
+    restoration_ = {now, count--, std::exchange(utilization, 2 * utilization)};
+  }
+  if (count < withdrawn_count_) set_withdrawn_count(count);
 }
 
-// Viewers of a withdrawn rendition take the highest that remains. A join counts only with the share
-// of recent joins that went on to fetch a segment.
-double OverloadController::estimate_join_load(const pb::AdmitRequest& request) const {
-  const auto& bitrates_bps = request.bitrates_bps();
-  if (bitrates_bps.empty()) return 0;
-  double bitrate_bps =
-      std::accumulate(bitrates_bps.begin(), bitrates_bps.end(), 0.0) / bitrates_bps.size();
-  const int top_index = std::min(static_cast<int>(get_withdrawn_count()), bitrates_bps.size() - 1);
-  bitrate_bps = std::min(bitrate_bps, static_cast<double>(bitrates_bps[top_index]));
-  const double start_ratio = (start_count_ + kPriorJoinCount) / (due_join_count_ + kPriorJoinCount);
-  return std::min(start_ratio, 1.0) * bitrate_bps / monitor_.get_capacity_bps();
+double OverloadController::get_spare_utilization() const {
+  return std::max(1 - predict_utilization(), 0.0);
+}
+
+// Includes the viewers that have just been admitted.
+double OverloadController::predict_utilization() const {
+  return monitor_.get_utilization() + kStartupFactor * forecast_.get_utilization();
+}
+
+void OverloadController::set_withdrawn_count(std::size_t count) {
+  withdrawn_count_ = count;
+  change_time_ = busy_time_ = context_.get_time();
+  context_.report({.severity = Severity::kWarning,
+                   .name = "bandwidth_shedding_changed",
+                   .detail = fmt::format("utilization={:.2f}, capacity_mbps={:.0f}, withdrawn={}",
+                                         monitor_.get_utilization(),
+                                         monitor_.get_capacity_bps() / 1e6, count)});
 }
 
 bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
-  if (monitor_.is_saturated() || startup_drain_time_ - context_.get_time() > kMaxStartupBacklog) {
-    return false;
-  }
+  const double forecast = forecast_.get_utilization();
+  if (monitor_.is_saturated() || forecast >= kMaxForecastUtilization) return false;
   if (bound != pb::AdmitRequest::BOUND_CAPACITY) {
-    const bool is_packing = bound == pb::AdmitRequest::BOUND_PACK;
-    return get_withdrawn_count() == 0 && monitor_.get_utilization() + reserved_utilization_ <
-                                             (is_packing ? kPackUtilization : kSpillUtilization);
+    const double limit =
+        bound == pb::AdmitRequest::BOUND_PACK ? kPackUtilization : kBusyUtilization;
+    return withdrawn_count_ == 0 && monitor_.get_utilization() + forecast < limit;
   }
-  // A withdrawal frees little CPU time, so admission must not run ahead of it then.
-  const bool can_withdraw =
-      get_withdrawn_count() < max_withdrawn_count_ && !monitor_.is_cpu_bound();
-  return monitor_.get_utilization() + kStartupFactor * reserved_utilization_ <
-         (can_withdraw ? kSheddableUtilization : kRefusalUtilization);
+  if (monitor_.is_cpu_bound()) {
+    return monitor_.get_utilization() + forecast < kWithdrawUtilization &&
+           monitor_.get_playing_utilization() + forecast < compute_full_utilization();
+  }
+  const bool can_withdraw = withdrawn_count_ < max_withdrawn_count_;
+  return predict_utilization() <
+         (can_withdraw ? kSheddableUtilization : compute_full_utilization());
+}
+
+// Admitted viewers are never refused, so the other cabinets keep room for those of the largest.
+double OverloadController::compute_full_utilization() const {
+  std::size_t node_count = 0;
+  std::size_t largest_count = 0;
+  for (const auto& [cabinet, node_ids] : context_.get_directory().get_cabinets()) {
+    node_count += node_ids.size();
+    largest_count = std::max(largest_count, node_ids.size());
+  }
+  if (largest_count == node_count) return kMaxFullUtilization;
+  const double surviving_share =
+      1 - static_cast<double>(largest_count) / static_cast<double>(node_count);
+  return std::clamp(kWithdrawUtilization * surviving_share, kMinFullUtilization,
+                    kMaxFullUtilization);
 }
 
 bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number, std::size_t withdrawn_count) {

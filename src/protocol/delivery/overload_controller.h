@@ -2,15 +2,16 @@
 
 #include <cstdint>
 
+#include "delivery/join_forecast.h"
 #include "delivery/load_monitor.h"
-#include "delivery/load_shedder.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
 namespace vmesh::delivery {
 
-// Keeps a node's viewers within its measured capacity. LoadMonitor has the triggers. The actions,
-// in order, are to pace viewers, refuse rewind, withdraw top renditions, and refuse joins.
+// Keeps a node's viewers within its measured capacity. LoadMonitor has the one trigger, a
+// utilization. As that rises, the actions are to refuse rewind, offer no parts to joins, withdraw
+// top renditions, and refuse joins. See journal/overload-controller.md.
 class OverloadController {
  public:
   explicit OverloadController(Context& context) : context_(context), monitor_(context) {}
@@ -21,40 +22,49 @@ class OverloadController {
   void register_ladder(const pb::ChannelConfig& config);
   // Reserves capacity for the viewer if it is admitted.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
-  [[nodiscard]] int draw_retry_after_s();  // For a refused join.
+  // Returns Retry-After for a refused join. Each gets the next free time in a schedule, so retries
+  // take a fixed share of the node, however many viewers wait.
+  [[nodiscard]] int schedule_retry_s(bool is_secure);
 
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
-  // rewind is shed, a small share of the capacity remains for it.
+  // rewind is refused, a small share of the capacity remains for it.
   [[nodiscard]] bool admit_rewind(std::uint64_t size);
-  [[nodiscard]] bool is_refusing_rewind() const { return shedder_.is_refusing_rewind(); }
+  [[nodiscard]] bool is_refusing_rewind() const;
 
-  [[nodiscard]] std::size_t get_withdrawn_count() const { return shedder_.get_withdrawn_count(); }
+  [[nodiscard]] double get_spare_utilization() const;
+  [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_count_; }
   [[nodiscard]] const LoadMonitor& get_monitor() const { return monitor_; }
   void fill_report(pb::NodeReport& report) const;
 
  private:
-  void decay_rates();
-  [[nodiscard]] double estimate_demand() const;
-  // Returns the utilization that the viewer of `request` is expected to add.
-  [[nodiscard]] double estimate_join_load(const pb::AdmitRequest& request) const;
+  struct Restoration {
+    MonotonicTime time = kDistantPast;
+    std::size_t withdrawn_count = 0;  // Before it, like the utilization.
+    double utilization = 0;
+  };
+
+  [[nodiscard]] bool is_withholding_parts() const;
+  [[nodiscard]] bool is_refusing_joins() const;
+  [[nodiscard]] double predict_utilization() const;
+  void withdraw_rendition();
+  void restore_renditions();
+  void set_withdrawn_count(std::size_t count);
   [[nodiscard]] bool has_capacity(pb::AdmitRequest::Bound bound) const;
+  // Returns the utilization up to which a node with only the lowest renditions admits viewers.
+  [[nodiscard]] double compute_full_utilization() const;
 
   Context& context_;
   LoadMonitor monitor_;
-  LoadShedder shedder_;
-  std::size_t max_withdrawn_count_ = 0;
+  JoinForecast forecast_;
   std::uint64_t viewer_connection_count_ = 0;
-  std::uint64_t viewer_start_total_ = 0;
-  double retry_factor_ = 1;
-  // These decay from decay_time_. A join is due once its viewer has had the time to start.
-  double reserved_utilization_ = 0;  // Of the joins that the monitor does not show yet.
-  double new_join_count_ = 0;
-  double due_join_count_ = 0;
-  double start_count_ = 0;
-  MonotonicTime decay_time_ = kDistantPast;
-  // When the viewers admitted so far will have their first segments.
-  MonotonicTime startup_drain_time_ = kDistantPast;
+  std::size_t withdrawn_count_ = 0;
+  std::size_t max_withdrawn_count_ = 0;
+  MonotonicTime change_time_ = kDistantPast;   // Of withdrawn_count_.
   MonotonicTime refusal_time_ = kDistantPast;  // Of the last join, at BOUND_CAPACITY.
+  MonotonicTime busy_time_ = kDistantPast;     // Of the last change, refusal or high utilization.
+  Restoration restoration_;                    // The last one.
+  Restoration failed_restoration_;             // The last that a withdrawal soon followed.
+  MonotonicTime next_retry_time_ = kDistantPast;
   MonotonicTime next_rewind_time_ = kDistantPast;
 };
 

@@ -93,15 +93,15 @@ struct ResourceSample {
   std::uint64_t viewer_bytes_total = 0;  // Bytes sent to viewers.
   std::uint64_t peer_bytes_total = 0;    // Bytes sent to peers.
   std::uint64_t viewer_connection_count = 0;
-  Duration viewer_queue_delay{};  // How long the oldest response has waited to be sent.
-  // How long the viewer threads, on average, have worked for playing viewers or kept them waiting.
-  Duration viewer_busy_time_total{};
+  Duration viewer_queue_delay{};         // How long the oldest response has waited to be sent.
   std::uint64_t viewer_start_total = 0;  // Connections that have requested a segment.
-  Duration handshake_backlog_age{};      // For how long TLS handshakes have queued without a pause.
+  // Elapsed times, as means over the viewer threads.
+  Duration viewer_playing_time_total{};  // Of the work for those connections.
+  Duration viewer_busy_time_total{};     // Of that work, or with segments left waiting.
+  Duration viewer_active_time_total{};   // Of all work.
   Duration viewer_cpu_time_total{};      // Of all viewer threads.
   Duration protocol_cpu_time_total{};
-  Duration protocol_wait_time_total{};  // Runnable, but without a CPU.
-  std::int64_t unix_time_ms = 0;        // Wall-clock time. See Context::get_unix_time_ms.
+  std::int64_t unix_time_ms = 0;  // Wall-clock time. See Context::get_unix_time_ms.
 };
 
 // Asks the node to hand over its work. The host exits once NodeCore::can_exit.

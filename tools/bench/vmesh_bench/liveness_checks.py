@@ -189,6 +189,20 @@ def is_over_capacity(timeline: Timeline, second: int, viewer_bps: float) -> bool
     return uplink_count >= max_count or timeline.are_encoders_overloaded(second)
 
 
+def list_cpu_overloads(timeline: Timeline) -> list[tuple[float, float]]:
+    """Return the intervals in which the nodes used 70% of their quotas. No estimate of a viewer's
+    cost holds on every machine, so this is measured, over one segment duration."""
+    node_cores = timeline.history.scenario["topology"]["node_cores"] or math.inf
+    records = timeline.history["resources"]
+    samples = [(item["time_s"], item.get("node_cpu_s", 0)) for item in records]
+    return [
+        (start_s, end_s)
+        for (start_s, start_cpu_s), (end_s, end_cpu_s) in zip(samples, samples[2:])
+        if (end_cpu_s - start_cpu_s) / (end_s - start_s) / node_cores
+        >= OVERLOAD_THRESHOLD * timeline.count_surviving_nodes(end_s)
+    ]
+
+
 def get_initial_buffer_s(group: Json) -> float:
     """Return a lower bound of the media that a viewer of `group` fetches when it joins."""
     return float(min(group["behind_live_s"][0], MAX_INITIAL_BUFFER_S))
@@ -215,6 +229,7 @@ def check_shedding(timeline: Timeline) -> Violations:
         for second in range(math.ceil(history.end_s) + 1)
         if is_over_capacity(timeline, second, demand_bps[second])
     ]
+    busy += list_cpu_overloads(timeline)
     excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
     reported = set()

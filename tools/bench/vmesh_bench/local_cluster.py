@@ -57,6 +57,15 @@ def read_status(pid: int) -> dict[str, str]:
     return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
 
+def read_cpu_seconds(pid: int) -> float:
+    """Return the CPU time of a process; 0 if it does not exist."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return 0
+    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
 def has_exited(pid: int) -> bool:
     status = read_status(pid)
     return not status or (status["State"].startswith("Z") and status["Threads"] == "1")
@@ -159,4 +168,9 @@ class LocalCluster:
             anonymous_kib += int(read_status(pid).get("RssAnon", "0").split()[0])
             with contextlib.suppress(OSError):
                 descriptor_count += len(os.listdir(f"/proc/{pid}/fd"))
-        return {"anonymous_kib": anonymous_kib, "descriptor_count": descriptor_count}
+        node_ids = {node["id"] for node in self.cluster.nodes} - self.stopped_ids
+        return {
+            "anonymous_kib": anonymous_kib,
+            "descriptor_count": descriptor_count,
+            "node_cpu_s": sum(read_cpu_seconds(self.get_pid(item)) for item in node_ids),
+        }
