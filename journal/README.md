@@ -30,6 +30,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 
 - [Write-ahead log files](write-ahead-log-files.md)
 - [Bytes written per byte retained](write-amplification.md)
+- [The cost of a channel](channel-cost.md)
 - [An I/O error is not corruption](io-errors.md)
 - [Retention belongs to the channel](channel-retention.md)
 - [Shares of a disk, and space for repair](disk-shares.md)

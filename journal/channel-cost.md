@@ -1,0 +1,91 @@
+# The cost of a channel
+
+In release 0.2.0 a 6 Mbit/s channel cost 0.26 cores outside its encoders, an off-air channel still renewed four leases, and 1,000 processes
+on 32 cores carried 100 channels. The goals were 0.087 cores, 0.0005 cores and 1,250 channels. **Only the second is met.**
+
+Unless stated, figures are from one 8-vCPU AMD EPYC VM, on loopback with an MTU of 65,536, with timers for encoders.
+
+```sh
+unshare -n sh -c 'ip link set lo up; tools/channel_cost.py --vmesh PROGRAM --seconds 8'    # --off-air 200
+```
+
+## On air
+
+Two alternating series, of three runs for each program:
+
+| Per channel | Cores | Switches/s of protocol threads | Of write-ahead log threads |
+| --- | --- | --- | --- |
+| Release 0.2.0 | 0.248, 0.272, 0.270 | About 1,160 | About 940 |
+| Now | 0.207, 0.177, 0.180 | About 770 | About 540 |
+| The new transport and storage, without the changes below | 0.238, 0.250, 0.289 | 1,127-1,154 | 864-900 |
+| Now | 0.162, 0.196, 0.179 | 752-786 | 495-527 |
+
+The changes were timed only together. The last column follows from the code, and is no measurement.
+
+| Change | What it removes |
+| --- | --- |
+| Frames replicate in batches of up to 200 ms | Messages and syncs of the frame log. A batch is at most a fifth of the rest of its segment, so that an encoder that is busy two thirds of the time finishes it before the last frame. An `ACK` may come 250 ms later |
+| A replica answers every second heartbeat | 10 of the 40 packets/s of each liveness session |
+| Routine messages cause no follow-up tick | Up to 80 of a busy node's 100 ticks/s |
+| Unawaited acknowledgements and standby statuses are datagrams | Their timer, their acknowledgement and, on a lossy link, their duplicate |
+| A primary that is a segment behind appends fewer chunks | Messages while it catches up; nothing in steady state |
+
+### Roofline
+
+| Per channel | Floor, computed | Measured |
+| --- | --- | --- |
+| Bytes between nodes | 9.5 MB/s: 0.75 to three replicas and four primaries, and 1.4 of chunks to three replicas | |
+| Cipher and copies | About 0.01 cores: two cipher passes at 4 GB/s, and three copies at 8 GB/s | 0.02 in OpenSSL; 0.007 in `memmove` and `_copy_to_iter` |
+| Wakeups of protocol threads | Liveness alone is up to 550/s: 15 sessions of 30 packets/s, and five timers. Channels share some of it on 12 nodes | 770/s, at 170 µs each |
+| Syncs | 75/s: five logs, three replicas, one per 200 ms | 520 switches/s of their threads, and 0.04 cores |
+| System calls | About 2,000/s: three per wakeup and per sync | 10,600/s, including the publisher and a share of etcd |
+
+**Wakeups bind, not bytes.** At 170 µs each, the goal allows about 500 a second and no disk at all, which liveness alone can use up.
+The profile is flat: 43% kernel, 25% vmesh, 15% libc, 11% OpenSSL and 2% protobuf. The largest symbol is the kernel's
+`_raw_spin_unlock_irqrestore` at 9%; `memmove` has 3%, so reference-counted payloads were not built. The rest needs rarer heartbeats,
+which lengthen a failover, or many channels on the same pairs of nodes, which concentrates takeovers. The latter was not tried.
+
+## Off air
+
+Replicas wake a primary only for an open session or unfinished output, and tell it when to release its lease. Replicas that agree on their
+tails stop their statuses. The price is a new epoch at the start of each broadcast.
+
+| Cores per channel | 40 channels | 200 channels |
+| --- | --- | --- |
+| Release 0.2.0 | 0.0138, 0.0114, 0.0133 | |
+| No leases and no statuses | | 0.00032, 0.00022, 0.00028 |
+| Also, controllers forward reports together with their summaries | **0.00055, 0.00055, 0.00051** | 0.00023, 0.00020, 0.00024 |
+
+The second change is within the noise. With 40 channels the goal is just missed: three quarters of that cost is in the controllers.
+
+## Packets at low frame rates
+
+The channels of `multi_host_fleet.json`, six of them, on 20 cabinets of one node with the reference network, 60 viewers and the probes.
+The figure is the sum of the nodes' `vmesh_peer_sent_packets_total` before the fault. One run each; all passed.
+
+| Frames/s | `heartbeat_interval`, `lease_duration` | Packets/s per channel |
+| --- | --- | --- |
+| 2, before the changes | 50 ms, 660 ms | 1,120 |
+| 2 | 50 ms, 660 ms | 850 |
+| 1 | 50 ms, 660 ms | 820 |
+| 1 | 110 ms, 660 ms | 720 |
+| 1 | 200 ms, 1,200 ms | 630 |
+| 1 | 250 ms, 1,500 ms | 590 |
+
+**Wrong guess:** that one frame a second and rare heartbeats would reach the 400 that 3,000 channels need on our VMs. About 470 packets/s depend on
+neither. They were not counted by kind. Likely causes are each segment's commit notices and delivery, and that a lossy link sends a small message twice and acknowledges it separately.
+
+## 1,000 processes
+
+`thousand_nodes.json` on a 32-vCPU AMD EPYC VM that ran nothing else, changed to 45 s, 24 kbit/s, one frame a second, 250 ms heartbeats and 1.5 s leases.
+All channels start together, a fifth churn, and a cabinet loses power at 32 s. One run each; **all failed**, so the scenario keeps its 100 channels.
+
+| Channels | Busy cores, with the load generator | Median segment delay | Leases moved | Violations |
+| --- | --- | --- | --- | --- |
+| 150 | 26-30 | 0.75 s | 36 | 2,591: P3, P7, P9, P10, P13, P15, P17, P24 |
+| 250 | 27-31 | 36 s | 8 | 6,722: P3, P6, P7, P9, P10, P12, P13 |
+| 1,250 | 29-32 | Never arrived | 2 | 28,208: P3, P7, P9, P10, P12, P13, and one crashed process |
+
+The goal leaves 0.026 cores per channel, or 150 wakeups a second. A channel took 0.19 cores, as in release 0.2.0, although heartbeats were five times rarer.
+Past the host's CPU, leases hardly move, but the cluster does not shed channels: all of them slow down. The load lasted until 6 s before the end, so these runs say nothing about recovery.
+Their histories were not kept. The crash, and whether P3, P6 and P7 count only late segments, are unexplained.
