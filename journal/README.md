@@ -45,6 +45,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Transcoding H.264 under a lease](video-transcoding.md)
 - [Inputs that release 0.2.0 showed wrongly](video-inputs.md)
 - [The scaler's cost](video-scaling.md)
+- [One node and one decoder for an H.264 ladder](ladder-placement.md)
 - [Encoder pool and synthetic checkpoints](encoder-pool.md)
 
 ## Delivery

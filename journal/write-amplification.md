@@ -1,6 +1,6 @@
 # Bytes written per byte retained
 
-Not built. This is the arithmetic and the design; nothing here was measured.
+Release 0.2.0 wrote each source byte three times, and each ladder byte twice. The goal was 1.4 bytes written per byte retained.
 
 ## Roofline
 
@@ -25,11 +25,46 @@ Release 0.2.0 measured 2.75; the rest should be partial pages at each sync, snap
 
 The goal of 1.4 needs both. Neither alone reaches it.
 
-## Why extents are not a small change
+## Design
 
-All channels share one log, so that they share each sync. An extent that is also the segment store mixes channels, and is freed only when its last segment
-expires. With retention per channel, one 7-day channel pins every extent, and a deleted or moved channel frees nothing, which the disk shares rely on.
-One log per retention value, with copying of the rare survivors, keeps both. A segment becomes a list of about 10 to 60 ranges, which the
-log's snapshot must index, and backfilled and released segments remain files. Existing disks would then need no conversion: their files expire.
+All channels share one log, so that they share each sync. An extent therefore mixes channels, and one 7-day channel could pin all of them.
 
-Fewer syncs come with it: each segment file takes two today (file and directory), or 4 a second per channel.
+| Option | Outcome |
+| --- | --- |
+| One log per retention value, with copying of survivors | Not built: more syncs, and a deleted channel frees nothing until the copy |
+| References in the replication protocol | Not built: acknowledgements and trimming would depend on another log |
+| References found by content, below the state machines; hard links and holes | Chosen: 595a245 for source chunks, 38c151e for segments |
+
+The storage layer compares each match with synced bytes, and writes what it does not find. A hard link keeps a log file as an extent, and holes free the parts without references.
+The disk budget sets a whole log file aside (aa36518). Old disks need no conversion: their plain files expire. [Formats](../docs/formats.md#references) has the layout.
+
+## Result
+
+`tools/video/measure_storage.py`: three nodes and one channel for 40 s, on an 8-core VM with ext4, before frame batching. The first three rows alternate. The device's figure includes
+the file system's journal, the logs and etcd. No segment expires in that time. Measurements of each change alone were lost; the table above has the arithmetic.
+
+| | Written by the nodes | By the device | Cold read of a source segment, median ms |
+| --- | --- | --- | --- |
+| 0.2.0 | 2.70, 2.71, 2.70 | 3.01, 2.96, 3.01 | 3.4, 3.9, 4.0 |
+| References | 1.18, 1.18, 1.18 | 1.43, 1.42, 1.41 | 6.3, 5.0, 6.7 |
+| **References, prefetched** | **1.18, 1.18, 1.18** | 1.38, 1.45, 1.43 | 5.5, 4.0, 3.0 |
+| The same, `--codec h264` | 1.22 | 1.49 | 3.2 |
+| The same, `--bitrate 600000` | 1.44 | 1.88 | 0.8 |
+
+The cost is in reads: a source segment has 60 ranges. Prefetching them together recovers most of that, so it stays. Only the guest's cache was emptied, so a physical disk may differ.
+Frames under 4 KiB get no references, which the last row shows.
+
+## Review
+
+A model that had not written the change read it for data loss, and found no way to lose acknowledged bytes.
+
+| Risk | Why it is safe | Test |
+| --- | --- | --- |
+| Power loss between steps | The order is log sync, link, directory sync, reference file. Deletions are synced before space is freed | `PowerLossTest` |
+| Extent reuse | None: an extent's name is its random salt, and it stays whole while a log or a store uses it | `SegmentFilesTest` |
+| Corruption | Each load checks the digest. Only the segments with the damaged bytes are lost | `SegmentFilesTest` |
+| Disk budget | It follows the free space, and still charges output twice | `tests/log/disk_budget_test.cc` |
+| Disks of 0.2.0 | Their formats are still read | `tests/cluster/test_upgrade.py` |
+
+Fixed: after the loss of an extent, recovery still reported its segments as stored, so the replica had no reason to backfill them. It now omits them.
+Left: a reference file with a corrupt header stops holes in its extents until it is read or expires. That costs only space.
