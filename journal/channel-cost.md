@@ -30,6 +30,15 @@ The changes were timed only together. The last column follows from the code, and
 | Unawaited acknowledgements and standby statuses are datagrams | Their timer, their acknowledgement and, on a lossy link, their duplicate |
 | A primary that is a segment behind appends fewer chunks | Messages while it catches up; nothing in steady state |
 
+### What they cost in delay
+
+| p99, ms; not alternating | Before | After |
+| --- | --- | --- |
+| `reference_network_small`: failover; segment delay | | 732, 732, 748; 150, 102, 125 |
+| `segment_delay`, whose limit is 50 | **78**, in one run | **90, 77, 88** |
+
+`segment_delay` fails on this VM either way; its encoders burn 3.5 of the 8 vCPUs. These runs cannot exclude a regression of about 10 ms.
+
 ### Roofline
 
 | Per channel | Floor, computed | Measured |
@@ -88,4 +97,5 @@ All channels start together, a fifth churn, and a cabinet loses power at 32 s. O
 
 The goal leaves 0.026 cores per channel, or 150 wakeups a second. A channel took 0.19 cores, as in release 0.2.0, although heartbeats were five times rarer.
 Past the host's CPU, leases hardly move, but the cluster does not shed channels: all of them slow down. The load lasted until 6 s before the end, so these runs say nothing about recovery.
-Their histories were not kept. The crash, and whether P3, P6 and P7 count only late segments, are unexplained.
+Their histories were not kept. The crash, and whether P3, P6 and P7 count only late segments, are unexplained. P6 also counts a segment that reached viewers but no probe,
+which is likely with probes 36 s behind, but was not confirmed.
