@@ -56,6 +56,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Read barrier](read-barrier.md)
 - [Viewer admission and bandwidth shedding](viewer-admission.md)
 - [Pacing and overload on a full uplink](egress-pacing.md)
+- [One overload controller](overload-controller.md)
 - [Viewer HTTP server](viewer-http-server.md)
 - [Viewer threads near their capacity](viewer-thread-scheduling.md)
 - [Memory per viewer](viewer-memory.md)

@@ -9,17 +9,104 @@ Release 0.2.0 compared egress with the configured `uplink_mbps`, and nothing els
 | `uplink_below_setting`: 60 Mbit/s links, the default setting | 31 to 55% rebuffering, 5 to 12 moves of one rendition, no join refused |
 | `cpu_quota_surge`, 13,500 viewers | 21 to 28% rebuffering, about 50,000 joins without an answer |
 
-By reading, a refused join also counted as five times its bitrate, so joins alone could withdraw renditions. That case has a unit test, and no run with real processes.
+A refused join also counted as five times its bitrate, so joins alone could withdraw renditions.
 
 ## Design
 
-`LoadMonitor` has the triggers and `OverloadController` the actions. For a queue that works whenever it has work, the busy share of time is load over capacity, whatever
-the bottleneck. So one utilization covers the pacer, the threads and a quota, and egress divided by it is the capacity that prices a join. The thresholds and `LoadShedder` stayed.
-`CongestionBackoff` also stayed: it times this node's retries to others, and shares no input with this.
+`LoadMonitor` has the trigger and `OverloadController` the actions. For a queue that works whenever it has work, the busy share of time is load over capacity, whatever
+the bottleneck. So one utilization covers the pacer, the threads and a quota. Only playing connections count, or a flood of joins would withdraw renditions.
 
-Counting a whole thread's busy time was rejected on paper: a flood of joins would then withdraw renditions. Only playing connections count.
+The [first version](#the-first-version) kept 0.2.0's `LoadShedder`, and rebuffered 9 to 16% at 13,500 viewers under a quota. The second replaces it.
+**No figures exist for what each of these changes gains alone.**
 
-## The uplink's rate
+| Change | Reason | Test |
+| --- | --- | --- |
+| On the CPU, refuse joins before withdrawing | A withdrawal makes viewers reconnect | `OverloadControllerTest`, on a queueing model |
+| `Retry-After` from a schedule | Retries take 10% of the viewer threads, however many wait | `LengthensRetryAfterWithTheNumberOfWaitingViewers` |
+| Full at 72 to 85% | Room for the largest cabinet's viewers | `KeepsViewersPlayingAtAnyOfferedLoadThroughCabinetLoss` |
+| Joins count with the share that starts playing | Joins that fetch nothing are no demand | `test_joins_that_fetch_nothing_withdraw_no_rendition`: real processes, 300 connections |
+| The least loaded candidate takes a join when all are busy | Relays refused while the fleet had room | `PrefersLessLoadedNodeWhenAllAreBusy`; `uneven_cabinets` |
+| No parts from 70% of the CPU, or with any other action | A threshold of 88% came after refusals at 72% | `CpuOverloadGivesJoinsWholeSegmentsBeforeItRefusesAny` |
+| `CpuLimiter` reads the delay of messages, not the run queue | It tolerates one period of a quota | `CpuLimiterTest` |
+| Handshakes get as much time as segments, until those are overdue | Admitted viewers need them after a cabinet loss | None |
+
+The checker's P15 now also excuses a refusal once nodes have used 70% of `node_cores`; it had no notion of viewers' CPU. Nobody else has reviewed that. The measure includes waste,
+and its total sometimes drops for a sample without a fault, so that the rebound can excuse a refusal wrongly.
+
+## Goodput
+
+Commit 1ffd122 and 0.2.0 alternately, with the same generator, on 8-core AMD EPYC VMs. **One run each, not three.** The uplink series shared its VM with other scenarios.
+*Playing* is the mean of the surge's last 10 s, as in `tools/plot_goodput.py`. Capacity is taken as 300 and 9,000 viewers. *Bitrate* is the share of the preferred one.
+
+```mermaid
+xychart-beta
+  title "uplink_below_setting: now (line), 0.2.0 (bars)"
+  x-axis "viewers offered" [300, 600, 900, 1500]
+  y-axis "viewers playing" 0 --> 300
+  bar [242, 269, 171, 102]
+  line [286, 276, 272, 294]
+```
+
+| Offered | Rebuffering; moves | Violations | 0.2.0: rebuffering; moves | Violations |
+| --- | --- | --- | --- | --- |
+| 300 | 0.17%; 0 | 0 | 21%; 30 | 167 |
+| 600 | 0.21%; 0 | P9 of 4.25 s, after the surge | 48%; 28 | 84 |
+| 900 | 0.10%; 0 | 0 | 61%; 33 | 202 |
+| 1,500 | 0.73%; 1 | P9 of 4.51 s, two P13 and P24, first at the surge's start | 71%; 34 | 148 |
+
+```mermaid
+xychart-beta
+  title "cpu_quota_surge: now (line), 0.2.0 (bars)"
+  x-axis "viewers offered" [9000, 18000, 27000, 45000]
+  y-axis "viewers playing" 0 --> 9000
+  bar [8515, 8932, 7709, 680]
+  line [6864, 5674, 4490, 3140]
+```
+
+| Offered | Rebuffering | Bitrate | Joins over 2 s | 0.2.0: rebuffering | Bitrate | Joins over 2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9,000 | 0 | 67% | 824 | 1.5% | 48% | 2,862 |
+| 18,000 | 0 | 71% | 2,463 | 4.8% | 48% | 61,016 |
+| 27,000 | 0 | 63% | 46,435 | 6.2% | 49% | 151,910 |
+| 45,000 | 4.4% | 60% | 266,018 | 41% | 59% | 326,286 |
+
+No lease moved in either version. The new one violates only P10, except at 45,000: P3, and P9 with 24 s. Before its rebase, the branch had 4,968 and 7,252 playing of 9,000,
+and 5,339 of 18,000, with under 0.01% rebuffering. Beside it 0.2.0 had 9,006 at 0.8%, and 8,474 at 2.7%.
+
+**Roofline.** The quotas total 1.6 cores, and the nodes use 0.56 without the surge. At 2,195 handshakes a second per core, the four arrival rates take 0.2, 0.4, 0.6 and 1.0
+of the remaining 1.04 cores. So handshakes bind at 45,000. They do not explain the lower goodput at 9,000. There viewers keep a third more bitrate, and the audience was still
+growing when the surge ended, while refused viewers waited out `Retry-After`.
+
+## Other scenarios
+
+The last figure of a row is of 1ffd122, and earlier ones are of the branch before its rebase.
+
+| Scenario | Rebuffering, % | Result |
+| --- | --- | --- |
+| `uplink_overload` | 0; 0 | Passes |
+| `overload_cabinet_loss` | 0.70; 0; 0 | Passes |
+| `full_bitrate_overload` | 1.6; 1.6 | Passes, but above 1%. Its viewers include some that cannot step down |
+| `uneven_cabinets`, `uplink_cabinet_loss`, `reload_burst` | 0; 0 | Pass, with no refusal |
+| `failover` | 0 | Passes, with no refusal |
+| `uplink_below_setting` | 0.03; 0.04; 0.11 | P9 of 4.43 s; passes; passes. 0.2.0: 34%, 50 moves |
+| `cpu_quota_cabinet_loss` | 1.14; 0.92 | **Fails** P10, and P3 or P9; 7,049 and 7,235 play. 0.2.0 serves about 9,000: it fails at 2.1%, and passes at 0.38% |
+| `cpu_quota_surge` at 1/50 of the bitrate, 1,350 joins a second | 0 | Passes with no refusal, so handshakes did not bind. 0.2.0: 52 late joins |
+| `cpu_quota_surge`, three nodes with one viewer thread and no quota, 40,000 | 0 | **Fails** P9, P10 and P15; 7,948 play. The checker knows no CPU capacity without a quota |
+| `large_cabinet_overload` | 41; 49 | **Fails** P3, P9, P10, P13 and P24, with 1 and 2 moves. 0.2.0: 52% and 17 moves, but no late join |
+| `surge` | 56; 47 | **Collapses** after 47,000 and 60,000 of 93,400 viewers, with 31 and 10 moves and 3% refused |
+
+## Open
+
+- `surge` puts 18 nodes and 12 generator processes on 8 cores, which may be the cause. There is no run of 0.2.0 or on a larger host, so a regression is not excluded.
+- In the first `large_cabinet_overload`, 13,677 segment requests got 503 `unavailable`, while sampled nodes were often below 75%. A guess: an edge that is not supplied sends little,
+  looks idle and admits more. Utilization ignores the wait for the upstream.
+- On the CPU, refused joins never cause a withdrawal, so bitrate wins over audience.
+- Relays' pushes are still paced by `uplink_mbps`.
+- Unthrottled CPU and handshakes have one load each, and the two series have no cabinet loss.
+
+## The first version
+
+### The uplink's rate
 
 The signal is the lowest queueing delay among peers with a new round trip sample. Each row is one run of `uplink_below_setting` on three cores of a shared machine. The transport
 changed between some rows, so they do not isolate the changes.
@@ -34,7 +121,7 @@ changed between some rows, so they do not isolate the changes.
 **Wrong guess:** that `queue_delay` would do. It includes the send queue, which is long on every link after an outage. The limiter reads only the network's part.
 A unit test then found that a limit just below the rate drains a long queue for many seconds; it now falls until the delay shrinks by a tenth per sample.
 
-## Refused joins
+### Refused joins
 
 Removing them from the demand altogether was wrong twice:
 
@@ -47,7 +134,7 @@ Removing them from the demand altogether was wrong twice:
 
 Reservations of admitted joins are scaled by the share of joins that start. In the unit test, a flood of 500 joins a second stops causing refusals after about 6 s.
 
-## CPU
+### CPU
 
 On a quota, priorities are useless: viewer threads use it up, and the protocol thread stops with them. `CpuLimiter` reads that thread's run queue wait, and `CpuPacer` sleeps the viewer threads.
 
@@ -74,7 +161,7 @@ and were measured only in single runs with 7,000 viewers on 0.3 cores, on a mach
 The second and third rows used the same CPU time for viewers, so the loss was waste. Handshakes ran in order of arrival up to a backlog of 256, which on a slow thread is longer than the
 client's timeout. Without the CPU limit the result depends on the run, and leases move in both; on 0.2 cores, 11 to 27 times per rendition in 18 of 18 runs. So the limit stays.
 
-## Final build
+### Its results
 
 Three runs each on a 32-vCPU guest whose host withheld 14 to 123 CPU seconds per round. 0.2.0's figures above are from a quieter guest.
 
@@ -92,9 +179,3 @@ Three runs each on a 32-vCPU guest whose host withheld 14 to 123 CPU seconds per
 **Missed:** rebuffering under 1% from twice the CPU capacity on, and 0.2.0's goodput under a quota. On a shared machine, one run each of `uplink_overload` and
 `uplink_below_setting` had 5 violations. An earlier build collapsed in `overload_cabinet_loss` on two cores, three times, and once in `full_bitrate_overload`. None had a control with
 the new transport alone, so the causes are not established.
-
-## Open
-
-- Past the handshake rate, joins time out, and so do admitted viewers that change node. `Retry-After` grows up to tenfold, which was not measured by itself.
-- The CPU limit protects the protocol thread, and the encoders only as a side effect.
-- Relays' pushes are still paced by `uplink_mbps`, and placement does not move viewers off relays in small cabinets.
