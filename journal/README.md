@@ -18,6 +18,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [The serial path](serial-path.md)
 - [Segment delay without faults](segment-delay.md)
 - [One move policy](move-policy.md)
+- [Processing delay in the link estimate](processing-delay.md)
 - [Leaving a lossy or congested link](degraded-links.md)
 - [Paced datagrams over DTLS](link-transport.md)
 - [Parity on peer links](link-parity.md)

@@ -65,7 +65,7 @@ unless three are given.
 | A frame that is late to arrive is no evidence against the link | 19 | 7% |
 
 I first blamed the selection of the best link, which changed nothing measurable. Counting messages by type showed the real loop: a starved node's reliable messages wait in its inbox while its heartbeats and transport acknowledgements are on time. Every
-timeout that derives from the link then fires at once: 61,000 lease replies in 30 s, and four times the frames. The link estimate does not include that inbox delay, which is what the overload controller should add.
+timeout that derives from the link then fires at once: 61,000 lease replies in 30 s, and four times the frames. The link estimate [now includes that delay](processing-delay.md), and the budget grows by it. That entry also shows that a rate limit on every link still moves leases.
 
 ## Faults of my own that 60,000 seeds found
 

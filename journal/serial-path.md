@@ -1,6 +1,7 @@
 # The serial path
 
 `d` is a one-way trip between cabinets: 15 ms on the reference network, plus up to 5 ms of jitter.
+The figures precede [frame batches](channel-cost.md), which delay frames except near a segment's end.
 
 ## The floor
 
@@ -41,7 +42,7 @@ same *epoch* covers it or a later record that continues it. The trap is the next
 
 **An offer one round trip early.** An earlier entry rejected "requests held at the replica until the expiry", because one replica could raise its
 epoch alone. The simpler observation: every takeover needs a round trip after the replicas call a lease available, and a holder that returns
-in that time keeps it. So 0.2.0 really tolerated 660 ms *plus* a round trip. Offering that much earlier makes it 660 ms at every round trip,
+in that time keeps it. So 0.2.0 really tolerated 660 ms *plus* a round trip. Offering that much earlier makes it 660 ms at every round trip up to a heartbeat interval (50 ms),
 with no new message, and the quorum of notices still protects a healthy holder.
 
 **Prefetch.** At half the lease, replicas tell the first standby where the committed checkpoint resumes, and it subscribes. An outage of over 330 ms
