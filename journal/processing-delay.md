@@ -65,7 +65,7 @@ So the reference link is no fair comparison, probably because it does not carry 
 | Constants with a literal duration, by the command below | 282 | 295 |
 
 ```sh
-grep -rE 'constexpr (Duration|auto|std::chrono::\w+) k\w+ *[={].*[0-9](ms|s|min|h|us)\b' src | wc -l
+grep -rE 'constexpr (Duration|auto|std::chrono::\w+) k\w+ *[={].*[0-9]+(ms|s|min|h|us)\b' src | wc -l
 ```
 
 The count rose. Of the 299, 212 are in `src/protocol`. Timeouts for a peer's reply that are still constants include the join router's `kAskTimeout` and `kHeartbeatTimeout`.
