@@ -72,6 +72,17 @@ TEST(ResourceTest, RejectsMalformedBlockingReload) {
   }
 }
 
+TEST(RequestTest, AcceptsGzipOnlyIfListedWithAWeightAboveZero) {
+  const auto accepts_gzip = [](const std::string& value) {
+    const std::string text = "GET /a HTTP/1.1\r\nAccept-Encoding: " + value + "\r\n\r\n";
+    return parse_request(text).value_or(Request{}).options.accepts_gzip;
+  };
+  for (const char* value : {"gzip", "deflate, GZIP, br", "br;q=1.0, gzip;q=0.5"})
+    EXPECT_TRUE(accepts_gzip(value)) << value;
+  for (const char* value : {"", "identity", "x-gzipped", "br, gzip; q=0.0"})
+    EXPECT_FALSE(accepts_gzip(value)) << value;
+}
+
 TEST(RequestTest, IsIncompleteAtEveryPrefix) {
   const std::string text = "\r\nGET /a HTTP/1.1\r\nHost: b\r\nRange: bytes=1-2\r\n\r\n";
   for (std::size_t size = 0; size < text.size(); ++size) {

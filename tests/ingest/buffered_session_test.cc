@@ -212,6 +212,25 @@ TEST_F(BufferedSessionTest, SavesTheFramesOfAnInputThatEndsDuringAnOutage) {
   expect_seamless_log();
 }
 
+TEST_F(BufferedSessionTest, ChannelEndSavesEveryFrameAndClosesBothPublishers) {
+  const Publisher& main = connect({"d"});
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(3s);
+  config.set_end_count(1);
+  publish_config();
+  advance_time(100ms);
+  run_event(4s);
+  expect_seamless_log(100);
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+  EXPECT_THAT(show_channel(), HasSubstr(R"("state":"ended")"));
+  for (const Publisher* publisher : {&main, &backup}) {
+    EXPECT_THAT(get_last_reply(*publisher).body, HasSubstr("vmesh channel end"));
+  }
+  connect({"y", "backup"});
+  run_event(4s);
+  EXPECT_EQ(read_log().state.broadcast().number(), 1);
+}
+
 TEST_F(BufferedSessionTest, GivesUpAfterTheSessionTimeout) {
   const Publisher& publisher = connect({"d"});
   run_event(1s);

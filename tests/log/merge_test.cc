@@ -86,6 +86,20 @@ class MergeTest : public testing::Test, public ScriptedCluster {
   }
 };
 
+TEST_F(MergeTest, SkipsTheNameOfABroadcastThatOnlyTheLostReplicaMayKnow) {
+  send_frames(25);
+  config.set_end_count(1);
+  publish_config();
+  advance_time(1s);
+  fail_replicas();
+  merge_tails();
+  send_hello("y", create_hello(2, 1));
+  send_frames(20);
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("1.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source.2").status, 503);
+  EXPECT_THAT(fetch_playlist("source.4"), testing::EndsWith("2.seg\n"));
+}
+
 TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
   send_frames(25);
   fail_replicas();

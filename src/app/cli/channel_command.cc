@@ -187,6 +187,12 @@ void run_delete(const ChannelOptions& options) {
   fmt::print("Deleted channel {}.\n", options.name);
 }
 
+void run_end(const ChannelOptions& options) {
+  options.create_client().end_broadcast(options.name);
+  if (options.prints_json) return print_json({{"channel", options.name}, {"ended", true}});
+  fmt::print("Ended the broadcast of channel {}. The next one gets new playlists.\n", options.name);
+}
+
 void run_rotate_key(const ChannelOptions& options) {
   const Json result =
       options.create_client().rotate_stream_key(options.name, options.idempotency_key);
@@ -230,6 +236,7 @@ void add_channel_command(CLI::App& app) {
                    "Make each owner of a rendition produce different valid bytes");
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
   add_action("list", "List the channels", run_list);
+  add_action("end", "End the broadcast: disconnect its publishers, and end its playlists", run_end);
   add_action("delete", "Delete a channel and its segments", run_delete);
   CLI::App* rotate = add_action(
       "rotate-key", "Replace the stream key, and disconnect the current publisher", run_rotate_key);

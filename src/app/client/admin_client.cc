@@ -102,6 +102,10 @@ void AdminClient::delete_channel(const std::string& name) const {
   send_mutation({.method = "DELETE", .target = "/v1/channels/" + name});
 }
 
+void AdminClient::end_broadcast(const std::string& name) const {
+  send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/end"});
+}
+
 void AdminClient::recover_channel(const std::string& name) const {
   send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/recover"});
 }

@@ -39,6 +39,7 @@ class AdminClient {
                                  const std::vector<net::HttpAddress>& nodes) const;
   [[nodiscard]] Json list_channels() const;
   void delete_channel(const std::string& name) const;
+  void end_broadcast(const std::string& name) const;
   void recover_channel(const std::string& name) const;
   // As create_channel.
   [[nodiscard]] Json rotate_stream_key(const std::string& name,

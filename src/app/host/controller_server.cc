@@ -76,6 +76,7 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/channels", Kind::kListChannels);
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
+  add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast);
   add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);

@@ -26,8 +26,17 @@ bool is_session_open_at_merge(const pb::ChannelConfig& config, Epoch epoch,
   return state.open() && epoch < get_last_merge(config).epoch();
 }
 
-std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number) {
-  return number == kSourceLog ? merge_number : merge_number * kGenerationsPerMerge;
+std::uint32_t get_generation_offset(const pb::ChannelConfig& config, LogNumber number,
+                                    std::uint32_t merge_number) {
+  const auto merge = std::ranges::find(config.merges(), merge_number, &pb::Merge::number);
+  return (number == kSourceLog ? merge_number : merge_number * kGenerationsPerMerge) +
+         (merge != config.merges().end() ? merge->generation_offset() : 0);
+}
+
+std::uint32_t get_name_generation(const pb::ChannelConfig& config, LogNumber number,
+                                  const pb::Checkpoint& checkpoint, std::uint32_t merge_number) {
+  return checkpoint.generation() + checkpoint.broadcast().number() +
+         get_generation_offset(config, number, merge_number);
 }
 
 std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number, Epoch epoch,
@@ -44,7 +53,7 @@ std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number
 bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number, std::uint32_t generation,
                         Sequence sequence) {
   return std::ranges::any_of(config.merges(), [&](const pb::Merge& merge) {
-    return generation < get_generation_offset(number, merge.number()) &&
+    return generation < get_generation_offset(config, number, merge.number()) &&
            sequence >= merge.logs(static_cast<int>(number)).first_renamed_sequence();
   });
 }

@@ -22,7 +22,13 @@ namespace vmesh {
                                             const pb::FrameState& state);
 
 // Returns what `merge_number` merges add to Checkpoint.generation in the name of a rendition.
-[[nodiscard]] std::uint32_t get_generation_offset(LogNumber number, std::uint32_t merge_number);
+[[nodiscard]] std::uint32_t get_generation_offset(const pb::ChannelConfig& config, LogNumber number,
+                                                  std::uint32_t merge_number);
+
+// Returns the generation in the name of the output of `checkpoint`, after `merge_number` merges.
+[[nodiscard]] std::uint32_t get_name_generation(const pb::ChannelConfig& config, LogNumber number,
+                                                const pb::Checkpoint& checkpoint,
+                                                std::uint32_t merge_number);
 
 // Returns the number of the last merge that renames the output of a record of log `number`, whose
 // checkpoint has `next_sequence`.

@@ -10,6 +10,7 @@ namespace vmesh {
 [[nodiscard]] inline nlohmann::json describe_session_end(const pb::SessionEnd& end) {
   const char* cause = end.cause() == pb::SessionEnd::CAUSE_SILENT         ? "broadcaster_silent"
                       : end.cause() == pb::SessionEnd::CAUSE_DISCONNECTED ? "broadcaster_gone"
+                      : end.cause() == pb::SessionEnd::CAUSE_OPERATOR     ? "operator_ended"
                                                                           : "broadcaster_ended";
   return {{"cause", cause}, {"unix_time_ms", end.unix_time_ms()}};
 }

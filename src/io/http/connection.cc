@@ -180,7 +180,8 @@ bool Connection::start_response() {
   unsent_body_ = content.body;
   if (unsent_body_.size() <= kMaxCopiedBodySize) header += std::exchange(unsent_body_, {});
   if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
-    body_file_ = context_.shared->body_files.locate_body(response_->body, context_.now);
+    body_file_ = context_.shared->body_files.locate_body(
+        content.is_compressed ? response_->gzip_body : response_->body, context_.now);
   }
   is_paced_ = unsent_body_.size() >
               (response_->accepts_ranges ? kMaxUnpacedSegmentSize : kMaxUnpacedTextSize);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/rfc7230.hpp>
 #include <charconv>
 
 #include "core/channel.h"
@@ -52,6 +53,17 @@ std::optional<ByteRange> parse_range(std::string_view text) {
   return malformed ? std::nullopt : std::optional(range);
 }
 
+bool lists_gzip(BeastView accept_encoding) {
+  const beast_http::ext_list codings(accept_encoding);
+  return std::any_of(codings.begin(), codings.end(), [](const auto& coding) {
+    const auto is_zero = [](const auto& weight) {
+      return weight.second.find_first_not_of("0.") == BeastView::npos;
+    };
+    return boost::beast::iequals(coding.first, "gzip") &&
+           std::none_of(coding.second.begin(), coding.second.end(), is_zero);
+  });
+}
+
 // Stores the fields of one request header in a Request.
 class HeaderParser final : public beast_http::basic_parser<true> {
  public:
@@ -72,6 +84,8 @@ class HeaderParser final : public beast_http::basic_parser<true> {
   // `value` may point into a temporary buffer.
   void on_field_impl(beast_http::field name, BeastView, BeastView value, error_code&) override {
     if (name == beast_http::field::range) request_.options.range = parse_range(value);
+    if (name == beast_http::field::accept_encoding)
+      request_.options.accepts_gzip = lists_gzip(value);
     if (name == beast_http::field::if_range) request_.options.if_range = value;
     if (name == beast_http::field::if_none_match) request_.options.if_none_match += value;
   }
@@ -114,14 +128,21 @@ PartIndex limit_part_index(std::uint64_t index) {
 }
 
 Resource parse_playlist_query(Resource resource, std::string_view query) {
+  RewindQuery rewind;
+  bool has_rewind = false;
   while (!query.empty()) {
     std::string_view value = take_token(query, '&');
     resource.omits_parts |= value == kNoPartsParameter;
+    resource.is_relative |= value == kRelativeParameter;
+    has_rewind |= value == kRewindParameter;
     if (resource.kind == ViewerRequest::Kind::kJoin) continue;
     const std::string_view name = take_token(value, '=');
     if (name == "_HLS_msn") resource.sequence = parse_directive(name, value);
     if (name == "_HLS_part") resource.part_index = limit_part_index(parse_directive(name, value));
+    if (name == "_HLS_skip") rewind.is_delta = value == "YES" || value == "v2";
+    if (name == "from") rewind.first_sequence = parse_directive(name, value);
   }
+  if (has_rewind) resource.rewind = rewind;
   if (resource.part_index && !resource.sequence) {
     throw RequestError(400, {"bad_request", "_HLS_part requires _HLS_msn"});
   }
@@ -185,9 +206,9 @@ std::optional<Request> parse_request(std::string_view input) {
 }
 
 Resource get_resource(const ViewerRequest& request) {
-  return {request.kind,     request.channel,    request.rendition,
-          request.sequence, request.query,      request.fragmented_mp4,
-          request.secure,   request.part_index, request.omits_parts};
+  return {request.kind,        request.channel,        request.rendition,  request.sequence,
+          request.query,       request.fragmented_mp4, request.secure,     request.part_index,
+          request.omits_parts, request.rewind,         request.is_relative};
 }
 
 Resource parse_resource(std::string_view target) {

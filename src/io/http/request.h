@@ -39,6 +39,7 @@ struct RequestOptions {
   Method method = Method::kGet;
   bool keep_alive = false;
   bool is_http_1_0 = false;
+  bool accepts_gzip = false;
   std::optional<ByteRange> range;  // Empty also for malformed and multiple ranges.
   std::string if_none_match;
   std::string if_range;
@@ -65,6 +66,8 @@ struct Resource {
   bool secure = false;  // Not part of the target: the connection sets it.
   std::optional<PartIndex> part_index;
   bool omits_parts = false;
+  std::optional<RewindQuery> rewind;
+  bool is_relative = false;
 };
 
 // The result refers to `request`.

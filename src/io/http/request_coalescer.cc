@@ -9,7 +9,8 @@ using Kind = ViewerRequest::Kind;
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
 
 ContentKind get_content_kind(const Resource& resource) {
-  if (resource.kind == Kind::kJoin) return ContentKind::kJoin;
+  if (resource.kind == Kind::kJoin)
+    return resource.is_relative ? ContentKind::kRelativeJoin : ContentKind::kJoin;
   if (resource.kind == Kind::kSteering) return ContentKind::kSteering;
   if (resource.kind == Kind::kInitialization || resource.fragmented_mp4) return ContentKind::kMp4;
   if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
@@ -62,7 +63,9 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .query = std::string(resource.query),
                                                .fragmented_mp4 = resource.fragmented_mp4,
                                                .part_index = resource.part_index,
-                                               .omits_parts = resource.omits_parts},
+                                               .omits_parts = resource.omits_parts,
+                                               .rewind = resource.rewind,
+                                               .is_relative = resource.is_relative},
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   ++waiter_count_;
@@ -130,6 +133,11 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.fragmented_mp4) key_.append(1, 'm');
   // A redirect keeps the scheme.
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
+  if (resource.is_relative) key_.append(1, 'p');
+  if (resource.rewind) {
+    key_.append(1, resource.rewind->is_delta ? 'd' : 'r')
+        .append(std::to_string(resource.rewind->first_sequence));
+  }
   if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;
 }

@@ -39,6 +39,8 @@ std::string_view get_content_fields(ContentKind kind) {
       return "Content-Type: application/json\r\nCache-Control: no-store\r\n";
     case ContentKind::kBlockingPlaylist:  // Six target durations. The URL states the floor.
       return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=12\r\n";
+    case ContentKind::kRelativeJoin:  // It is the same for all viewers behind the proxy.
+      return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=1\r\n";
     default:  // A cached copy could be older than a playlist that the viewer has already seen.
       return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: no-store\r\n";
   }
@@ -102,7 +104,10 @@ SelectedContent select_content(const SharedResponse& response, const RequestOpti
       (options.if_range.empty() || options.if_range == response.etag)) {
     return select_range(response, *options.range, header);
   }
-  return select_whole(response, header);
+  const SelectedContent content = select_whole(response, header);
+  if (!response.gzip_body || !options.accepts_gzip) return content;
+  header += "Content-Encoding: gzip\r\n";
+  return {response.status, *response.gzip_body, true};
 }
 
 }  // namespace
@@ -123,6 +128,8 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
     return rendered;
   }
   rendered->fields += get_content_fields(kind);
+  rendered->gzip_body = response.gzip_body;
+  if (response.gzip_body) rendered->fields += "Vary: Accept-Encoding\r\n";
   rendered->accepts_ranges = kind == ContentKind::kSegment || kind == ContentKind::kMp4;
   if (!response.etag.empty()) {
     rendered->etag = '"' + response.etag + '"';

@@ -17,6 +17,7 @@ namespace vmesh::http {
 // Decides the Content-Type and Cache-Control of a 200.
 enum class ContentKind : std::uint8_t {
   kJoin,
+  kRelativeJoin,
   kPlaylist,
   kBlockingPlaylist,
   kSegment,
@@ -30,7 +31,8 @@ struct SharedResponse {
   std::string status_line;
   std::string fields;                       // The header lines that do not depend on the request.
   std::shared_ptr<const std::string> body;  // Not null.
-  std::string etag;                         // With quotes.
+  std::shared_ptr<const std::string> gzip_body;
+  std::string etag;  // With quotes.
   bool accepts_ranges = false;
   Sequence next_sequence = 0;
   PartCounts part_counts;
@@ -50,7 +52,8 @@ using ResponsePointer = std::shared_ptr<const SharedResponse>;
 
 struct SelectedContent {
   int status = 0;
-  std::string_view body;  // Valid for as long as the SharedResponse.
+  std::string_view body;       // Valid for as long as the SharedResponse.
+  bool is_compressed = false;  // `body` is the gzip_body.
 };
 
 // Applies the method, the conditions and the range of one request to `response`, and replaces

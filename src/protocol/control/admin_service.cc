@@ -84,6 +84,7 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
   }
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_handover();
   config.clear_merges();
+  config.clear_end_count();
   config.set_initialized(false);
   config.set_generation(get_next_generation(&stored));
   return record;
@@ -122,7 +123,8 @@ void AdminService::handle_request(ControlRequest request) {
       check_name("channel", operation.request.channel);
       check_rotation_request(operation.request.body);
       operation.key = {operation.request.stream_key, operation.request.body};
-    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel) {
+    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
+               kind == Kind::kEndBroadcast) {
       check_name("channel", operation.request.channel);
     } else if (kind == Kind::kRestoreBackup) {
       operation.restoration.emplace(operation.request.body);
@@ -223,6 +225,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
   if (request.kind == Kind::kRecoverChannel) return advance_recovery(operation, stored);
   if (request.kind == Kind::kRotateKey) return advance_rotation(operation, stored);
+  if (request.kind == Kind::kEndBroadcast) return advance_end(operation, stored);
   return advance_deletion(operation, stored);
 }
 
@@ -302,11 +305,7 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
   };
   const auto has_answered = [&](const NodeId& id) { return get_report(id).channel_id() != 0; };
   const auto& replicas = config.membership().replicas();
-  if (operation.push_throttle.try_acquire(context_.get_time(), kPushInterval)) {
-    pb::ControlMessage query;
-    query.set_replica_query(config.id());
-    for (const NodeId& node_id : replicas) context_.send(node_id, query);
-  }
+  query_replicas(operation, config);
   if (!operation.query_time) operation.query_time = context_.get_time();
   if (context_.get_time() - *operation.query_time < kReplicaQueryDuration) return std::nullopt;
 
@@ -362,6 +361,35 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
     const pb::ReplicaReport& report = get_report(node_id);
     if (report.has_last_session()) *archive.add_sessions() = report.last_session();
   }
+  return std::nullopt;
+}
+
+void AdminService::query_replicas(Operation& operation, const pb::ChannelConfig& config) {
+  if (!operation.push_throttle.try_acquire(context_.get_time(), kPushInterval)) return;
+  pb::ControlMessage query;
+  query.set_replica_query(config.id());
+  for (const NodeId& node_id : config.membership().replicas()) context_.send(node_id, query);
+}
+
+std::optional<AdminService::Reply> AdminService::advance_end(Operation& operation,
+                                                             const pb::ChannelRecord* stored) {
+  const std::string& name = operation.request.channel;
+  if (!is_established(stored)) return Reply{404, format_unknown_channel(name)};
+  if (!operation.target) operation.target = *stored;
+  const pb::ChannelConfig& config = stored->config();
+  const std::uint32_t end_count = operation.target->config().end_count() + 1;
+  if (config.end_count() < end_count) {
+    pb::ChannelRecord record = *stored;
+    record.mutable_config()->set_end_count(end_count);
+    state_.write_channel(record, {"broadcast_ended"});
+    return std::nullopt;
+  }
+  for (const NodeId& node_id : config.membership().replicas()) {
+    if (state_.get_reports().get_replica(config.id(), node_id).end_count() >= end_count) {
+      return Reply{200, nlohmann::json{{"channel", name}, {"ended", true}}.dump()};
+    }
+  }
+  query_replicas(operation, config);
   return std::nullopt;
 }
 

@@ -68,6 +68,9 @@ class AdminService {
   // Once the replicas' answers show that `stored` cannot continue, seals its membership if two
   // disks are intact, and otherwise sets operation.target.
   std::optional<Reply> plan_recovery(Operation& operation, const pb::ChannelRecord& stored);
+  void query_replicas(Operation& operation, const pb::ChannelConfig& config);
+  // Replies once the last segments and the end of the playlists are committed.
+  std::optional<Reply> advance_end(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_lifecycle_change(const Operation& operation);

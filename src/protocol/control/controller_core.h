@@ -39,6 +39,7 @@ struct ControlRequest {
     kDeleteChannel,
     kRecoverChannel,
     kRotateKey,
+    kEndBroadcast,
     kGetCluster,
     kListPrimaries,
     kSetLifecycle,
@@ -49,7 +50,7 @@ struct ControlRequest {
 
   RequestId request_id = 0;  // Not 0.
   Kind kind = Kind::kGetCluster;
-  std::string channel;  // kDeleteChannel, kRecoverChannel and kRotateKey.
+  std::string channel;  // kDeleteChannel, kRecoverChannel, kRotateKey and kEndBroadcast.
   std::string body;     // JSON. See docs/admin-api.md.
   // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
   std::string stream_key;

@@ -112,6 +112,7 @@ std::optional<RepairStep> leave_sealed_phase(pb::ChannelConfig& config,
   RepairStep step = begin_membership(membership, "tails_merged");
   membership.mutable_survivors()->Add(survivors.begin(), survivors.end());
   merge->set_number(get_last_merge(config).number() + 1);
+  merge->set_generation_offset(get_last_merge(config).generation_offset() + config.end_count());
   merge->set_membership_number(membership.number());
   for (const NodeId& node_id : membership.replicas()) {
     if (!contains_node(survivors, node_id)) merge->set_excluded_replica(node_id);

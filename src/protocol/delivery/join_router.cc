@@ -11,6 +11,7 @@
 #include "delivery/messages.h"
 #include "delivery/node_draw.h"
 #include "delivery/responses.h"
+#include "delivery/rewind_playlist.h"
 #include "delivery/steering.h"
 #include "delivery/variants.h"
 
@@ -59,8 +60,7 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     streams_.get_stream(config, number).demand_live_edge();
   }
   const std::uint64_t token = context_.generate_token();
-  joins_[token] = {request, config.id(), context_.get_time(),
-                   select_candidates(config, has_admission_token(request.query, config))};
+  joins_[token] = {request, config.id(), context_.get_time(), select_candidates(config, request)};
   if (has_live_edges(config)) {
     advance_join(token);
   } else {
@@ -69,6 +69,7 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
 }
 
 bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  if (request.is_relative) return false;  // A redirect would bypass the proxy.
   if (!context_.is_stopping() && context_.get_time() - active_time_ < kRedirectDelay) return false;
   const Directory& directory = context_.get_directory();
   const std::uint64_t seed =
@@ -95,6 +96,7 @@ bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::Channel
   response.location = format_channel_url(*target, request) + request.rendition + "/playlist.m3u8";
   std::vector<std::string> parameters;
   if (request.omits_parts) parameters.emplace_back(kNoPartsParameter);
+  if (request.rewind) parameters.push_back(format_rewind_query(*request.rewind));
   if (request.sequence) parameters.push_back(fmt::format("_HLS_msn={}", *request.sequence));
   if (request.part_index) parameters.push_back(fmt::format("_HLS_part={}", *request.part_index));
   if (!parameters.empty()) response.location += fmt::format("?{}", fmt::join(parameters, "&"));
@@ -231,8 +233,14 @@ bool JoinRouter::count_join(ChannelId channel_id) {
 }
 
 std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::ChannelConfig& config,
-                                                                bool is_admitted) {
+                                                                const ViewerRequest& request) {
   const pb::NodeInfo& self = context_.get_settings().self;
+  const bool is_admitted = has_admission_token(request.query, config);
+  // Relative URLs lead back through the proxy, to this node.
+  if (request.is_relative) {
+    return {
+        {self.id(), is_admitted ? pb::AdmitRequest::BOUND_NONE : pb::AdmitRequest::BOUND_CAPACITY}};
+  }
   std::deque<Candidate> candidates;
   if (!count_join(config.id())) {
     for (const NodeId& node_id : streams_.get_route(config).relays) {
@@ -290,17 +298,29 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
   return directory.find_node(select_relays(directory, config, node->cabinet()).front());
 }
 
+const pb::LiveEdge& JoinRouter::get_live_edge(const pb::ChannelConfig& config, LogNumber number) {
+  const pb::LiveEdge* live_edge = streams_.get_stream(config, number).find_live_edge();
+  return live_edge != nullptr ? *live_edge : pb::LiveEdge::default_instance();
+}
+
 std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
                                                std::size_t withdrawn_count) {
   std::vector<Variant> variants;
   std::size_t source_count = 0;
+  std::uint32_t broadcast_number = 0;
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    const pb::LiveEdge* known = streams_.get_stream(config, number).find_live_edge();
-    const pb::LiveEdge& live_edge = known != nullptr ? *known : pb::LiveEdge::default_instance();
+    broadcast_number =
+        std::max(broadcast_number, get_live_edge(config, number).broadcast().number());
+  }
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const pb::LiveEdge& live_edge = get_live_edge(config, number);
+    // A player would stop at the ended playlist of a rendition that has yet to get its new name.
+    if (live_edge.broadcast().number() < broadcast_number) continue;
     // A player that gets the empty playlist of a new name waits a whole target duration.
-    const bool is_returning = live_edge.generation() > 0 && live_edge.window().empty() &&
-                              number + 1 < get_log_count(config) &&
-                              streams_.get_stream(config, kSourceLog).is_advancing();
+    const bool is_returning =
+        live_edge.generation() > 0 && live_edge.window().empty() &&
+        number + 1 < get_log_count(config) &&
+        (live_edge.broadcast().ended() || streams_.get_stream(config, kSourceLog).is_advancing());
     const bool is_paused = live_edge.paused() || is_returning;
     // Primaries pause independently, but the ladder is only ever withdrawn from the top.
     if (is_paused) variants.resize(source_count);
@@ -329,18 +349,31 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
   const ViewerRequest request = std::move(joins_.extract(token).mapped().request);
   const std::vector<Variant> variants = list_variants(config, admission.withdrawn_count());
   if (variants.empty()) {
-    refuse_join(request, "overloaded", "every rendition is shed");
+    refuse_join(request, "overloaded", "every rendition is shed, or about to start");
     return;
   }
-  std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
-  std::string steering_url;
-  if (const pb::NodeInfo* backup = select_backup(config, target)) {
-    pathways.push_back({backup->id(), format_channel_url(*backup, request)});
-    steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
+  if (request.rewind && admission.refuses_rewind()) {
+    refuse_join(request, "overloaded",
+                "the node has no capacity for rewind; join without rewind=1");
+    return;
   }
   std::string query = format_admission_token(config);
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
+  if (request.rewind) {
+    const pb::LiveEdge& source = get_live_edge(config, kSourceLog);
+    query +=
+        "&" + format_rewind_query(create_rewind_query(config, source, context_.get_unix_time_ms()));
+  }
+  std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
+  std::string steering_url;
+  if (request.is_relative) {
+    pathways.front().channel_url.clear();
+    query += fmt::format("&{}", kRelativeParameter);
+  } else if (const pb::NodeInfo* backup = select_backup(config, target)) {
+    pathways.push_back({backup->id(), format_channel_url(*backup, request)});
+    steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
+  }
   context_.emit(create_text_response(
       request, format_multivariant_playlist(variants, pathways, steering_url, query)));
 }

@@ -67,13 +67,16 @@ class JoinRouter {
   // Counts one join. Returns true if the channel is hot at this node.
   [[nodiscard]] bool count_join(ChannelId channel_id);
   [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
-                                                        bool is_admitted);
+                                                        const ViewerRequest& request);
   // Returns null unless the node has recently refused at the candidate's bound.
   [[nodiscard]] const Refusal* find_refusal(const Candidate& candidate) const;
   // Returns a cabinet whose heartbeats have just stopped, or an empty name.
   [[nodiscard]] std::string find_silent_cabinet() const;
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
                                                   const pb::NodeInfo& target);
+  // Returns default values before the first notice.
+  [[nodiscard]] const pb::LiveEdge& get_live_edge(const pb::ChannelConfig& config,
+                                                  LogNumber number);
   [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,
                                                    std::size_t withdrawn_count);
   [[nodiscard]] pb::AdmitRequest create_admit_request(const pb::ChannelConfig& config,

@@ -86,7 +86,7 @@ ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32
 }
 
 bool lists_parts(const ViewerRequest& request, const pb::ChannelConfig& config) {
-  return config.low_latency() && !request.omits_parts;
+  return config.low_latency() && !request.omits_parts && !request.rewind;
 }
 
 // True if a client that has seen the playlist up to `next_part` cannot be waiting for `media_id`.
@@ -95,6 +95,13 @@ bool is_too_far_ahead(MediaId media_id, MediaId next_part) {
   const PartIndex listed_count = media_id.sequence == next_part.sequence ? next_part.part_index : 0;
   return media_id.sequence > next_part.sequence + 1 ||
          (media_id.is_part() && media_id.part_index >= listed_count + kMaxAdvancePartCount);
+}
+
+// Returns null unless the playlist of `generation` is complete.
+const pb::LiveEdge* find_ended_playlist(const pb::LiveEdge& live_edge, std::uint32_t generation) {
+  if (generation == live_edge.generation() && live_edge.broadcast().ended()) return &live_edge;
+  const auto ended = std::ranges::find(live_edge.ended(), generation, &pb::LiveEdge::generation);
+  return ended != live_edge.ended().end() ? &*ended : nullptr;
 }
 
 bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
@@ -213,18 +220,20 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
   }
   const bool has_parts = lists_parts(request, config);
-  if (live_edge->has_ended() && held.generation == live_edge->ended().generation()) {
-    const pb::LiveEdge& ended = live_edge->ended();
+  if (const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation)) {
     // The viewer has seen media that the merge lacks, so this playlist would go backwards.
     if (MediaId(request.sequence.value_or(0), request.part_index.value_or(0)) >
-            get_next_part(ended) &&
+            get_next_part(*ended) &&
         is_renamed_segment(config, stream.get_log_id().number, held.generation,
-                           ended.next_sequence())) {
+                           ended->next_sequence())) {
       return create_shed(request);
     }
+    if (request.rewind)
+      return stream.get_rewind_playlists().create_response(request, config, *ended,
+                                                           /*is_ended=*/true);
     return create_text_response(
-        request, format_media_playlist(ended, ended.next_sequence(), config.codec(), has_parts) +
-                     "#EXT-X-ENDLIST\n");
+        request, format_media_playlist(*ended, ended->next_sequence(), config.codec(), has_parts)
+                     .append(kEndTag));
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
     // A pause can end, and stock players give up on the first 503.
@@ -261,6 +270,9 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
       context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
     return std::nullopt;
   }
+  if (request.rewind)
+    return stream.get_rewind_playlists().create_response(request, config, *live_edge,
+                                                         /*is_ended=*/false);
   std::string text = format_media_playlist(*live_edge, next_sequence, config.codec(), has_parts);
   if (has_parts) {
     text += format_preload_hint(next_part, config.codec()) +

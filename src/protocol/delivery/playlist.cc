@@ -41,18 +41,22 @@ Duration get_playlist_duration(const pb::LiveEdge& live_edge) {
   return std::chrono::microseconds(duration_us);
 }
 
-// Returns the tags of an fMP4 segment. `map_name` is the EXT-X-MAP in effect.
-std::string format_media_tags(const pb::SegmentMedia& media, std::string& map_name) {
+}  // namespace
+
+std::string format_media_tags(const pb::MediaConfig& config, std::int64_t unix_time_ms,
+                              std::string& map_name) {
   std::string text;
-  if (std::string name = codec::format_initialization_name(media.config()); name != map_name) {
+  if (std::string name = codec::format_initialization_name(config); name != map_name) {
     map_name = std::move(name);
     text = fmt::format("#EXT-X-MAP:URI=\"{}\"\n", map_name);
   }
   return text + fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%Y-%m-%dT%H:%M:%S}.{:03}Z\n",
-                            fmt::gmtime(media.unix_time_ms() / 1000), media.unix_time_ms() % 1000);
+                            fmt::gmtime(unix_time_ms / 1000), unix_time_ms % 1000);
 }
 
-}  // namespace
+std::string format_duration_tag(std::uint32_t duration_us) {
+  return fmt::format("#EXTINF:{:.3f},\n", to_seconds(std::chrono::microseconds(duration_us)));
+}
 
 std::string_view get_segment_extension(pb::Codec codec) {
   return codec == pb::CODEC_H264 ? "m4s" : "seg";
@@ -78,15 +82,15 @@ std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_s
     for (; discontinuity_sequence < info.discontinuity_sequence(); ++discontinuity_sequence) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
-    if (info.has_media()) text += format_media_tags(info.media(), map_name);
+    if (info.has_media())
+      text += format_media_tags(info.media().config(), info.media().unix_time_ms(), map_name);
   };
   Duration remaining = get_playlist_duration(live_edge);
   for (const pb::SegmentInfo& info : window) {
     begin_segment(info);
     remaining -= std::chrono::microseconds(info.duration_us());
     if (lists_parts && remaining < kPartWindow) text += format_parts(info, codec);
-    text += fmt::format("#EXTINF:{:.3f},\n{}.{}\n",
-                        to_seconds(std::chrono::microseconds(info.duration_us())), info.sequence(),
+    text += fmt::format("{}{}.{}\n", format_duration_tag(info.duration_us()), info.sequence(),
                         get_segment_extension(codec));
   }
   if (lists_parts && live_edge.has_open_segment()) {

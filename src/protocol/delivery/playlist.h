@@ -14,6 +14,7 @@
 namespace vmesh::delivery {
 
 inline constexpr std::chrono::seconds kTargetDuration = 2s;
+inline constexpr std::string_view kEndTag = "#EXT-X-ENDLIST\n";
 
 // Returns the media playlist of `live_edge`. An empty window starts at `next_sequence`. A
 // playlist that `lists_parts` continues with format_preload_hint and the reports, or else it ends.
@@ -26,6 +27,11 @@ inline constexpr std::chrono::seconds kTargetDuration = 2s;
 [[nodiscard]] std::string format_rendition_report(std::string_view name,
                                                   const pb::LiveEdge& live_edge);
 [[nodiscard]] PartCounts get_part_counts(const pb::LiveEdge& live_edge);
+
+// Returns the tags of an fMP4 segment. `map_name` is the EXT-X-MAP in effect.
+[[nodiscard]] std::string format_media_tags(const pb::MediaConfig& config,
+                                            std::int64_t unix_time_ms, std::string& map_name);
+[[nodiscard]] std::string format_duration_tag(std::uint32_t duration_us);
 
 // Returns the extension of segment URIs, without the dot.
 [[nodiscard]] std::string_view get_segment_extension(pb::Codec codec);

@@ -250,6 +250,10 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
   const MediaId first_new = get_next_part(live_edge_ ? *live_edge_ : live_edge);
   const MediaId next_part = get_next_part(live_edge);
   if (next_part > first_new) advance_time_ = context_.get_time();
+  if (live_edge.next_sequence() > first_new.sequence || live_edge.broadcast().ended() ||
+      live_edge.window().empty()) {
+    rewind_playlists_.clear();
+  }
   live_edge_ = live_edge;
   upstream_.set_next_log_index(get_next_log_index(&live_edge));
   subscribers_.publish_live_edge(live_edge);

@@ -9,6 +9,7 @@
 #include "delivery/chunk_buffer.h"
 #include "delivery/read_barrier.h"
 #include "delivery/relay_tree.h"
+#include "delivery/rewind_playlist.h"
 #include "delivery/segment_cache.h"
 #include "delivery/segment_fetcher.h"
 #include "delivery/subscriber_table.h"
@@ -62,6 +63,7 @@ class Stream {
   [[nodiscard]] SegmentPointer find_segment(MediaId media_id);
   [[nodiscard]] ReadBarrier& get_barrier() { return barrier_; }
   [[nodiscard]] SegmentFetcher& get_fetcher() { return fetcher_; }
+  [[nodiscard]] RewindPlaylists& get_rewind_playlists() { return rewind_playlists_; }
   // True while a timer needs ticks 10 ms apart.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_demand() const;
@@ -110,6 +112,7 @@ class Stream {
   SubscriberTable subscribers_;
   ChunkBuffer chunks_;
   std::optional<pb::LiveEdge> live_edge_;
+  RewindPlaylists rewind_playlists_;          // Of live_edge_.
   std::list<BarrierWaiter> barrier_waiters_;  // Oldest first. An empty deque would take 600 bytes.
   std::map<MediaId, std::map<NodeId, pb::FetchRequest>> fetch_waiters_;
   MonotonicTime advance_time_ = kDistantPast;  // When the live edge last gained a segment or part.

@@ -17,6 +17,10 @@ std::uint64_t get_main_session_id(const pb::FrameState& state) {
   return state.has_takeover() ? state.takeover().main_session_id() : state.session_id();
 }
 
+Error create_ended_error() {
+  return Error("session_closed", "an operator ended the broadcast with `vmesh channel end`");
+}
+
 }  // namespace
 
 void BufferedSession::start_session(const pb::ChannelConfig& /*config*/) {
@@ -92,6 +96,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   if (committed == nullptr) return;
   contact_time_ = get_context().get_time() - writer.get_stall_duration();
   if (get_phase() == Phase::kStarting) send_ready(0);
+  if (stop_ended_broadcast(*committed)) refuse(create_ended_error());
   const std::uint64_t next_index = log_session_.value().get_next_index(*committed);
   if (committed->next_frame_index() > log_session_.value().first_frame_index) {
     acknowledge_frames(next_index);
@@ -138,7 +143,9 @@ std::string BufferedSession::create_payload(std::uint64_t index) const {
 
 // An ended session cannot be continued, so a waiting publisher gets the log while it is open.
 void BufferedSession::end_or_hand_over() {
-  if (handover_deadline_) return append_end();
+  if (handover_deadline_ ||
+      log::must_end_broadcast(get_config(), find_writer()->get_state().frames()))
+    return append_end();
   if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
   if (!watcher_->has_quorum()) return;
@@ -164,7 +171,10 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   }
   if (!watcher.has_quorum()) return;
   const pb::FrameState& state = watcher.get_tail().state().frames();
-  if (is_own_session(state)) {
+  const std::uint32_t end_count = std::max(get_config().end_count(), state.broadcast().end_count());
+  if (end_count_.value_or(end_count) < end_count) {
+    abort_session(create_ended_error());
+  } else if (is_own_session(state)) {
     const bool awaits_handover = handover_deadline_ &&
                                  get_context().get_time() < *handover_deadline_ &&
                                  watcher.has_waiting_publisher();
@@ -187,6 +197,8 @@ Error BufferedSession::create_fenced_error() const {
 
 void BufferedSession::advance_start(const TailWatcher& watcher) {
   const pb::FrameState& state = watcher.get_tail().state().frames();
+  if (log::must_end_broadcast(get_config(), state)) return;  // This publisher begins the next one.
+  end_count_ = state.broadcast().end_count();
   const bool is_backup_on_air =
       state.open() && state.takeover().is_backup() && !watcher.is_lease_vacant();
   if (get_hello().role == Role::kBackup || is_backup_on_air) {

@@ -64,6 +64,8 @@ class BufferedSession : public Session {
   std::optional<log::Position> claimed_tail_;  // Of a conditional claim.
   std::uint64_t attempt_count_ = 0;
   std::uint64_t main_session_id_ = 0;  // The log's at READY. Another one fences a main publisher.
+  std::optional<std::uint32_t>
+      end_count_;  // The log's at the start. A higher one closes the session.
   std::optional<std::uint64_t> invalid_frame_index_;  // The input ends before it.
   MonotonicTime contact_time_;  // When a quorum last committed, or answered a waiting publisher.
   std::optional<MonotonicTime> handover_deadline_;

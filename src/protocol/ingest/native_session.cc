@@ -73,13 +73,14 @@ void NativeSession::advance_stream(const pb::FrameState& committed) {
   if (get_phase() == Phase::kStarting) return begin_stream(committed);
   acknowledge_frames(committed.next_frame_index());
   if (!committed.open()) {
-    if (get_phase() == Phase::kTimedOut) return refuse_closed(committed.next_frame_index());
+    if (get_phase() == Phase::kStopped) return refuse_closed(committed.next_frame_index());
     get_client().send_message(kEnd);
     return get_client().close();
   }
   get_client().set_paused(!find_writer()->has_capacity() || !get_pacer().accepts_frame());
   advance_drain(committed);
-  if (get_phase() == Phase::kEnded || try_time_out()) append_end();
+  if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded || try_time_out())
+    append_end();
 }
 
 void NativeSession::begin_stream(const pb::FrameState& committed) {

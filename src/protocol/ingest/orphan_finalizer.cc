@@ -24,6 +24,12 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   const bool ends_session =
       (orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail) ||
       is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
+  if (log::must_end_broadcast(config, grant.tail.state().frames())) {
+    log::end_broadcast(config, *record.mutable_state()->mutable_frames(),
+                       get_context().get_unix_time_ms());
+    record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_CHANNEL_ENDED));
+    return record;
+  }
   if (ends_session) {
     log::end_session(*record.mutable_state()->mutable_frames(), pb::SessionEnd::CAUSE_DISCONNECTED,
                      get_context().get_unix_time_ms());

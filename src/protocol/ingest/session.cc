@@ -37,7 +37,7 @@ void Session::handle_client_message(IngestMessage message) {
       phase_ = Phase::kEnded;
     } else if (is_streaming && message.type == kError) {
       refusals_.report_refusal(hello_.channel, parse_input_error(message.body));
-    } else if (phase_ != Phase::kTimedOut &&
+    } else if (phase_ != Phase::kStopped &&
                (phase_ != Phase::kStarting || message.type != kFrame)) {
       throw Error("bad_message", "message has type={} and a body of {} bytes, expected {}",
                   message.type, message.body.size(),
@@ -83,6 +83,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   pb::Record record;
   pb::FrameState& state = *record.mutable_state()->mutable_frames() = writer.get_state().frames();
   bool is_discarded = false;
+  log::begin_broadcast(state);
   if (hello_.codec == pb::CODEC_SYNTHETIC) {
     add_synthetic_frame(state, payload.size());
   } else {
@@ -118,11 +119,15 @@ void Session::append_end() {
   if (!find_writer()->get_state().frames().open()) return;
   pb::Record record;
   *record.mutable_state() = find_writer()->get_state();
-  const auto cause = phase_ == Phase::kEnded      ? pb::SessionEnd::CAUSE_ENDED
-                     : phase_ == Phase::kTimedOut ? pb::SessionEnd::CAUSE_SILENT
-                                                  : pb::SessionEnd::CAUSE_DISCONNECTED;
-  log::end_session(*record.mutable_state()->mutable_frames(), cause,
-                   get_context().get_unix_time_ms());
+  const auto cause = phase_ == Phase::kEnded     ? pb::SessionEnd::CAUSE_ENDED
+                     : phase_ == Phase::kStopped ? pb::SessionEnd::CAUSE_SILENT
+                                                 : pb::SessionEnd::CAUSE_DISCONNECTED;
+  pb::FrameState& state = *record.mutable_state()->mutable_frames();
+  if (log::must_end_broadcast(get_config(), state)) {
+    log::end_broadcast(get_config(), state, get_context().get_unix_time_ms());
+  } else {
+    log::end_session(state, cause, get_context().get_unix_time_ms());
+  }
   find_writer()->append(std::move(record));
 }
 
@@ -150,8 +155,18 @@ bool Session::try_time_out() {
   const Duration silence = get_context().get_time() - frame_time_;
   if (phase_ != Phase::kStreaming || silence < get_context().get_settings().session_timeout)
     return false;
-  phase_ = Phase::kTimedOut;
+  phase_ = Phase::kStopped;
   return true;
+}
+
+bool Session::stop_ended_broadcast(const pb::FrameState& state) {
+  if (!log::must_end_broadcast(get_config(), state)) return false;
+  if (phase_ == Phase::kStreaming) phase_ = Phase::kStopped;
+  return true;
+}
+
+const pb::ChannelConfig& Session::get_config() const {
+  return *get_context().get_directory().find_channel(get_channel_id());
 }
 
 void Session::advance_drain(const pb::FrameState& committed) {

@@ -35,7 +35,8 @@ class Session : public FrameLogOwner {
  protected:
   static constexpr Duration kCommitTimeout = 2s;
 
-  enum class Phase : std::uint8_t { kStarting, kStreaming, kEnded, kTimedOut };
+  // In kStopped, the node ends the session, and discards further messages.
+  enum class Phase : std::uint8_t { kStarting, kStreaming, kEnded, kStopped };
 
   Session(const ClientConnection& client, Context& context, RefusalReporter& refusals, Hello hello)
       : FrameLogOwner(context), client_(client), refusals_(refusals), hello_(std::move(hello)) {}
@@ -48,6 +49,9 @@ class Session : public FrameLogOwner {
   void acknowledge_frames(std::uint64_t next_frame_index);
   // Returns true once, when the client has sent no frame for session_timeout.
   [[nodiscard]] bool try_time_out();
+  // Enters kStopped, and returns true, if `channel end` applies to the frame log's `state`.
+  [[nodiscard]] bool stop_ended_broadcast(const pb::FrameState& state);
+  [[nodiscard]] const pb::ChannelConfig& get_config() const;
   // Disconnects the broadcaster of a draining node once its current segment is committed.
   void advance_drain(const pb::FrameState& committed);
   void refuse_closed(std::uint64_t next_frame_index);

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/merges.h"
 #include "log/disk_usage.h"
 #include "log/link_delay.h"
+#include "log/sessions.h"
 #include "runtime/busy_tick.h"
 
 namespace vmesh::log {
@@ -38,6 +40,18 @@ bool is_near_segment_end(const pb::LogState& state, Duration margin) {
                                                       progress.fps() * (kSegmentDuration - margin);
   };
   return state.has_frames() ? is_near(state.frames()) : is_near(state.checkpoint());
+}
+
+std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
+  std::uint32_t end_count = std::numeric_limits<std::uint32_t>::max();
+  for (const auto& log : logs) {
+    const pb::LogState& state = log->get_records().get_state(log->get_records().get_commit_index());
+    if (state.checkpoint().paused()) continue;
+    end_count = std::min(end_count, (state.has_frames() ? state.frames().broadcast()
+                                                        : state.checkpoint().broadcast())
+                                        .end_count());
+  }
+  return end_count;
 }
 
 }  // namespace
@@ -249,7 +263,7 @@ bool ChannelReplica::can_idle() const {
   const auto needs_primary = [&](const auto& entry) { return entry.second.needs_primary(config_); };
   return is_active() && config_.initialized() && membership.next_replicas().empty() &&
          membership.retiring_replicas().empty() && std::ranges::all_of(logs_, is_finished) &&
-         std::ranges::none_of(supervisors_, needs_primary) &&
+         std::ranges::none_of(supervisors_, needs_primary) && !must_end_session() &&
          backfill_.are_tails_equal(membership) && backfill_.is_complete(membership);
 }
 
@@ -328,7 +342,8 @@ void ChannelReplica::track_session() {
 bool ChannelReplica::must_end_session() const {
   const RecordLog& frames = logs_[kFrameLog]->get_records();
   const Position tail = frames.get_tail();
-  return is_session_open_at_merge(config_, tail.epoch, frames.get_state(tail.index).frames());
+  const pb::FrameState& state = frames.get_state(tail.index).frames();
+  return is_session_open_at_merge(config_, tail.epoch, state) || must_end_broadcast(config_, state);
 }
 
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
@@ -455,6 +470,7 @@ pb::ReplicaReport ChannelReplica::create_report() const {
     report.mutable_last_session()->set_session_id(state.session_id());
     report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
   }
+  report.set_end_count(get_committed_end_count(logs_));
   report.set_on_air(state.open());
   if (state.has_end()) *report.mutable_session_end() = state.end();
   for (const auto& entry : logs_) {

@@ -346,6 +346,8 @@ pb::LogStatus ReplicaLog::create_status() const {
     *status.mutable_live_edge() = store_->get_live_edge();
     status.mutable_live_edge()->clear_window();
     status.mutable_live_edge()->clear_open_segment();
+    status.mutable_live_edge()->clear_history();
+    status.mutable_live_edge()->clear_ended();
   }
   return status;
 }

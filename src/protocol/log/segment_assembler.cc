@@ -2,8 +2,10 @@
 
 #include <memory>
 
+#include "core/channel.h"
 #include "core/digest.h"
 #include "core/merges.h"
+#include "log/segment_history.h"
 
 namespace vmesh::log {
 namespace {
@@ -13,8 +15,7 @@ constexpr std::uint64_t kMinWindowDurationUs = 6'000'000;  // HLS requires 3 tar
 constexpr int kMaxWindowSegmentCount = 256;  // Reached only by a series of very short sessions.
 // Every notice carries the ranges. An older one is answered like a segment that no replica has.
 constexpr int kMaxSkippedRangeCount = 16;
-// Every notice also carries an ended window, for this many segments: the default retention.
-constexpr std::uint64_t kEndedWindowSegmentCount = 300;
+constexpr int kMaxEndedCount = 4;  // Every notice also carries the ended playlists.
 
 // Returns the segment that the output of `record` belongs to.
 Sequence get_output_sequence(const pb::Record& record) {
@@ -45,41 +46,51 @@ SegmentAssembler::SegmentAssembler(const Directory& directory, LogId log_id,
 
 bool SegmentAssembler::changes_playlist(const pb::Record& record) const {
   return record.chunk().ends_segment() || record.chunk().has_part_end() ||
-         get_generation(record) != live_edge_.generation();
+         get_generation(record) != live_edge_.generation() ||
+         record.state().checkpoint().broadcast().ended() != live_edge_.broadcast().ended();
+}
+
+const pb::ChannelConfig& SegmentAssembler::get_config() const {
+  return *directory_->find_channel(log_id_.channel_id);
 }
 
 std::uint32_t SegmentAssembler::get_merge_number(const pb::Record& record) const {
   const pb::Checkpoint& checkpoint = record.state().checkpoint();
   // The old name may have served other parts of this segment, as it may have a whole segment.
   const Sequence output_end = checkpoint.next_sequence() + (checkpoint.parts().count() > 0 ? 1 : 0);
-  return vmesh::get_merge_number(*directory_->find_channel(log_id_.channel_id), log_id_.number,
-                                 record.epoch(), output_end);
+  return vmesh::get_merge_number(get_config(), log_id_.number, record.epoch(), output_end);
 }
 
 std::uint32_t SegmentAssembler::get_generation(const pb::Record& record) const {
-  return record.state().checkpoint().generation() +
-         get_generation_offset(log_id_.number, get_merge_number(record));
+  return get_name_generation(get_config(), log_id_.number, record.state().checkpoint(),
+                             get_merge_number(record));
 }
 
 void SegmentAssembler::begin_generation(const pb::Record& record) {
   const std::uint32_t merge_number = get_merge_number(record);
-  if (merge_number != live_edge_.merge_number()) {
-    live_edge_.clear_ended();
-    // If a merge renames a segment or a part, the old playlist may have listed it, and so cannot
-    // end before it.
-    if (record.has_epoch_start() && parts_.empty()) {
-      pb::LiveEdge& ended = *live_edge_.mutable_ended();
-      ended.set_generation(live_edge_.generation());
-      ended.set_next_sequence(live_edge_.next_sequence());
-      *ended.mutable_window() = live_edge_.window();
-    }
-  }
+  // If a merge renames a segment or a part, the old playlist may have listed it, and so cannot end
+  // before it.
+  const bool ends_playlist =
+      merge_number != live_edge_.merge_number()
+          ? record.has_epoch_start() && parts_.empty()
+          : record.state().checkpoint().broadcast().number() != live_edge_.broadcast().number();
+  if (ends_playlist || live_edge_.broadcast().ended()) add_ended_playlist();
   const Sequence first_sequence = get_output_sequence(record);
   add_skipped_range(first_sequence);
   live_edge_.set_merge_number(merge_number);
   live_edge_.set_generation(get_generation(record));
   live_edge_.set_first_sequence(first_sequence);
   live_edge_.clear_window();
+  live_edge_.clear_history();
+}
+
+void SegmentAssembler::add_ended_playlist() {
+  if (live_edge_.ended_size() == kMaxEndedCount) live_edge_.mutable_ended()->DeleteSubrange(0, 1);
+  pb::LiveEdge& ended = *live_edge_.add_ended();
+  ended.set_generation(live_edge_.generation());
+  ended.set_next_sequence(live_edge_.next_sequence());
+  *ended.mutable_window() = live_edge_.window();
+  *ended.mutable_history() = live_edge_.history();
 }
 
 SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
@@ -92,7 +103,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   if (record.chunk().has_part_end()) step.segment = add_part(records);
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
-    add_to_window(step.segment->info());
+    add_to_window(step.segment->info(), record.chunk().unix_time_ms());
   }
   if (checkpoint.segment_frame_count() == 0) {
     boundary_index_ = part_boundary_index_ = applied_index_;
@@ -104,6 +115,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
     live_edge_.set_epoch(record.epoch());
     live_edge_.set_next_sequence(checkpoint.next_sequence());
     live_edge_.set_paused(checkpoint.paused());
+    if (checkpoint.has_broadcast()) *live_edge_.mutable_broadcast() = checkpoint.broadcast();
   }
   return step;
 }
@@ -206,11 +218,13 @@ void SegmentAssembler::add_skipped_range(Sequence end) {
   if (ranges.size() > kMaxSkippedRangeCount) ranges.DeleteSubrange(0, 1);
 }
 
-void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {
+void SegmentAssembler::add_to_window(const pb::SegmentInfo& info, std::int64_t unix_time_ms) {
+  const Duration retention = get_retention(get_config());
   auto& window = *live_edge_.mutable_window();
   *window.Add() = info;
-  if (info.sequence() >= live_edge_.ended().next_sequence() + kEndedWindowSegmentCount) {
-    live_edge_.clear_ended();
+  if (!live_edge_.ended().empty() && info.sequence() >= live_edge_.ended(0).next_sequence() +
+                                                            kWindowSegmentCount + retention / 2s) {
+    live_edge_.mutable_ended()->DeleteSubrange(0, 1);
   }
   std::uint64_t duration_us = 0;
   for (const pb::SegmentInfo& entry : window) duration_us += entry.duration_us();
@@ -218,8 +232,10 @@ void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {
          (window.size() > kWindowSegmentCount &&
           duration_us - window[0].duration_us() >= kMinWindowDurationUs)) {
     duration_us -= window[0].duration_us();
+    append_to_history(*live_edge_.mutable_history(), window[0], unix_time_ms);
     window.DeleteSubrange(0, 1);
   }
+  trim_history(*live_edge_.mutable_history(), retention, unix_time_ms);
 }
 
 }  // namespace vmesh::log

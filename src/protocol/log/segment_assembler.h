@@ -39,6 +39,7 @@ class SegmentAssembler {
   [[nodiscard]] bool changes_playlist(const pb::Record& record) const;
 
  private:
+  [[nodiscard]] const pb::ChannelConfig& get_config() const;
   // Returns `prefix`, then the payloads and the trailing payloads of the chunks after
   // `start_index`.
   [[nodiscard]] std::string join_chunks(const RecordLog& records, LogIndex start_index,
@@ -50,7 +51,8 @@ class SegmentAssembler {
   [[nodiscard]] std::uint32_t get_generation(const pb::Record& record) const;
   void begin_generation(const pb::Record& record);
   void add_skipped_range(Sequence end);
-  void add_to_window(const pb::SegmentInfo& info);
+  void add_ended_playlist();
+  void add_to_window(const pb::SegmentInfo& info, std::int64_t unix_time_ms);
 
   const Directory* directory_;
   LogId log_id_;

@@ -29,6 +29,23 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
   if (state.has_media()) state.mutable_media()->clear_awaits_picture();
 }
 
+bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state) {
+  return state.broadcast().end_count() < config.end_count();
+}
+
+void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,
+                   std::int64_t unix_time_ms) {
+  end_session(state, pb::SessionEnd::CAUSE_OPERATOR, unix_time_ms);
+  state.mutable_broadcast()->set_end_count(config.end_count());
+  state.mutable_broadcast()->set_ended(true);
+}
+
+void begin_broadcast(pb::FrameState& state) {
+  if (!state.broadcast().ended()) return;
+  state.mutable_broadcast()->set_ended(false);
+  state.mutable_broadcast()->set_number(state.broadcast().number() + 1);
+}
+
 void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
   if (state.fps() != 0) {

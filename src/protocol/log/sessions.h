@@ -22,6 +22,16 @@ void end_segment(pb::FrameState& state);
 // Ends the open session, if any. Its partial GOP becomes a segment.
 void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms);
 
+// True until a record with `state` has applied the last `channel end` request of `config`.
+[[nodiscard]] bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state);
+
+// Applies that request, and ends the open session, if any.
+void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,
+                   std::int64_t unix_time_ms);
+
+// Call for each frame. The first after end_broadcast begins the next broadcast.
+void begin_broadcast(pb::FrameState& state);
+
 // Closes the id of the session of `first_record`, an epoch-start record. Its frame indexes and its
 // segment continue under `session_id`.
 void continue_session(pb::Record& first_record, std::uint64_t session_id);

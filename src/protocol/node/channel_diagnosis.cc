@@ -34,7 +34,8 @@ class Diagnosis {
 
   [[nodiscard]] std::string_view get_state() const {
     if (worst_impact_ >= kShed) return kImpactNames.at(worst_impact_);
-    return frames_.latest->tail().state().frames().open() ? "live" : "off_air";
+    const pb::FrameState& state = frames_.latest->tail().state().frames();
+    return state.open() ? "live" : state.broadcast().ended() ? "ended" : "off_air";
   }
   [[nodiscard]] const Json& get_problems() const { return problems_; }
 

@@ -14,6 +14,14 @@
 namespace vmesh {
 
 inline constexpr std::string_view kNoPartsParameter = "parts=0";
+inline constexpr std::string_view kRewindParameter = "rewind=1";
+inline constexpr std::string_view kRelativeParameter = "relative=1";
+
+// The query of a media playlist that lists the retained segments.
+struct RewindQuery {
+  Sequence first_sequence = 0;  // "from": earlier segments had expired at the viewer's join.
+  bool is_delta = false;        // _HLS_skip.
+};
 
 // Each request gets exactly one ViewerResponse, within 7 s.
 struct ViewerRequest {
@@ -31,6 +39,8 @@ struct ViewerRequest {
   std::uint32_t request_count = 1;
   std::optional<PartIndex> part_index;  // kSegment: only this part. kPlaylist: _HLS_part.
   bool omits_parts = false;             // kJoin, kPlaylist: the query has kNoPartsParameter.
+  std::optional<RewindQuery> rewind;    // kJoin, kPlaylist: the query has kRewindParameter.
+  bool is_relative = false;             // kJoin, kPlaylist: the query has kRelativeParameter.
 };
 
 // The parts at the end of a media playlist. The defaults, for one without parts, ignore _HLS_part.
@@ -59,6 +69,7 @@ struct ViewerResponse {
   int retry_after_s = 0;       // 503 only.
   Sequence next_sequence = 0;  // Media playlists only: one more than the last listed segment.
   PartCounts part_counts;
+  std::shared_ptr<const std::string> gzip_body;  // If set, `body` in gzip format.
 };
 
 }  // namespace vmesh

@@ -91,11 +91,10 @@ const pb::RenditionConfig& Primary::get_config() const {
 }
 
 std::string Primary::format_name() const {
-  const pb::Merge& merge =
-      get_last_merge(*context_.get_directory().find_channel(log_id_.channel_id));
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   return format_rendition_name(
       get_config().name(),
-      encoded_.generation() + get_generation_offset(log_id_.number, merge.number()));
+      get_name_generation(config, log_id_.number, encoded_, get_last_merge(config).number()));
 }
 
 void Primary::read_from(LogIndex next_index) {
@@ -241,6 +240,7 @@ void Primary::skip_record(pb::Record record) {
   if (!needs_keyframe) skipped_.Clear();
   if (skipped_.recovery_point_index() != 0) submit_replay(std::move(record));
   if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_.keyframe_index() != 0)) {
+    if (input.has_broadcast()) *skipped_.mutable_broadcast() = input.broadcast();
     begin_generation(index, input.next_sequence());
   }
 }
@@ -258,6 +258,7 @@ void Primary::submit_job(pb::Record record) {
   codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
   submitted_.set_input_index(record.index());
   submitted_.set_input_epoch(record.epoch());
+  if (input.has_broadcast()) *submitted_.mutable_broadcast() = input.broadcast();
   if (record.has_frame()) {
     submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
     submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
@@ -368,6 +369,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
   }
   if (job.segment_duration_us) {
     chunk_.set_ends_segment(true);
+    chunk_.set_unix_time_ms(context_.get_unix_time_ms());
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
   }

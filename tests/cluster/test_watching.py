@@ -1,0 +1,112 @@
+"""The end of a broadcast, rewind playlists, and a caching proxy in front."""
+
+import gzip
+import re
+import shutil
+import subprocess
+import urllib.request
+from urllib.parse import urljoin
+
+from support.video import decode_indexes, fetch_body, generate_clip, run_program
+from support.viewer import fetch_url, get_listed_range, get_live_url
+from support.waiting import wait_until
+
+NGINX_CONFIG = """
+daemon off; master_process off; pid nginx.pid; events {}
+http {
+  access_log off;
+  client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp;
+  uwsgi_temp_path tmp; scgi_temp_path tmp;
+  proxy_cache_path cache keys_zone=vmesh:1m;
+  server {
+    listen 127.0.0.1:8000;
+    location /tv/ {
+      proxy_pass %s;
+      proxy_cache vmesh;
+      proxy_cache_lock on;
+      add_header X-Cache $upstream_cache_status;
+    }
+  }
+}
+"""
+
+
+def list_uris(playlist):
+    return [line for line in playlist.decode().splitlines() if not line.startswith("#")]
+
+
+def test_channel_end_closes_both_publishers_and_a_later_broadcast_has_new_urls(
+    cluster, channel, clip_path, start_ffmpeg
+):
+    generate_clip(clip_path, 30)
+    main, backup, viewer = cluster.nodes[:3]
+    children = [start_ffmpeg("rtmp", main, channel)]
+    fetch_body(viewer, "final/source/playlist.m3u8?_HLS_msn=0")
+    children.append(start_ffmpeg("srt", backup, channel, role="backup"))
+    wait_until(lambda: cluster.show_channel("final")["waiting_ingest"], "the backup")
+    cluster.run_command("channel", "end", "final")
+    for child in children:
+        assert child.wait(60) != 0
+    state = cluster.show_channel("final")
+    assert (state["state"], state["last_end"]["cause"]) == ("ended", "operator_ended")
+
+    def fetch_playlists():
+        paths = [f"final/{name}/playlist.m3u8?rewind=1" for name in ("source", "72p")]
+        return [{fetch_body(node, path) for node in cluster.nodes} for path in paths]
+
+    playlists = fetch_playlists()
+    assert all(len(texts) == 1 and min(texts).endswith(b"#EXT-X-ENDLIST\n") for texts in playlists)
+    start_ffmpeg("rtmp", main, channel)
+
+    def find_new_variant():
+        uris = list_uris(fetch_body(viewer, "final/index.m3u8"))
+        return next((uri for uri in uris if "/72p.2/" in uri), None)
+
+    new_playlist = fetch_url(wait_until(find_new_variant, "a new name")).body
+    assert b"MEDIA-SEQUENCE:%d\n" % len(list_uris(min(playlists[0]))) in new_playlist
+    assert fetch_playlists() == playlists
+    source, transcoded = (
+        decode_indexes(run_program(
+            *"ffmpeg -v error -i".split(), get_live_url(viewer, f"final/{name}/playlist.m3u8"),
+            *"-c copy -f nut -".split()))
+        for name in ("source", "72p")
+    )
+    assert len(source) >= 60 and source == transcoded
+    assert "unknown_channel" in cluster.run_command("channel", "end", "other", expected_status=1)
+
+
+def test_rewind_through_a_caching_proxy(cluster, tmp_path):
+    channel, node = cluster.create_channel("final"), cluster.nodes[0]
+    cluster.vmesh.start_command("publish", "final", "--key", channel.stream_key, "--bitrate",
+                                100_000, "--dir", cluster.directory)
+    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG % get_live_url(node, ""))
+    nginx = shutil.which("nginx") or "/usr/sbin/nginx"
+    command = [nginx, "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"]
+    cluster.vmesh.children.append(subprocess.Popen(command))
+    join_url = "http://127.0.0.1:8000/tv/final/index.m3u8?rewind=1&relative=1"
+
+    def fetch_success(url):
+        return wait_until(lambda: (response := fetch_url(url)).status == 200 and response, url)
+
+    join = fetch_success(join_url)
+    assert b"://" not in join.body and join.headers["Cache-Control"] == "max-age=1"
+    playlist_url = urljoin(join_url, list_uris(join.body)[-1])
+    blocking_url = playlist_url + "&_HLS_msn=7"
+    playlist = fetch_success(blocking_url).body
+    listed = get_listed_range(playlist)
+    assert listed.start == 0 and b"CAN-SKIP-UNTIL=12" in playlist
+    assert fetch_success(blocking_url).headers["X-Cache"] == "HIT"
+    # A cached copy of this URL could be older than a playlist that its viewer has seen.
+    assert {fetch_success(playlist_url).headers["X-Cache"] for _ in range(2)} == {"MISS"}
+    for uri in list_uris(playlist):
+        first, second = (fetch_success(urljoin(playlist_url, uri)) for _ in range(2))
+        assert second.headers["X-Cache"] == "HIT"
+        assert first.body == second.body == fetch_body(node, f"final/360p/{uri}")
+
+    delta = fetch_success(blocking_url + "&_HLS_skip=YES").body
+    skipped_count = int(re.search(rb"SKIPPED-SEGMENTS=(\d+)", delta)[1])
+    assert list_uris(delta) == [f"{skipped_count + index}.seg" for index in range(6)]
+    request = urllib.request.Request(blocking_url, headers={"Accept-Encoding": "gzip"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        assert response.headers["Content-Encoding"] == "gzip"
+        assert gzip.decompress(response.read()).startswith(playlist)

@@ -1,0 +1,119 @@
+#include "delivery/rewind_playlist.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "delivery/playlist.h"
+#include "log/segment_history.h"
+
+namespace vmesh::delivery {
+namespace {
+
+using testing::HasSubstr;
+
+class RewindPlaylistTest : public testing::Test {
+ protected:
+  void add_segments(int count, std::uint32_t duration_us = 2'000'000) {
+    for (; count > 0; --count) {
+      time_us += duration_us;
+      pb::SegmentInfo& info = *complete.add_window();
+      info.set_sequence(live_edge.next_sequence());
+      info.set_duration_us(duration_us);
+      info.set_discontinuity_sequence(discontinuity_sequence);
+      live_edge.set_next_sequence(info.sequence() + 1);
+      *live_edge.add_window() = info;
+      if (live_edge.window_size() <= 6) continue;
+      log::append_to_history(*live_edge.mutable_history(), live_edge.window(0), time_us / 1000);
+      live_edge.mutable_window()->DeleteSubrange(0, 1);
+      log::trim_history(*live_edge.mutable_history(),
+                        std::chrono::milliseconds(config.retention_ms()), time_us / 1000);
+    }
+  }
+
+  std::string format_playlist(RewindQuery query = {}) {
+    return *RewindPlaylists().create_response({.rewind = query}, config, live_edge, false).body;
+  }
+
+  Sequence get_first_sequence(RewindQuery query = {}) {
+    const std::string text = format_playlist(query);
+    return std::stoull(text.substr(text.find("MEDIA-SEQUENCE:") + 15));
+  }
+
+  void SetUp() override { config.set_retention_ms(600'000); }
+
+  pb::ChannelConfig config;
+  pb::LiveEdge live_edge;
+  pb::LiveEdge complete;  // Its window has every segment.
+  std::int64_t time_us = 1'800'000'000'000'000;
+  std::uint64_t discontinuity_sequence = 0;
+};
+
+TEST_F(RewindPlaylistTest, DeltaUpdateKeepsTheLastSixTargetDurations) {
+  add_segments(100);
+  ++discontinuity_sequence;
+  add_segments(3, 4'000'000);
+  EXPECT_EQ(format_playlist({.is_delta = true}),
+            "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:2\n"
+            "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL=12.0\n"
+            "#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"
+            "#EXT-X-SKIP:SKIPPED-SEGMENTS=100\n#EXT-X-DISCONTINUITY\n"
+            "#EXTINF:4.000,\n100.seg\n#EXTINF:4.000,\n101.seg\n#EXTINF:4.000,\n102.seg\n");
+}
+
+TEST_F(RewindPlaylistTest, RepeatsTheLivePlaylistsEntriesAndNeverGoesBackUnderClockSteps) {
+  std::mt19937 random(1);
+  Sequence previous_first = 0;
+  const auto get_entries = [](const std::string& text) {
+    return text.substr(text.find("#EXT-X-MEDIA-SEQUENCE"));
+  };
+  for (int step = 0; step < 400; ++step) {
+    discontinuity_sequence += random() % 16 == 0 ? 1 : 0;
+    if (random() % 32 == 0)
+      time_us += (static_cast<std::int64_t>(random() % 800) - 400) * 1'000'000;
+    add_segments(1 + static_cast<int>(random() % 4), 1'000'000 + random() % 2 * 1'002'000);
+    const Sequence first = get_first_sequence();
+    ASSERT_GE(first, previous_first);
+    complete.mutable_window()->DeleteSubrange(0, static_cast<int>(first - previous_first));
+    previous_first = first;
+    ASSERT_EQ(get_entries(format_playlist()), get_entries(format_media_playlist(complete, 0)));
+  }
+  EXPECT_GT(previous_first, 0);
+}
+
+TEST_F(RewindPlaylistTest, OmitsWhatExpiredDuringAPauseOfTheBroadcast) {
+  add_segments(1000);
+  EXPECT_EQ(get_first_sequence(), 1000 - 306);
+  EXPECT_EQ(create_rewind_query(config, live_edge, time_us / 1000 + 2000).first_sequence, 0);
+  time_us += 404'000'000;
+  const RewindQuery query = create_rewind_query(config, live_edge, time_us / 1000);
+  EXPECT_EQ(format_rewind_query(query), "rewind=1&from=894");
+  EXPECT_EQ(get_first_sequence(query), 900);
+  EXPECT_EQ(get_first_sequence({5000}), 994);
+  add_segments(1);
+  EXPECT_EQ(get_first_sequence(), 896);
+}
+
+TEST_F(RewindPlaylistTest, ADayOfSegmentsFitsASmallNoticeAndIsCompressedOnce) {
+  config.set_retention_ms(7 * 24 * 3600 * 1000);
+  add_segments(44'000);
+  EXPECT_EQ(get_first_sequence(), 44'000 - 43'206);
+  EXPECT_LT(live_edge.ByteSizeLong(), 200);
+  RewindPlaylists playlists;
+  const ViewerRequest request{.rewind = RewindQuery{}};
+  const ViewerResponse response = playlists.create_response(request, config, live_edge, true);
+  EXPECT_THAT(*response.body, testing::EndsWith("43999.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_LT(response.gzip_body->size(), response.body->size() / 5);
+  EXPECT_EQ(playlists.create_response(request, config, live_edge, true).gzip_body,
+            response.gzip_body);
+}
+
+TEST_F(RewindPlaylistTest, BoundsTheHistoryOfIrregularDurations) {
+  config.set_retention_ms(24 * 3600 * 1000);
+  for (int index = 0; index < 4500; ++index) add_segments(1, 1'990'000 + index % 2 * 20'000);
+  EXPECT_LE(live_edge.history(0).ByteSizeLong(), log::kMaxHistoryByteCount);
+  EXPECT_THAT(format_playlist(), HasSubstr("#EXTINF:1.990,\n500.seg\n#EXTINF:2.010,\n501.seg\n"));
+}
+
+}  // namespace
+}  // namespace vmesh::delivery
