@@ -22,6 +22,13 @@ class PathwayErrorController extends Hls.DefaultConfig.errorController {
         error.errorAction = { ...SWITCH_PATHWAY };
       }
     });
+    // This listener runs before those of the other controllers, which read what it sets.
+    hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+      if (hls.config.startDistance) details.startTimeOffset = -hls.config.startDistance;
+      if (!details.partTarget || hls.lowLatencyMode) return;
+      hls.lowLatencyMode = true;
+      hls.targetLatency = hls.config.partHoldBack;
+    });
   }
 }
 
@@ -43,8 +50,12 @@ export const HLS_CONFIG = {
   errorController: PathwayErrorController,
   // Reload when the next segment is due, so that a healthy node answers at once.
   lowLatencyMode: false,
+  // Seconds behind the last part, if the playlist has parts (journal/low-latency-playback.md).
+  partHoldBack: 1.25,
+  startDistance: null, // Seconds before the end of a rewind playlist, at which playback starts.
   // At least 6 s stay buffered. That covers a transcoder's failover and a change of node together.
   liveSyncDurationCount: 4,
+  liveSyncOnStallIncrease: 0,
   initialLiveManifestSize: 3,
   backBufferLength: 30,
   // fMP4 needs no transmuxing, and a worker would need blob: scripts in the security policy.

@@ -1,4 +1,5 @@
-// Plays the channel that the URL /play/CHANNEL names, and joins again after any fatal error.
+// Plays the channel that the URL /play/CHANNEL names, and joins again after any fatal error. The
+// query may have relative=1, behind a proxy, and hold_back=SECONDS, for a low-latency channel.
 
 import { BufferControl } from "./player-buffer.js";
 import { HLS_CONFIG, isNodeFailure, resumeLoading } from "./player-config.js";
@@ -9,18 +10,22 @@ const MAX_ORIGIN_COUNT = 8;
 const RETRY_DELAY_MS = 500;
 const MIN_RETRY_BUFFER_S = 1; // With less, a network error leads to a new join.
 const OFF_AIR_TIMEOUT_MS = 6000;
-const MAX_LIVE_DISTANCE_S = 14;
+const REWIND_STEP_S = 30;
 // The source is listed after two segments, and a whole audience must not ask at once.
 const MIN_VARIANT_CHECK_DELAY_MS = 6000;
 const VARIANT_CHECK_JITTER_MS = 30000;
+const MIN_BROADCAST_CHECK_DELAY_MS = 2000;
+const BROADCAST_CHECK_JITTER_MS = 6000;
 
 const channel = location.pathname.split("/")[2];
+const pageQuery = new URLSearchParams(location.search);
 const video = document.querySelector("video");
 const quality = document.getElementById("quality");
 // The nodes that can answer a join, in the order in which to try them.
 const origins = [location.origin];
 let hls = null;
-let admissionQuery = ""; // Of the variant URLs. With it, an overloaded node admits a new join.
+let admissionToken = null; // Of the variant URLs. With it, an overloaded node admits a new join.
+let rewindDistance = null; // From the live edge, at which a join starts. Null joins without rewind.
 let chosenRendition = null; // Without its generation. Null selects automatically.
 let stallCount = 0;
 let isOffAir = false;
@@ -48,7 +53,11 @@ function getBaseName(url) {
 }
 
 function getJoinUrl() {
-  return `${origins[0]}/live/${channel}/index.m3u8${admissionQuery}`;
+  const url = new URL(`/live/${channel}/index.m3u8`, origins[0]);
+  if (admissionToken) url.searchParams.set("admitted", admissionToken);
+  if (rewindDistance !== null) url.searchParams.set("rewind", 1);
+  if (pageQuery.get("relative") === "1") url.searchParams.set("relative", 1);
+  return url.href;
 }
 
 function addOrigin(url) {
@@ -90,9 +99,33 @@ function schedule(action, delayMs = 0) {
   return setTimeout(() => hls === current && action(), delayMs);
 }
 
-function rejoinChannel() {
+// Returns the distance at which a new join continues this one.
+function getRewindDistance() {
+  if (rewindDistance === null || video.played.length === 0) return rewindDistance;
+  return bufferControl.getLiveDistance();
+}
+
+function rejoinChannel(distance = getRewindDistance()) {
+  rewindDistance = distance;
   stopPlayback("Buffering", "secondary");
   joinChannel();
+}
+
+function seekBack() {
+  if (!hls?.latestLevelDetails) return;
+  if (rewindDistance === null) {
+    rejoinChannel(bufferControl.getLiveDistance() + REWIND_STEP_S);
+  } else {
+    const { fragmentStart } = hls.latestLevelDetails;
+    video.currentTime = Math.max(video.currentTime - REWIND_STEP_S, fragmentStart);
+  }
+}
+
+// After a seek or a long pause, hls.js would jump from before the live playlist to its end.
+function followPosition() {
+  const details = hls?.latestLevelDetails;
+  if (rewindDistance !== null || !details || video.played.length === 0) return;
+  if (video.currentTime < details.fragmentStart) rejoinChannel(bufferControl.getLiveDistance());
 }
 
 // An error returns hls.js to automatic selection. That is right if the rendition has failed, but
@@ -110,6 +143,8 @@ function handleError(_, error) {
   }
   schedule(() => {
     origins.push(origins.shift());
+    // An overloaded node refuses rewind before live playback.
+    rewindDistance = [410, 503].includes(error.response?.code) ? null : getRewindDistance();
     stopPlayback(...describeFailure(error));
     setTimeout(joinChannel, MIN_REJOIN_DELAY_MS + Math.random() * REJOIN_JITTER_MS);
   });
@@ -125,15 +160,32 @@ function handleLevels(_, { levels }) {
   if (findChosenLevel() >= 0) hls.startLevel = hls.loadLevel = findChosenLevel();
 }
 
+async function hasNewVariant() {
+  const known = new Set(hls.levels.map((level) => getRenditionName(level.uri)));
+  const response = await fetch(getJoinUrl()).catch(() => null);
+  const text = response?.ok ? await response.text().catch(() => "") : "";
+  const uris = text.split("\n").filter((line) => line && !line.startsWith("#"));
+  return uris.some((uri) => !known.has(getRenditionName(new URL(uri, response.url))));
+}
+
 // A new session can have other variants, since they depend on the input.
 async function checkVariants() {
   const current = hls;
-  const response = await fetch(getJoinUrl()).catch(() => null);
-  const text = response?.ok ? await response.text().catch(() => "") : "";
-  const urls = text.split("\n").filter((line) => line.startsWith("http"));
-  if (hls !== current || video.paused) return;
-  const known = new Set(hls.levels.map((level) => getRenditionName(level.uri)));
-  if (urls.some((url) => !known.has(getRenditionName(url)))) rejoinChannel();
+  if ((await hasNewVariant()) && hls === current && !video.paused) rejoinChannel();
+}
+
+// The broadcast after `channel end` has new playlists.
+function awaitNextBroadcast() {
+  const current = hls;
+  const checkJoin = async () => {
+    const hasBegun = video.ended && (await hasNewVariant());
+    if (hls !== current) return;
+    if (hasBegun) rejoinChannel(null);
+    else awaitNextBroadcast();
+  };
+  clearTimeout(variantCheckTimer);
+  const delayMs = MIN_BROADCAST_CHECK_DELAY_MS + Math.random() * BROADCAST_CHECK_JITTER_MS;
+  variantCheckTimer = schedule(checkJoin, delayMs);
 }
 
 function handlePlaylist(_, { details }) {
@@ -142,9 +194,13 @@ function handlePlaylist(_, { details }) {
     return;
   }
   isOffAir = Date.now() - details.advancedDateTime > OFF_AIR_TIMEOUT_MS;
-  if (isOffAir) bufferControl.playRemainder();
+  if (isOffAir || !details.live) bufferControl.playRemainder();
   // The variants of a channel's first seconds are incomplete, and playback has not begun.
   initialSegmentCount ??= details.fragments.length;
+  if (!details.live) {
+    awaitNextBroadcast();
+    return;
+  }
   const { initialLiveManifestSize } = HLS_CONFIG;
   if (initialSegmentCount < initialLiveManifestSize) {
     if (details.fragments.length >= initialLiveManifestSize) schedule(rejoinChannel);
@@ -167,13 +223,14 @@ function handleSegment(_, { frag }) {
 }
 
 function joinChannel() {
-  hls = new Hls(HLS_CONFIG);
+  const partHoldBack = Number(pageQuery.get("hold_back")) || HLS_CONFIG.partHoldBack;
+  hls = new Hls({ ...HLS_CONFIG, partHoldBack, startDistance: rewindDistance });
   bufferControl = new BufferControl(hls, video);
   initialSegmentCount = discontinuitySequence = null;
   hls.on(Hls.Events.ERROR, handleError);
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
     for (const level of levels) addOrigin(level.url);
-    admissionQuery = new URL(levels[0].url).search;
+    admissionToken = new URL(levels[0].url).searchParams.get("admitted");
   });
   hls.on(Hls.Events.MANIFEST_PARSED, handleLevels);
   hls.on(Hls.Events.LEVEL_UPDATED, handlePlaylist);
@@ -184,20 +241,22 @@ function joinChannel() {
 }
 
 function describePlayback() {
+  if (!hls.latestLevelDetails.live) return ["Ended", "secondary"];
   if (video.paused && video.played.length > 0) return ["Paused", "secondary"];
   if (bufferControl.isStalled || video.played.length === 0) {
     if (isOffAir) return ["Off air", "secondary"];
     return ["Buffering", bufferControl.isStalled ? "warning" : "secondary"];
   }
-  const distance = bufferControl.getLiveDistance();
-  if (distance <= MAX_LIVE_DISTANCE_S) return ["Live", "success"];
-  return [`${Math.round(distance)} s behind`, "secondary"];
+  if (!bufferControl.isBehind()) return ["Live", "success"];
+  return [`${Math.round(bufferControl.getLiveDistance())} s behind`, "secondary"];
 }
 
 function updateDisplay() {
   setText("buffer", `${hls ? bufferControl.getBufferedSeconds().toFixed(1) : "0.0"} s`);
   if (!hls?.latestLevelDetails) return; // The status of the last failure stays.
   setStatus(...describePlayback());
+  const isBehind = rewindDistance !== null || bufferControl.isBehind();
+  document.getElementById("live").hidden = !isBehind || !hls.latestLevelDetails.live;
   quality.value = hls.autoLevelEnabled ? "" : getBaseName(hls.levels[hls.manualLevel].uri);
 }
 
@@ -211,6 +270,10 @@ function startPlayer() {
     updateDisplay();
   });
   video.addEventListener("playing", () => bufferControl.handlePlaying());
+  video.addEventListener("play", followPosition);
+  video.addEventListener("seeking", followPosition);
+  document.getElementById("rewind").addEventListener("click", seekBack);
+  document.getElementById("live").addEventListener("click", () => hls && rejoinChannel(null));
   setInterval(updateDisplay, 250);
   joinChannel();
 }
@@ -220,9 +283,10 @@ setText("channel", channel);
 if (Hls.isSupported()) {
   startPlayer();
 } else {
-  quality.disabled = true;
+  quality.disabled = document.getElementById("rewind").hidden = true;
   video.addEventListener("playing", () => setStatus("Live", "success"));
   video.addEventListener("pause", () => setStatus("Paused", "secondary"));
+  video.addEventListener("ended", () => setStatus("Ended", "secondary"));
   video.addEventListener("error", () => setStatus("This browser cannot play the channel", "error"));
-  video.src = `/live/${channel}/index.m3u8`;
+  video.src = getJoinUrl();
 }

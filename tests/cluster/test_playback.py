@@ -32,6 +32,7 @@ const [bitCount, fps] = arguments;
 const video = document.querySelector("video");
 const context = new OffscreenCanvas(bitCount, 1).getContext("2d", { willReadFrequently: true });
 window.indexOffsets = new Set();
+window.shownIndex = null;
 video.requestVideoFrameCallback(function recordPicture() {
   const frame = new VideoFrame(video);
   context.drawImage(frame, 0, 0, bitCount, 1);
@@ -39,6 +40,7 @@ video.requestVideoFrameCallback(function recordPicture() {
   let index = 0;
   for (let bit = 0; bit < bitCount; ++bit) index += (pixels[4 * bit] > 128) << bit;
   window.indexOffsets.add(Math.round(index - (frame.timestamp * fps) / 1e6));
+  window.shownIndex = index;
   frame.close();
   video.requestVideoFrameCallback(recordPicture);
 });
@@ -289,4 +291,34 @@ def test_player_explains_why_a_channel_does_not_play(browser, cluster, stream):
     browser.wait_for_text("#status", "Off air")
     open_player(browser, cluster.nodes[0], stream.channel.name)
     browser.wait_for_text("#status", "synthetic frames")
+    assert browser.list_script_errors() == []
+
+
+def get_shown_index(browser):
+    """Return the index of the picture on the screen."""
+    browser.driver.execute_script(RECORD_OFFSETS, BIT_COUNT, FPS)
+    script = "return window.shownIndex !== null && [window.shownIndex]"
+    return wait_until(lambda: browser.driver.execute_script(script), "a picture")[0]
+
+
+def test_player_rewinds_returns_to_live_and_follows_the_end_of_a_broadcast(browser, cluster, clip):
+    channel, node = create_video_channel(cluster), cluster.nodes[0]
+    past_count = 16 * GOP_FRAME_COUNT
+    frames = create_frames(clip)
+    Publisher(channel, node, frames[:past_count], speed=16).run()
+    fetch_playlist(node, "final/source", 15)
+    open_player(browser, node)
+    browser.wait_for_text("#status", "Live")
+    assert get_shown_index(browser) >= past_count - 6 * GOP_FRAME_COUNT
+    browser.find_element("#rewind").click()
+    browser.wait_for_text("#status", "s behind")
+    assert get_shown_index(browser) < past_count - 6 * GOP_FRAME_COUNT
+    browser.find_element("#live").click()
+    wait_for_segment(browser, 10)
+
+    cluster.run_command("channel", "end", "final")
+    browser.wait_for_text("#status", "Ended")
+    Publisher(channel, node, frames[: 4 * GOP_FRAME_COUNT], speed=4, session_id=2).run()
+    browser.wait_for_text("#rendition", ".2")
+    browser.wait_for_text("#status", "Live")
     assert browser.list_script_errors() == []

@@ -7,6 +7,7 @@ import subprocess
 import urllib.request
 from urllib.parse import urljoin
 
+from support.ingest import Broadcaster
 from support.video import decode_indexes, fetch_body, generate_clip, run_program
 from support.viewer import fetch_url, get_listed_range, get_live_url
 from support.waiting import wait_until
@@ -77,8 +78,7 @@ def test_channel_end_closes_both_publishers_and_a_later_broadcast_has_new_urls(
 
 def test_rewind_through_a_caching_proxy(cluster, tmp_path):
     channel, node = cluster.create_channel("final"), cluster.nodes[0]
-    cluster.vmesh.start_command("publish", "final", "--key", channel.stream_key, "--bitrate",
-                                100_000, "--dir", cluster.directory)
+    broadcaster = Broadcaster(channel, [node]).start()
     (tmp_path / "nginx.conf").write_text(NGINX_CONFIG % get_live_url(node, ""))
     nginx = shutil.which("nginx") or "/usr/sbin/nginx"
     command = [nginx, "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"]
@@ -110,3 +110,5 @@ def test_rewind_through_a_caching_proxy(cluster, tmp_path):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
         assert response.headers["Content-Encoding"] == "gzip"
         assert gzip.decompress(response.read()).startswith(playlist)
+    broadcaster.stop_event.set()
+    broadcaster.join()

@@ -21,7 +21,7 @@ bool is_merged_name(const std::string& rendition) {
   const std::string name = strip_generation(rendition);
   const LogNumber number = name == kSourceRenditionName ? kSourceLog : kSourceLog + 1;
   return name != rendition &&
-         std::stoul(rendition.substr(name.size() + 1)) > get_generation_offset(number, 1);
+         std::stoul(rendition.substr(name.size() + 1)) > get_generation_offset({}, number, 1);
 }
 
 // Throws Error(promise) if `check` throws Error.
