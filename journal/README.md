@@ -67,6 +67,9 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [HTTPS delivery](https-delivery.md)
 - [HTTPS without AVX-512](https-without-avx512.md)
 - [Player failover and content steering](player-failover.md)
+- [Low-latency playback, and other players](low-latency-playback.md)
+- [Rewind playlists](rewind.md)
+- [Ending a broadcast](channel-end.md)
 
 ## Control plane
 

@@ -28,6 +28,8 @@ class PathwayErrorController extends Hls.DefaultConfig.errorController {
       if (!details.partTarget || hls.lowLatencyMode) return;
       hls.lowLatencyMode = true;
       hls.targetLatency = hls.config.partHoldBack;
+      // A reload blocks for a part and a failover. After a timeout, hls.js would poll each second.
+      hls.config.playlistLoadPolicy = createLoadPolicy(1600, 2500, 1);
     });
   }
 }

@@ -1,6 +1,7 @@
 """The player page in Chromium."""
 
 import itertools
+import re
 from urllib.parse import urlsplit
 
 import pytest
@@ -321,4 +322,25 @@ def test_player_rewinds_returns_to_live_and_follows_the_end_of_a_broadcast(brows
     Publisher(channel, node, frames[: 4 * GOP_FRAME_COUNT], speed=4, session_id=2).run()
     browser.wait_for_text("#rendition", ".2")
     browser.wait_for_text("#status", "Live")
+    assert browser.list_script_errors() == []
+
+
+def test_player_shows_the_parts_of_real_ffmpeg_in_order_through_a_failover(
+    browser, cluster, clip_path, start_ffmpeg
+):
+    generate_clip(clip_path, 64, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT, b_frames=0)
+    channel = create_video_channel(cluster, options=["--low-latency"])
+    primary = cluster.show_channel("final")["renditions"]["144p"]["primary"]
+    ingest, entry = [node for node in cluster.nodes if node["id"] != primary][:2]
+    start_ffmpeg("rtmp", ingest, channel)
+    open_player(browser, entry, "final?relative=1")
+    browser.wait_for_text("#status", "Live")
+    Select(browser.find_element("#quality")).select_by_visible_text("144p")
+    browser.wait_for_text("#rendition", "144p")
+    browser.driver.execute_script(RECORD_OFFSETS, BIT_COUNT, FPS)
+    with cluster.inject_fault("partition", cluster.get_cabinet(primary)):
+        sequence = cluster.show_channel("final")["renditions"]["144p"]["next_sequence"] + 2
+        wait_for_segment(browser, sequence)
+    assert len(browser.driver.execute_script("return [...window.indexOffsets]")) == 1
+    assert any(re.search(r"/144p/\d+\.\d+\.m4s", url) for url in list_requested_urls(browser))
     assert browser.list_script_errors() == []

@@ -37,8 +37,8 @@ BIT_COUNT = 16  # Of the clock, in milliseconds.
 RENDITION, LADDER = "144p", "144p:400000:1000"
 HARNESS_PORT = 8000
 WARM_UP_S = 15
-LOSS_S = {"primary": 3, "viewer": 40}
-LOSS_PERIOD_S = {"primary": 12, "viewer": 60}
+LOSS_S = {"primary": 3, "viewer": 30}
+LOSS_PERIOD_S = {"primary": 12, "viewer": 35}
 MEDIAMTX_CONFIG = "{logLevel: error, hlsAlwaysRemux: true, paths: {video: {}}}"
 
 START_PROBE = """

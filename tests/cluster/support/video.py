@@ -116,9 +116,9 @@ def create_frames(clip, start_s=0):
     return frames
 
 
-def create_video_channel(cluster, name="final", ladder=LADDER):
+def create_video_channel(cluster, name="final", ladder=LADDER, options=()):
     result = cluster.run_json_command(
-        "channel", "create", name, "--codec", "h264", "--ladder", ladder
+        "channel", "create", name, "--codec", "h264", "--ladder", ladder, *options
     )
     return parse_credentials(result)
 
