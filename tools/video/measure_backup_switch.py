@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from emulated_network import TOPOLOGIES, EmulatedNetwork
-from measure_rtmp_stall import publish_clip, run_process
+from measure_rtmp_stall import run_process
 from measure_video import FFMPEG, FPS, SEGMENT_S, Cluster, fetch_resource, run_program
 
 FIFO_OPTIONS = ("queue_size=1000:drop_pkts_on_overflow=1:attempt_recovery=1:recover_any_error=1"
@@ -71,14 +71,15 @@ def measure_switches(cluster: Cluster, network: EmulatedNetwork, clips: list[Pat
                 "|".join(f"[f=flv]{url}" for url in urls)))
         else:
             for clip, url in zip(clips, urls):
-                stack.enter_context(publish_clip(clip, url))
+                stack.enter_context(run_process(*FFMPEG, "-re", "-stream_loop", -1, "-i", clip,
+                                                "-c", "copy", "-f", "flv", url))
         period_s = SEGMENT_S * (PERIOD_SEGMENT_COUNT + 1 / switch_count)
         fault_times = [time.monotonic() + period_s * (index + 1) for index in range(switch_count)]
         end_time = fault_times[-1] + SEGMENT_S * DEAD_SEGMENT_COUNT
         future = stack.enter_context(ThreadPoolExecutor()).submit(follow_source, viewer, end_time)
         for fault_time in fault_times:
-            on_air = nodes[cluster.show_channel()["ingest"]]
             time.sleep(fault_time - time.monotonic())
+            on_air = nodes[cluster.show_channel()["ingest"]]
             with network.cut_cabinet(cluster, on_air):
                 time.sleep(LOSS_S if fault_time < fault_times[-1] else end_time - fault_time)
         data, arrivals = future.result()
