@@ -4,7 +4,7 @@ The goals are 1.5 s glass to glass in the player page, 2 s in stock players, and
 The page stays 1.25 s behind the last part, the lowest value at which the [probes](low-latency-parts.md) had no stall on loopback.
 
 All runs are `tools/video/measure_playback.py`: a burnt-in clock, a transcoded 144p rendition, Chromium 156, hls.js 1.7.5, Shaka 5.3.8, video.js 8.24.1 and MediaMTX 1.17.1.
-They precede the single overload controller. Only the two runs of 20 losses had frame batches and the page's longer reload timeout.
+They precede the single overload controller. Only the runs of 20 and 8 losses had frame batches and the page's longer reload timeout.
 
 **The wrong guess was that nine cores could run seven measurements side by side, beside a build.** Nodes logged `cpu_overload`, and players started late. These runs need repeating on an idle machine.
 
@@ -37,14 +37,21 @@ This shows two open defects in the page. A stall can last 4 to 6 s while other p
 And `BufferControl` takes a distance of over 4 s beyond the target for the viewer's choice, so the page then never catches up by itself.
 
 On the reference network, every player started 6 to 11 s behind and stayed there, so that run says nothing about 2 s. Only Shaka stalled, in 5 losses.
-Whether CPU or the network delayed the start is unknown. Stalls were not plotted against hold-back, since the players did not keep theirs.
+A second run, of 8 losses at a load average of 3 to 9, started normally. The default page, 1.35 s behind, froze once for 4.8 s and ended 6.2 s behind, so overload does not explain that freeze.
+With a hold-back of 1.75 s, it was 1.83 s behind and never stalled. Stalls were not plotted against hold-back, since the players did not keep theirs.
 
 ## The viewer's node is silent for 40 s
 
-Whole segments, one run each, with a load average of 17 to 43. Stock Shaka froze for 7.4 s, and stock video.js for 30 s, after which it played again.
+Whole segments, one run each, with a load average of 17 to 43. Stock Shaka froze for 7.4 s, and stock video.js for at least 30 s.
 Shaka did not freeze with the configuration in [playback](../docs/playback.md#other-players), 10.6 s behind live instead of 6.6. No configuration of video.js was tried.
 
 ## The backup publisher on the reference network
 
-`measure_backup_switch.py --network reference` gave no figure under the same overload. With `tee`, `channel show` named no ingest node before one of the switches, which ended the tool.
-With `--independent`, it printed nothing in nine minutes. Neither was diagnosed, so a defect in the switch is not excluded.
+`measure_backup_switch.py --network reference --switches 6`, one run each, at a load average of 3 to 6:
+
+| Senders | Added segment delay by switch (s) | With an output dead for 40 s |
+| --- | --- | --- |
+| One `tee`: 2,700 of 2,700 frames, none different | -0.01, 0.01, 0.02, 0.10, 0.35, 0.02 | 0.11 |
+| `--independent` | 1.61, 1.65, 1.39, 1.19, 0.74, 0.75 | 0.05 |
+
+Two earlier runs of each gave no figure. The tool did not loop the independent clips. With `tee`, it read `channel show` just after a cabinet returned, which at times named no ingest node; it now reads it before the next loss.
