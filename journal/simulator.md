@@ -132,3 +132,23 @@ Only 47385 still failed on trunk. The others were replayed at 326a41b, and pass 
 | 20183, 47385, 70236 (`small_disks`: P9, P13) | A fast publisher took 200 to 330 KiB beyond the disk's shares, of a reserve that gives others 192. A share of 1 byte admitted a frame that costs 144 KiB. And at a segment boundary no segment is in progress, so the risen bitrate was invisible, and the channel got the reserve of an established one | A share covers the replica's largest frame so far. The rise is read from all frames in memory. The two were not tried separately |
 | `--degraded-link` 185 | Forgetting a packet records the link's first loss, which shortens the timeout of packets in flight, after they were checked. It was one needless wakeup, not the endless loop that the message suggests | The detection repeats |
 | `--degraded-link` 8962 (P9) | With 99% loss outbound, a heartbeat passed about twice a second, which kept the lease. The replicas' own packets kept the silence at 0, and the loss ratio needs acknowledgements, so no node looked better | Silence counts from the last acknowledgement of a new packet |
+
+## Sweep with parts, off-air leases and the new link estimate
+
+`vmesh-sim --seeds RANGE --jobs 12 MODE` at 4740895, on a busy machine. Ranges start at 1, and at 4001 with `--low-latency`. No seed violated a safety promise.
+
+| Mode | Seeds, each | Failed | Core-seconds per seed | Failed with `--low-latency` | Core-seconds per seed |
+| --- | --- | --- | --- | --- | --- |
+| Default | 4,000 | 0 | 0.50 | 1 | 0.85 |
+| `--second-failure` | 800 | 0 | 0.58 | 0 | 0.98 |
+| `--degraded-link` | 800 | 0 | 0.50 | 0 | 1.1 |
+| `--maintenance` | 800 | 0 | 3.3 | 0 | 7.3 |
+| `--cpu-quota` | 200 | 8 | 4.0 | 11 | 8.9 |
+
+None of the failures is fixed:
+
+- Seed 4439 (P19): three controllers moved three replicas to one node within 2 s, and one of them moved again 25 s later.
+- `--cpu-quota`: in 9 seeds a lease moved twice (38, 4098), in 3 one moved for `no_progress` or `degraded_link` (10, 95, 4188), and in 7 recovery took over 15 s (97, 4094).
+  In 4094, nodes paused renditions after the overload had ended, with measured capacities as low as 0.012 cores.
+
+At ec0f753 with the trailing-audio fix, 1,848 further seeds from 10001, in the modes other than `--cpu-quota`, had no failure.

@@ -96,3 +96,15 @@ until the third replica returns or an operator recovers it.
   profile allows a channel to stay sealed only after a rollback.
 - On loopback, on a shared machine, with six cabinets and default settings, in one run: after a power loss of all cabinets with one not returning,
   `source.2` was listed after 67.9 s, and the session closed at its last acknowledged frame.
+
+## The faults that leave a listed segment at 503
+
+Two intact disks suffice, so this is a miss of P3. P23's frames are kept, under the new name. By `get_saved_end`, it needs all of these:
+
+1. A and C sync a segment's last record, and the segment is listed. B has not synced that record.
+2. C is lost for 60 s, and A or B loses power before B copies the record.
+3. A has no proof of the commit: it never learned of it, or it lost power before it synced the segment.
+
+No replica has to lag: C's loss and B's power loss within about one round trip of the commit are enough.
+If B never restarted and has promised no later epoch, A's version appears to be the only possible one, which would be a third proof. It was not built or modelled:
+it does not cover B's power loss, and it fails if A was rolled back twice. Only the second sync closes every case.

@@ -77,3 +77,26 @@ Any protocol change alters a seed's run, so the 18 seeds were only more random r
 | 11320; 33136; 36308 | New, and each fails with its fix reverted: `ChannelLosesTheDiskReserveOnceItsBitrateRises`; `NewMemberHasItsShareOfTheDiskBeforeItsFirstTick`; `DetectsLostOwnWriteWhoseRevisionAnotherControllerRepeated` |
 | 3815, 4143, 5822, 13893, 96195, 104130, 206815, 827985; maintenance 984, 1264, 1419, 10082; degraded link 32056, 55714 | Matched to existing tests by name or commit; their fixes were not reverted again |
 | 18665 (a primary that is still marked down is unassigned) | None. It costs one needless move |
+
+## From cac8815 to ec0f753
+
+A third review, by a model that wrote none of these changes. "Restored" refers to the commit "Restore checks that test changes had loosened", which was ready only after the code freeze.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `regression_seeds.h`, seeds 32056 and 55714 | Removed | Justified, but **18665 lost its only test**. Restored as `KeepsReportingPrimaryThatIsStillMarkedDown`. The other matches above were not verified again |
+| `EndsPlaylistAndSessionAndKeepsThePartialSegment` | 503 for 404 | Equal. The status is still exact, and the survivors cannot know that the segment was never listed |
+| `GapInMediaTimeIsNoBacklog` | 10 for 11 | Stricter. 10 s of media in 9 s is 1 s ahead, which the old pacer ignored |
+| `TimestampJumpDelaysNoFrame` | Runs through the segmenter | Equal: the same jump and assertion, on the production path |
+| The SRT credential test | A gateway secret replaces the passphrase | Stricter: both credentials together no longer suffice. The restoring commit adds an empty secret |
+| Checker, moves | Any move with the cause `off_air` is ignored | **Wrongly loosened**: a node could excuse its own move within a broadcast. Restored, with a history that must fail |
+| `UsesSuppressedCabinetForExactlyTheTakeoversAboveTheBound` | 20 nodes per cabinet for 2 | **Loosened**: with 2 the excess is now -3, and this test no longer checked the bound there. Restored as an inequality |
+| `BusyReceiverHandlesDatagramsFirst...` | `processing_delay` above 100 ms, for a reply timeout above 400 ms | Looser with the new estimate. That the timeout includes the delay is restored |
+| `ScriptedCluster` | `frame_batch_duration` is 0 | **Looser, open**: scripted tests run without the default batching unless they enable it |
+| `LoadShedderTest` | Removed with its class | **Looser, open**: the replacement for the 15 s recovery omits a 12-fold overload, and overloads of 6 to 14 s. The other three tests were not matched to replacements |
+| Checker, P15 (`list_cpu_overloads`) | Measured CPU use of 70% of the quotas excuses shedding | **Looser, open**: it matches P15's threshold, but wasted CPU time also excuses a refusal. Only scenarios with `node_cores` |
+| `RestoresNoRenditionWhileJoinsAreRefused` | Utilization 0.6 for 0.75; restoration within 9 s for 6 s | Looser, but within P15 |
+| Other `JoinRouterTest` and `CpuLimiterTest` cases | Follow the new overload controller | Justified by new behavior: refused joins withdraw no rendition |
+| `RelayTreeTest` backoff | Measures a fallback instead of reading the factor | Equal or stricter: 5 s to recover for 20 s |
+| The decoder crash test; `test_disks.py`; the simulator's history | Asserts a shared node; damages references too; checks parts and 404s after a rollback | Stricter |
+| The other tests, `scenarios/`, `spec/` | Renames and additions | Equal |
