@@ -58,6 +58,12 @@ def delay_after_recovery(history):
     history.delay_arrivals(21, 23.5)
 
 
+def move_as_off_air_within_broadcast(history):
+    history.add_fault(10, 0.5)
+    history.add_lease(1, "n1", 2, cause="off_air")
+    history.add_lease(11, "n2", 3, cause="off_air")
+
+
 def move_during_surge(history):
     history.document["surges"] = [{"channel": "g/0", "viewer_group": "fan", "add": 1}]
     history.add_lease(11, "n7", 2)
@@ -180,6 +186,7 @@ DAMAGES = {
     "P17 storm": add_moves(2, ["n2"], renditions=("source", "720p", "480p")),
     "P18 short outage moves a lease": add_moves(0.5, ["n2"]),
     "P18 shared loss moves a lease": move_under_shared_loss,
+    "P18 move within a broadcast has the cause off_air": move_as_off_air_within_broadcast,
     "P18 churn": add_moves(2, ["n2", "n1", "n2"], times=3),
     "P20 unaligned renditions": update_record("segment", frame_count=30),
     "P20 discontinuity within a session": update_record("entry", discontinuity=1),

@@ -230,17 +230,22 @@ TEST(PlacementTest, UsesSuppressedCabinetOnlyWithoutAlternative) {
 }
 
 TEST(PlacementTest, UsesSuppressedCabinetForExactlyTheTakeoversAboveTheBound) {
-  Fleet fleet(3, 20);  // CPU is ample.
-  ASSERT_TRUE(fleet.add_channels(30));
-  for (const bool was_down : {false, true}) {
-    SCOPED_TRACE(fmt::format("was_down={}", was_down));
-    if (was_down) {
-      fleet.set_cabinet(2, NodeHealth::kDown);
-      fleet.repair_candidates();
+  for (const int cabinet_size : {2, 20}) {  // CPU is scarce, or ample.
+    SCOPED_TRACE(fmt::format("cabinet_size={}", cabinet_size));
+    Fleet fleet(3, cabinet_size);
+    ASSERT_TRUE(fleet.add_channels(30));
+    for (const bool was_down : {false, true}) {
+      SCOPED_TRACE(fmt::format("was_down={}", was_down));
+      if (was_down) {
+        fleet.set_cabinet(2, NodeHealth::kDown);
+        fleet.repair_candidates();
+      }
+      fleet.set_cabinet(2, NodeHealth::kSuppressed);
+      for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+      // Without spare CPU, the suppressed cabinet may take more.
+      const auto excess = fleet.measure_spread().max_bound_excess;
+      EXPECT_TRUE(cabinet_size == 2 ? excess <= 0 : excess == 0) << excess;
     }
-    fleet.set_cabinet(2, NodeHealth::kSuppressed);
-    for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
-    EXPECT_EQ(fleet.measure_spread().max_bound_excess, 0);
   }
 }
 
@@ -253,6 +258,21 @@ TEST(PlacementTest, PutsNoReplicaOnFullDisk) {
   }
   fleet.set_cabinet(2, NodeHealth::kHealthy, true);
   EXPECT_FALSE(fleet.add_channels(1));
+}
+
+TEST(CandidateRepairTest, KeepsReportingPrimaryThatIsStillMarkedDown) {
+  Fleet fleet(6, 1);
+  ASSERT_TRUE(fleet.add_channels(6));
+  const ChannelReports reports = fleet.report_holders();
+  fleet.set_cabinet(2, NodeHealth::kDown);
+  for (pb::ChannelRecord& record : fleet.records) {
+    const pb::ChannelConfig previous = record.config();
+    std::ignore = update_candidates(record, fleet.model, reports);
+    for (int index = 0; index < previous.renditions_size(); ++index) {
+      EXPECT_EQ(record.config().renditions(index).candidates(0),
+                previous.renditions(index).candidates(0));
+    }
+  }
 }
 
 TEST(CandidateRepairTest, KeepsDeadCandidateLastWithoutAlternative) {

@@ -145,6 +145,7 @@ TEST_F(SrtSessionTest, CredentialsAreNoStreamKeysAndPassOnlyThroughTheGateway) {
     EXPECT_FALSE(is_accepted(fmt::format(R"("stream_key":"{}")", value)));
     EXPECT_FALSE(is_accepted(format_fields(credentials.token, value)));
   }
+  EXPECT_FALSE(is_accepted(format_fields(credentials.token, "")));
   EXPECT_FALSE(is_accepted(format_fields(credentials.passphrase, "secret")));
   EXPECT_TRUE(is_accepted(format_fields(credentials.token, "secret")));
 }

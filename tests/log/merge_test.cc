@@ -239,6 +239,30 @@ TEST_F(MergeTest, SegmentWithoutProofOfItsCommitIsRenamed) {
   EXPECT_THAT(fetch_playlist("source.2"), HasSubstr("#EXTINF:2.000,\n0.seg\n"));
 }
 
+// Every disk is intact, but the survivors cannot tell this from a rollback of a.
+TEST_F(MergeTest, SegmentThatOnlyTheLostReplicaKnewAsCommittedIsRenamed) {
+  send_frames(19);
+  advance_time(100ms);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    const pb::AppendRequest& request = send.message.log().append_request();
+    if (send.destination == "c" || !send.message.has_log()) return false;
+    return send.message.log_number() == kSourceLog &&
+           (send.message.log().has_append_reply() || send.destination == "a" ||
+            (send.destination == "b" && request.records().empty()));
+  };
+  send_ingest(ingest::kFrame, ingest::encode_frame_index(19) + "19,");
+  for (int count = 0; count < 100 && nodes["c"].segments.empty(); ++count) advance_time(1ms);
+  ASSERT_EQ(nodes["c"].segments.size(), 1);
+  nodes["x"].core.reset();
+  fail_replicas();
+  drop_filter = nullptr;
+  start_node("x");
+  merge_tails();
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 503);
+  EXPECT_THAT(*fetch(ViewerRequest::Kind::kSegment, "source.2", 0).body,
+              testing::EndsWith("18,19,"));
+}
+
 TEST_F(MergeTest, ReturnOfThirdReplicaBeforeTheMergeKeepsTheNames) {
   send_frames(25);
   fail_replicas();

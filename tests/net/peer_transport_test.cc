@@ -195,7 +195,9 @@ TEST_F(PeerTransportTest, BusyReceiverHandlesDatagramsFirstAndExpectsLateReplies
         if (numbers.empty())
           sender.transport.send("c", Lane::kDatagram, create_numbered_message(0));
         numbers.push_back(message.config_version());
-        processing_delay = std::max(processing_delay, busy_peer.get_link("a").processing_delay);
+        const LinkEstimate link = busy_peer.get_link("a");
+        processing_delay = std::max(processing_delay, link.processing_delay);
+        EXPECT_GE(link.get_reply_timeout(), link.processing_delay);
         std::this_thread::sleep_for(2ms);
       },
       [](const Event&) {});

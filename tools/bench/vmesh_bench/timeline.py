@@ -278,11 +278,12 @@ class Timeline:
         moves = []
         for rendition, epochs in self.epoch_holders.items():
             holders = [next(iter(epochs[epoch].items())) for epoch in sorted(epochs)]
-            for (source, _), (destination, time_s) in zip(holders, holders[1:]):
+            for (source, previous_s), (destination, time_s) in zip(holders, holders[1:]):
                 cause = causes.get((destination, time_s), "")
-                # That cause marks the first primary of a broadcast.
-                is_within = cause != "off_air" and time_s in IntervalSet(on_air[rendition[0]])
-                if source != destination and is_within:
+                broadcasts = on_air[rendition[0]]
+                if cause == "off_air":  # It excuses only the first primary of a broadcast.
+                    broadcasts = [item for item in broadcasts if item[0] <= previous_s]
+                if source != destination and time_s in IntervalSet(broadcasts):
                     moves.append(Move(rendition, time_s, source, destination, cause))
         return moves
 
