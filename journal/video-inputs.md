@@ -49,7 +49,9 @@ A multiplexer sends some audio after the last picture, and under 0.5 s of it was
 | Delay each picture until the next one | A frame of delay at every segment's end |
 | **A hold frame at the last picture's own time, which only adds audio** | Chosen. No time, duration or picture changes |
 
-If the last picture completed its segment, as in 1 of 60 broadcasts and most test clips, the audio is still dropped: its own segment would repeat a picture. No segmenter can know that a picture is the last.
+If the last picture completed its segment, as in 1 of 60 broadcasts and most test clips, that frame was at first acknowledged and discarded. No segmenter can know that a picture
+is the last, so a segment with both tracks now ends at the next frame, or with the session. The picture is replicated and encoded meanwhile. By construction this adds about one
+frame interval to the segment's delay, 33 ms at 30 fps; it was not measured. After a segment that was full or had no audio, trailing audio gets its own segment, which repeats the picture.
 
 ## A constant set of tracks
 

@@ -73,6 +73,32 @@ TEST(MediaSegmenterTest, MillisecondTimestampsAtNtscRateNeitherDriftNorWait) {
   EXPECT_LT(std::abs(total - kFrameCount * 3003), 180);
 }
 
+TEST(MediaSegmenterTest, SegmentWithAudioEndsAtTheNextFrame) {
+  Recorder recorder;
+  for (std::int64_t index = 0; index <= 120; ++index) {
+    pb::MediaFrame frame = create_video_frame(index * kFrameDuration, kFrameDuration, index == 0);
+    pb::AudioPacket& packet = *frame.add_audio();
+    packet.set_data("audio");
+    packet.set_pts(index * 1024);
+    packet.set_sample_count(1024);
+    recorder.add_frame(frame);
+  }
+  EXPECT_THAT(recorder.frame_counts, ElementsAre(60, 60));
+  EXPECT_THAT(recorder.durations, Each(2 * kSecond));
+  EXPECT_EQ(recorder.late_count, 2);
+}
+
+TEST(MediaSegmenterTest, TrailingFrameAfterAnEndedSegmentStartsAnotherSegment) {
+  Recorder recorder;
+  recorder.add_frames(60, {0});
+  pb::MediaFrame frame;
+  frame.set_hold_time(std::int64_t{59} * kFrameDuration);
+  frame.set_duration(kFrameDuration);
+  recorder.add_frame(frame);
+  EXPECT_THAT(recorder.frame_counts, ElementsAre(60));
+  EXPECT_EQ(recorder.state.segment_frame_count(), 1);
+}
+
 TEST(MediaSegmenterTest, LongGopDoesNotChangeTheSegmentDuration) {
   Recorder recorder;
   recorder.add_frames(1500, {0, 250, 500, 750, 1000, 1250});

@@ -92,6 +92,14 @@ TEST(NormalizerTest, CountsSamplesDespiteMillisecondRounding) {
   expect_regular_stream(normalize_stream(keep_time, keep_time), 90);
 }
 
+TEST(NormalizerTest, KeepsAudioThatStartsAfterTheLastPicture) {
+  const Ticks end_time = 118 * kSecond / 10;
+  const Frames frames =
+      normalize_stream(omit_range(end_time, 12 * kSecond), omit_range(0, end_time));
+  EXPECT_EQ(describe_tracks(frames), "v va ");
+  EXPECT_EQ(frames.back().audio_size(), 7);
+}
+
 TEST(NormalizerTest, ContinuesAcrossTimestampWrap) {
   for (const Ticks period : {kRtmpWrapPeriod, kMpegTsWrapPeriod}) {
     const auto shift = [=](Ticks time) { return time + period / 90 * 90 - 5 * kSecond; };

@@ -140,8 +140,7 @@ void Pipeline::publish_session(const std::vector<pb::MediaFrame>& frames) {
     const ingest::FrameStates states = ingest::add_media_frame(state, payload, 0);
     if (states.before) append_record(*states.before);
     state = states.after;
-    pb::Record& record = append_record(state);
-    if (!states.is_discarded) record.mutable_frame()->set_payload(payload);
+    append_record(state).mutable_frame()->set_payload(payload);
   }
   log::end_session(state, pb::SessionEnd::CAUSE_ENDED, 0);
   append_record(state);

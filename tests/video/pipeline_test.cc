@@ -90,11 +90,10 @@ class PipelineTest : public ::testing::Test, protected Pipeline {
     publish_session(demux_file(name));
   }
 
-  // Up to half a second after the last picture may be missing.
   void expect_sound(const std::string& actual_name, const std::string& expected_name) const {
     const std::vector<double> actual = measure_volumes(decode_sound(actual_name));
     const std::vector<double> expected = measure_volumes(decode_sound(expected_name));
-    ASSERT_GE(actual.size() + 5, expected.size());
+    ASSERT_GE(actual.size(), expected.size());
     for (std::size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
       ASSERT_NEAR(actual[index], expected[index], 1000) << index * 100 << " ms";
     }
@@ -115,7 +114,7 @@ class PipelineTest : public ::testing::Test, protected Pipeline {
       EXPECT_TRUE(segment.media.independent());
       EXPECT_LT(segment.duration_s, 2.5);
       EXPECT_TRUE(segment.media.config().has_video() && segment.media.config().has_audio());
-      // The audio of a session's last pictures may follow them, and is then dropped.
+      // The audio of a short last segment may precede its pictures.
       EXPECT_TRUE(segment.media.audio_byte_count() > 0 || segment.duration_s < 0.5);
     }
   }
@@ -130,6 +129,21 @@ TEST_F(PipelineTest, LastSegmentKeepsTheAudioThatFollowsItsLastPicture) {
     const std::string name = write_segments(encode_rendition(parameters, 1));
     EXPECT_EQ(list_sizes(name), list_sizes("in.ts"));
     EXPECT_EQ(decode_pictures(name).size(), 45);
+  }
+}
+
+TEST_F(PipelineTest, CompleteLastSegmentKeepsTheAudioThatFollowsItsLastPicture) {
+  publish_input(create_video_input(4) + "-itsoffset 0.03 " + create_audio_input(4.3) +
+                "-bf 0 -g 30 -sc_threshold 0");
+  const std::string expected_sizes = probe_file("in.ts", "a", "frame=nb_samples");
+  for (const auto& parameters : {kSource, kTranscoded}) {
+    for (const bool has_parts : {false, true}) {
+      const Segments segments = encode_rendition(parameters, 7, has_parts);
+      EXPECT_EQ(std::ranges::count(segments, true, &Segment::is_final), 2);
+      const std::string name = write_segments(segments);
+      EXPECT_EQ(probe_file(name, "a", "frame=nb_samples"), expected_sizes);
+      EXPECT_EQ(decode_pictures(name).size(), 60);
+    }
   }
 }
 

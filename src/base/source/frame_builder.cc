@@ -81,9 +81,14 @@ void FrameBuilder::add_audio(Audio audio) {
 void FrameBuilder::finish() {
   if (mode_ == Mode::kStarting) try_start(true);
   if (mode_ != Mode::kVideo || pending_audio_.empty()) return;
-  emit_hold_frames(pending_audio_.back().time);
-  if (pending_audio_.empty() || pending_audio_.front().format != audio_format_) return;
-  emit_frame(frame_duration_, kEndOfTime).set_hold_time(frame_time_ - origin_);
+  // Audio that a multiplexer has only delayed is no pause of the video.
+  const Ticks end_time = pending_audio_.back().time;
+  if (is_holding_ || end_time - frame_time_ >= kMaxFrameDuration) emit_hold_frames(end_time);
+  while (!pending_audio_.empty()) {
+    // Another format starts a segment, and so needs a later time than the last picture.
+    if (pending_audio_.front().format != audio_format_) frame_time_ += frame_duration_;
+    emit_frame(frame_duration_, kEndOfTime).set_hold_time(frame_time_ - origin_);
+  }
 }
 
 void FrameBuilder::try_start(bool is_finished) {

@@ -108,8 +108,10 @@ class FrameStep {
     read_times(config);
     if (frame_.has_hold_time() && !changes_config &&
         time_ + media_.time_offset() == media_.frame_time()) {
-      return add_trailing_audio();
+      if (state_.segment_frame_count() > 0) return add_trailing_audio();
+      ++time_;  // The previous segment has ended, so this is an ordinary hold frame.
     }
+    if (media_.is_segment_complete()) end_segment_before();
     media_.set_awaits_picture(false);
     if (changes_config && (frame_.video().keyframe() || !config.has_video())) {
       if (!begins_session) begin_discontinuity();
@@ -159,16 +161,11 @@ class FrameStep {
 
   // A segment for this audio alone would have to repeat the last picture.
   FrameStates add_trailing_audio() {
-    const bool is_discarded = state_.segment_frame_count() == 0;
-    if (is_discarded) {
-      state_.set_next_frame_index(state_.next_frame_index() + 1);
-    } else {
-      media_.set_gop_frame_count(media_.gop_frame_count() + 1);
-      count_frame();
-      if (is_segment_full()) log::end_segment(state_);
-      advance_position(*state_.mutable_stream_position(), frame_);
-    }
-    return {.after = std::move(state_), .is_discarded = is_discarded};
+    media_.set_gop_frame_count(media_.gop_frame_count() + 1);
+    count_frame();
+    if (is_segment_full()) log::end_segment(state_);
+    advance_position(*state_.mutable_stream_position(), frame_);
+    return {.after = std::move(state_)};
   }
 
   // The timeline never runs backwards, so a player that ignores discontinuities still plays.
@@ -312,9 +309,19 @@ class FrameStep {
     state_.set_fps(
         std::clamp<std::int64_t>((kTicksPerSecond + duration_ / 2) / duration_, 1, kMaxFps));
     count_frame();
-    if (ends_segment_after()) log::end_segment(state_);
+    if (ends_segment_after()) complete_segment();
     if (!awaits_reordered_frame()) media_.set_reorder_end_time(media_.end_time());
     media_.set_awaits_picture(frame_.has_hold_time() || awaits_reordered_frame());
+  }
+
+  // If this picture is the session's last, its remaining audio follows in another frame.
+  void complete_segment() {
+    if (media_.config().has_video() && media_.segment_audio_packet_count() > 0 &&
+        !is_segment_full()) {
+      media_.set_is_segment_complete(true);
+    } else {
+      log::end_segment(state_);
+    }
   }
 
   void count_frame() {

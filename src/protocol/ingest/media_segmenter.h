@@ -13,7 +13,6 @@ struct FrameStates {
   // Set if the segment in progress ends before the frame, with a record that has no body.
   std::optional<pb::FrameState> before;
   pb::FrameState after;
-  bool is_discarded = false;  // Trailing audio after a complete segment. Its record has no body.
 };
 
 // Applies the checks that need no earlier frame. Throws Error("bad_message").

@@ -82,7 +82,6 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   log::Writer& writer = *find_writer();
   pb::Record record;
   pb::FrameState& state = *record.mutable_state()->mutable_frames() = writer.get_state().frames();
-  bool is_discarded = false;
   log::begin_broadcast(state);
   if (hello_.codec == pb::CODEC_SYNTHETIC) {
     add_synthetic_frame(state, payload.size());
@@ -94,10 +93,9 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
       writer.append(std::move(boundary));
     }
     state = std::move(states.after);
-    is_discarded = states.is_discarded;
   }
   get_pacer().add_frame(writer.get_state().frames(), state, payload.size());
-  if (!is_discarded) record.mutable_frame()->set_payload(std::move(payload));
+  record.mutable_frame()->set_payload(std::move(payload));
   const MonotonicTime now = get_context().get_time();
   const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
   // Half an interval separates the deadline from the expected arrivals.

@@ -19,6 +19,7 @@ void end_segment(pb::FrameState& state) {
   state.set_next_sequence(state.next_sequence() + 1);
   state.set_segment_frame_count(0);
   state.set_segment_byte_count(0);
+  if (state.has_media()) state.mutable_media()->clear_is_segment_complete();
 }
 
 void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms) {

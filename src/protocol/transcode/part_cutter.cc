@@ -29,7 +29,8 @@ std::optional<std::uint32_t> cut_part(pb::PartPosition& position, const pb::Reco
     position.Clear();
     return std::clamp(elapsed, kMinFinalPartDuration, kPartTarget).count();
   }
-  if (!record.has_frame() || elapsed <= 0us || elapsed + get_frame_duration(input) <= kPartTarget) {
+  if (!record.has_frame() || input.media().is_segment_complete() || elapsed <= 0us ||
+      elapsed + get_frame_duration(input) <= kPartTarget) {
     return std::nullopt;
   }
   const std::uint32_t duration_us = std::clamp(elapsed, kMinPartDuration, kPartTarget).count();
