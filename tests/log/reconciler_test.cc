@@ -45,7 +45,7 @@ class ReconcilerTest : public testing::Test {
     incarnations["a"] = incarnation_of_a;
     incarnations["d"] = own_incarnation;
     reconciler_.handle_reply(peer, status);
-    return reconciler_.advance();
+    return reconciler_.reconcile_logs();
   }
 
  private:

@@ -35,7 +35,7 @@ Broadcaster::Broadcaster(Cluster& cluster, History& history, std::string channel
       history_(history),
       channel_(std::move(channel)),
       stream_key_(std::move(stream_key)),
-      node_(&cluster.draw_node()) {
+      node_(&cluster.select_random_node()) {
   environment_.schedule_periodically(kPollInterval, [this] {
     check_timeouts();
     send_due_frames();
@@ -76,7 +76,7 @@ Duration Broadcaster::compute_stall_duration() const {
 void Broadcaster::connect(Duration hello_delay) {
   // A connection that stays half open lets its delayed HELLO get as far as READY.
   if (connection_ && environment_.get_random().draw_bool(0.5)) node_->close_ingest(connection_);
-  node_ = &cluster_.draw_fallback_node(*node_);
+  node_ = &cluster_.select_fallback_node(*node_);
   connection_ = node_->open_ingest();
   connection_->to_node->initial_delay = hello_delay;
   connect_time_ = receive_time_ = environment_.get_time();
@@ -185,7 +185,7 @@ MonotonicTime Broadcaster::get_send_time(std::uint64_t frame_index) const {
 }
 
 void send_invalid_publish(Cluster& cluster, const std::string& channel) {
-  NodeHost& node = cluster.draw_node();
+  NodeHost& node = cluster.select_random_node();
   const std::shared_ptr<IngestConnection> connection = node.open_ingest();
   connection->handle_close = [] {};
   connection->handle_message = [](std::uint8_t type, const std::string&) {

@@ -72,12 +72,12 @@ std::size_t Cluster::get_cabinet_index(const NodeHost& node) const {
   return (node.get_address() - cabinets_.size()) / get_scenario().topology.nodes_per_cabinet;
 }
 
-NodeHost& Cluster::draw_fallback_node(const NodeHost& node) const {
+NodeHost& Cluster::select_fallback_node(const NodeHost& node) const {
   const Cabinet& cabinet = cabinets_[(get_cabinet_index(node) + 1) % cabinets_.size()];
   return *get_environment().get_random().draw_element(cabinet.nodes);
 }
 
-NodeHost& Cluster::draw_node() const {
+NodeHost& Cluster::select_random_node() const {
   return *get_environment().get_random().draw_element(nodes_);
 }
 

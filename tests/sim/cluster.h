@@ -37,8 +37,8 @@ class Cluster {
   [[nodiscard]] NodeHost& get_node(const NodeId& node_id) const;
   [[nodiscard]] std::size_t get_cabinet_index(const NodeHost& node) const;
   // Returns a random node of the cabinet after that of `node`, as a client does after a failure.
-  [[nodiscard]] NodeHost& draw_fallback_node(const NodeHost& node) const;
-  [[nodiscard]] NodeHost& draw_node() const;
+  [[nodiscard]] NodeHost& select_fallback_node(const NodeHost& node) const;
+  [[nodiscard]] NodeHost& select_random_node() const;
 
   // True if `node` reports an active replica of `config` that holds every retained segment.
   [[nodiscard]] static bool is_complete_replica(const NodeHost& node,

@@ -34,7 +34,7 @@ void send_random_part_request(ViewerClient& client, const RenditionKey& key) {
   ViewerRequest request =
       create_part_request(random.draw_bool(0.7) ? Kind::kSegment : Kind::kPlaylist, key, part);
   request.omits_parts = request.kind == Kind::kPlaylist && random.draw_bool(0.3);
-  client.send_request(client.get_cluster().draw_node(), request, {});
+  client.send_request(client.get_cluster().select_random_node(), request, {});
 }
 
 bool is_shed(const ViewerResponse& response) {
@@ -80,7 +80,7 @@ void ViewerClient::send_attempt(NodeHost& node, const ViewerRequest& request, Du
   follow_redirects(node, request, kMaxRedirectCount, accept);
   cluster_.get_environment().schedule(timeout, [=, this, &node] {
     if (!*accept) return;
-    send_attempt(changes_node ? cluster_.draw_fallback_node(node) : node, request, kHedgeInterval,
+    send_attempt(changes_node ? cluster_.select_fallback_node(node) : node, request, kHedgeInterval,
                  changes_node, accept);
   });
 }
@@ -103,7 +103,7 @@ Probe::Probe(ViewerClient& client, RenditionKey key)
     : client_(client),
       environment_(client.get_cluster().get_environment()),
       key_(std::move(key)),
-      node_(&client.get_cluster().draw_node()),
+      node_(&client.get_cluster().select_random_node()),
       advance_time_(environment_.get_time()) {
   reload_playlist(0);
 }
@@ -178,7 +178,7 @@ PartProbe::PartProbe(ViewerClient& client, const Probe& probe)
     : client_(client),
       environment_(client.get_cluster().get_environment()),
       probe_(probe),
-      node_(&client.get_cluster().draw_node()),
+      node_(&client.get_cluster().select_random_node()),
       advance_time_(environment_.get_time()) {
   restart();
 }
@@ -246,7 +246,7 @@ void send_random_request(ViewerClient& client, const Probe& probe) {
   } else if (percentile < 55) {
     request = create_request(Kind::kSegment, key, random.draw_index(next_sequence + 1));
   }
-  client.send_request(client.get_cluster().draw_node(), request, {});
+  client.send_request(client.get_cluster().select_random_node(), request, {});
 }
 
 }  // namespace vmesh::sim

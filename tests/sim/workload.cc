@@ -167,7 +167,7 @@ void Workload::start_rewind(const RenditionKey& key, Sequence sequence, NodeHost
   if (node != nullptr) {
     client_.send_repeated_request(*node, request, accept);
   } else {
-    client_.send_hedged_request(cluster_.draw_node(), request, kHedgeInterval, accept);
+    client_.send_hedged_request(cluster_.select_random_node(), request, kHedgeInterval, accept);
   }
   environment_.schedule(timeout, [=, this, version = limits_version_] {
     require(!*is_pending || !limits_ || version != limits_version_, "P3 delay",

@@ -52,7 +52,7 @@ std::pair<http::FileDescriptor, http::FileDescriptor> create_socket_pair() {
   return {http::FileDescriptor(sockets[0]), http::FileDescriptor(sockets[1])};
 }
 
-// One byte, with room for one descriptor.
+// One byte, with capacity for one descriptor.
 struct DescriptorMessage {
   char byte = 0;
   iovec data{&byte, 1};

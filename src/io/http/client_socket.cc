@@ -67,7 +67,7 @@ std::size_t ClientSocket::finish_batched_write(const SendBatch::Entry& entry) {
   return handle_write_result(entry.result, entry.data.size());
 }
 
-std::size_t ClientSocket::query_send_room(std::size_t max_unsent_size) {
+std::size_t ClientSocket::query_send_capacity(std::size_t max_unsent_size) {
   if (!is_writable()) return 0;
   // Like a write that fails with EAGAIN, a negative result makes the kernel send an event later.
   pollfd request{.fd = descriptor_.get_value(), .events = POLLOUT};
@@ -77,12 +77,14 @@ std::size_t ClientSocket::query_send_room(std::size_t max_unsent_size) {
   socklen_t size = sizeof memory;
   getsockopt(descriptor_.get_value(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
   const std::size_t capacity = memory[SK_MEMINFO_SNDBUF];
-  std::size_t room = capacity - std::min<std::size_t>(memory[SK_MEMINFO_WMEM_QUEUED], capacity);
-  room -= room / 8;  // The kernel also charges its own structures.
+  std::size_t available_size =
+      capacity - std::min<std::size_t>(memory[SK_MEMINFO_WMEM_QUEUED], capacity);
+  available_size -= available_size / 8;  // The kernel also charges its own structures.
   unsigned unsent_size = 0;
   if (memory[SK_MEMINFO_WMEM_QUEUED] > 0) ioctl(descriptor_.get_value(), SIOCOUTQNSD, &unsent_size);
-  room = std::min(room, max_unsent_size - std::min<std::size_t>(unsent_size, max_unsent_size));
-  return std::max<std::size_t>(room, 1);
+  available_size = std::min(available_size,
+                            max_unsent_size - std::min<std::size_t>(unsent_size, max_unsent_size));
+  return std::max<std::size_t>(available_size, 1);
 }
 
 std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t requested_size) {

@@ -34,7 +34,7 @@ class ClientSocket {
 
   // Estimates how many bytes a write would transfer, up to `max_unsent_size`, which is the socket's
   // TCP_NOTSENT_LOWAT. After 0, wait for an event.
-  [[nodiscard]] std::size_t query_send_room(std::size_t max_unsent_size);
+  [[nodiscard]] std::size_t query_send_capacity(std::size_t max_unsent_size);
 
   void shut_down_output() const;
 

@@ -46,7 +46,7 @@ bool Connection::needs_key_exchange() const {
   return awaits_hello() && socket_.is_readable() && !socket_.has_input_ended() && !is_overdue();
 }
 
-Connection::Progress Connection::advance() {
+Connection::Progress Connection::process_io() {
   // Such a handshake cannot complete in time, so the key exchange would be wasted.
   if (awaits_hello() && (socket_.has_input_ended() || socket_.is_closed() || is_overdue())) {
     return Progress::kFinished;

@@ -94,8 +94,8 @@ class Connection {
   // advance has more work.
   [[nodiscard]] bool finish_batched_write(const SendBatch::Entry& entry);
 
-  // Does a bounded amount of work, and handles a timeout. Requires room in send_batch.
-  [[nodiscard]] Progress advance();
+  // Does a bounded amount of work, and handles a timeout. Requires capacity in send_batch.
+  [[nodiscard]] Progress process_io();
 
  private:
   enum class State : std::uint8_t {

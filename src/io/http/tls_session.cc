@@ -8,7 +8,8 @@ namespace vmesh::http {
 namespace {
 
 constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
-// A write of this size skips the query for room, and so may leave this much ciphertext unsent.
+// A write of this size skips the query for available_size, and so may leave this much ciphertext
+// unsent.
 constexpr std::size_t kMinBatchSize = 4096;
 // Socket reads per call. OpenSSL itself continues for as long as records without data arrive.
 constexpr int kMaxReadCount = 4;
@@ -48,9 +49,9 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   if (!flush_records()) return 0;
   std::size_t size = header.size() + body.size();
   if (size > kMinBatchSize) {
-    const std::size_t room = socket_->query_send_room(kTlsBatchSize);
-    if (room == 0) return 0;
-    size = std::min(size, std::max(room, kMinBatchSize));
+    const std::size_t available_size = socket_->query_send_capacity(kTlsBatchSize);
+    if (available_size == 0) return 0;
+    size = std::min(size, std::max(available_size, kMinBatchSize));
   }
   header = header.substr(0, size);
   body = body.substr(0, size - header.size());

@@ -25,7 +25,8 @@ struct TlsBuffers {
 };
 
 // The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
-// only what the socket has room for, so a slow viewer holds almost no ciphertext. Not thread-safe.
+// only what the socket has capacity for, so a slow viewer holds almost no ciphertext. Not
+// thread-safe.
 class TlsSession final : private security::RecordStream {
  public:
   enum class State : std::uint8_t {

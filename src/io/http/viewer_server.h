@@ -68,7 +68,7 @@ class ViewerServer {
   // Ignores an unknown request_id.
   void execute(ViewerResponse response);
 
-  // Records `size` bytes that the node has sent to peers, so that viewers leave room for them.
+  // Records `size` bytes that the node has sent to peers, so that viewers leave capacity for them.
   void charge_peer_bytes(std::size_t size);
 
   // `egress_bps` replaces options.uplink_bps. The threads share `cores` equally. Both are above 0.

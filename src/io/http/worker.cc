@@ -316,7 +316,7 @@ void Worker::run_granted_connections() {
 
 void Worker::run_connection(SlotKey key) {
   Connection& connection = slots_.find_value(key)->connection;
-  const Connection::Progress progress = connection.advance();
+  const Connection::Progress progress = connection.process_io();
   cpu_pacer_.pace_thread(context_.shared->cores_per_thread);
   // With an old time, the pacer would withhold credit.
   const MonotonicTime start_time = std::exchange(context_.now, MonotonicClock::now());

@@ -41,7 +41,7 @@ void finish_step(const HandshakePointer& handshake) {
   const auto socket = handshake->find_open_socket();
   if (!socket) return;
   error_code error;
-  // The send buffer of a new connection has room for a whole handshake.
+  // The send buffer of a new connection has capacity for a whole handshake.
   asio::write(*socket, asio::buffer(handshake->bytes), error);
   const std::string session_error = handshake->session->get_error();
   if (error || !session_error.empty()) {

@@ -200,7 +200,7 @@ bool DeliveryService::could_form_cycle(const pb::ChannelConfig& config, LogId lo
 void DeliveryService::update_stream(LogId log_id) {
   Stream* stream = streams_.find_stream(log_id);
   if (stream == nullptr) return;
-  responder_.update(*stream, stream->update());
+  responder_.answer_held_requests(*stream, stream->run_timers());
   if (stream->is_busy()) busy_streams_.insert(log_id);
 }
 

@@ -9,7 +9,7 @@
 #include "core/digest.h"
 #include "delivery/admission_token.h"
 #include "delivery/messages.h"
-#include "delivery/node_draw.h"
+#include "delivery/node_selection.h"
 #include "delivery/responses.h"
 #include "delivery/rewind_playlist.h"
 #include "delivery/steering.h"
@@ -20,7 +20,7 @@ namespace {
 
 constexpr std::size_t kMaxJoinCount = 16384;
 constexpr Duration kLiveEdgeTimeout = 400ms;
-constexpr Duration kAskTimeout = 150ms;
+constexpr Duration kAdmitRequestTimeout = 150ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
 constexpr Duration kRefusalLifetime = 500ms;
 // Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
@@ -43,10 +43,11 @@ constexpr std::uint64_t kRedirectTargetCount = 4;
 constexpr Duration kRedirectDelay = 1500ms;
 
 // Draws from `avoided_cabinet` only if no third cabinet has a node.
-const pb::NodeInfo* draw_remote_node_avoiding(Context& context, const std::string& excluded_cabinet,
-                                              const std::string& avoided_cabinet) {
-  const pb::NodeInfo* node = draw_remote_node(context, excluded_cabinet, avoided_cabinet);
-  return node != nullptr ? node : draw_remote_node(context, excluded_cabinet);
+const pb::NodeInfo* select_remote_node_avoiding(Context& context,
+                                                const std::string& excluded_cabinet,
+                                                const std::string& avoided_cabinet) {
+  const pb::NodeInfo* node = select_remote_node(context, excluded_cabinet, avoided_cabinet);
+  return node != nullptr ? node : select_remote_node(context, excluded_cabinet);
 }
 
 }  // namespace
@@ -108,7 +109,7 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
   const auto entry = joins_.find(reply.token());
   if (entry == joins_.end()) return;
   Join& join = entry->second;
-  if (!join.ask_time || join.candidates.front().node_id != source) return;
+  if (!join.admit_request_time || join.candidates.front().node_id != source) return;
   const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
   const pb::NodeInfo* target = context_.get_directory().find_node(source);
   if (reply.admitted() && config != nullptr && target != nullptr) {
@@ -117,7 +118,7 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
   }
   refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime,
                        reply.spare_utilization()};
-  join.ask_time.reset();
+  join.admit_request_time.reset();
   advance_join(reply.token());
 }
 
@@ -144,10 +145,10 @@ void JoinRouter::handle_tick() {
   if (!context_.is_draining()) active_time_ = now;
   std::vector<std::uint64_t> due_tokens;
   for (auto& [token, join] : joins_) {
-    if (join.ask_time && now - *join.ask_time >= kAskTimeout) {
+    if (join.admit_request_time && now - *join.admit_request_time >= kAdmitRequestTimeout) {
       refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
                                                     now + kSilenceLifetime};
-      join.ask_time.reset();
+      join.admit_request_time.reset();
       due_tokens.push_back(token);
     }
   }
@@ -176,7 +177,7 @@ void JoinRouter::advance_join(std::uint64_t token) {
   Join& join = joins_.at(token);
   const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
   for (; config != nullptr && !join.candidates.empty(); join.candidates.pop_front()) {
-    // A node that relays has less room for viewers, so it must not take all that enter there.
+    // A node that relays has less capacity for viewers, so it must not take all that enter there.
     if (join.candidates.front().bound == pb::AdmitRequest::BOUND_CAPACITY &&
         std::exchange(join.spare_utilization, 0) >
             overload_.get_spare_utilization() + kSpareMargin) {
@@ -201,7 +202,7 @@ void JoinRouter::advance_join(std::uint64_t token) {
     }
     if (context_.get_time() - join.start_time >= kRemoteSearchTimeout) continue;
     send_message(context_, candidate.node_id, {config->id(), kSourceLog}, std::move(message));
-    join.ask_time = context_.get_time();
+    join.admit_request_time = context_.get_time();
     return;
   }
   if (config == nullptr) {
@@ -250,15 +251,15 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   }
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_SPILL});
   for (int index = 0; index < kSpillCandidateCount; ++index) {
-    if (const pb::NodeInfo* node = draw_node(context_, self.cabinet())) {
+    if (const pb::NodeInfo* node = select_random_node(context_, self.cabinet())) {
       candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
     }
   }
   // A draining node depends on these, so one silent cabinet must not have them all.
   const pb::NodeInfo* node = nullptr;
   for (int index = 0; index < kSpillCandidateCount; ++index) {
-    node =
-        draw_remote_node_avoiding(context_, self.cabinet(), node != nullptr ? node->cabinet() : "");
+    node = select_remote_node_avoiding(context_, self.cabinet(),
+                                       node != nullptr ? node->cabinet() : "");
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
   }
   if (is_admitted) {
@@ -290,8 +291,8 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
   if (target.cabinet() != self.cabinet() && !context_.is_draining()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
   const pb::NodeInfo* node =
-      draw_remote_node_avoiding(context_, target.cabinet(), find_silent_cabinet());
-  if (node == nullptr) return draw_any_remote_node(context_, target.cabinet());
+      select_remote_node_avoiding(context_, target.cabinet(), find_silent_cabinet());
+  if (node == nullptr) return select_any_remote_node(context_, target.cabinet());
   const auto rate = join_rates_.find(config.id());
   if (rate != join_rates_.end() && rate->second.count > kHotJoinCount) return node;
   const Directory& directory = context_.get_directory();

@@ -13,7 +13,8 @@
 
 namespace vmesh::delivery {
 
-// Answers joins with a multivariant playlist that leads to a node with room, without a controller.
+// Answers joins with a multivariant playlist that leads to a node with capacity, without a
+// controller.
 //
 // The entry node asks candidates in turn. A candidate's reply both proves that it is alive and
 // reserves bandwidth under its own bound, so no decision rests on a stale load report.
@@ -47,7 +48,8 @@ class JoinRouter {
     ChannelId channel_id = 0;
     MonotonicTime start_time;
     std::deque<Candidate> candidates;
-    std::optional<MonotonicTime> ask_time;  // Set while candidates.front() is being asked.
+    std::optional<MonotonicTime>
+        admit_request_time;  // Set while candidates.front() is being asked.
     // The least loaded node that has refused below BOUND_CAPACITY.
     NodeId spare_node_id;
     double spare_utilization = 0;

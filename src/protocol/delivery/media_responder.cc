@@ -167,7 +167,7 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
   return stream;
 }
 
-void MediaResponder::update(Stream& stream, const std::vector<FetchResult>& results) {
+void MediaResponder::answer_held_requests(Stream& stream, const std::vector<FetchResult>& results) {
   const auto entry = held_requests_.find(stream.get_log_id());
   if (entry == held_requests_.end()) return;
   for (HeldRequest& held : std::exchange(entry->second, {})) {

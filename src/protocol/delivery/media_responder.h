@@ -21,7 +21,7 @@ class MediaResponder {
   Stream& handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
                          MonotonicTime arrival_time);
   // Answers the held requests that the state of `stream`, `results` or a timeout decides.
-  void update(Stream& stream, const std::vector<FetchResult>& results);
+  void answer_held_requests(Stream& stream, const std::vector<FetchResult>& results);
   // Answers 503 to the held requests whose channel was deleted or has a new generation.
   void abort_obsolete_requests();
 

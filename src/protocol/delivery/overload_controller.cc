@@ -219,7 +219,7 @@ bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
          (can_withdraw ? kSheddableUtilization : compute_full_utilization());
 }
 
-// Admitted viewers are never refused, so the other cabinets keep room for those of the largest.
+// Admitted viewers are never refused, so the other cabinets keep capacity for those of the largest.
 double OverloadController::compute_full_utilization() const {
   std::size_t node_count = 0;
   std::size_t largest_count = 0;

@@ -20,7 +20,7 @@ constexpr Duration kBypassDelay = 750ms;
 ReadBarrier::Ticket ReadBarrier::issue_ticket() {
   issued_number_ = started_number_ + 1;
   issue_time_ = context_.get_time();
-  update();
+  send_due_requests();
   return issued_number_;
 }
 
@@ -57,7 +57,7 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
   barriers_.erase(barriers_.begin(), std::next(barrier));
 }
 
-void ReadBarrier::update() {
+void ReadBarrier::send_due_requests() {
   const MonotonicTime now = context_.get_time();
   while (!barriers_.empty() && now - barriers_.front().start_time >= kTimeout) {
     barriers_.pop_front();

@@ -31,7 +31,7 @@ class ReadBarrier {
   void handle_reply(const NodeId& source, const pb::Message& message,
                     const pb::Membership& membership);
   // Starts a barrier that was deferred by pacing, or repeats an unanswered one.
-  void update();
+  void send_due_requests();
 
  private:
   struct Vote {

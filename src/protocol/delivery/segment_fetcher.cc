@@ -69,7 +69,7 @@ void SegmentFetcher::handle_incomplete_push(MediaId media_id, std::uint64_t toke
   }
 }
 
-void SegmentFetcher::update() {
+void SegmentFetcher::send_due_requests() {
   const MonotonicTime now = context_.get_time();
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
     auto& [media_id, fetch] = *entry++;

@@ -36,7 +36,7 @@ class SegmentFetcher {
   void handle_refusal(MediaId media_id, std::uint64_t token);
   // The push of link `token` omitted chunks that never arrived, so the source must be asked.
   void handle_incomplete_push(MediaId media_id, std::uint64_t token);
-  void update();
+  void send_due_requests();
 
   [[nodiscard]] std::vector<FetchResult> take_results() { return std::exchange(results_, {}); }
   [[nodiscard]] bool is_fetching(MediaId media_id) const { return fetches_.contains(media_id); }

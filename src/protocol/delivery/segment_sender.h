@@ -12,8 +12,8 @@
 
 namespace vmesh::delivery {
 
-// Paces the segments that this node sends to other nodes' caches, so that the uplink keeps room for
-// replication, heartbeats and viewers. With Settings::self.uplink_bps = 0, nothing waits.
+// Paces the segments that this node sends to other nodes' caches, so that the uplink keeps capacity
+// for replication, heartbeats and viewers. With Settings::self.uplink_bps = 0, nothing waits.
 //
 // A push overtakes a fetch reply, and a short segment a long one. A waiting
 // segment shares its body with the cache, and is queued at most once per destination.

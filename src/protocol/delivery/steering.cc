@@ -10,7 +10,7 @@
 
 #include "core/channel.h"
 #include "core/host.h"
-#include "delivery/node_draw.h"
+#include "delivery/node_selection.h"
 #include "delivery/responses.h"
 
 namespace vmesh::delivery {
@@ -73,8 +73,8 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
   for (std::size_t count = nodes.size(); count < kPathwayCount; ++count) {
     const std::string& cabinet = nodes.empty() ? self.cabinet() : nodes.front()->cabinet();
     const pb::NodeInfo* node =
-        draw_remote_node(context, cabinet, previous != nullptr ? previous->cabinet() : "");
-    add_node(node != nullptr ? node : draw_remote_node(context, cabinet));
+        select_remote_node(context, cabinet, previous != nullptr ? previous->cabinet() : "");
+    add_node(node != nullptr ? node : select_remote_node(context, cabinet));
   }
   return nodes;
 }

@@ -69,12 +69,12 @@ void Stream::close() {
 
 void Stream::demand_notices() {
   demand_end_time_ = context_.get_time() + kDemandDuration;
-  upstream_.update(needs_segments());
+  upstream_.update_subscriptions(needs_segments());
 }
 
 void Stream::demand_live_edge() {
   demand_end_time_ = std::max(demand_end_time_, context_.get_time() + kJoinDemandDuration);
-  upstream_.update(needs_segments());
+  upstream_.update_subscriptions(needs_segments());
 }
 
 void Stream::demand_segments() {
@@ -113,15 +113,15 @@ void Stream::handle_chunk_push(const NodeId& source, const pb::ChunkPush& push) 
   }
 }
 
-std::vector<FetchResult> Stream::update() {
-  upstream_.update(needs_segments());
+std::vector<FetchResult> Stream::run_timers() {
+  upstream_.update_subscriptions(needs_segments());
   if (is_segment_overdue()) {
     for (const Upstream::Link& link : upstream_.get_links()) {
       if (link.push_requested) upstream_.probe_link(link.token);
     }
   }
-  barrier_.update();
-  fetcher_.update();
+  barrier_.send_due_requests();
+  fetcher_.send_due_requests();
   answer_barrier_waiters();
   std::vector<FetchResult> results = fetcher_.take_results();
   for (const FetchResult& result : results) forward_result(result);
@@ -168,7 +168,7 @@ void Stream::handle_request(const NodeId& source, const pb::DeliveryMessage& req
 }
 
 void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& request) {
-  upstream_.update(needs_segments());
+  upstream_.update_subscriptions(needs_segments());
   const MediaId media_id = get_media_id(request);
   const SegmentPointer segment = find_segment(media_id);
   if (!segment && fetcher_.start_fetch(media_id, false)) {

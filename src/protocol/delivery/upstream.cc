@@ -76,7 +76,7 @@ void Upstream::handle_notice(const pb::Notice& notice) {
   }
 }
 
-void Upstream::update(bool push) {
+void Upstream::update_subscriptions(bool push) {
   const MonotonicTime now = context_.get_time();
   using_fallback_ = true;
   backoff_factor_ = kMaxBackoffFactor;

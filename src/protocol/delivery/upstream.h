@@ -52,7 +52,7 @@ class Upstream {
   void handle_notice(const pb::Notice& notice);
   // Sends the subscription requests that are due. `push` asks one source for segments.
   // Invalidates pointers to links.
-  void update(bool push);
+  void update_subscriptions(bool push);
   // Renews the subscription early, so that a dead source is detected within the reply timeout.
   void probe_link(std::uint64_t token);
   void send_request(const Link& link, pb::DeliveryMessage request);

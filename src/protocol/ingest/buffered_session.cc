@@ -25,7 +25,7 @@ Error create_ended_error() {
 
 void BufferedSession::start_session(const pb::ChannelConfig& /*config*/) {
   contact_time_ = get_context().get_time();
-  advance();
+  update_state();
 }
 
 void BufferedSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
@@ -45,7 +45,7 @@ bool BufferedSession::has_input_ended() {
   return !get_client().is_open() || get_phase() == Phase::kEnded;
 }
 
-void BufferedSession::advance() {
+void BufferedSession::update_state() {
   if (get_phase() == Phase::kStarting && !get_client().is_open() && !log_session_) return finish();
   if (get_channel_id() != 0) {
     if (find_writer() != nullptr) advance_writer(*find_writer());

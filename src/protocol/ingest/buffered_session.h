@@ -35,7 +35,7 @@ class BufferedSession : public Session {
   void start_session(const pb::ChannelConfig& config) override;
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
   void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
-  void advance() override;
+  void update_state() override;
 
   void advance_writer(log::Writer& writer);
   void append_frames(const log::Writer& writer);

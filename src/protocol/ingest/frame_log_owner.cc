@@ -27,7 +27,7 @@ void FrameLogOwner::handle_message(const NodeId& source, const pb::Message& mess
   } else if (writer_ && message.log().has_append_reply()) {
     writer_->handle_append_reply(source, message);
   }
-  advance();
+  update_state();
 }
 
 void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
@@ -41,7 +41,7 @@ void FrameLogOwner::handle_tick() {
   if (finished_) return;
   if (candidate_) candidate_->handle_tick();
   if (writer_) writer_->handle_tick();
-  advance();
+  update_state();
 }
 
 bool FrameLogOwner::try_leave_link(Duration input_lag) {

@@ -40,7 +40,7 @@ class FrameLogOwner {
   // `input_lag` is the time by which the next frame is overdue. Requires a writer.
   bool try_leave_link(Duration input_lag);
   // Runs after each message and tick.
-  virtual void advance() = 0;
+  virtual void update_state() = 0;
 
  private:
   // Returns the epoch-start record, whose state may differ from that of grant.tail.

@@ -47,7 +47,7 @@ void NativeSession::handle_frame(std::string payload, std::int64_t unix_time_ms)
   frame_lag_ = compute_input_lag(*find_writer());
 }
 
-void NativeSession::advance() {
+void NativeSession::update_state() {
   if (get_client().is_open() && find_candidate() != nullptr) advance_acquisition(*find_candidate());
   if (get_client().is_open() && find_writer() != nullptr) {
     if (const pb::FrameState* committed = find_committed_state()) advance_stream(*committed);

@@ -16,7 +16,7 @@ class NativeSession : public Session {
   void start_session(const pb::ChannelConfig& config) override;
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
   void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
-  void advance() override;
+  void update_state() override;
   void advance_acquisition(const log::Candidate& candidate);
   void advance_stream(const pb::FrameState& committed);
   void begin_stream(const pb::FrameState& committed);

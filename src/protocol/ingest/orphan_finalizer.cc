@@ -39,7 +39,7 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   return record;
 }
 
-void OrphanFinalizer::advance() {
+void OrphanFinalizer::update_state() {
   const log::Writer* writer = find_writer();
   if (writer == nullptr
           ? !find_candidate()->is_probing()

@@ -13,7 +13,7 @@ class OrphanFinalizer : public FrameLogOwner {
 
  private:
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
-  void advance() override;
+  void update_state() override;
 
   log::OrphanedFrameLog orphan_;
 };

@@ -43,7 +43,7 @@ void Session::handle_client_message(IngestMessage message) {
                   message.type, message.body.size(),
                   is_streaming ? "FRAME or an empty END" : "none until the node answers");
     }
-    advance();
+    update_state();
   } catch (const Error& error) {
     refuse(error);
   }

@@ -114,7 +114,8 @@ void LaneSender::write_shards(std::string& packet, std::size_t max_size, PacketN
 }
 
 // Returns the schedule whose first block is next, after beginning a block if necessary.
-LaneSender::Schedule* LaneSender::select_schedule(PacketNumber packet_number, std::size_t room) {
+LaneSender::Schedule* LaneSender::select_schedule(PacketNumber packet_number,
+                                                  std::size_t available_size) {
   if (!small_blocks_.empty()) {
     const Message* message = find_message(small_blocks_.front().number);
     if (message == nullptr || message->last_packet_number != packet_number) return &small_blocks_;
@@ -129,7 +130,8 @@ LaneSender::Schedule* LaneSender::select_schedule(PacketNumber packet_number, st
   }
   if (shortest != streams_.end()) {
     const WaitingMessage& message = shortest->messages.front();
-    if (kShardHeaderSize + std::min(message.unsent_size, kShardSize) > room) return nullptr;
+    if (kShardHeaderSize + std::min(message.unsent_size, kShardSize) > available_size)
+      return nullptr;
     if ((!message.number && message.unsent_size <= kShardSize) || large_blocks_.empty()) {
       return &begin_block(shortest);
     }

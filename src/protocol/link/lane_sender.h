@@ -89,7 +89,7 @@ class LaneSender {
 
   // Returns null if the message is finished.
   [[nodiscard]] Message* find_message(MessageNumber number);
-  [[nodiscard]] Schedule* select_schedule(PacketNumber packet_number, std::size_t room);
+  [[nodiscard]] Schedule* select_schedule(PacketNumber packet_number, std::size_t available_size);
   [[nodiscard]] bool can_begin_block(const Stream& stream) const;
   Schedule& begin_block(std::vector<Stream>::iterator stream);
   Schedule& schedule_block(Message& message, BlockId id);

@@ -112,7 +112,7 @@ void store_header(std::string& packet, const PacketHeader& header);
 [[nodiscard]] bool try_append_datagram(std::string& packet, std::string_view message);
 // No frame may follow.
 void pad_packet(std::string& packet, std::size_t size);
-// Requires room for kShardHeaderSize and shard.bytes.
+// Requires capacity for kShardHeaderSize and shard.bytes.
 void append_shard(std::string& packet, const ShardFrame& shard);
 
 }  // namespace vmesh::link

@@ -25,7 +25,7 @@ bool has_gap(const RenditionStore& store) {
 
 }  // namespace
 
-void RepairBudget::charge(std::size_t byte_count) {
+void RepairBudget::consume_bytes(std::size_t byte_count) {
   const auto rate = static_cast<double>(context_.get_settings().repair_bytes_per_second);
   available_time_ = std::max(available_time_, context_.get_time() - kBurstDuration) +
                     from_seconds(static_cast<double>(byte_count) / rate);
@@ -60,7 +60,7 @@ void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
     transfers_.erase(transfer);
   }
   needs_scan_ = true;
-  budget_.charge(segment.body().size());
+  budget_.consume_bytes(segment.body().size());
   environment_.disk_share.remaining_bytes -= std::ssize(segment.body());
   SegmentArchive& archive = logs_[number]->get_store().get_archive();
   if (valid && !archive.is_readable(reply.sequence())) {

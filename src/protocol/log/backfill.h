@@ -13,7 +13,7 @@ class RepairBudget {
   explicit RepairBudget(Context& context) : context_(context) {}
 
   [[nodiscard]] bool is_available() const { return context_.get_time() >= available_time_; }
-  void charge(std::size_t byte_count);
+  void consume_bytes(std::size_t byte_count);
 
  private:
   Context& context_;

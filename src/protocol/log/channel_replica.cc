@@ -79,7 +79,7 @@ void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
 }
 
 void ChannelReplica::advance_lifecycle() {
-  if (!lifecycle_.advance()) return;
+  if (!lifecycle_.try_activate()) return;
   last_frame_time_ = context_.get_time();
   supervisors_.clear();
   for (const auto& log : logs_) {
@@ -438,12 +438,12 @@ void ChannelReplica::write_snapshot() {
   lifecycle_.write_header();  // Last, so that `intact` is never durable without the logs.
 }
 
-void ChannelReplica::drop() {
+void ChannelReplica::delete_data() {
   pb::WalEntry entry;
   entry.set_channel_dropped(true);
   environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
-    logs_[number]->get_store().get_archive().drop();
+    logs_[number]->get_store().get_archive().delete_segments();
   }
 }
 

@@ -49,7 +49,7 @@ class ChannelReplica {
   void handle_wal_rotation();
   void write_snapshot();
   // Deletes everything that the replica stores.
-  void drop();
+  void delete_data();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {

@@ -141,7 +141,7 @@ bool Reconciler::copy_missing_records(const std::vector<NodeId>& sources) {
   return complete;
 }
 
-bool Reconciler::advance() {
+bool Reconciler::reconcile_logs() {
   const bool is_joining = !contains_node(config_.membership().replicas(), context_.get_node_id());
   const std::vector<NodeId> sources =
       is_joining ? select_sources_for_joining() : select_sources_after_restart();

@@ -31,7 +31,7 @@ class Reconciler {
   // Repeats the request once to a peer that reconciles too, since it may just have started.
   void handle_peer_request(const NodeId& peer);
   // Sends due requests. Returns true once the logs hold everything that the peers reported.
-  [[nodiscard]] bool advance();
+  [[nodiscard]] bool reconcile_logs();
   // False until the logs have adopted the fences of enough peers.
   [[nodiscard]] bool is_copying() const { return is_copying_; }
 

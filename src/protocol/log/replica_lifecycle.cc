@@ -133,13 +133,13 @@ void ReplicaLifecycle::handle_peer_status(const pb::ReplicaStatus& status) {
   }
 }
 
-bool ReplicaLifecycle::advance() {
+bool ReplicaLifecycle::try_activate() {
   if (is_stopped() && !expiry_time_) {
     expiry_time_ = context_.get_time() + get_retention(config_);
     enter_state(State::kInactive);
   }
   if (reconciler_ &&
-      ((reconciler_->advance() && has_merged_tails()) || has_defect("empty_disk_votes"))) {
+      ((reconciler_->reconcile_logs() && has_merged_tails()) || has_defect("empty_disk_votes"))) {
     enter_state(State::kActivating);
   }
   if (state_ != State::kActivating || !environment_.wal.is_synced(state_entry_number_))

@@ -23,7 +23,7 @@ class ReplicaLifecycle {
   void handle_reconcile_reply(const NodeId& source, const pb::ReplicaStatus& status);
   void handle_peer_status(const pb::ReplicaStatus& status);
   // Returns true when the replica becomes active.
-  [[nodiscard]] bool advance();
+  [[nodiscard]] bool try_activate();
   void write_header();
 
   [[nodiscard]] const pb::ChannelConfig& get_config() const { return config_; }

@@ -64,7 +64,7 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
 }
 
 void ReplicaService::drop_replica(ChannelId channel_id) {
-  replicas_.extract(channel_id).mapped()->drop();
+  replicas_.extract(channel_id).mapped()->delete_data();
 }
 
 void ReplicaService::drop_unclaimed(ChannelId channel_id) {

@@ -116,7 +116,7 @@ void SegmentArchive::expire_below(Sequence floor) {
   }
 }
 
-void SegmentArchive::drop() {
+void SegmentArchive::delete_segments() {
   if (!sizes_.empty()) expire_below(sizes_.rbegin()->first + 1);
   while (!pending_reads_.empty()) complete_reads(pending_reads_.begin()->first, {});
 }

@@ -40,7 +40,7 @@ class SegmentArchive {
   // Deletes the segments below `floor`, whose retention period has ended here or on a peer.
   void expire_below(Sequence floor);
   // Deletes every segment, and answers pending reads.
-  void drop();
+  void delete_segments();
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] bool contains(Sequence sequence) const { return sizes_.contains(sequence); }

@@ -40,16 +40,17 @@ void ChannelStatusService::handle_reply(const NodeId& source, const pb::ReplicaS
   if (config != nullptr && static_cast<LogNumber>(status.logs_size()) == get_log_count(*config)) {
     query->second.replies[source] = status;
   }
-  if (advance(query->first, query->second)) queries_.erase(query);
+  if (try_answer_query(query->first, query->second)) queries_.erase(query);
 }
 
 void ChannelStatusService::handle_tick() {
   for (auto query = queries_.begin(); query != queries_.end();) {
-    query = advance(query->first, query->second) ? queries_.erase(query) : std::next(query);
+    query =
+        try_answer_query(query->first, query->second) ? queries_.erase(query) : std::next(query);
   }
 }
 
-bool ChannelStatusService::advance(std::uint64_t token, Query& query) {
+bool ChannelStatusService::try_answer_query(std::uint64_t token, Query& query) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(query.channel_id);
   if (config == nullptr) {
     respond_with_error(query.request_id, 404, "unknown_channel", "the channel was deleted");

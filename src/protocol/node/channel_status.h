@@ -31,7 +31,7 @@ class ChannelStatusService {
   };
 
   // Returns true once the query has been answered.
-  [[nodiscard]] bool advance(std::uint64_t token, Query& query);
+  [[nodiscard]] bool try_answer_query(std::uint64_t token, Query& query);
   void respond_with_error(RequestId request_id, int status, std::string_view code,
                           const std::string& message);
 

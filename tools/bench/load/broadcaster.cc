@@ -90,7 +90,7 @@ void Broadcaster::handle_timer() {
 
 void Broadcaster::connect() {
   const ChannelPlan& channel = *session_->channel;
-  const NodePlan& node = context_.draw_node(host_);
+  const NodePlan& node = context_.select_random_node(host_);
   host_ = node.host;
   received_.clear();
   const json hello = {{"version", 1},

@@ -42,7 +42,7 @@ void ChannelDriver::finish() {
 void ChannelDriver::request_offer() {
   const std::string& query = probes_.back().get_query();
   offer_client_.fetch(
-      {.url = create_channel_url(context_.draw_any_node(), channel_, "index.m3u8", query),
+      {.url = create_channel_url(context_.select_any_node(), channel_, "index.m3u8", query),
        .timeout = kJoinTimeout},
       [this](HttpResponse& response) { handle_offer(response); });
 }
@@ -85,8 +85,8 @@ void ChannelDriver::start_sample() {
 void ChannelDriver::request_sample(const std::string& avoided_host) {
   const std::string path =
       sample_.stream->rendition + "/" + std::to_string(sample_.sequence) + ".seg";
-  sample_client_.fetch({.url = create_channel_url(context_.draw_node(avoided_host), channel_, path,
-                                                  sample_probe_->get_query()),
+  sample_client_.fetch({.url = create_channel_url(context_.select_random_node(avoided_host),
+                                                  channel_, path, sample_probe_->get_query()),
                         .timeout = kSampleAttemptTimeout},
                        [this](HttpResponse& response) { handle_sample(response); });
 }

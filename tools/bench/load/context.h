@@ -14,13 +14,13 @@ struct Context {
 
   // Returns a random node that health checks have not withdrawn, outside the cabinet of the node at
   // `avoided_host` if there is one.
-  [[nodiscard]] const NodePlan& draw_node(std::string_view avoided_host = {}) const {
+  [[nodiscard]] const NodePlan& select_random_node(std::string_view avoided_host = {}) const {
     const auto avoided = avoided_host.empty()
                              ? plan.nodes.end()
                              : std::ranges::find(plan.nodes, avoided_host, &NodePlan::host);
     constexpr int kMaxDrawCount = 64;
     for (int draw_count = 1;; ++draw_count) {
-      const NodePlan& node = draw_any_node();
+      const NodePlan& node = select_any_node();
       if (draw_count == kMaxDrawCount) return node;
       if (loop.get_host_health().is_withdrawn(node.host, loop.get_time())) continue;
       if (avoided == plan.nodes.end() || node.cabinet != avoided->cabinet) return node;
@@ -28,7 +28,7 @@ struct Context {
   }
 
   // Includes withdrawn nodes. A request to the result doubles as their health check.
-  [[nodiscard]] const NodePlan& draw_any_node() const {
+  [[nodiscard]] const NodePlan& select_any_node() const {
     return plan.nodes[loop.draw_index(plan.nodes.size())];
   }
 };

@@ -24,7 +24,7 @@ void GapFetcher::add_candidate(Stream& stream, std::int64_t sequence) {
 
 void GapFetcher::request_candidate() {
   const auto [stream, sequence] = candidates_.front();
-  const NodePlan& node = context_.draw_node({});
+  const NodePlan& node = context_.select_random_node({});
   Url url{{node.host, node.http_port},
           fmt::format("/live/{}/{}/{}.seg", stream->channel, stream->rendition, sequence),
           query_};

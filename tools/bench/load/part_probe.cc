@@ -14,7 +14,7 @@ PartProbe::PartProbe(const Context& context, const ChannelPlan& channel, const P
       probe_(probe),
       client_(context.loop, context.plan.source_address),
       retry_timer_(context.loop, [this] { send_next_request(); }),
-      node_(&context.draw_node()) {
+      node_(&context.select_random_node()) {
   retry_timer_.schedule_at(channel.broadcasts.front().start_s);
 }
 
@@ -68,7 +68,7 @@ void PartProbe::handle_part(PartId part, Seconds duration, const HttpResponse& r
 }
 
 void PartProbe::change_node(const HttpResponse& response) {
-  node_ = &context_.draw_node(response.url.endpoint.host);
+  node_ = &context_.select_random_node(response.url.endpoint.host);
   retry_timer_.schedule_after(kRetryDelay);
 }
 

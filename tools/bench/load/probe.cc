@@ -83,7 +83,7 @@ std::optional<SegmentMetadata> Probe::verify_segment(Stream& stream, std::int64_
 }
 
 void Probe::start_requester(Requester& requester, const std::string& avoided_host) {
-  const NodePlan& node = context_.draw_node(avoided_host);
+  const NodePlan& node = context_.select_random_node(avoided_host);
   requester.client.cancel();
   requester.endpoint = {node.host, node.http_port};
   requester.is_active = true;

@@ -148,7 +148,7 @@ void Viewer::send_next_request() {
 void Viewer::request_join() {
   // The query of a variant shows that the viewer is admitted already.
   const std::string query = variants_.empty() ? "" : variants_.front().url.query;
-  const NodePlan& node = context_.draw_node(failed_host_);
+  const NodePlan& node = context_.select_random_node(failed_host_);
   join_time_ = context_.loop.get_time();
   if (attempt_time_ == kNever) attempt_time_ = join_time_;
   Url url = create_channel_url(node, *channel_, "index.m3u8", query);

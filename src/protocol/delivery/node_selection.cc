@@ -1,4 +1,4 @@
-#include "delivery/node_draw.h"
+#include "delivery/node_selection.h"
 
 #include <iterator>
 
@@ -34,7 +34,7 @@ Directory::CabinetMap::const_iterator draw_cabinet(Context& context,
 
 }  // namespace
 
-const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
+const pb::NodeInfo* select_random_node(Context& context, const std::string& cabinet) {
   const Directory& directory = context.get_directory();
   const auto entry = directory.get_cabinets().find(cabinet);
   if (entry == directory.get_cabinets().end()) return nullptr;
@@ -45,21 +45,21 @@ const pb::NodeInfo* draw_node(Context& context, const std::string& cabinet) {
   return nullptr;
 }
 
-const pb::NodeInfo* draw_remote_node(Context& context, const std::string& excluded_cabinet,
-                                     const std::string& second_excluded_cabinet) {
+const pb::NodeInfo* select_remote_node(Context& context, const std::string& excluded_cabinet,
+                                       const std::string& second_excluded_cabinet) {
   const Directory::CabinetMap& cabinets = context.get_directory().get_cabinets();
   if (cabinets.empty()) return nullptr;
   auto entry = draw_cabinet(context, cabinets, excluded_cabinet);
   for (std::size_t count = 0; count < cabinets.size(); ++count) {
     if (entry->first != excluded_cabinet && entry->first != second_excluded_cabinet) {
-      if (const pb::NodeInfo* node = draw_node(context, entry->first)) return node;
+      if (const pb::NodeInfo* node = select_random_node(context, entry->first)) return node;
     }
     if (++entry == cabinets.end()) entry = cabinets.begin();
   }
   return nullptr;
 }
 
-const pb::NodeInfo* draw_any_remote_node(Context& context, const std::string& excluded_cabinet) {
+const pb::NodeInfo* select_any_remote_node(Context& context, const std::string& excluded_cabinet) {
   const Directory& directory = context.get_directory();
   for (int draw = 0; draw < kDrawCount && !directory.get_cabinets().empty(); ++draw) {
     const auto entry = draw_cabinet(context, directory.get_cabinets(), excluded_cabinet);
