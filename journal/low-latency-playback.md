@@ -1,7 +1,8 @@
 # Low-latency playback, and other players
 
 The goals are 1.5 s glass to glass in the player page, 2 s in stock players, and no stall at 2 s in 20 losses of the primary's cabinet.
-The page stays 1.25 s behind the last part, the lowest value at which the [probes](low-latency-parts.md) had no stall on loopback.
+The page first stayed 1.25 s behind the last part, the lowest value at which the [probes](low-latency-parts.md) had no stall on loopback.
+The "page" and the "default page" below have that value. It froze for about 5 s in 3 of 28 losses, and never at 1.75 s, so **the default is now 1.75 s**, which misses the goal of 1.5 s.
 
 All runs are `tools/video/measure_playback.py`: a burnt-in clock, a transcoded 144p rendition, Chromium 156, hls.js 1.7.5, Shaka 5.3.8, video.js 8.24.1 and MediaMTX 1.17.1.
 They precede the single overload controller. Only the runs of 20 and 8 losses had frame batches and the page's longer reload timeout.

@@ -10,7 +10,7 @@
 namespace vmesh::http {
 namespace {
 
-// With MSG_DONTWAIT, io_uring reports EAGAIN instead of waiting for available_size.
+// With MSG_DONTWAIT, io_uring reports EAGAIN instead of waiting for buffer space.
 constexpr int kSendFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
 constexpr std::size_t kMinRingEntryCount = 4;
 
