@@ -112,3 +112,5 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Sizing and reading the runs on several hosts](multi-host-runs.md)
 - [Baseline](baseline.md)
 - [Accounts of single runs](measurements-0.2.0.md)
+
+[Checks of the integrated 0.3.0 code](release-checks.md) has the latest runs, and the open defects that they found.
