@@ -109,6 +109,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Closing the history checker's holes](checker-holes.md)
 - [Independent reproduction of the findings](independent-reproduction.md)
 - [Independent review of the 0.3.0 protocol changes and changed tests](test-review.md)
+- [Independent promise check of 0.3.0](promise-check.md)
 - [Sizing and reading the runs on several hosts](multi-host-runs.md)
 - [Baseline](baseline.md)
 - [Accounts of single runs](measurements-0.2.0.md)
