@@ -97,5 +97,27 @@ All channels start together, a fifth churn, and a cabinet loses power at 32 s. O
 
 The goal leaves 0.026 cores per channel, or 150 wakeups a second. A channel took 0.19 cores, as in release 0.2.0, although heartbeats were five times rarer.
 Past the host's CPU, leases hardly move, but the cluster does not shed channels: all of them slow down. The load lasted until 6 s before the end, so these runs say nothing about recovery.
-Their histories were not kept. The crash, and whether P3, P6 and P7 count only late segments, are unexplained. P6 also counts a segment that reached viewers but no probe,
-which is likely with probes 36 s behind, but was not confirmed.
+Their histories were not kept.
+
+### The violations, at a quarter of the size
+
+The same scenario with 25 cabinets of 10 nodes, on 8-vCPU VMs with 32 GiB. The programs were a development build of the overload work, not the release.
+One run each; all failed. Each history was checked again, to count its violations by message.
+
+| Channels | Viewers | Segments recomputed, all correct | P6: reached no probe | P3: retries got no response, or 503 | P7: not listed in time | P7: lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 | 50 | 2,857 | 0 | 305 | 125 | 0 |
+| 150 | 50 | 938 | 0 | 581 | 134 | 0 |
+| 310 | 50 | 83 | 0 | 192 | 144 | 0 |
+| 60 | 200 | 3,119 | 0 | 267 | 97 | **1** |
+| 90 | 200 | 4,370 | 9 | 495 | 140 | 0 |
+| 1,250 | 200 | 8 | 0 | 17 | 112 | 0 |
+
+- **No wrong byte was found,** and no request got 404 or 410. All nine P6 reports are segments that no probe fetched, so their bytes are unverified.
+  The 37 of the 250-channel run are probably of that kind. The largest runs delivered too little to prove much.
+- **One report of lost acknowledged frames is unexplained.** The checker prints "lost, since later frames are saved" when a probe has fetched a later source segment
+  but not this one. A probe that starts late fetches earlier segments separately, so timeouts alone could cause that. A real loss is not excluded:
+  the VMs were deleted before this history was examined or copied. To decide, repeat the fourth row and look for that segment's commit in the nodes' logs.
+- The runs end while overloaded, so they do not show that late frames are listed eventually.
+- **The process exit did not recur, and its cause is unknown.** `dmesg` showed no out-of-memory kill or segmentation fault, and only etcd wrote to `output.log`.
+  The `crash` check also covers etcd, so the process need not have been vmesh.
