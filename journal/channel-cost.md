@@ -113,7 +113,7 @@ One run each; all failed. Each history was checked again, to count its violation
 | 90 | 200 | 4,370 | 9 | 495 | 140 | 0 |
 | 1,250 | 200 | 8 | 0 | 17 | 112 | 0 |
 
-- **No wrong byte was found,** and no request got 404 or 410. All nine P6 reports are segments that no probe fetched, so their bytes are unverified.
+- **No wrong byte was found,** and no 404 or 410 was recorded; `GapFetcher`, which fetches the segments that a probe skipped, records no failures. All nine P6 reports are segments that no probe fetched, so their bytes are unverified.
   The 37 of the 250-channel run are probably of that kind. The largest runs delivered too little to prove much.
 - **One report of lost acknowledged frames is unexplained.** The checker prints "lost, since later frames are saved" when a probe has fetched a later source segment
   but not this one. A probe that starts late fetches earlier segments separately, so timeouts alone could cause that. A real loss is not excluded:
