@@ -14,7 +14,7 @@ The cost, overload, storage and playback changes were each tested alone. Togethe
 | 3% | 829; 1,177; 1,024 | 165; 376; 186 | 0; 2; 1 |
 
 Twelve separate 6-vCPU VMs at 1%, losing cabinets in rotation, gave 897 (maximum 1,183) and 213, with no violation. The nodes did not log at `debug`, so the audits of their logs were left out.
-On 32 cores, alternately with 0.2.0, `segment_delay` at 65be14e gave 51, 57 and 42 ms against 31, 33 and 36. `surge` had no refusal or rebuffering in either, but all six runs were invalid by generator lateness.
+On loopback and 32 cores, alternately with 0.2.0, `segment_delay` at 65be14e gave 51, 57 and 42 ms against 31, 33 and 36. `surge` had no refusal or rebuffering in either, but all six runs were invalid by generator lateness.
 
 The tail is in the stages `encode` (p99 121 to 323 ms) and `replay`. The cause is not established. The first suspect is [frame batching](channel-cost.md), which leaves an encoder little slack
 before a segment's end. The hypervisor also withheld 85 to 823 CPU seconds from these VMs in an hour. **Next step:** run 04ce01b, the same without batches, and 4740895 alternately. That comparison was started, and its results were lost.
@@ -24,11 +24,12 @@ before a segment's end. The hypervisor also withheld 85 to 823 CPU seconds from 
 | Check | Result |
 | --- | --- |
 | 100,800 simulator seeds in five modes, without `--cpu-quota` | No safety violation. **`--second-failure` seeds 1292 and 7146 do not resume within 120 s (P23)**; not diagnosed |
-| `cpu_overload` | **Fails twice:** segment delay p99 613 and 814 ms, limit 500 |
+| `cpu_overload`, on one machine with that scenario's links | **Fails twice:** segment delay p99 613 and 814 ms, limit 500 |
 | `small_disks` | Passes 6 of 6 |
-| `failover` on 8 cores | 816, 840 and 949 ms |
+| `check_cluster.py`, on loopback, at 738633e | Passes for all three faults on all three roles; the longest delay is 0.56 s |
+| `failover`, on loopback and 8 cores | 816, 840 and 949 ms |
 | Cluster tests | **`test_unwatched_channels_lose_their_top_rendition_and_regain_it` timed out under ThreadSanitizer**, and passed in the other builds; not diagnosed |
-| `multi_host_fleet`, cut to 240 nodes on 6 VMs, 60 channels and a surge of 9,000 | Passes: failover p99 729 ms, segment delay p99 148 ms, 3.1 cores per VM. With 300 channels, earlier code had collapsed at the VMs' limit of 140,000 packets/s |
+| `multi_host_fleet` on the reference network, cut to 240 nodes on 6 VMs, 60 channels and a surge of 9,000 | Passes: failover p99 729 ms, segment delay p99 148 ms, 3.1 cores per VM. With 300 channels, earlier code had collapsed at the VMs' limit of 140,000 packets/s |
 | Debian package, from 0.2.0 to 4740895, under systemd in a container on each of three VMs | All 84 stored objects keep their digests at each node. Keys work, a rotated key stays refused, and the new SRT URL works |
 
-The soak, the conformance run, and the separate VMs at other losses and under BBR have no result: the VMs' budget ran out before their output was copied. Copy each result when its run ends.
+The soak, and the separate VMs at other losses and under BBR have no result: the VMs' budget ran out before their output was copied. Copy each result when its run ends.

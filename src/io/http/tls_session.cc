@@ -8,8 +8,7 @@ namespace vmesh::http {
 namespace {
 
 constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
-// A write of this size skips the capacity query, and so may leave this much ciphertext
-// unsent.
+// A write of this size skips the capacity query, and so may leave this much ciphertext unsent.
 constexpr std::size_t kMinBatchSize = 4096;
 // Socket reads per call. OpenSSL itself continues for as long as records without data arrive.
 constexpr int kMaxReadCount = 4;

@@ -48,8 +48,7 @@ class JoinRouter {
     ChannelId channel_id = 0;
     MonotonicTime start_time;
     std::deque<Candidate> candidates;
-    std::optional<MonotonicTime>
-        admit_request_time;  // Set while candidates.front() is being asked.
+    std::optional<MonotonicTime> admit_request_time;  // Set until candidates.front() replies.
     // The least loaded node that has refused below BOUND_CAPACITY.
     NodeId spare_node_id;
     double spare_utilization = 0;

@@ -23,7 +23,7 @@ constexpr std::int64_t kMinAlignedDuration = 1500 * kTicksPerMillisecond;
 constexpr std::int64_t kMaxSegmentDuration = 2450 * kTicksPerMillisecond;  // Rounds to 2 s.
 // Covers the 2.002 s GOPs of NTSC frame rates, and timestamps in milliseconds.
 constexpr std::int64_t kAlignmentTolerance = 10 * kTicksPerMillisecond;
-// Leaves capacity for audio and pictures that precede the first decoding time.
+// Leaves time for audio and pictures that precede the first decoding time.
 constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
 // Covers timestamps in milliseconds, and is less than a frame at 240 fps.
 constexpr std::int64_t kReorderTolerance = 3 * kTicksPerMillisecond;

@@ -106,8 +106,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
 // Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
 // time has finished them when the last frame arrives (journal/channel-cost.md).
 Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame_interval) const {
-  const pb::ChannelConfig& config = *get_context().get_directory().find_channel(get_channel_id());
-  if (state.segment_frame_count() == 0 || config.low_latency()) return {};
+  if (state.segment_frame_count() == 0 || get_config().low_latency()) return {};
   const Duration remaining =
       std::chrono::seconds(kSegmentSeconds) - state.segment_frame_count() * frame_interval;
   return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);
