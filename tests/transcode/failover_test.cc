@@ -431,6 +431,61 @@ TEST_F(TranscodeTest, TwoPrimariesDoNotShareOneOfferOfStandby) {
   EXPECT_FALSE(nodes["y"].core->create_report().cpu_overloaded());
 }
 
+// Node y has cores only for the high rendition, and x for one of the other two.
+class DisplacementTest : public TranscodeTest {
+ protected:
+  void watch_renditions(std::uint32_t high_audience, std::uint32_t middle_audience) {
+    nodes["x"].settings.self.set_cores(1.5);
+    nodes["y"].settings.self.set_cores(1.3);
+    config.mutable_renditions(0)->add_candidates("d");
+    for (const auto& [name, primary] : {std::pair{"high", "y"}, {"middle", "x"}, {"low", "x"}}) {
+      pb::RenditionConfig& rendition = *config.add_renditions();
+      rendition.set_name(name);
+      rendition.add_candidates(primary);
+    }
+    config.mutable_renditions(2)->add_candidates("y");
+    start_cluster();
+    send_hello("d");
+    for (Sequence sequence = 0; sequence < 8; ++sequence) {
+      send_frames(2 * kFps);
+      request_segment("high", sequence, high_audience);
+      request_segment("middle", sequence, middle_audience);
+      if (sequence != 3) continue;
+      for (int index = 1; index <= 3; ++index)
+        config.mutable_renditions(index)->set_cpu_us_per_frame(1'000'000 / kFps);
+      publish_config();
+    }
+  }
+
+ private:
+  void request_segment(const std::string& rendition, Sequence sequence, std::uint32_t count) {
+    deliver_input("a", ViewerRequest{.request_id = ++request_id_,
+                                     .kind = ViewerRequest::Kind::kSegment,
+                                     .channel = "live",
+                                     .rendition = rendition,
+                                     .sequence = sequence,
+                                     .request_count = count});
+  }
+
+  RequestId request_id_ = 0;
+};
+
+TEST_F(DisplacementTest, WatchedRenditionTakesTheCoresOfAMuchLessWatchedOne) {
+  watch_renditions(10, 100);
+  EXPECT_EQ(get_holder(kMiddleLog), "y");
+  EXPECT_TRUE(get_live_edge(kHighLog).paused());
+  for (const auto& [node_id, node] : nodes) {
+    for (const Event& event : node.events)
+      EXPECT_FALSE(event.name == "rendition_paused" && event.log_id.number == kMiddleLog);
+  }
+}
+
+TEST_F(DisplacementTest, SimilarAudiencesMoveNoRendition) {
+  watch_renditions(70, 100);
+  EXPECT_EQ(get_holder(kMiddleLog), "x");
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+}
+
 TEST_F(TranscodeTest, ShortPauseIsBackfilled) {
   take_over_paused_rendition(20);
   send_frames(20);

@@ -22,6 +22,7 @@ constexpr Duration kMeasurementLifetime = 6s;
 // Leaves time to work off a backlog.
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
+constexpr int kMaxOfferedRenditionCount = 8;  // Fits a datagram.
 
 }  // namespace
 
@@ -29,10 +30,23 @@ bool CpuGovernor::is_starved() const {
   return context_.get_time() - starvation_time_ < kMeasurementLifetime;
 }
 
-double CpuGovernor::get_offered_cores() const {
+pb::CoreOffer CpuGovernor::create_offer() const {
   const bool has_backlog = context_.get_link(context_.get_node_id()).processing_delay >
                            context_.get_settings().heartbeat_interval;
-  return has_backlog ? std::min(get_spare_cores(), 0.0) : get_spare_cores();
+  pb::CoreOffer offer;
+  offer.set_spare_cores(has_backlog ? std::min(get_spare_cores(), 0.0) : get_spare_cores());
+  if (has_backlog) return offer;
+  for (const LogId log_id : rank_primaries()) {
+    if (!is_pausable(log_id) || offer.pausable_renditions_size() == kMaxOfferedRenditionCount)
+      break;
+    const Primary& primary = *transcoders_.at(log_id).find_primary();
+    if (!primary.is_running()) continue;
+    pb::CoreOffer::Rendition& rendition = *offer.add_pausable_renditions();
+    rendition.set_log_number(log_id.number);
+    rendition.set_audience(primary.get_audience());
+    rendition.set_cores(primary.get_load());
+  }
+  return offer;
 }
 
 double CpuGovernor::get_capacity() const {
@@ -51,12 +65,14 @@ bool CpuGovernor::is_pausable(LogId log_id) const {
   return log_id.number != kSourceLog && log_id.number + 1 != get_log_count(config);
 }
 
-// Returns the primaries in the order in which they are shed: from the top of the ladder, and within
-// a level the least watched first.
+bool CpuGovernor::is_settled(const Transcoder& transcoder) const {
+  return context_.get_time() - transcoder.get_acquisition_time() >= kSampleInterval;
+}
+
 std::vector<LogId> CpuGovernor::rank_primaries() const {
   std::vector<LogId> log_ids;
   for (const auto& [log_id, transcoder] : transcoders_) {
-    if (transcoder.find_primary() != nullptr) log_ids.push_back(log_id);
+    if (transcoder.find_primary() != nullptr && is_settled(transcoder)) log_ids.push_back(log_id);
   }
   std::ranges::stable_sort(log_ids, {}, [&](LogId log_id) {
     return std::tuple(!is_pausable(log_id), log_id.number,
@@ -134,6 +150,9 @@ bool CpuGovernor::request_handover(Transcoder& transcoder) {
 void CpuGovernor::shed_load() {
   if (get_spare_cores() >= 0) return;
   double leaving_cores = 0;
+  for (const auto& [log_id, transcoder] : transcoders_) {
+    if (!is_settled(transcoder)) leaving_cores += transcoder.get_load();  // It may rank first.
+  }
   for (const LogId log_id : rank_primaries()) {
     if (get_spare_cores() + leaving_cores >= 0) return;
     Transcoder& transcoder = transcoders_.at(log_id);
@@ -163,10 +182,7 @@ void CpuGovernor::restore_load() {
   for (const LogId& log_id : boost::adaptors::reverse(log_ids)) {
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
-    // The first heartbeat replies tell a new primary its backlog.
-    const Duration ownership_duration = context_.get_time() - transcoder.get_acquisition_time();
-    if (primary.is_running() || primary.has_failed() || ownership_duration < kSampleInterval)
-      continue;
+    if (primary.is_running() || primary.has_failed()) continue;
     if (!is_pausable(log_id) ||
         get_load() + primary.get_load() <= kResumeUtilization * get_capacity()) {
       primary.resume();

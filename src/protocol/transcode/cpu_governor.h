@@ -13,8 +13,8 @@ using Transcoders = std::map<LogId, Transcoder>;
 
 // Keeps a node's primaries within its CPU. The capacity is the configured core count, or what the
 // encoders were seen to achieve while MovePolicy found them lagging. Under overload a rendition
-// moves to a standby that has spare cores, or else pauses, from the top of the ladder. The source
-// and the lowest rendition never pause.
+// moves to a standby that has spare cores or much less watched renditions, or else pauses, from the
+// top of the ladder. The source and the lowest rendition never pause.
 class CpuGovernor {
  public:
   CpuGovernor(Context& context, Transcoders& transcoders)
@@ -23,8 +23,8 @@ class CpuGovernor {
   void handle_tick();
 
   [[nodiscard]] double get_spare_cores() const { return get_capacity() - get_load(); }
-  // The spare cores, or none while messages wait for this node's protocol thread.
-  [[nodiscard]] double get_offered_cores() const;
+  // Offers no cores while messages wait for this node's protocol thread.
+  [[nodiscard]] pb::CoreOffer create_offer() const;
   [[nodiscard]] bool is_starved() const;
 
  private:
@@ -36,6 +36,10 @@ class CpuGovernor {
   [[nodiscard]] double get_capacity() const;
   [[nodiscard]] double get_load() const;
   [[nodiscard]] bool is_pausable(LogId log_id) const;
+  // False until a new primary has had time to learn its backlog, frame rate and audience.
+  [[nodiscard]] bool is_settled(const Transcoder& transcoder) const;
+  // Returns the settled primaries in the order in which they are shed: from the top of the ladder,
+  // and within a level the least watched first.
   [[nodiscard]] std::vector<LogId> rank_primaries() const;
   void assign_decoder_costs();
   void measure_capacity();

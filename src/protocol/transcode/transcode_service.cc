@@ -47,15 +47,15 @@ void TranscodeService::handle_message(const NodeId& source, pb::Message message)
 void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Message message) {
   const auto transcoder = transcoders_.find(log_id);
   if (transcoder == transcoders_.end()) return;
-  const double spare_cores =
+  const pb::CoreOffer offer =
       message.log().has_standby_checkpoint() || message.log().has_core_request()
-          ? governor_.get_offered_cores()
-          : 0;
+          ? governor_.create_offer()
+          : pb::CoreOffer();
   if (message.log().has_lease_reply()) {
     return transcoder->second.handle_lease_reply(source, message,
                                                  find_frame_source(log_id.channel_id));
   }
-  transcoder->second.handle_message(source, std::move(message), spare_cores);
+  transcoder->second.handle_message(source, std::move(message), offer);
 }
 
 NodeId TranscodeService::find_frame_source(ChannelId channel_id) const {

@@ -21,6 +21,21 @@ constexpr Duration kKeyframeTimeout = 2500ms;
 constexpr Duration kLastResortDelay = 400ms;
 // What a move gains that no lag demands. It waits for one half-life of a single move's penalty.
 constexpr Duration kPlannedMoveGain = 250ms;
+// Keeps renditions whose audience estimates fluctuate from displacing each other.
+constexpr std::uint64_t kMinAudienceRatio = 2;
+
+// Returns the spare cores, and those of the much less watched renditions that the node would pause
+// before one with `log_number` and `audience`.
+double get_available_cores(const pb::CoreOffer& offer, LogNumber log_number,
+                           std::uint64_t audience) {
+  double cores = offer.spare_cores();
+  for (const pb::CoreOffer::Rendition& rendition : offer.pausable_renditions()) {
+    if (rendition.log_number() > log_number || kMinAudienceRatio * rendition.audience() >= audience)
+      break;
+    cores += rendition.cores();
+  }
+  return cores;
+}
 
 }  // namespace
 
@@ -32,7 +47,8 @@ const pb::ChannelConfig& Transcoder::get_config() const {
   return *context_.get_directory().find_channel(log_id_.channel_id);
 }
 
-void Transcoder::handle_message(const NodeId& source, pb::Message message, double spare_cores) {
+void Transcoder::handle_message(const NodeId& source, pb::Message message,
+                                const pb::CoreOffer& offer) {
   const pb::LogMessage& body = message.log();
   if (primary_ && body.has_standby_status()) handle_standby_status(source, body.standby_status());
   if (primary_) {
@@ -40,7 +56,7 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
     if (move_start_time_) advance_move();
   } else if (body.has_standby_checkpoint()) {
     store_checkpoint(body.standby_checkpoint(), {});
-    send_status(source, spare_cores, false);
+    send_status(source, offer, false);
     if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
       // Keeps the connections open that a takeover needs, and the configuration current.
       pb::LogMessage request;
@@ -49,10 +65,12 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message, doubl
     }
   } else if (body.has_core_request()) {
     const double cores = body.core_request().cores();
-    const bool accepts = !context_.is_draining() && cores <= spare_cores + get_load();
+    const double available_cores =
+        get_available_cores(offer, log_id_.number, body.core_request().audience());
+    const bool accepts = !context_.is_draining() && cores <= available_cores + get_load();
     if (accepts)
       std::tie(reserved_cores_, reservation_time_) = std::pair(cores, context_.get_time());
-    send_status(source, spare_cores, accepts);
+    send_status(source, offer, accepts);
   } else if (body.has_read_reply() && prefetch_reader_) {
     prefetch_reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
   }
@@ -105,10 +123,11 @@ void Transcoder::store_checkpoint(const pb::Checkpoint& checkpoint, std::string 
                    .detail = std::move(detail)});
 }
 
-void Transcoder::send_status(const NodeId& primary, double spare_cores, bool accepts_handover) {
+void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
+                             bool accepts_handover) {
   pb::Message reply = context_.create_message(log_id_);
   pb::StandbyStatus& status = *reply.mutable_log()->mutable_standby_status();
-  status.set_spare_cores(spare_cores);
+  *status.mutable_offer() = offer;
   status.set_link_delay_ms(static_cast<std::uint32_t>(
       log::get_quorum_delay(context_, get_config().membership(), log::get_link_delay) / 1ms));
   status.set_accepts_handover(accepts_handover);
@@ -218,27 +237,32 @@ double Transcoder::get_load() const {
 }
 
 bool Transcoder::request_handover(double cores) {
-  const std::optional<NodeId> standby = find_standby_with_capacity(cores);
+  std::optional<NodeId> standby = find_standby_with_capacity(cores);
+  if (!standby) standby = find_standby_with_capacity(cores, primary_->get_audience());
   if (!standby) return false;
   offers_.erase(*standby);  // Its answer renews the offer.
   requested_standby_ = *standby;
   pb::Message message = context_.create_message(log_id_);
-  message.mutable_log()->mutable_core_request()->set_cores(cores);
+  pb::CoreRequest& request = *message.mutable_log()->mutable_core_request();
+  request.set_cores(cores);
+  request.set_audience(primary_->get_audience());
   context_.send(*standby, std::move(message));
   return true;
 }
 
-bool Transcoder::has_offered(const NodeId& standby, double cores) const {
+bool Transcoder::has_offered(const NodeId& standby, double cores, std::uint64_t audience) const {
   const auto entry = offers_.find(standby);
   if (entry == offers_.end()) return false;
   const auto& [status, time] = entry->second;
-  return !status.draining() && status.spare_cores() >= cores &&
+  return !status.draining() &&
+         get_available_cores(status.offer(), log_id_.number, audience) >= cores &&
          context_.get_time() - time < kOfferLifetime;
 }
 
-std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores) const {
+std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores,
+                                                             std::uint64_t audience) const {
   for (const NodeId& standby : get_rendition(get_config(), log_id_.number).candidates()) {
-    if (has_offered(standby, cores)) return standby;
+    if (has_offered(standby, cores, audience)) return standby;
   }
   return std::nullopt;
 }

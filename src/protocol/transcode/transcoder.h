@@ -14,8 +14,8 @@ class Transcoder {
  public:
   Transcoder(Context& context, LogId log_id);
 
-  // `spare_cores` is what this node offers to the primary as a standby.
-  void handle_message(const NodeId& source, pb::Message message, double spare_cores);
+  // `offer` is what this node has for the primary as a standby.
+  void handle_message(const NodeId& source, pb::Message message, const pb::CoreOffer& offer);
   // A new primary reads from `frame_source`, unless that is empty, so that the channel's frames
   // reach this node once.
   void handle_lease_reply(const NodeId& replica, const pb::Message& message,
@@ -31,7 +31,8 @@ class Transcoder {
   // Cores that the encoder needs, or that the node has reserved for a handover.
   [[nodiscard]] double get_load() const;
   // Asks a standby that has offered `cores` to reserve them, and releases the lease to it once it
-  // has. Returns false if no standby has offered them.
+  // has. Without spare ones, it takes those of less watched renditions. Returns false if no standby
+  // has offered them.
   bool request_handover(double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
   [[nodiscard]] pb::Cause get_acquisition_cause() const { return acquisition_cause_; }
@@ -50,20 +51,22 @@ class Transcoder {
 
   [[nodiscard]] const pb::ChannelConfig& get_config() const;
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
-  // Returns the first standby that recently offered at least `cores`.
-  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores) const;
+  // Returns the first standby that recently offered at least `cores` to a rendition of `audience`.
+  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores,
+                                                                 std::uint64_t audience = 0) const;
   // Returns the first standby whose links justify a move.
   [[nodiscard]] std::optional<NodeId> find_standby_with_better_link() const;
   // Releases the lease for a cause that raises the move penalty.
   void move_lease(pb::Cause cause, const NodeId& successor);
-  [[nodiscard]] bool has_offered(const NodeId& standby, double cores) const;
+  [[nodiscard]] bool has_offered(const NodeId& standby, double cores,
+                                 std::uint64_t audience = 0) const;
   [[nodiscard]] std::optional<PlannedMove> plan_move() const;
   // Releases the lease at the next keyframe, if a move is planned.
   void advance_move();
   // A draining node takes a lease only if no other candidate does.
   [[nodiscard]] bool declines_vacancy();
   void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
-  void send_status(const NodeId& primary, double spare_cores, bool accepts_handover);
+  void send_status(const NodeId& primary, const pb::CoreOffer& offer, bool accepts_handover);
   void become_standby();
 
   Context& context_;
