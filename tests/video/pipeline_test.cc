@@ -201,6 +201,30 @@ TEST_P(TimingTest, EachPartHasAPictureAndAValidDurationAcrossTakeovers) {
   if (GetParam().arguments.find("aevalsrc") != std::string::npos) expect_sound("out.mp4", input);
 }
 
+// Returns the decoding time of the first picture in the fragment `body`.
+double get_decoding_time_s(const std::string& body) {
+  // After the type, the version and flags, and the time's upper half.
+  ByteReader reader(std::string_view(body).substr(body.find("tfdt") + 12), "tfdt");
+  return static_cast<double>(reader.read_integer(4)) / codec::kTicksPerSecond;
+}
+
+TEST_F(PipelineTest, EachPartIsDecodedAtItsListedTimeAndHasItsPicturesAcrossTakeovers) {
+  publish_input(create_video_input(6, "30000/1001") + "-g 60 -sc_threshold 0 -b_strategy 0",
+                "in.flv");
+  for (const auto& parameters : {kSource, kTranscoded}) {
+    const Segments parts = encode_rendition(parameters, 47, /*has_parts=*/true);
+    const Segments uninterrupted = encode_rendition(parameters, 0, /*has_parts=*/true);
+    double listed_time_s = get_decoding_time_s(parts.front().body);
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      SCOPED_TRACE(index);
+      EXPECT_NEAR(get_decoding_time_s(parts[index].body), listed_time_s, 1e-5);
+      EXPECT_EQ(parts[index].media.video_frame_count(),
+                uninterrupted.at(index).media.video_frame_count());
+      listed_time_s += parts[index].duration_s;
+    }
+  }
+}
+
 const std::string kBothTracks = create_video_input(10) + create_audio_input(10);
 const std::string kVideoGap = "-vf \"select='not(between(t,3,5.99))'\" ";
 const std::string kAudioGap = "-af \"aselect='not(between(t,3,5.99))'\" ";

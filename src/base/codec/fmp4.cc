@@ -191,6 +191,25 @@ void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
   table.add_durations(duration);
 }
 
+void fit_decoding_times(pb::SampleTable& video, std::int64_t start_time, std::int64_t end_time) {
+  const pb::SampleTable original = video;
+  const std::int64_t total_duration =
+      original.last_time() + *original.durations().rbegin() - original.first_time();
+  video.clear_sizes();
+  video.clear_durations();
+  std::int64_t elapsed = 0;
+  for (int index = 0; index < original.sizes_size(); ++index) {
+    add_sample(video, start_time + (end_time - start_time) * elapsed / total_duration,
+               original.sizes(index), 0);
+    const std::int64_t presentation_time =
+        original.first_time() + elapsed + original.composition_offsets(index);
+    video.set_composition_offsets(index,
+                                  static_cast<std::int32_t>(presentation_time - video.last_time()));
+    elapsed += original.durations(index);
+  }
+  video.set_durations(video.durations_size() - 1, clamp_duration(end_time - video.last_time()));
+}
+
 std::uint32_t get_total_size(const pb::SampleTable& table) {
   return std::accumulate(table.sizes().begin(), table.sizes().end(), std::uint32_t{0});
 }

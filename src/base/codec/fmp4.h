@@ -23,6 +23,9 @@ namespace vmesh::codec {
 // Sets the previous sample's duration from `time`, which is raised to exceed that sample's.
 void add_sample(pb::SampleTable& table, std::int64_t time, std::size_t size,
                 std::uint32_t duration);
+// Maps the decoding times of `video`, which must have a sample, linearly onto the interval from
+// `start_time` to `end_time`. Presentation times do not change.
+void fit_decoding_times(pb::SampleTable& video, std::int64_t start_time, std::int64_t end_time);
 [[nodiscard]] std::uint32_t get_total_size(const pb::SampleTable& table);
 
 }  // namespace vmesh::codec

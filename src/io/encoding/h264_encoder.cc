@@ -19,6 +19,9 @@ constexpr std::uint32_t kStateVersion = 1;
 constexpr std::int64_t kMinConcealedDuration = kTicksPerSecond;
 // Browsers start to play only once they have decoded several pictures.
 constexpr std::int64_t kPlaceholderFrameDuration = kTicksPerSecond / 5;
+// Covers the jitter of timestamps. ffmpeg delays all video by the largest negative composition
+// offset.
+constexpr std::int64_t kMaxDecodingDelay = kTicksPerSecond / 100;
 
 // Returns `video` with the sample aspect ratio of its SPS, unless the container gave another.
 pb::VideoConfig resolve_aspect_ratio(pb::VideoConfig video) {
@@ -38,6 +41,10 @@ void remove_reorder_delay(pb::VideoPacket& packet) {
   if (!packet.keyframe() || packet.composition_offset() <= 0) return;
   packet.set_dts(packet.dts() + packet.composition_offset());
   packet.set_composition_offset(0);
+}
+
+bool starts_with_keyframe(const pb::SampleTable& video) {
+  return !video.keyframe_indexes().empty() && video.keyframe_indexes(0) == 0;
 }
 
 class H264Encoder final : public Encoder {
@@ -88,6 +95,7 @@ class H264Encoder final : public Encoder {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
       state_.set_discontinuity_sequence(job.frame->discontinuity_sequence);
       if (frame.video().keyframe()) state_.mutable_transcode()->clear_format();
+      state_.set_follows_discontinuity(true);
       state_.clear_audio_end_time();
       state_.set_audio_arrival_time(job.media.frame_time());
     }
@@ -135,6 +143,9 @@ class H264Encoder final : public Encoder {
     if ((job.media.awaits_picture() && (job.ends_segment || frame.has_hold_time())) ||
         (request.has_part_start_time() && !job.ends_segment)) {
       request.set_due_time(job.media.end_time());
+    } else if (job.part_index && !job.ends_segment) {
+      // After a takeover, the decoder's threads would hold back pictures of this part.
+      request.set_due_time(job.media.frame_time() + 1);
     }
     request.set_segment_start_time(job.media.segment_start_time());
     if (frame.has_video()) request.mutable_packet()->Swap(frame.mutable_video());
@@ -215,7 +226,7 @@ class H264Encoder final : public Encoder {
                            job.media.segment_start_time() * 1000 / kTicksPerSecond);
     media.set_video_frame_count(video.sizes_size());
     media.set_audio_byte_count(get_total_size(state_.audio()));
-    media.set_independent(!video.keyframe_indexes().empty() && video.keyframe_indexes(0) == 0);
+    media.set_independent(starts_with_keyframe(video));
     if (!video.sizes().empty()) {
       // A transcoded picture's time is its presentation time, which is not before frame_time.
       const std::int64_t last_time = std::min(video.last_time(), job.media.frame_time());
@@ -229,10 +240,25 @@ class H264Encoder final : public Encoder {
     }
     state_.clear_video();
     state_.clear_audio();
+    state_.clear_follows_discontinuity();
+  }
+
+  // Returns the decoding time of the part's first picture, which is where the playlist puts the
+  // part. If the two differ by 1 ms, Shaka drops every picture up to the next keyframe.
+  [[nodiscard]] std::int64_t get_part_video_time(const pb::MediaState& media) const {
+    const pb::SampleTable& video = state_.video();
+    if (state_.follows_discontinuity()) return video.first_time();  // See remove_reorder_delay.
+    const std::int64_t video_end_time = state_.part_boundary().video_end_time();
+    const bool continues_video = video_end_time != 0 && !starts_with_keyframe(video);
+    const std::int64_t time = continues_video ? video_end_time : get_fragment_start_time(media);
+    // The previous part ends much later if the frame rate has just risen.
+    return time <= video.first_time() + kMaxDecodingDelay ? time : video.first_time();
   }
 
   void finish_part(const EncoderJob& job, PartIndex index, EncoderOutput& output) {
-    const pb::SampleTable& video = state_.video();
+    pb::SampleTable& video = *state_.mutable_video();
+    if (!video.sizes().empty())
+      fit_decoding_times(video, get_part_video_time(job.media), job.media.end_time());
     if (!video.sizes().empty() || !state_.audio().sizes().empty()) {
       output.part_prefix =
           create_fragment_header(job.sequence * kMaxPartCount + index, video, state_.audio());
