@@ -57,7 +57,8 @@ TEST_F(SteeringTest, MovesViewerOfSuppressedNodeAndClonesNewBackup) {
   const Json manifest = get_manifest("c0-n0");
   EXPECT_THAT(manifest["PATHWAY-PRIORITY"], ElementsAre("c1-n0", "c2-n0", "c0-n0"));
   EXPECT_EQ(manifest["PATHWAY-CLONES"].dump(),
-            R"([{"BASE-ID":"c1-n0","ID":"c2-n0","URI-REPLACEMENT":{"HOST":"c2-n0"}}])");
+            R"([{"BASE-ID":"c1-n0","ID":"c2-n0","URI-REPLACEMENT":{"HOST":"c2-n0",)"
+            R"("PARAMS":{}}}])");
   EXPECT_THAT(manifest["RELOAD-URI"], StartsWith("http://c2-n0:8080/"));
 }
 

@@ -127,7 +127,7 @@ TEST_F(ViewerServerTest, PermitsCachingOnlyOfBlockingPlaylists) {
   EXPECT_EQ(response.fields["Cache-Control"], "no-store");
   EXPECT_EQ(client.fetch_target("/live/a/index.m3u8").fields["Cache-Control"], "no-store");
   response = client.fetch_target(fmt::format("{}?_HLS_msn=5", kPlaylist));
-  EXPECT_EQ(response.fields["Cache-Control"], "max-age=12");
+  EXPECT_EQ(response.fields["Cache-Control"], "max-age=0, s-maxage=12");
 }
 
 TEST_F(ViewerServerTest, ServesPlayerPageWithSecurityPolicyAndRevalidation) {

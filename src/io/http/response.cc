@@ -37,8 +37,11 @@ std::string_view get_content_fields(ContentKind kind) {
              "Accept-Ranges: bytes\r\n";
     case ContentKind::kSteering:
       return "Content-Type: application/json\r\nCache-Control: no-store\r\n";
-    case ContentKind::kBlockingPlaylist:  // Six target durations. The URL states the floor.
-      return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=12\r\n";
+    // Six target durations. The URL states the floor. Only proxies may cache it: video.js repeats
+    // the URL at the end of each segment with parts, and would wait for its own copy to expire.
+    case ContentKind::kBlockingPlaylist:
+      return "Content-Type: application/vnd.apple.mpegurl\r\n"
+             "Cache-Control: max-age=0, s-maxage=12\r\n";
     case ContentKind::kRelativeJoin:  // It is the same for all viewers behind the proxy.
       return "Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: max-age=1\r\n";
     default:  // A cached copy could be older than a playlist that the viewer has already seen.

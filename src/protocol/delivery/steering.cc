@@ -105,9 +105,11 @@ ViewerResponse create_steering_response(Context& context, const ViewerRequest& r
     manifest["RELOAD-URI"] =
         format_steering_url(*node, request, query.listed) + "&previous=" + priority.front();
     if (contains_node(query.listed, node->id())) continue;
-    manifest["PATHWAY-CLONES"].push_back({{"BASE-ID", query.listed.back()},
-                                          {"ID", node->id()},
-                                          {"URI-REPLACEMENT", {{"HOST", format_host(*node)}}}});
+    // PARAMS is optional, but without it video.js throws, and ignores the whole manifest.
+    const nlohmann::json replacement = {{"HOST", format_host(*node)},
+                                        {"PARAMS", nlohmann::json::object()}};
+    manifest["PATHWAY-CLONES"].push_back(
+        {{"BASE-ID", query.listed.back()}, {"ID", node->id()}, {"URI-REPLACEMENT", replacement}});
   }
   for (const NodeId& node_id : query.listed) {
     if (!contains_node(priority, node_id)) priority.push_back(node_id);
