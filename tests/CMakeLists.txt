@@ -16,3 +16,8 @@ foreach(component ${components})
   target_link_libraries(${component}_test vmesh_app GTest::gmock_main rapidcheck)
   gtest_discover_tests(${component}_test DISCOVERY_MODE PRE_TEST)
 endforeach()
+
+# A build with sanitizers skips the browser tests, and one with VMESH_HLS_JS may have no network.
+if(NOT VMESH_SANITIZE AND NOT VMESH_HLS_JS)
+  include(players/players.cmake)
+endif()

@@ -1,15 +1,18 @@
 // Keeps the distance from the live edge. A live playlist gains no time, so after a pause of the
-// broadcast hls.js would otherwise stay at the edge, where every late segment is a stall.
+// broadcast hls.js would otherwise stay at the edge, where every late segment is a stall. After a
+// stall of its own, it would stay behind.
 
 const SLOW_RATE = 0.92;
 const FAST_RATE = 1.06;
+const CATCH_UP_RATE = 1.2; // Not one of the rates in a browser's menu.
+const AUTOMATIC_RATES = [0, SLOW_RATE, 1, FAST_RATE, CATCH_UP_RATE]; // Any other is the viewer's.
 
 // Distances from the live edge in seconds. Except for `empty` and `live`, they apply when a segment
-// or a part arrives. Below `low` and above `high`, the rate changes until the distance is `target`.
-// Beyond `live`, the viewer has chosen to be behind.
+// or a part arrives. Below `low` and above `high`, the rate changes until the distance is `target`,
+// and by more above `far`. Beyond `live`, playback skips ahead, unless the viewer chose to be behind.
 function getDistances(hls) {
   if (!hls.lowLatencyMode)
-    return { empty: 0.5, resume: 5, low: 5.5, target: 7, high: 14, live: 14 };
+    return { empty: 0.5, resume: 5, low: 5.5, target: 7, high: 14, far: 14, live: 14 };
   const target = hls.targetLatency;
   return {
     empty: 0.25,
@@ -17,18 +20,28 @@ function getDistances(hls) {
     low: target - 0.1,
     target,
     high: target + 0.1,
+    far: target + 0.5,
     live: target + 4,
   };
+}
+
+function selectRate(rate, distance, { low, target, high, far }) {
+  if (distance > far) return CATCH_UP_RATE;
+  if (distance > (rate > 1 ? target : high)) return FAST_RATE;
+  return distance < (rate < 1 ? target : low) ? SLOW_RATE : 1;
 }
 
 export class BufferControl {
   isStalled = false;
   #hls;
   #video;
+  #followsLive;
+  #previousTime = 0; // The position when the previous segment or part arrived.
 
   constructor(hls, video) {
     this.#hls = hls;
     this.#video = video;
+    this.#followsLive = hls.config.startDistance === null;
     hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => this.#handleSegment(frag));
   }
 
@@ -75,19 +88,27 @@ export class BufferControl {
 
   #handleSegment(fragment) {
     const video = this.#video;
+    if (video.played.length === 0) return;
     const details = this.#hls.latestLevelDetails;
     const distance = this.getLiveDistance();
-    const { resume, low, target, high, live } = getDistances(this.#hls);
+    const distances = getDistances(this.#hls);
+    const hasSoughtBack = video.currentTime < this.#previousTime;
+    this.#previousTime = video.currentTime;
+    if (video.paused || hasSoughtBack || !AUTOMATIC_RATES.includes(video.playbackRate)) {
+      this.#followsLive = false;
+    } else if (distance <= distances.live) {
+      this.#followsLive = true;
+    }
+
+    if (!AUTOMATIC_RATES.includes(video.playbackRate)) return;
     if (video.playbackRate === 0) {
-      if (distance >= resume) this.#resume();
-    } else if (!details.live || distance > live) {
-      if ([SLOW_RATE, FAST_RATE].includes(video.playbackRate)) video.playbackRate = 1;
+      if (distance >= distances.resume) this.#resume();
+    } else if (!details.live || !this.#followsLive) {
+      video.playbackRate = 1;
+    } else if (distance > distances.live) {
+      video.currentTime = details.edge - distances.target;
     } else if (fragment.sn >= details.endSN) {
-      // A rate that the viewer has chosen stays.
-      if (video.playbackRate === (distance < target ? FAST_RATE : SLOW_RATE))
-        video.playbackRate = 1;
-      if (video.playbackRate === 1 && distance < low) video.playbackRate = SLOW_RATE;
-      if (video.playbackRate === 1 && distance > high) video.playbackRate = FAST_RATE;
+      video.playbackRate = selectRate(video.playbackRate, distance, distances);
     }
   }
 }

@@ -28,6 +28,9 @@ class PathwayErrorController extends Hls.DefaultConfig.errorController {
       if (!details.partTarget || hls.lowLatencyMode) return;
       hls.lowLatencyMode = true;
       hls.targetLatency = hls.config.partHoldBack;
+      // If hls.js trims the buffer while it appends a part, it forgets that segment's earlier parts,
+      // and loads nothing until they have left the playlist. The browser evicts old media instead.
+      hls.config.backBufferLength = Infinity;
       // A reload blocks for a part and a failover. After a timeout, hls.js would poll each second.
       hls.config.playlistLoadPolicy = createLoadPolicy(1600, 2500, 1);
     });

@@ -9,7 +9,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
-from support.browser import start_browser  # noqa: E402
+from support.browser import start_chromium, start_firefox  # noqa: E402
 from support.cluster import Cluster, Vmesh  # noqa: E402
 from support.encoders import clip_path, run_ffmpeg, start_ffmpeg  # noqa: E402, F401
 from support.stream import Stream  # noqa: E402
@@ -20,6 +20,7 @@ CLONE_NEWNET = 0x40000000
 
 def pytest_addoption(parser):
     parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
+    parser.addoption("--firefox", action="store_true", help="use Firefox; needs geckodriver")
 
 
 @pytest.fixture(autouse=True)
@@ -58,11 +59,12 @@ def enable_defect(vmesh):
 
 
 @pytest.fixture
-def browser(vmesh, tmp_path):
+def browser(request, vmesh, tmp_path):
     """Headless Chromium. It plays in real time, which a build with sanitizers cannot sustain."""
     if "VMESH_SANITIZE:STRING=\n" not in (vmesh.path.parent / "CMakeCache.txt").read_text():
         pytest.skip("needs a build without sanitizers")
-    with start_browser(tmp_path / "chromium") as instance:
+    is_firefox = request.config.getoption("firefox")
+    with start_firefox() if is_firefox else start_chromium(tmp_path / "chromium") as instance:
         yield instance
 
 

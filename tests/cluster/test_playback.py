@@ -1,12 +1,12 @@
 """The player page in Chromium."""
 
 import itertools
-import re
 from urllib.parse import urlsplit
 
 import pytest
 from selenium.webdriver.support.select import Select
 
+from support.player import RECORD_OFFSETS, list_requested_urls, open_player, wait_for_segment
 from support.video import (
     BIT_COUNT,
     RENDITIONS,
@@ -27,26 +27,6 @@ FPS = 15
 GOP_FRAME_COUNT = 2 * FPS
 INITIAL_SEGMENT_COUNT = 4  # With these, the player starts with its full buffer.
 
-# Records, for each displayed picture, its stripes' index minus the index that its time implies.
-RECORD_OFFSETS = """
-const [bitCount, fps] = arguments;
-const video = document.querySelector("video");
-const context = new OffscreenCanvas(bitCount, 1).getContext("2d", { willReadFrequently: true });
-window.indexOffsets = new Set();
-window.shownIndex = null;
-video.requestVideoFrameCallback(function recordPicture() {
-  const frame = new VideoFrame(video);
-  context.drawImage(frame, 0, 0, bitCount, 1);
-  const pixels = context.getImageData(0, 0, bitCount, 1).data;
-  let index = 0;
-  for (let bit = 0; bit < bitCount; ++bit) index += (pixels[4 * bit] > 128) << bit;
-  window.indexOffsets.add(Math.round(index - (frame.timestamp * fps) / 1e6));
-  window.shownIndex = index;
-  frame.close();
-  video.requestVideoFrameCallback(recordPicture);
-});
-"""
-
 
 class LivePublisher(Publisher):
     """Publishes `clip` in real time. Stops before a keyframe."""
@@ -64,24 +44,6 @@ class LivePublisher(Publisher):
 @pytest.fixture
 def clip(tmp_path):
     return generate_clip(tmp_path / "clip.mp4", 64, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
-
-
-def open_player(browser, node, channel_name="final"):
-    browser.driver.get(f"http://{node['host']}:{node['http_port']}/play/{channel_name}")
-
-
-def wait_for_segment(browser, sequence):
-    def has_started():
-        text = browser.get_texts("#segment")[0]
-        return text.isdigit() and int(text) >= sequence
-
-    wait_until(has_started, f"playback of segment {sequence}")
-
-
-def list_requested_urls(browser):
-    return browser.driver.execute_script(
-        "return performance.getEntriesByType('resource').map((entry) => entry.name)"
-    )
 
 
 def list_steering_hosts(browser):
@@ -191,6 +153,8 @@ def get_buffer_seconds(browser):
 def test_player_opened_early_has_each_variant_and_keeps_its_buffer_while_offline(
     browser, cluster, clip
 ):
+    if browser.driver.name == "firefox":
+        pytest.skip("only Chromium's driver can take the browser offline")
     channel, node = create_video_channel(cluster), cluster.nodes[0]
     open_player(browser, node)
     browser.wait_for_text("#status", "Off air")
@@ -322,25 +286,4 @@ def test_player_rewinds_returns_to_live_and_follows_the_end_of_a_broadcast(brows
     Publisher(channel, node, frames[: 4 * GOP_FRAME_COUNT], speed=4, session_id=2).run()
     browser.wait_for_text("#rendition", ".2")
     browser.wait_for_text("#status", "Live")
-    assert browser.list_script_errors() == []
-
-
-def test_player_shows_the_parts_of_real_ffmpeg_in_order_through_a_failover(
-    browser, cluster, clip_path, start_ffmpeg
-):
-    generate_clip(clip_path, 64, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT, b_frames=0)
-    channel = create_video_channel(cluster, options=["--low-latency"])
-    primary = cluster.show_channel("final")["renditions"]["144p"]["primary"]
-    ingest, entry = [node for node in cluster.nodes if node["id"] != primary][:2]
-    start_ffmpeg("rtmp", ingest, channel)
-    open_player(browser, entry, "final?relative=1")
-    browser.wait_for_text("#status", "Live")
-    Select(browser.find_element("#quality")).select_by_visible_text("144p")
-    browser.wait_for_text("#rendition", "144p")
-    browser.driver.execute_script(RECORD_OFFSETS, BIT_COUNT, FPS)
-    with cluster.inject_fault("partition", cluster.get_cabinet(primary)):
-        sequence = cluster.show_channel("final")["renditions"]["144p"]["next_sequence"] + 2
-        wait_for_segment(browser, sequence)
-    assert len(browser.driver.execute_script("return [...window.indexOffsets]")) == 1
-    assert any(re.search(r"/144p/\d+\.\d+\.m4s", url) for url in list_requested_urls(browser))
     assert browser.list_script_errors() == []

@@ -3,7 +3,8 @@
 
 Each picture shows the time at which it was given to ffmpeg. A player is "page", "hls.js", "shaka"
 or "video.js", optionally followed by "=" and the page's hold-back or a JSON configuration. The
-prefix "mediamtx:" plays the same bitstream from MediaMTX. See docs/performance.md.
+prefix "mediamtx:" plays the same bitstream from MediaMTX. The stock players need the build target
+vmesh-players. See docs/performance.md.
 """
 
 import argparse
@@ -14,7 +15,6 @@ import itertools
 import json
 import random
 import re
-import shutil
 import statistics
 import subprocess
 import tempfile
@@ -45,16 +45,32 @@ START_PROBE = """
 const bitCount = arguments[0];
 const video = document.querySelector("video");
 const context = new OffscreenCanvas(bitCount, 1).getContext("2d", { willReadFrequently: true });
-const probe = (window.probe = { delaysMs: [], stallCount: 0, freezeMs: 0, url: null });
+const probe = (window.probe = { delaysMs: [], stallCount: 0, freezeMs: 0, url: null, trace: [] });
+const record = (time, text) => probe.trace.push([Math.round(time), text]);
 let [mediaTime, advanceTime] = [video.currentTime, Date.now()];
 video.addEventListener("waiting", () => ++probe.stallCount);
+for (const name of ["abort", "remove"]) {
+  const method = SourceBuffer.prototype[name];
+  SourceBuffer.prototype[name] = function (...parameters) {
+    record(performance.now(), `${name}(${parameters}) timestamp_offset=${this.timestampOffset}`);
+    method.apply(this, parameters);
+  };
+}
 new PerformanceObserver((list) => {
   probe.url = list.getEntries().findLast(({ name }) => name.includes(".m4s"))?.name ?? probe.url;
+  for (const { name, duration, responseEnd, responseStatus } of list.getEntries())
+    record(responseEnd, `${name} status=${responseStatus} duration_ms=${Math.round(duration)}`);
 }).observe({ type: "resource", buffered: true });
 setInterval(() => {
   if (video.currentTime !== mediaTime) [mediaTime, advanceTime] = [video.currentTime, Date.now()];
   probe.freezeMs = Math.max(probe.freezeMs, Date.now() - advanceTime);
 }, 50);
+setInterval(() => {
+  const ranges = Array.from(video.buffered, (_, index) =>
+    [video.buffered.start(index), video.buffered.end(index)].map((time) => time.toFixed(2)));
+  record(performance.now(), `time=${video.currentTime.toFixed(2)} buffered=${ranges.join(" ")} ` +
+    `rate=${video.playbackRate} ready_state=${video.readyState} seeking=${video.seeking}`);
+}, 200);
 video.requestVideoFrameCallback(function samplePicture(now, { expectedDisplayTime }) {
   context.drawImage(video, 0, 0, bitCount, 1);
   const pixels = context.getImageData(0, 0, bitCount, 1).data;
@@ -66,19 +82,20 @@ video.requestVideoFrameCallback(function samplePicture(now, { expectedDisplayTim
 """
 TAKE_SAMPLES = """
 const samples = { ...window.probe };
-Object.assign(window.probe, { delaysMs: [], stallCount: 0, freezeMs: 0 });
+Object.assign(window.probe, { delaysMs: [], stallCount: 0, freezeMs: 0, trace: [] });
 return samples;
 """
 
 
 @contextlib.contextmanager
-def publish_clock(urls: list[str]) -> Iterator[None]:
+def publish_clock(urls: list[str], b_frame_count: int) -> Iterator[None]:
     command = [
         *FFMPEG, *"-v error -probesize 32 -f rawvideo -pix_fmt gray".split(),
         *f"-s {BIT_COUNT}x1 -r {FPS} -i pipe:0 -f lavfi -i sine=r=48000 -map 0 -map 1".split(),
         *"-vf scale=256:144:flags=neighbor -pix_fmt yuv420p -c:v libx264 -preset veryfast".split(),
         *f"-tune zerolatency -threads 1 -g {SEGMENT_S * FPS} -sc_threshold 0 -c:a aac".split(),
-        *"-flags +global_header -f tee".split(), "|".join(f"[f=flv]{url}" for url in urls),
+        *f"-bf {b_frame_count} -flags +global_header -f tee".split(),
+        "|".join(f"[f=flv]{url}" for url in urls),
     ]
     with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as process:
 
@@ -98,11 +115,7 @@ def publish_clock(urls: list[str]) -> Iterator[None]:
             process.kill()
 
 
-def serve_harness(directory: Path, node_modules: Path) -> None:
-    shutil.copy(Path(__file__).with_name("players.html"), directory)
-    for package in ("hls.js", "shaka-player", "video.js"):
-        (directory / package).symlink_to(node_modules.resolve() / package)
-
+def serve_harness(directory: Path) -> None:
     class Handler(http.server.SimpleHTTPRequestHandler):
         def log_message(self, *arguments: Any) -> None:
             pass
@@ -120,6 +133,7 @@ def start_browser(name: str, node: Any) -> Any:
         return webdriver.Firefox(service=service, options=firefox)
     options = webdriver.ChromeOptions()
     options.arguments.extend("--headless --no-sandbox --disable-gpu --window-size=400,400".split())
+    options.arguments.extend(["--disable-background-networking", "--disable-component-update"])
     # A browser opens at most six connections to one host name, so each player has its own.
     options.arguments.append(f"--host-resolver-rules=MAP *.test {node['host']}")
     return webdriver.Chrome(service=ChromeService("chromedriver"), options=options)
@@ -161,7 +175,7 @@ def measure_players(options: argparse.Namespace, cluster: Cluster, network: Emul
         time.sleep(1)
         urls.append("rtmp://127.0.0.1/video")
     driver = stack.enter_context(start_browser(options.browser, entry))
-    stack.enter_context(publish_clock(urls))
+    stack.enter_context(publish_clock(urls, options.b_frames))
     for sequence in range(5):
         fetch_resource(entry, f"{RENDITION}/playlist.m3u8?_HLS_msn={sequence}")
     for index, player in enumerate(options.players):
@@ -210,31 +224,41 @@ def summarize_samples(player: str, periods: list[Any]) -> dict[str, Any]:
     }
 
 
+def write_trace(path: Path, results: list[list[Any]]) -> None:
+    with path.open("w") as file:
+        for player_index, periods in enumerate(results):
+            for loss_index, samples in enumerate(periods):
+                for time_ms, text in sorted(samples["trace"]):
+                    print(f"player={player_index} loss={loss_index} {time_ms} {text}", file=file)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("players", nargs="+")
     parser.add_argument("--vmesh", type=Path, default="build/vmesh")
-    parser.add_argument("--node-modules", type=Path, default="node_modules",
-                        help="from `npm install hls.js shaka-player video.js@8`")
     parser.add_argument("--mediamtx", type=Path, help="the program")
     parser.add_argument("--browser", choices=["chromium", "firefox"], default="chromium")
     parser.add_argument("--network", choices=TOPOLOGIES, default="loopback")
     parser.add_argument("--whole-segments", action="store_true", help="instead of parts")
+    parser.add_argument("--b-frames", type=int, default=0, help="of the input; OBS uses 2")
     parser.add_argument("--seconds", type=int, default=30, help="before the first loss")
     parser.add_argument("--losses", type=int, default=0)
     parser.add_argument("--lose", choices=LOSS_S, default="primary",
                         help="the cabinet of the primary, or of the first player's node")
+    parser.add_argument("--trace", type=Path, help="a file for each player's requests and buffer")
     options = parser.parse_args()
     network = EmulatedNetwork(options.network)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        serve_harness(directory, options.node_modules)
+        serve_harness(options.vmesh.with_name("players"))
         cluster = Cluster(options.vmesh.resolve(), directory / "cluster")
         flags = [] if options.whole_segments else ["--low-latency"]
         stack.enter_context(cluster.start_nodes())
         stream_key = cluster.create_channel("video", "--codec", "h264", "--ladder", LADDER, *flags)
         stack.enter_context(network.impair_links(cluster))
         results = measure_players(options, cluster, network, stream_key, stack)
+    if options.trace:
+        write_trace(options.trace, results)
     for player, periods in zip(options.players, results):
         print(json.dumps({"network": options.network, **summarize_samples(player, periods)}))
 

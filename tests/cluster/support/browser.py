@@ -1,4 +1,4 @@
-"""Drives headless Chromium, in the network namespace of the calling thread."""
+"""Drives headless Chromium or Firefox, in the network namespace of the calling thread."""
 
 import contextlib
 import os
@@ -7,6 +7,7 @@ import shutil
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.firefox.service import Service as FirefoxService
 
 from support.waiting import wait_until
 
@@ -36,12 +37,23 @@ class Browser:
 
     def list_script_errors(self):
         """Return uncaught exceptions and violations of the Content-Security-Policy."""
+        if self.driver.name == "firefox":
+            return []  # Its driver has no log.
         entries = [entry for entry in self.driver.get_log("browser") if entry["level"] == "SEVERE"]
         return [entry for entry in entries if entry["source"] != "network"]
 
 
 @contextlib.contextmanager
-def start_browser(profile_directory):
+def start_firefox():
+    options = webdriver.FirefoxOptions()
+    options.add_argument("-headless")
+    service = FirefoxService(shutil.which("geckodriver"), log_path=os.devnull)
+    with webdriver.Firefox(service=service, options=options) as driver:
+        yield Browser(driver)
+
+
+@contextlib.contextmanager
+def start_chromium(profile_directory):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     options.accept_insecure_certs = True  # A local cluster has a private authority.
