@@ -2,11 +2,14 @@
 
 import itertools
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.video import (
     LADDER,
+    create_video_channel,
     decode_indexes,
     fetch_body,
     fetch_playlist,
@@ -14,6 +17,7 @@ from support.video import (
     join_segments,
     parse_credentials,
 )
+from support.viewer import fetch_url, get_live_url
 from support.waiting import BackgroundTask, wait_until
 
 PART = re.compile(r'#EXT-X-PART:DURATION=([\d.]+),URI="(\d+)\.(\d+)\.m4s"(,INDEPENDENT=YES)?')
@@ -76,3 +80,35 @@ def test_parts_survive_the_loss_of_the_primary_inside_a_segment(
     cluster.stop()
     cluster.start()
     assert viewer.fetch_file("1.3.m4s") == viewer.bodies[1, 3]
+
+
+def test_overloaded_node_gives_joins_whole_segments(unstarted_cluster, clip_path, start_ffmpeg):
+    cluster = unstarted_cluster.start("--node-option=uplink_mbps=10", cabinet_sizes="1,1,1")
+    channel = create_video_channel(cluster, options=["--low-latency"])
+    generate_clip(clip_path, 10)
+    ingest, node = cluster.nodes[:2]
+    start_ffmpeg("rtmp", ingest, channel, input_options=["-stream_loop", "-1"])
+    fetch_playlist(node, "final/72p", 0)
+    join = fetch_body(node, "final/index.m3u8?relative=1").decode()
+    # With its token, the join is not refused at any load.
+    join_path = "final/index.m3u8?relative=1&" + re.search(r"admitted=\w+", join)[0]
+    wait_until(lambda: b"parts=0" not in fetch_body(node, join_path), "parts")
+    stop_event = threading.Event()
+
+    def saturate_uplink():
+        while not stop_event.is_set():
+            playlist = fetch_body(node, "final/72p/playlist.m3u8").decode()
+            name = re.findall(r"^\d+\.m4s$", playlist, re.MULTILINE)[-1]
+            for _ in range(20):
+                fetch_url(get_live_url(node, f"final/72p/{name}"))
+
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(saturate_uplink) for _ in range(4)]
+        try:
+            wait_until(lambda: b"parts=0" in fetch_body(node, join_path), "whole segments")
+            assert b"#EXT-X-PART:" in fetch_body(node, "final/72p/playlist.m3u8")
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+    wait_until(lambda: b"parts=0" not in fetch_body(node, join_path), "parts again")

@@ -93,11 +93,12 @@ def test_page_never_trims_its_buffer_between_parts(browser, nodes):
 
 
 def get_live_distance(browser):
-    return evaluate_video(browser, "video.buffered.end(video.buffered.length-1) - video.currentTime")
+    buffered_end = "video.buffered.end(video.buffered.length - 1)"
+    return evaluate_video(browser, f"{buffered_end} - video.currentTime")
 
 
 @pytest.mark.parametrize("outage_s", [3, 7])
-def test_page_returns_to_live_after_a_stall_but_not_after_a_pause(browser, cluster, nodes, outage_s):
+def test_page_returns_to_live_after_a_stall_but_not_a_pause(browser, cluster, nodes, outage_s):
     ingest, entry, _ = nodes
     open_player(browser, entry, "final?relative=1")
     browser.wait_for_text("#status", "Live")

@@ -1,11 +1,16 @@
-"""The end of a broadcast, rewind playlists, and a caching proxy in front."""
+"""The end of a broadcast, rewind playlists, a caching proxy in front, and TLS 1.2."""
 
+import contextlib
 import gzip
+import http.client
 import re
 import shutil
+import ssl
 import subprocess
 import urllib.request
 from urllib.parse import urljoin
+
+import pytest
 
 from support.ingest import Broadcaster
 from support.video import decode_indexes, fetch_body, generate_clip, run_program
@@ -112,3 +117,24 @@ def test_rewind_through_a_caching_proxy(cluster, tmp_path):
         assert gzip.decompress(response.read()).startswith(playlist)
     broadcaster.stop_event.set()
     broadcaster.join()
+
+
+def test_viewer_with_tls_1_2_needs_an_aead_cipher(cluster, channel, clip_path, start_ffmpeg):
+    generate_clip(clip_path, 2)
+    node = cluster.nodes[0]
+    start_ffmpeg("rtmp", node, channel)
+    fetch_body(node, "final/source/playlist.m3u8?_HLS_msn=0")
+
+    def fetch_segment(ciphers):
+        context = ssl.create_default_context(cafile=cluster.directory / "https-ca.pem")
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers(ciphers)
+        connection = http.client.HTTPSConnection(node["host"], node["https_port"], context=context)
+        with contextlib.closing(connection):
+            connection.request("GET", "/live/final/source/0.m4s")
+            return connection.getresponse().read()
+
+    for ciphers in ("ECDHE+AESGCM", "ECDHE+CHACHA20"):
+        assert fetch_segment(ciphers) == fetch_body(node, "final/source/0.m4s")
+    with pytest.raises(ssl.SSLError):
+        fetch_segment("ECDHE+SHA1:ECDHE+SHA256")
