@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control/repair.h"
 #include "control/tail_merge.h"
 #include "support/scripted_cluster.h"
 
@@ -127,6 +128,46 @@ TEST_F(PartMergeTest, NeverContinuesOrEndsPlaylistThatListedPartOfTheSegmentInPr
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 1).body, "23,24,");
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 0, 1).body, "3,4,5,");
+}
+
+TEST_F(PartMergeTest, ListedPartOfTheSegmentInProgressKeepsItsUrl) {
+  send_frames(27);
+  fail_replicas();
+  start_node("b");  // Neither survivor knows the commit index.
+  merge_tails();
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 1).body, "23,24,25,");
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 2).status, 200);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1, 2).status, 503);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 503);
+}
+
+TEST_F(PartMergeTest, ListedPartThatOneSurvivorLacksKeepsItsUrlIfTheOtherKnowsItsCommit) {
+  send_frames(20);
+  isolated_nodes = {"a"};
+  send_frames(5);
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  isolated_nodes.clear();
+  ASSERT_EQ(run_controller_step(), "tails_merged");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
+}
+
+TEST_F(PartMergeTest, ListedPartKeepsItsUrlThroughTwoMergesOfItsSegment) {
+  send_frames(25);
+  nodes["x"].core.reset();
+  fail_replicas();
+  merge_tails();
+  EXPECT_THAT(fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).status,
+              testing::AnyOf(200, 503));
+  control::increment_membership_number(*config.mutable_membership());
+  publish_config();
+  fail_replicas();
+  merge_tails();
+  start_node("x");
+  advance_time(2s);
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.3", 1, 0).body, "20,21,22,");
 }
 
 TEST_F(PartMergeTest, ViewerOfPartsThatARollbackLostGetsNoShorterPlaylist) {

@@ -19,12 +19,6 @@ ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<S
           .sequence = sequence};
 }
 
-ViewerRequest create_part_request(Kind kind, const RenditionKey& key, MediaId part) {
-  ViewerRequest request = create_request(kind, key, part.sequence);
-  request.part_index = part.part_index;
-  return request;
-}
-
 // Requests a recent part, a guessed one, or a playlist with or without parts.
 void send_random_part_request(ViewerClient& client, const RenditionKey& key) {
   Random& random = client.get_cluster().get_environment().get_random();
@@ -37,11 +31,17 @@ void send_random_part_request(ViewerClient& client, const RenditionKey& key) {
   client.send_request(client.get_cluster().select_random_node(), request, {});
 }
 
+}  // namespace
+
+ViewerRequest create_part_request(Kind kind, const RenditionKey& key, MediaId part) {
+  ViewerRequest request = create_request(kind, key, part.sequence);
+  request.part_index = part.part_index;
+  return request;
+}
+
 bool is_shed(const ViewerResponse& response) {
   return response.status == 503 && response.body->find("rendition_shed") != std::string::npos;
 }
-
-}  // namespace
 
 void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
                                 const NodeHost::ResponseCallback& callback) {

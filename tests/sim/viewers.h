@@ -13,6 +13,10 @@ namespace vmesh::sim {
 
 inline constexpr Duration kHedgeInterval = 300ms;
 
+[[nodiscard]] ViewerRequest create_part_request(ViewerRequest::Kind kind, const RenditionKey& key,
+                                                MediaId part);
+[[nodiscard]] bool is_shed(const ViewerResponse& response);
+
 // Sends viewers' requests, and records every response in the history.
 class ViewerClient {
  public:

@@ -243,4 +243,42 @@ void Workload::fetch_retained_segments() {
   wait_for_rewinds(0);
 }
 
+void Workload::fetch_interrupted_parts() {
+  std::vector<std::pair<RenditionKey, MediaId>> ends;
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    const pb::ChannelConfig& config = cluster_.get_channels().at(key.channel);
+    if (config.low_latency() && !config.merges().empty()) {
+      ends.emplace_back(key, rendition.parts.get_next_part());
+    }
+  }
+  for (const auto& [key, end] : ends) {
+    const bool has_lost_suffix = history_.get_renditions().at(key).has_lost_suffix;
+    // History compares every body with earlier ones, also that of a guessed part.
+    for (MediaId part(end.sequence, 0); part.part_index < kMaxPartCount / 2; ++part.part_index) {
+      fetch_part(key, part, /*is_listed=*/part < end && !has_lost_suffix);
+    }
+  }
+  if (!ends.empty()) environment_.run_for(LivenessLimits().rewind_delay + kCheckInterval);
+}
+
+// A listed part whose commit the survivors could not prove is refused as shed, and counted.
+void Workload::fetch_part(const RenditionKey& key, MediaId part, bool is_listed) {
+  const auto is_pending = std::make_shared<bool>(is_listed);
+  client_.send_hedged_request(
+      cluster_.select_random_node(), create_part_request(ViewerRequest::Kind::kSegment, key, part),
+      kHedgeInterval, [this, is_pending](NodeHost&, const ViewerResponse& response) {
+        if (!*is_pending) return true;
+        if (response.status != 200 && response.status != 410 && !is_shed(response)) return false;
+        ++cluster_.get_context()
+              .event_counts[is_shed(response) ? "merged_part_refused" : "merged_part_served"];
+        *is_pending = false;
+        return true;
+      });
+  environment_.schedule(LivenessLimits().rewind_delay, [=] {
+    require(!*is_pending, "P3 delay",
+            "channel={}, rendition={}, sequence={}, part_index={} was not fetched", key.channel,
+            key.rendition, part.sequence, part.part_index);
+  });
+}
+
 }  // namespace vmesh::sim

@@ -52,12 +52,15 @@ class Workload {
   void finish_sessions();
   // Checks that every segment within its retention can be fetched, each at one running node.
   void fetch_retained_segments();
+  // Requests the parts of each segment that a merge interrupted, under the old name.
+  void fetch_interrupted_parts();
 
  private:
   void check_liveness();
   void check_source_has_no_gap() const;
   // Asks only `node`, or one cabinet after another if it is null.
   void start_rewind(const RenditionKey& key, Sequence sequence, NodeHost* node);
+  void fetch_part(const RenditionKey& key, MediaId part, bool is_listed);
   void start_random_requests();
 
   Cluster& cluster_;

@@ -58,4 +58,18 @@ bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number, std::
   });
 }
 
+std::optional<std::uint32_t> resolve_generation(const pb::ChannelConfig& config, LogNumber number,
+                                                std::uint32_t generation, MediaId media_id) {
+  for (const pb::Merge& merge : config.merges()) {
+    const pb::MergedLog& log = merge.logs(static_cast<int>(number));
+    const std::uint32_t offset = get_generation_offset(config, number, merge.number());
+    if (generation >= offset || media_id.sequence < log.first_renamed_sequence()) continue;
+    if (media_id >= MediaId(log.first_renamed_sequence(), log.saved_part_count())) {
+      return std::nullopt;
+    }
+    generation += offset - get_generation_offset(config, number, merge.number() - 1);
+  }
+  return generation;
+}
+
 }  // namespace vmesh

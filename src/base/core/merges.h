@@ -3,8 +3,10 @@
 // The consequences of ChannelConfig.merges. See src/protocol/log/README.md.
 
 #include <cstdint>
+#include <optional>
 
 #include "core/ids.h"
+#include "core/parts.h"
 #include "proto/directory.pb.h"
 #include "proto/log.pb.h"
 
@@ -39,5 +41,12 @@ namespace vmesh {
 // may have listed any such number under `generation` before.
 [[nodiscard]] bool is_renamed_segment(const pb::ChannelConfig& config, LogNumber number,
                                       std::uint32_t generation, Sequence sequence);
+
+// Returns the generation that has the bytes of `media_id` of `generation`. That is a later one for
+// a committed part of a renamed segment. Returns nothing if a merge left the bytes unknown.
+[[nodiscard]] std::optional<std::uint32_t> resolve_generation(const pb::ChannelConfig& config,
+                                                              LogNumber number,
+                                                              std::uint32_t generation,
+                                                              MediaId media_id);
 
 }  // namespace vmesh

@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/merges.h"
+#include "core/parts.h"
 #include "log/record_log.h"
 
 namespace vmesh::control {
@@ -36,17 +37,22 @@ const pb::SealedLog& select_recent_log(const pb::SealedLog& left, const pb::Seal
   return log::get_position(left.tail()) < log::get_position(right.tail()) ? right : left;
 }
 
-// Returns the end of the segments that are certainly committed. A later one may have been listed
-// too, but the lost replica and a rolled-back one may also have committed another version of it.
-Sequence get_saved_end(const pb::SealedLog& left, const pb::SealedLog& right) {
-  if (has_defect("merge_keeps_names")) return select_recent_log(left, right).next_sequence();
+MediaId get_tail_part(const pb::SealedLog& log) {
+  return {log.next_sequence(), log.next_part_index()};
+}
+
+// Returns the end of the segments and parts that are certainly committed. A later one may have been
+// listed too, but the lost replica and a rolled-back one may also have committed another version.
+MediaId get_saved_end(const pb::SealedLog& left, const pb::SealedLog& right) {
+  if (has_defect("merge_keeps_names")) return get_tail_part(select_recent_log(left, right));
   const Epoch epoch = left.tail().epoch();
   const bool have_accepted_same_epoch = right.tail().epoch() == epoch &&
                                         left.promised_epoch() == epoch &&
                                         right.promised_epoch() == epoch;
-  return std::max(
-      {left.saved_end(), right.saved_end(),
-       have_accepted_same_epoch ? std::min(left.next_sequence(), right.next_sequence()) : 0});
+  return std::max({MediaId(left.saved_end(), left.saved_part_count()),
+                   MediaId(right.saved_end(), right.saved_part_count()),
+                   have_accepted_same_epoch ? std::min(get_tail_part(left), get_tail_part(right))
+                                            : MediaId(0, 0)});
 }
 
 // Returns nothing if the tails are inconsistent. Sets only the fields that the logs determine.
@@ -68,8 +74,11 @@ std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const pb::
     pb::MergedLog& merged = *merge.add_logs();
     *merged.mutable_tail() = recent.tail();
     merged.set_next_sequence(recent.next_sequence());
-    merged.set_first_renamed_sequence(
-        std::max<Sequence>(get_saved_end(left_log, right_log), earlier.first_renamed_sequence()));
+    const MediaId saved_end =
+        std::max(get_saved_end(left_log, right_log),
+                 MediaId(earlier.first_renamed_sequence(), earlier.saved_part_count()));
+    merged.set_first_renamed_sequence(saved_end.sequence);
+    merged.set_saved_part_count(saved_end.part_index);
     highest_epoch =
         std::max({highest_epoch, left_log.promised_epoch(), right_log.promised_epoch()});
     if (merged.first_renamed_sequence() > merged.next_sequence() ||

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <limits>
+#include <utility>
 
 #include "core/channel.h"
 #include "core/defects.h"
@@ -199,11 +200,18 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
       *context_.get_directory().find_channel(stream.get_log_id().channel_id);
   if (get_first_epoch(config) != held.first_epoch) {
     // held.ticket belongs to a stream that no longer exists.
-    held = {held.request, held.arrival_time, get_first_epoch(config), held.generation};
+    held = {held.request,    held.arrival_time, get_first_epoch(config),
+            held.generation, std::nullopt,      held.is_renamed};
   }
-  return held.request.kind == ViewerRequest::Kind::kPlaylist
-             ? decide_playlist(held, stream, config)
-             : decide_segment(held, stream, config, results);
+  if (held.request.kind == ViewerRequest::Kind::kPlaylist) {
+    return decide_playlist(held, stream, config);
+  }
+  Decision response = decide_segment(held, stream, config, results);
+  // The new name exists only once a primary has committed a record after the merge.
+  if (held.is_renamed && response && response->status == kStatusNotFound) {
+    return create_unavailable(held.request, "unavailable", "the rendition has not resumed");
+  }
+  return response;
 }
 
 MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stream& stream,
@@ -310,9 +318,11 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (request.part_index && !config.low_latency())
     return create_not_found(request, "unknown_segment");
   if (sequence < get_first_sequence(config)) return create_expired(request);
-  if (is_renamed_segment(config, stream.get_log_id().number, held.generation, sequence)) {
-    return create_shed(request);
-  }
+  const std::optional<std::uint32_t> generation =
+      resolve_generation(config, stream.get_log_id().number, held.generation,
+                         {sequence, request.part_index.value_or(MediaId::kWholeSegment)});
+  if (!generation) return create_shed(request);
+  held.is_renamed |= std::exchange(held.generation, *generation) != *generation;
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");

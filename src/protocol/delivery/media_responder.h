@@ -32,6 +32,7 @@ class MediaResponder {
     Epoch first_epoch = 0;         // Of the channel.
     std::uint32_t generation = 0;  // Of the rendition's name.
     std::optional<ReadBarrier::Ticket> ticket;
+    bool is_renamed = false;  // `generation` is not the requested one, but has the same part.
     bool is_rewind_admitted = false;
     bool fetching = false;
     bool was_known_saved = false;  // When the fetch started.

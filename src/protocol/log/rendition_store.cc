@@ -82,6 +82,13 @@ void RenditionStore::complete_confirmations() {
   }
 }
 
+// Checkpoint.parts also counts the parts without bytes, which get no index.
+MediaId RenditionStore::compute_tail_part() const {
+  SegmentAssembler assembler = assembler_;
+  while (assembler.get_applied_index() < records_.get_tail().index) assembler.apply_next(records_);
+  return get_next_part(assembler.get_live_edge());
+}
+
 bool RenditionStore::is_archived() const {
   return archive_.is_synced_from(records_.get_base().live_edge().next_sequence());
 }

@@ -29,6 +29,8 @@ class RenditionStore {
   [[nodiscard]] bool is_archived() const;
 
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return assembler_.get_live_edge(); }
+  // Returns the first part that the live edge would not list if every record were committed.
+  [[nodiscard]] MediaId compute_tail_part() const;
   [[nodiscard]] SegmentPointer find_open_part(MediaId media_id) const {
     return assembler_.find_part(media_id);
   }

@@ -12,7 +12,7 @@
 namespace vmesh::log {
 namespace {
 
-pb::SealedLog create_sealed_log(const ReplicaLog& log) {
+pb::SealedLog create_sealed_log(const ReplicaLog& log, bool has_parts) {
   const pb::LogStatus status = log.create_status();
   const pb::Checkpoint& checkpoint = status.tail().state().checkpoint();
   pb::SealedLog sealed;
@@ -27,6 +27,10 @@ pb::SealedLog create_sealed_log(const ReplicaLog& log) {
   const auto& stored = status.stored_segments();
   sealed.set_saved_end(
       std::max(status.live_edge().next_sequence(), stored.empty() ? 0 : stored.rbegin()->end()));
+  if (!has_parts || log.get_id().number == kFrameLog) return sealed;
+  sealed.set_next_part_index(log.get_store().compute_tail_part().part_index);
+  const MediaId saved_end = get_next_part(log.get_store().get_live_edge());
+  if (saved_end.sequence == sealed.saved_end()) sealed.set_saved_part_count(saved_end.part_index);
   return sealed;
 }
 
@@ -189,7 +193,9 @@ void ReplicaLifecycle::fill_report(pb::ReplicaReport& report) const {
   report.set_reconciled_membership_number(reconciled_membership_number_);
   if (state_ != State::kSealed || !environment_.wal.is_synced(state_entry_number_)) return;
   report.set_sealed_membership_number(config_.membership().number());
-  for (const auto& log : logs_) *report.add_sealed_logs() = create_sealed_log(*log);
+  for (const auto& log : logs_) {
+    *report.add_sealed_logs() = create_sealed_log(*log, config_.low_latency());
+  }
 }
 
 }  // namespace vmesh::log
