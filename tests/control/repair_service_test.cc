@@ -108,6 +108,31 @@ TEST_F(RepairServiceTest, KeepsReplicaThatReturnsWithinTimeout) {
   EXPECT_FALSE(wait_for_membership(2, 60s));
 }
 
+TEST_F(RepairServiceTest, RestartsOfEveryControllerDoNotRestartTheMergeTimeout) {
+  cluster.get_node(get_membership().replicas(1)).activates = false;
+  cluster.set_isolated(old_member, true);
+  cluster.run_for(40s);
+  cluster.restart_controllers();
+  cluster.run_for(20s);
+  EXPECT_FALSE(get_membership().sealed());
+  cluster.restart_controllers();
+  EXPECT_TRUE(cluster.wait_until([&] { return get_membership().sealed(); }, 20s));
+}
+
+TEST_F(RepairServiceTest, StopsWritingAboutALostNodeAndCountsEachOutageSeparately) {
+  cluster.get_node(get_membership().replicas(1)).activates = false;
+  cluster.set_isolated(old_member, true);
+  cluster.run_for(55s);
+  cluster.set_isolated(old_member, false);
+  cluster.run_for(10s);
+  cluster.set_isolated(old_member, true);
+  EXPECT_FALSE(wait_for_membership(2, 60s));
+  cluster.run_for(20s);
+  const Revision revision = cluster.get_store().get_revision();
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_store().get_revision(), revision);
+}
+
 TEST_F(RepairServiceTest, ReplacesReplicaWhoseDiskStaysUnavailable) {
   cluster.get_node(old_member).disk_unavailable = true;
   ASSERT_TRUE(wait_for_membership(3, 30s));

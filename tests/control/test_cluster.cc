@@ -185,6 +185,7 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_channel_id(config.id());
       replica->set_intact(!node.lost_channels.contains(config.id()));
       replica->set_active(node.activates && replica->intact());
+      replica->set_reconciling(!replica->active());
       replica->set_reconciled_membership_number(config.membership().number());
       replica->set_backfilled(node.backfills);
       replica->set_stored_bytes(node.replica_bytes);

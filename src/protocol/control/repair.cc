@@ -22,6 +22,8 @@ constexpr double kReusePenalty = 0.75;
 constexpr Duration kPenaltyHalfLife = 20s;
 // Time for another controller to read a suspicion, and to clear it.
 constexpr Duration kSuspicionDuration = 1s;
+// Writes per max_down_timeout. A restart of every controller loses the time since the last one.
+constexpr int kDownDurationWriteCount = 4;
 
 constexpr Duration kJointPhaseTimeout = 40s;
 constexpr double kFrameRateTolerance = 0.2;
@@ -37,6 +39,17 @@ double get_flap_penalty(const pb::NodeRecord& record, const NodeObservation& obs
 RepairStep create_node_step(pb::NodeRecord& record, std::string_view name, double penalty) {
   record.set_flap_penalty(penalty);
   return {name, fmt::format("node={}, flap_penalty={:.2f}", record.info().id(), penalty)};
+}
+
+std::optional<RepairStep> record_down_duration(pb::NodeRecord& record,
+                                               const NodeObservation& observation) {
+  if (get_down_duration(record, {}) >= observation.max_down_timeout ||
+      observation.record_age < observation.max_down_timeout / kDownDurationWriteCount) {
+    return std::nullopt;
+  }
+  record.set_down_duration_ms(get_down_duration(record, observation.record_age) / 1ms);
+  return RepairStep{"node_still_down", fmt::format("node={}, down_duration_ms={}",
+                                                   record.info().id(), record.down_duration_ms())};
 }
 
 void remove_node(NodeIds& node_ids, const NodeId& node_id) {
@@ -216,6 +229,10 @@ bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report)
          report.reconciled_membership_number() >= get_last_merge(config).membership_number();
 }
 
+Duration get_down_duration(const pb::NodeRecord& record, Duration record_age) {
+  return std::chrono::milliseconds(record.down_duration_ms()) + record_age;
+}
+
 std::optional<RepairStep> clear_suspicion(pb::NodeRecord& record,
                                           const NodeObservation& observation) {
   if (!record.suspected() || observation.report_age >= observation.node_timeout / 2)
@@ -229,8 +246,9 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
   if (record.info().lifecycle() == pb::LIFECYCLE_REMOVED) return std::nullopt;
   const bool is_heard = observation.report_age < observation.node_timeout / 2;
   if (record.down()) {
-    if (!is_heard) return std::nullopt;
+    if (!is_heard) return record_down_duration(record, observation);
     record.set_down(false);
+    record.clear_down_duration_ms();
     return create_node_step(record, "node_up", record.flap_penalty());
   }
   const double penalty = get_flap_penalty(record, observation);

@@ -29,14 +29,19 @@ struct NodeObservation {
   Duration report_age{};
   Duration record_age{};  // Time since the record last changed.
   Duration node_timeout{};
+  Duration max_down_timeout{};  // The longest time for which a repair waits for a down node.
 };
+
+// Returns how long the node of `record`, which last changed `record_age` ago, has been marked down.
+[[nodiscard]] Duration get_down_duration(const pb::NodeRecord& record, Duration record_age);
 
 // Clears the suspicion of a node that reports directly to this controller.
 [[nodiscard]] std::optional<RepairStep> clear_suspicion(pb::NodeRecord& record,
                                                         const NodeObservation& observation);
 
 // Marks a silent node suspected, and a second later down and suppressed, which adds to its flap
-// penalty. A node that returns stays suppressed until the penalty has decayed.
+// penalty. Then records how long it has been down, so that a controller that restarts continues the
+// timeouts. A node that returns stays suppressed until the penalty has decayed.
 [[nodiscard]] std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
                                                            const NodeObservation& observation);
 

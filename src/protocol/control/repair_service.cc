@@ -86,14 +86,16 @@ void RepairService::query_late_nodes(const std::set<std::string>& cabinets) {
 
 void RepairService::repair_nodes(const std::set<std::string>& cabinets) {
   StoreMirror& mirror = state_.get_mirror();
+  const ControllerSettings& settings = context_.get_settings();
   for (const auto& [node_id, node] : mirror.get_nodes()) {
     if (!cabinets.contains(node.record.info().cabinet()) || !mirror.can_write_node(node_id))
       continue;
     pb::NodeRecord record = node.record;
-    std::optional<RepairStep> step =
-        update_node_health(record, {.report_age = state_.get_monitor().get_report_age(node_id),
-                                    .record_age = context_.get_time() - node.update_time,
-                                    .node_timeout = context_.get_settings().node_timeout});
+    std::optional<RepairStep> step = update_node_health(
+        record, {.report_age = state_.get_monitor().get_report_age(node_id),
+                 .record_age = context_.get_time() - node.update_time,
+                 .node_timeout = settings.node_timeout,
+                 .max_down_timeout = std::max(settings.replica_timeout, settings.merge_timeout)});
     if (!step && is_leaving(node_id) &&
         context_.get_time() - node.update_time >= kMinRemovalDuration &&
         !state_.has_role(node_id)) {
@@ -116,15 +118,15 @@ bool RepairService::is_lost(const NodeId& node_id, Duration timeout) const {
   const ControllerSettings& settings = context_.get_settings();
   const std::vector<NodeId>& owners = monitor.get_owners();
   const std::ptrdiff_t rank = std::ranges::find(owners, context_.get_id()) - owners.begin();
-  const MonotonicTime latest_failure_time =
-      context_.get_time() - timeout - (rank % kMaxStaggerCount) * kRepairStagger;
+  const Duration min_duration = timeout + (rank % kMaxStaggerCount) * kRepairStagger;
+  const MonotonicTime now = context_.get_time();
   if (node->record.down()) {
-    return node->update_time <= latest_failure_time &&
+    return get_down_duration(node->record, now - node->update_time) >= min_duration &&
            monitor.get_report_age(node_id) >= settings.node_timeout;
   }
   const std::optional<MonotonicTime>& disk_failure_time =
       monitor.get_node_state(node_id).disk_failure_time;
-  return disk_failure_time && *disk_failure_time <= latest_failure_time;
+  return disk_failure_time && now - *disk_failure_time >= min_duration;
 }
 
 void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
