@@ -243,6 +243,24 @@ def test_decoder_crash_is_concealed_and_reported_and_does_not_affect_another_cha
     assert after["last_error"] == "worker_failed: vmesh-media was terminated by SIGABRT"
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_stopped_or_killed_worker_loses_no_picture(cluster, channel, create_clip, signal_number):
+    clip = create_clip(7)
+    frames = create_frames(clip)
+
+    def generate_frames_around_signal():
+        yield from frames[:90]
+        fetch_playlist(cluster.nodes[0], "final/144p", 0)
+        primary = cluster.get_process(show_rendition(cluster, "144p")["primary"])
+        (pid,) = list_descendants(primary["pid"])
+        os.kill(pid, signal_number)
+        yield from frames[90:]
+
+    publish_frames(cluster, channel, generate_frames_around_signal())
+    for playlist in fetch_renditions(cluster, 3).values():
+        check_content(clip, playlist)
+
+
 def test_workers_exit_after_the_session(cluster, channel, create_clip):
     def has_workers():
         return any(list_descendants(node["pid"]) for node in cluster.nodes)

@@ -56,11 +56,11 @@ bool Rendition::encode_record() {
     if (duration_us) job.part_index = checkpoint_.parts().count();
   }
   const codec::EncoderOutput output = encoder_->encode(job);
-  if (!output.warning.empty()) throw std::runtime_error(output.warning);
   if (output.needs_replay) {
     take_over();
     return false;
   }
+  if (!output.warning.empty()) throw std::runtime_error(output.warning);
   ++index_;
   *checkpoint_.mutable_parts() = parts;
   has_frames_ = !job.ends_segment;

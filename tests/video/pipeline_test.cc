@@ -364,15 +364,25 @@ TEST_F(PipelineTest, StarvedWorkerLosesNoPicture) {
                   decode_pictures("in.ts", kFit));
 }
 
-TEST_F(PipelineTest, BlockedWorkerIsKilled) {
-  publish_input(create_video_input(1));
-  Rendition rendition = start_rendition(kTranscoded);
-  for (int index = 0; index < 5; ++index) ASSERT_TRUE(rendition.encode_record());
-  const pid_t pid = find_worker_pid();
-  ASSERT_EQ(kill(pid, SIGSTOP), 0);
-  ASSERT_EQ(waitpid(pid, nullptr, WUNTRACED), pid);
-  EXPECT_THAT([&] { rendition.encode_record(); },
-              ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("was blocked")));
+TEST_F(PipelineTest, StoppedOrKilledWorkerIsReplacedAndLosesNoPicture) {
+  publish_input(create_video_input(3));
+  const Pictures expected = decode_pictures("in.ts", kFit);
+  std::array renditions = {start_rendition(kTranscoded), start_rendition(kTranscoded)};
+  for (const int signal_number : {SIGSTOP, SIGKILL}) {
+    for (int index = 0; index < 10; ++index) {
+      for (Rendition& rendition : renditions) ASSERT_TRUE(rendition.encode_record());
+    }
+    const pid_t pid = find_worker_pid();
+    ASSERT_EQ(kill(pid, signal_number), 0);
+    siginfo_t status{};
+    ASSERT_EQ(waitid(P_PID, pid, &status, WSTOPPED | WEXITED | WNOWAIT), 0);
+    for (Rendition& rendition : renditions) EXPECT_FALSE(rendition.encode_record());
+    EXPECT_NE(kill(pid, 0), 0);
+  }
+  for (Rendition& rendition : renditions) {
+    while (!rendition.has_finished()) ASSERT_TRUE(rendition.encode_record());
+    expect_pictures(decode_pictures(write_segments(rendition.get_segments())), expected);
+  }
 }
 
 TEST_F(PipelineTest, StalledRenditionDelaysNoOtherAndLosesNoPictureBeyondTheDecoderCache) {

@@ -56,11 +56,11 @@ struct EncoderOutput {
   std::string state;  // Lets another encoder continue after this job, also inside a segment.
   std::string trailing_payload;
   std::optional<pb::SegmentMedia> segment_media;
-  std::string warning;  // A failure that the encoder concealed.
+  std::string warning;  // A failure that the encoder concealed, or that needs a replay.
   std::string part_prefix;
   std::string segment_suffix;
-  // The job has no output, and the encoder is unusable: it fell too far behind the renditions whose
-  // decoder it shared. A new one can resume from the previous job's state.
+  // The job has no output, and the encoder is unusable: it lost its worker, or fell too far behind
+  // the renditions whose decoder it shared. A new one can resume from the previous job's state.
   bool needs_replay = false;
 };
 

@@ -78,7 +78,7 @@ class H264Encoder final : public Encoder {
     } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
-    if (needs_replay_) return {.needs_replay = true};
+    if (needs_replay_) return {.warning = std::move(output.warning), .needs_replay = true};
     if (job.ends_segment || job.part_index) finish_fragment(job, output);
     output.state = state_.SerializeAsString();
     return output;
@@ -155,6 +155,8 @@ class H264Encoder final : public Encoder {
     request.set_conceal(state_.has_failure_time());
     request.set_ends_segment(job.ends_segment);
 
+    // A failure to start a worker must not conceal pictures.
+    if (!connection_) connection_ = worker_->open_connection();
     pb::TranscodeResponse response;
     try {
       response = call_worker(request);
@@ -163,6 +165,8 @@ class H264Encoder final : public Encoder {
       }
     } catch (const Error& error) {
       output.warning = error.what();
+      needs_replay_ = error.get_code() == kWorkerLost;
+      if (needs_replay_) return;
       state_.set_failure_time(job.media.frame_time());
       request.set_conceal(true);
       response = call_worker(request);

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <csignal>
@@ -24,6 +25,7 @@ namespace {
 constexpr timeval kProgressCheckInterval{.tv_sec = 1};
 constexpr Duration kMaxRequestCpuTime = 3s;  // Per rendition, since they share the CPU clock.
 constexpr std::uint32_t kMaxMessageSize = 64 << 20;
+constexpr std::array kCrashSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
 
 // Repeats `transfer`, which is send or recv, until it has moved `size` bytes.
 template <typename Transfer>
@@ -63,11 +65,17 @@ struct DescriptorMessage {
                 .msg_controllen = control.size()};
 };
 
-std::string describe_exit(int status) {
-  if (WIFEXITED(status)) return fmt::format("exited with status={}", WEXITSTATUS(status));
-  if (WTERMSIG(status) == SIGPROF) return "exceeded its CPU time limit for one packet";
+Error create_exit_error(int status) {
+  if (WIFEXITED(status)) {
+    return Error("worker_failed", "vmesh-media exited with status={}", WEXITSTATUS(status));
+  }
+  if (WTERMSIG(status) == SIGPROF) {
+    return Error("worker_failed", "vmesh-media exceeded its CPU time limit for one packet");
+  }
   const char* name = sigabbrev_np(WTERMSIG(status));
-  return fmt::format("was terminated by SIG{}", name == nullptr ? "RT" : name);
+  const bool is_crash = std::ranges::count(kCrashSignals, WTERMSIG(status)) > 0;
+  return Error(is_crash ? "worker_failed" : kWorkerLost, "vmesh-media was terminated by SIG{}",
+               name == nullptr ? "RT" : name);
 }
 
 // True if a thread of `pid` runs, or waits for a core or the disk.
@@ -92,7 +100,7 @@ class TranscodeProcess {
       : control_(std::move(sockets.first)),
         pid_(spawn_media_process({"transcode"}, sockets.second.get_value(), STDOUT_FILENO)) {}
   ~TranscodeProcess() {
-    if (!exit_cause_.empty()) return;
+    if (exit_cause_) return;
     ::kill(pid_, SIGKILL);
     // This may be the thread that renews leases, and a process of low priority can be slow to exit.
     std::thread(reap_child, pid_).detach();
@@ -112,31 +120,28 @@ class TranscodeProcess {
 
   [[nodiscard]] pid_t get_pid() const { return pid_; }
 
-  // Returns why the process ended: `cause`, or its exit status if that is empty. Every connection
-  // gets the cause that the first one saw.
-  [[nodiscard]] std::string terminate(std::string_view cause = {}) {
+  // Returns why the process ended: `cause`, or else its exit status. Every connection gets the
+  // cause that the first one saw.
+  [[nodiscard]] Error terminate(const std::optional<Error>& cause = {}) {
     const std::lock_guard lock(mutex_);
-    if (!exit_cause_.empty()) return exit_cause_;
+    if (exit_cause_) return *exit_cause_;
     ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
-    exit_cause_ = describe_exit(reap_child(pid_));
-    if (!cause.empty()) exit_cause_ = cause;
-    return exit_cause_;
+    return exit_cause_.emplace(cause.value_or(create_exit_error(reap_child(pid_))));
   }
 
  private:
   const http::FileDescriptor control_;
   const pid_t pid_;
   std::mutex mutex_;
-  std::string exit_cause_;  // Empty until the process is reaped.
+  std::optional<Error> exit_cause_;  // Empty until the process is reaped.
 };
 
 namespace {
 
-// Tells a hung process from a starved one during one request. Elapsed time cannot, and a failure
-// turns valid pictures black.
+// Tells a hung process from a starved one during one request. Elapsed time cannot.
 class ProgressMonitor {
  public:
-  // Kills a hung `process`, and throws Error("worker_failed").
+  // Kills a hung `process`, and throws the cause.
   void check_progress(TranscodeProcess& process, std::int64_t rendition_count) {
     const bool is_active = has_active_thread(process.get_pid());
     clockid_t clock{};
@@ -144,10 +149,12 @@ class ProgressMonitor {
     const Duration cpu_time = read_cpu_time(clock);
     if (!first_cpu_time_) first_cpu_time_ = cpu_time;
     const bool is_blocked = std::exchange(last_cpu_time_, cpu_time) == cpu_time && !is_active;
-    if (is_blocked || cpu_time - *first_cpu_time_ > kMaxRequestCpuTime * rendition_count) {
-      throw Error("worker_failed", "vmesh-media {}",
-                  process.terminate(is_blocked ? "was blocked during a request"
-                                               : "exceeded its CPU time limit for one request"));
+    if (is_blocked) {
+      throw process.terminate(Error(kWorkerLost, "vmesh-media was blocked during a request"));
+    }
+    if (cpu_time - *first_cpu_time_ > kMaxRequestCpuTime * rendition_count) {
+      throw process.terminate(
+          Error("worker_failed", "vmesh-media exceeded its CPU time limit for one request"));
     }
   }
 
@@ -179,7 +186,7 @@ pb::TranscodeResponse TranscodeConnection::execute_request(const pb::TranscodeRe
   const auto on_timeout = [&] { monitor.check_progress(*process_, process_.use_count()); };
   if (!write_message(socket_.get_value(), request, on_timeout) ||
       !read_message(socket_.get_value(), response, on_timeout)) {
-    throw Error("worker_failed", "vmesh-media {}", process_->terminate());
+    throw process_->terminate();
   }
   if (!response.failure().empty()) throw Error("worker_failed", "{}", response.failure());
   return response;

@@ -10,6 +10,8 @@
 
 namespace vmesh::codec {
 
+inline constexpr const char* kWorkerLost = "worker_lost";
+
 class TranscodeProcess;
 
 // One rendition's socket to a worker process. Not thread-safe.
@@ -18,8 +20,9 @@ class TranscodeConnection {
   TranscodeConnection(std::shared_ptr<TranscodeProcess> process, http::FileDescriptor socket)
       : process_(std::move(process)), socket_(std::move(socket)) {}
 
-  // Throws Error("worker_failed") if the request fails or the process dies. The object is then
-  // unusable. It kills a process that is blocked or spins, and waits for one that lacks CPU.
+  // Throws Error("worker_failed") if the request fails, or the process crashes or spins. Throws
+  // Error(kWorkerLost) if it is blocked or killed from outside, which says nothing about the input.
+  // The object is then unusable, and the process has ended. It waits for one that lacks CPU.
   [[nodiscard]] pb::TranscodeResponse execute_request(const pb::TranscodeRequest& request);
 
  private:

@@ -329,7 +329,7 @@ void Primary::handle_encoder_result(EncoderFinished result) {
     failed_ = true;
     return stop();
   }
-  if (result.output.needs_replay) return restart_encoder();
+  if (result.output.needs_replay) return restart_encoder(result.output.warning);
   if (jobs_.front().begins_session) encoded_.clear_encoder_error();
   if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
     record_error("input_concealed", result.output.warning);
@@ -469,8 +469,11 @@ void Primary::stop_encoder() {
 }
 
 // Continues as a successor would, but under the same epoch.
-void Primary::restart_encoder() {
-  context_.report({.name = "decoder_restarted", .log_id = log_id_, .epoch = writer_.get_epoch()});
+void Primary::restart_encoder(const std::string& cause) {
+  context_.report({.name = "decoder_restarted",
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .detail = cause});
   discard_input();
   read_from(log::get_resume_index(encoded_));
 }

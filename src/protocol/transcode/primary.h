@@ -99,7 +99,7 @@ class Primary {
   void begin_generation(LogIndex input_index, Sequence next_sequence);
   void run_encoder(codec::EncoderJob job);
   void start_encoder();
-  void restart_encoder();
+  void restart_encoder(const std::string& cause);
   void stop_encoder();
   void discard_input();  // Everything after encoded_, with the encoder.
   void record_error(std::string_view event_name, const std::string& error);
