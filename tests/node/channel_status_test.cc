@@ -61,6 +61,34 @@ TEST_F(ChannelStatusTest, NamesEachReplicaThatQuorumLacks) {
               ElementsAre("stalled", "replica_unreachable", "replica_reconciling", "no_quorum"));
 }
 
+TEST_F(ChannelStatusTest, NamesIngestWhileOneReplicaHasJustReturnedAndAnotherDoesNotAnswer) {
+  start_stream();
+  drop_filter = [](const NodeId& source, const SendMessage& send) {
+    return (source == "b" && send.destination == "z") || (source == "d" && send.destination == "c");
+  };
+  send_frames(10);
+  const Json channel = show_channel();
+  EXPECT_EQ(channel["ingest"], "d");
+  EXPECT_EQ(channel["state"], "live");
+}
+
+TEST_F(ChannelStatusTest, WaitsForALateReplyWhileAnotherReplicaReconciles) {
+  start_stream();
+  bool is_late = true;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    return (is_late && source == "b" && send.destination == "z") ||
+           send.message.log().has_reconcile_reply();
+  };
+  start_node("c");
+  deliver_input("z", ChannelStatusRequest{1, "live"});
+  send_frames(3);
+  is_late = false;
+  send_frames(3);
+  const Json channel = Json::parse(nodes["z"].admin_response.json);
+  EXPECT_EQ(channel["ingest"], "d");
+  EXPECT_EQ(channel["state"], "live");
+}
+
 TEST_F(ChannelStatusTest, DistinguishesFullDisksFromLostQuorum) {
   start_stream();
   for (const char* node_id : {"a", "b"}) deliver_input(node_id, ResourceSample{1000});

@@ -63,10 +63,14 @@ bool ChannelStatusService::try_answer_query(std::uint64_t token, Query& query) {
   }
   const Duration age = context_.get_time() - query.start_time;
   const auto has_replied = [&](const NodeId& node_id) { return query.replies.contains(node_id); };
+  // Beside a replica that has just restarted, the last reply decides whether there is a quorum.
+  const auto is_active = [&](const NodeId& node_id) {
+    return has_replied(node_id) && query.replies.at(node_id).active();
+  };
   // One replica's view is shown only if it is not this node's own, which may be the one cut off.
   const bool has_remote_reply = query.replies.size() > query.replies.count(context_.get_node_id());
   if (std::ranges::all_of(get_members(config->membership()), has_replied) ||
-      (age >= kLastReplicaTimeout && has_quorum(config->membership(), has_replied)) ||
+      (age >= kLastReplicaTimeout && has_quorum(config->membership(), is_active)) ||
       (age >= kQuorumTimeout && has_remote_reply)) {
     context_.emit(
         AdminResponse{query.request_id, 200,

@@ -10,6 +10,7 @@ LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, 
   for (const auto& [node_id, reply] : replies) {
     const pb::LogStatus& status = reply.logs(static_cast<int>(number));
     view.audience += status.audience();
+    view.lease_live |= status.lease_live();
     if (view.latest == nullptr ||
         log::get_position(status.tail()) > log::get_position(view.latest->tail())) {
       view.latest = &status;
@@ -18,9 +19,11 @@ LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, 
       view.live_edge = &status.live_edge();
     }
   }
-  view.lease_live = has_quorum(config.membership(), [&](const NodeId& node_id) {
+  // A missing reply says nothing about the holder's link to that replica. A holder without a quorum
+  // stops renewing, so one live lease suffices unless the other replies rule out a quorum.
+  view.lease_live &= has_quorum(config.membership(), [&](const NodeId& node_id) {
     const auto reply = replies.find(node_id);
-    return reply != replies.end() && reply->second.logs(static_cast<int>(number)).lease_live();
+    return reply == replies.end() || reply->second.logs(static_cast<int>(number)).lease_live();
   });
   return view;
 }
