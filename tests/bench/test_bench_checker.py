@@ -294,6 +294,46 @@ def test_late_withdrawn_source_without_logs_never_passes(history, is_segment_los
     assert report["unchecked_promises"] == ["P1", "P2"]
 
 
+def list_p7_messages(history):
+    violations = history.create_report()["violations"]
+    return [item["message"].rpartition(": ")[2] for item in violations if item["promise"] == "P7"]
+
+
+@pytest.mark.parametrize(
+    ("start_s", "ready_s", "expected"),
+    [
+        (-4, -4, "lost, since later frames are saved"),
+        (-4, 45, "not listed in 6 s, and never fetched"),
+        (45, -4, "lost, since later frames are saved"),
+    ],
+)
+def test_frames_are_lost_if_a_session_with_a_later_ready_is_saved(
+    history, start_s, ready_s, expected
+):
+    session = history.find_records("session", channel="a")[0] | {"session_id": 1}
+    session |= dict.fromkeys(("frame_count", "sent_count", "acknowledged_count"), 60)
+    history.records.append(session | {"start_s": start_s})
+    history.add_record("ingest", ready_s, event="ready", **INGEST | {"session_id": 1})
+    assert list_p7_messages(history) == [expected]
+
+
+def test_missing_frames_in_an_unfetched_segment_name_it(history):
+    remove_segment("source", 5)(history)
+    expected = "lost, or in the unfetched segments [5], since later frames are saved"
+    assert list_p7_messages(history) == [expected]
+
+
+@pytest.mark.parametrize(("status", "code"), [(404, ""), (503, "overloaded")])
+def test_verification_failure_counts_for_p3_and_excuses_no_delay(history, status, code):
+    history.delay_arrivals(10, 13)
+    expected = history.create_report()["measured"]["steady_delay_p99_ms"]
+    history.add_failure("segment", status, 12, code=code)
+    history.records[-1]["type"] = "verification_failure"
+    report = history.create_report()
+    assert ("P3" in report["violation_counts"]) == (status == 404)
+    assert report["measured"]["steady_delay_p99_ms"] == expected
+
+
 def test_late_or_overflowing_link_emulator_invalidates_run(history):
     counters = {"packet_count": 9, "byte_count": 9, "lost_count": 0, "max_packet_bytes": 1}
     history.document["pass"]["steady_delay_p99_ms"] = 50

@@ -46,6 +46,7 @@ void Broadcaster::start_session(const ChannelPlan& channel, const BroadcastPlan&
 void Broadcaster::finish_session(std::string_view outcome) {
   if (session_->is_over) return;
   session_->is_over = true;
+  session_->acknowledged_count = acknowledged_count_;
   connection_.close();
   timer_.cancel();
   json fields = session_->schedule;

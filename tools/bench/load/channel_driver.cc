@@ -37,6 +37,8 @@ void ChannelDriver::apply_fault(const ClientFaultPlan& fault) {
 
 void ChannelDriver::finish() {
   for (Broadcaster& broadcaster : broadcasters_) broadcaster.finish_session("unfinished");
+  sample_client_.cancel();
+  sample_timer_.cancel();
 }
 
 void ChannelDriver::request_offer() {
@@ -62,7 +64,7 @@ void ChannelDriver::handle_offer(const HttpResponse& response) {
       probes_[index].handle_offer(name, url.query);
     }
   }
-  if (names == offered_names_ && !names.empty()) return;
+  if ((names == offered_names_ && !names.empty()) || !context_.history.is_measuring()) return;
   offered_names_ = std::move(names);
   context_.history.write_record("offer", {{"channel", channel_.name},
                                           {"renditions", offered_names_},

@@ -15,7 +15,9 @@ class ChannelDriver {
   ChannelDriver(const Context& context, Verifier& verifier, const ChannelPlan& channel);
 
   void apply_fault(const ClientFaultPlan& fault);
+  // Stops the broadcasters and the sampler. The probes continue.
   void finish();
+  [[nodiscard]] const std::deque<Probe>& get_probes() const { return probes_; }
   [[nodiscard]] const ChannelPlan& get_plan() const { return channel_; }
 
  private:

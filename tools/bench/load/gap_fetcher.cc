@@ -5,7 +5,7 @@
 namespace vmesh::bench {
 namespace {
 
-constexpr Seconds kRequestTimeout = 1;
+constexpr Seconds kRequestTimeout = 8;
 constexpr Seconds kRetryDelay = 0.25;
 
 }  // namespace
@@ -29,15 +29,23 @@ void GapFetcher::request_candidate() {
           fmt::format("/live/{}/{}/{}.seg", stream->channel, stream->rendition, sequence),
           query_};
   client_.fetch({.url = std::move(url), .timeout = kRequestTimeout},
-                [this](HttpResponse& response) {
-                  const int status = response.status;
-                  if (status != 200 && status != 404 && status != 410)
-                    return timer_.schedule_after(kRetryDelay);
-                  if (status == 200)
-                    handler_(*candidates_.front().first, candidates_.front().second, response);
-                  candidates_.pop_front();
-                  if (!candidates_.empty()) timer_.schedule_after(0);
-                });
+                std::bind_front(&GapFetcher::handle_response, this));
+}
+
+void GapFetcher::handle_response(HttpResponse& response) {
+  const auto [stream, sequence] = candidates_.front();
+  const int status = response.status;
+  if (status == 200) {
+    handler_(*stream, sequence, response);
+  } else {
+    context_.history.record_failure(kVerificationClient, "segment", *stream, sequence, response);
+  }
+  // A segment gets `rendition_shed` only if a merge has given its number to a later name.
+  const bool is_final = status == 200 || status == 404 || status == 410 ||
+                        get_error_code(response) == "rendition_shed";
+  candidates_.pop_front();
+  if (!is_final) candidates_.emplace_back(stream, sequence);
+  if (!candidates_.empty()) timer_.schedule_after(is_final ? 0 : kRetryDelay);
 }
 
 }  // namespace vmesh::bench

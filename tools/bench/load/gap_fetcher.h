@@ -17,9 +17,11 @@ class GapFetcher {
   GapFetcher(const Context& context, const std::string& query, Handler handler);
 
   void add_candidate(Stream& stream, std::int64_t sequence);
+  [[nodiscard]] bool is_idle() const { return candidates_.empty(); }
 
  private:
   void request_candidate();
+  void handle_response(HttpResponse& response);
 
   const Context& context_;
   const std::string& query_;

@@ -156,9 +156,10 @@ bool History::record_segment(Stream& stream, std::int64_t sequence, const HttpRe
 void History::record_failure(const std::string& client, std::string_view request,
                              const Stream& stream, std::int64_t sequence,
                              const HttpResponse& response) {
-  FailureSummary& summary = failures_[{client, request, stream.channel, stream.rendition, sequence,
-                                       response.url.endpoint.host, response.status,
-                                       get_error_code(response), response.retry_after >= 0}];
+  FailureSummary& summary =
+      failures_[{is_measuring() ? client : kVerificationClient, request, stream.channel,
+                 stream.rendition, sequence, response.url.endpoint.host, response.status,
+                 get_error_code(response), response.retry_after >= 0}];
   ++summary.count;
   summary.time = std::max(summary.time, response.start_time);
   if (const Seconds duration = loop_.get_time() - response.start_time;
@@ -172,23 +173,28 @@ void History::record_startup(const std::string& group, bool is_admitted, Seconds
   startups_[{group, is_admitted}].add_sample(duration);
 }
 
-void History::write_interval() {
+void History::write_failures() {
   for (const auto& [key, summary] : std::exchange(failures_, {})) {
     const auto& [client, request, channel, rendition, sequence, host, status, code, retry] = key;
-    write_record("failure", {{"time_s", summary.time},
-                             {"client", client},
-                             {"request", request},
-                             {"channel", channel},
-                             {"rendition", rendition},
-                             {"sequence", sequence},
-                             {"host", host},
-                             {"status", status},
-                             {"code", code},
-                             {"has_retry_after", retry},
-                             {"count", summary.count},
-                             {"duration_s", summary.max_duration},
-                             {"connect_s", summary.connect_duration}});
+    write_record(client == kVerificationClient ? "verification_failure" : "failure",
+                 {{"time_s", summary.time},
+                  {"client", client},
+                  {"request", request},
+                  {"channel", channel},
+                  {"rendition", rendition},
+                  {"sequence", sequence},
+                  {"host", host},
+                  {"status", status},
+                  {"code", code},
+                  {"has_retry_after", retry},
+                  {"count", summary.count},
+                  {"duration_s", summary.max_duration},
+                  {"connect_s", summary.connect_duration}});
   }
+}
+
+void History::write_interval() {
+  write_failures();
   write_record("interval", {{"groups", std::exchange(experiences_, {})},
                             {"playlist_count", std::exchange(playlist_count_, 0)},
                             {"segment_count", std::exchange(segment_count_, 0)},
@@ -201,8 +207,14 @@ void History::write_interval() {
   interval_timer_.schedule_at(second + 1);
 }
 
-void History::finish() {
+void History::end_measurement() {
   write_interval();
+  interval_timer_.cancel();
+  final_lateness_ = loop_.get_lateness();
+}
+
+void History::finish() {
+  write_failures();
   for (const auto& [key, histogram] : startups_) {
     write_record("startup", {{"group", key.first},
                              {"is_admitted", key.second},
@@ -212,7 +224,7 @@ void History::finish() {
     write_record("response_times",
                  {{"request", request}, {"histogram_us", histogram.get_buckets()}});
   }
-  write_record("summary", {{"lateness_us", loop_.get_lateness().get_buckets()},
+  write_record("summary", {{"lateness_us", final_lateness_.value().get_buckets()},
                            {"has_viewers", !plan_.audiences.empty()}});
   writer_.close();
 }

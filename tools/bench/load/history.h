@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <tuple>
 
@@ -14,6 +15,9 @@ namespace vmesh::bench {
 
 // Returns the `code` of a JSON error body, or an empty string.
 [[nodiscard]] std::string get_error_code(const HttpResponse& response);
+
+// Its requests only complete the verification, so their failures declare no overload.
+inline constexpr const char* kVerificationClient = "verification";
 
 // What one viewer group experienced in one second.
 struct Experience {
@@ -64,10 +68,13 @@ class History {
   // `is_admitted` is false if the viewer left before its first segment.
   void record_startup(const std::string& group, bool is_admitted, Seconds duration);
   void record_response_time(const std::string& request, Seconds duration) {
-    response_times_[request].add_sample(std::max(duration, 0.0));
+    if (is_measuring()) response_times_[request].add_sample(std::max(duration, 0.0));
   }
   Experience& get_experience(const std::string& group) { return experiences_[group]; }
 
+  // Later observations count only for the safety checks, and for no measure.
+  void end_measurement();
+  [[nodiscard]] bool is_measuring() const { return !final_lateness_; }
   // Writes the summary record, whose presence marks the history as complete.
   void finish();
 
@@ -84,6 +91,7 @@ class History {
   void record_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
   void record_part_entries(Stream& stream, const MediaPlaylist& playlist, const std::string& host);
   void count_bytes(const Stream& stream, const HttpResponse& response);
+  void write_failures();
   void write_interval();
 
   EventLoop& loop_;
@@ -97,6 +105,7 @@ class History {
   std::map<std::pair<std::int64_t, std::int64_t>, nlohmann::json> playlist_steps_;
   std::map<std::pair<std::string, bool>, Histogram> startups_;
   std::map<std::string, Histogram> response_times_;
+  std::optional<Histogram> final_lateness_;
   std::uint64_t playlist_count_ = 0;
   std::uint64_t segment_count_ = 0;
   std::uint64_t segment_bytes_ = 0;

@@ -14,6 +14,12 @@
 namespace vmesh::bench {
 namespace {
 
+// After the run, probes fetch what they still lack, so that a late frame is not taken for a lost
+// one.
+constexpr Seconds kMaxVerificationDuration = 100;  // The runner waits for 120 s.
+constexpr Seconds kVerificationIdleTimeout = 30;   // Twice the longest listing delay of P7.
+constexpr Seconds kVerificationPollInterval = 0.1;
+
 class Workload {
  public:
   Workload(const Context& context, Verifier& verifier)
@@ -37,6 +43,23 @@ class Workload {
 
   void finish() {
     for (ChannelDriver& channel : channels_) channel.finish();
+  }
+
+  void wait_for_probes() {
+    const Seconds end_time = context_.plan.end_s;
+    while (context_.loop.get_time() < end_time + kMaxVerificationDuration) {
+      bool have_finished = true;
+      Seconds progress_time = end_time;
+      for (const ChannelDriver& channel : channels_) {
+        for (const Probe& probe : channel.get_probes()) {
+          have_finished &= probe.has_finished();
+          progress_time = std::max(progress_time, probe.get_arrival_time());
+        }
+      }
+      const Seconds now = context_.loop.get_time();
+      if (have_finished || now >= progress_time + kVerificationIdleTimeout) return;
+      context_.loop.run_until(now + kVerificationPollInterval);
+    }
   }
 
  private:
@@ -86,6 +109,8 @@ void run_plan(const Plan& plan) {
     if (loop.get_time() > 0) throw std::runtime_error("setup ended after plan.start_monotonic_s");
     loop.run_until(plan.end_s);
     workload.finish();
+    history.end_measurement();
+    workload.wait_for_probes();
   }
   history.finish();
 }

@@ -160,13 +160,27 @@ void Probe::handle_segment(Requester& requester, HttpResponse& response) {
 std::optional<SegmentMetadata> Probe::record_arrival(Stream& stream, std::int64_t sequence,
                                                      HttpResponse& response) {
   const Seconds now = context_.loop.get_time();
-  context_.history.write_record("arrival", {{"time_s", now},
-                                            {"channel", channel_.name},
-                                            {"rendition", stream.rendition},
-                                            {"sequence", sequence},
-                                            {"host", response.url.endpoint.host}});
+  if (context_.history.is_measuring()) {
+    context_.history.write_record("arrival", {{"time_s", now},
+                                              {"channel", channel_.name},
+                                              {"rendition", stream.rendition},
+                                              {"sequence", sequence},
+                                              {"host", response.url.endpoint.host}});
+  }
   fetched_segments_.push_back({&stream, sequence, now});
-  return verify_segment(stream, sequence, response);
+  std::optional<SegmentMetadata> metadata = verify_segment(stream, sequence, response);
+  if (metadata) fetched_frame_counts_[metadata->session_id] += metadata->salts.size();
+  arrival_time_ = now;
+  return metadata;
+}
+
+bool Probe::has_finished() const {
+  const auto is_fetched = [&](const Session& session) {
+    const auto count = fetched_frame_counts_.find(session.schedule.session_id);
+    return (count == fetched_frame_counts_.end() ? 0 : count->second) >= session.acknowledged_count;
+  };
+  return !has_listed_segment() && gap_fetcher_.is_idle() &&
+         (!is_source_ || std::ranges::all_of(sessions_, is_fetched));
 }
 
 // Numbers continue across names, so each skipped number may exist under any name of that time.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "context.h"
 #include "gap_fetcher.h"
@@ -35,6 +36,10 @@ class Probe {
   };
   // Returns the fetched segments that the cluster must still retain, oldest first.
   [[nodiscard]] const std::deque<FetchedSegment>& get_retained_segments();
+  // True once every segment that it saw listed is fetched, and for the source every acknowledged
+  // frame. Requires that all sessions are over.
+  [[nodiscard]] bool has_finished() const;
+  [[nodiscard]] Seconds get_arrival_time() const { return arrival_time_; }
   [[nodiscard]] Stream& get_stream() const { return *stream_; }
   [[nodiscard]] const std::string& get_query() const { return query_; }
 
@@ -90,7 +95,9 @@ class Probe {
   std::int64_t gap_sequence_ = 0;
   Seconds media_time_ = -kNever;  // Scheduled send time of the last fetched frame.
   Seconds hedge_time_ = -kNever;
+  Seconds arrival_time_ = -kNever;
   std::deque<FetchedSegment> fetched_segments_;
+  std::map<std::uint64_t, std::uint64_t> fetched_frame_counts_;  // By session id.
 };
 
 }  // namespace vmesh::bench

@@ -13,7 +13,8 @@ struct Session {
   BroadcastPlan schedule;
   // Frames from each key on were last sent with that content version.
   std::map<std::uint64_t, std::uint64_t> versions{{0, 0}};
-  std::uint64_t sent_count = 0;  // One more than the highest frame index ever sent.
+  std::uint64_t sent_count = 0;          // One more than the highest frame index ever sent.
+  std::uint64_t acknowledged_count = 0;  // Set once the session is over.
   bool is_over = false;
 
   [[nodiscard]] std::uint64_t get_gop_frames() const { return 2 * channel->fps; }

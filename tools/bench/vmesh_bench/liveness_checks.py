@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from .audit_checks import index_events
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
-from .history import get_base_name, get_segment_key
+from .history import History, get_base_name, get_segment_key
 from .plan import get_mean_bitrate_bps
 from .timeline import OVERLOAD_CODES, OVERLOAD_THRESHOLD, RESUME_LIMIT_S, IntervalSet, Timeline
 from .violations import Violation, Violations, format_segment
@@ -34,6 +34,17 @@ def check_live_edge(timeline: Timeline) -> Violations:
                 break
 
 
+def index_ready_times(history: History) -> dict[int, float]:
+    """Map each session to its first READY.
+
+    That is the order in which a channel saves sessions. Under overload it can differ from the
+    schedule, because a broadcaster still retries when the channel's next one starts.
+    """
+    times_s = {item["session_id"]: item["start_s"] for item in history["session"]}
+    events = (item for item in reversed(history["ingest"]) if item["event"] == "ready")
+    return times_s | {item["session_id"]: item["time_s"] for item in events}
+
+
 def check_source_frames(timeline: Timeline) -> Violations:
     """P7: every acknowledged frame is in a source segment in time."""
     history = timeline.history
@@ -44,9 +55,15 @@ def check_source_frames(timeline: Timeline) -> Violations:
         for item in history["segment"]
         if get_base_name(item["rendition"]) == "source" and item["verdict"] == "correct"
     }
+    ready_times = index_ready_times(history)
+    last_positions: dict[str, tuple[float, int]] = defaultdict(lambda: (-math.inf, 0))
+    sequences: dict[str, set[int]] = defaultdict(set)
+    for (session_id, first), source in sources.items():
+        name = source["channel"]
+        last_positions[name] = max(last_positions[name], (ready_times[session_id], first))
+        sequences[name].add(source["sequence"])
     for name, channel in history.channels.items():
         gop_frames = round(channel["fps"] * SEGMENT_S)
-        arrivals = [item for item in timeline.segments[name, "source"] if item.arrival_s < math.inf]
         for item in timeline.segments[name, "source"]:
             session, first = item.session, item.first_frame_index
             count = min(gop_frames, session["acknowledged_count"] - first)
@@ -72,11 +89,14 @@ def check_source_frames(timeline: Timeline) -> Violations:
                 yield Violation(
                     "P7", listed_s, f"{frames}: only {segment['frame_count']} are saved"
                 )
-            elif not segment and arrivals and item.due_s < arrivals[-1].due_s:
-                yield Violation("P7", start_s, f"{frames}: lost, since later frames are saved")
+            elif not segment and (ready_times[session["session_id"]], first) < last_positions[name]:
+                gap = sorted(set(range(max(sequences[name]))) - sequences[name])
+                detail = f"lost, or in the unfetched segments {gap}" if gap else "lost"
+                yield Violation("P7", start_s, f"{frames}: {detail}, since later frames are saved")
             elif timeline.measure_wait(name, start_s, min(listed_s, history.end_s)) > limit_s:
                 is_proven = not is_withdrawn or bool(history["logs_collected"])
-                yield Violation("P7", start_s, f"{frames}: not listed in {limit_s} s", is_proven)
+                detail = f"not listed in {limit_s} s" + ("" if segment else ", and never fetched")
+                yield Violation("P7", start_s, f"{frames}: {detail}", is_proven)
 
 
 def check_acknowledgements(timeline: Timeline) -> Violations:

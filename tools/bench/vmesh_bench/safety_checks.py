@@ -143,7 +143,7 @@ def check_failed_requests(history: History) -> Violations:
     streams: dict[tuple[str, str], dict[int, float]] = defaultdict(dict)
     for key, time_s in list_times.items():
         streams[key[:2]][key[2]] = time_s
-    for failure in history["failure"]:
+    for failure in history["failure"] + history["verification_failure"]:
         key, time_s, status = get_segment_key(failure), failure["time_s"], failure["status"]
         message = f"{failure['request']} {format_segment(key)} at host {failure['host']}"
         is_media = failure["request"] in ("segment", "part")
