@@ -86,13 +86,19 @@ export class BufferControl {
     this.#video.playbackRate = SLOW_RATE;
   }
 
+  // Each stall doubles the audio that Chromium needs to resume, up to 3 s. A seek resets that.
+  #isWaitingForBrowser({ target }) {
+    const { readyState, seeking, HAVE_FUTURE_DATA } = this.#video;
+    return readyState < HAVE_FUTURE_DATA && !seeking && this.getBufferedSeconds() >= target;
+  }
+
   #handleSegment(fragment) {
     const video = this.#video;
     if (video.played.length === 0) return;
     const details = this.#hls.latestLevelDetails;
     const distance = this.getLiveDistance();
     const distances = getDistances(this.#hls);
-    const hasSoughtBack = video.currentTime < this.#previousTime;
+    const hasSoughtBack = video.currentTime < this.#previousTime - distances.empty;
     this.#previousTime = video.currentTime;
     if (video.paused || hasSoughtBack || !AUTOMATIC_RATES.includes(video.playbackRate)) {
       this.#followsLive = false;
@@ -107,6 +113,8 @@ export class BufferControl {
       video.playbackRate = 1;
     } else if (distance > distances.live) {
       video.currentTime = details.edge - distances.target;
+    } else if (this.#isWaitingForBrowser(distances)) {
+      video.currentTime += 0;
     } else if (fragment.sn >= details.endSN) {
       video.playbackRate = selectRate(video.playbackRate, distance, distances);
     }

@@ -56,7 +56,7 @@ export const HLS_CONFIG = {
   // Reload when the next segment is due, so that a healthy node answers at once.
   lowLatencyMode: false,
   // Seconds behind the last part, if the playlist has parts (journal/low-latency-playback.md).
-  partHoldBack: 1.75,
+  partHoldBack: 1.3,
   startDistance: null, // Seconds before the end of a rewind playlist, at which playback starts.
   // At least 6 s stay buffered. That covers a transcoder's failover and a change of node together.
   liveSyncDurationCount: 4,

@@ -21,16 +21,21 @@ from support.waiting import wait_until
 FPS = 10  # The stripes then number the pictures of 100 s.
 GOP_FRAME_COUNT = 2 * FPS
 
-# Counts the calls that remove media from the buffer, or make the browser wait for a keyframe.
-COUNT_CALLS = """
-window.callCounts = { abort: 0, remove: 0 };
-for (const name in callCounts) {
-  const method = SourceBuffer.prototype[name];
-  SourceBuffer.prototype[name] = function (...parameters) {
-    ++callCounts[name];
-    method.apply(this, parameters);
-  };
-}
+COUNT_REMOVALS = """
+window.removalCount = 0;
+const { remove } = SourceBuffer.prototype;
+SourceBuffer.prototype.remove = function (start, end) {
+  ++removalCount;
+  remove.call(this, start, end);
+};
+"""
+RECORD_STATIONARY_SEEK = """
+const video = document.querySelector("video");
+let stallTime = null;
+video.addEventListener("waiting", () => video.seeking || (stallTime = video.currentTime));
+video.addEventListener("seeking", () => {
+  window.hasStationarySeek ||= Math.abs(video.currentTime - stallTime) < 0.05;
+});
 """
 
 
@@ -86,10 +91,10 @@ def test_stock_player_shows_parts_in_order_through_a_failover(browser, cluster, 
 def test_page_never_trims_its_buffer_between_parts(browser, nodes):
     open_player(browser, nodes[1])
     browser.wait_for_text("#status", "Live")
-    browser.driver.execute_script(COUNT_CALLS)
+    browser.driver.execute_script(COUNT_REMOVALS)
     script = "video.played.length > 0 && video.currentTime - video.played.start(0) > 36"
     wait_until(lambda: evaluate_video(browser, script), "more than backBufferLength of playback")
-    assert evaluate_video(browser, "callCounts.remove") == 0
+    assert evaluate_video(browser, "removalCount") == 0
 
 
 def get_live_distance(browser):
@@ -117,3 +122,21 @@ def test_page_returns_to_live_after_a_stall_but_not_a_pause(browser, cluster, no
     wait_for_picture(browser, evaluate_video(browser, "window.shownIndex") + GOP_FRAME_COUNT)
     browser.wait_for_text("#status", "s behind")
     assert evaluate_video(browser, "video.playbackRate") == 1
+
+
+def test_page_seeks_if_the_browser_stays_stalled_with_a_full_buffer(browser, cluster, nodes):
+    if browser.driver.name == "firefox":
+        pytest.skip("only Chromium needs more audio after each stall")
+    ingest, entry, _ = nodes
+    open_player(browser, entry, "final?relative=1")
+    browser.wait_for_text("#status", "Live")
+    browser.driver.execute_script(RECORD_STATIONARY_SEEK)
+
+    def stall_playback():
+        wait_until(lambda: get_live_distance(browser) < 1.5, "the hold-back")
+        with cluster.inject_fault("pause", [ingest]):
+            browser.wait_for_text("#status", "Buffering")
+        browser.wait_for_text("#status", "Live")
+        return evaluate_video(browser, "window.hasStationarySeek")
+
+    wait_until(stall_playback, "a seek to the same position")

@@ -7,8 +7,8 @@
 namespace vmesh::delivery {
 namespace {
 
-// Covers one part, a failover of 0.8 s and its replay. See journal/low-latency-parts.md.
-constexpr Duration kPartHoldBack = 1500ms;
+// Covers one part, a failover of 0.8 s and its replay. See journal/low-latency-playback.md.
+constexpr Duration kPartHoldBack = 1400ms;
 // A segment's parts are listed until it ends this long before the playlist does.
 constexpr Duration kPartWindow = 3 * kTargetDuration;
 
