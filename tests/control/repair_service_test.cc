@@ -156,6 +156,26 @@ TEST_F(RepairServiceTest, MovesReplicaThatLacksSpaceOnlyToANodeWithSpace) {
   EXPECT_FALSE(is_member(get_membership(), old_member));
 }
 
+TEST(RepairSpaceTest, KeepsAReservationUntilTheNodeReportsAgainAfterItsBackfill) {
+  TestCluster cluster(4, 1, 1);
+  TestCluster::Node& spare = cluster.get_node("c4-n1");
+  spare.disk_unavailable = true;
+  cluster.run_for(2s);
+  for (const char* name : {"first", "second"}) ASSERT_EQ(cluster.create_channel(name).status, 200);
+  spare.disk_unavailable = false;
+  spare.disk_offer_bytes = 150;
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).replica_bytes = 100;
+  cluster.set_isolated("c3-n1", true);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_event_count("replica_backfilled") == 1; }, 60s));
+  spare.disk_offer_bytes = 50;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_event_count("replica_replacement_started"), 1);
+  spare.disk_offer_bytes = 100;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_event_count("replica_backfilled"), 2);
+}
+
 TEST(RetentionTest, DefaultIsTheMedianOfTheNodesOnceMostAreKnown) {
   const auto get_default = [](const std::vector<std::uint64_t>& settings_ms) {
     LoadModel model;

@@ -38,7 +38,37 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
   const bool is_leaving = info.lifecycle() >= pb::LIFECYCLE_REMOVING;  // It gets no replica.
   const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
   model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token(),
-                  summary.disk_offer());
+                  compute_disk_offer(info.id()));
+}
+
+pb::DiskOffer ClusterState::compute_disk_offer(const NodeId& node_id) {
+  const FleetMonitor::NodeState& state = monitor_.get_node_state(node_id);
+  pb::DiskOffer offer = state.summary.disk_offer();
+  for (auto [entry, end] = released_reservations_.equal_range(node_id); entry != end;) {
+    if (entry->second.release_time < state.report_time) {
+      entry = released_reservations_.erase(entry);
+      continue;
+    }
+    offer.set_spare_bytes(offer.spare_bytes() - entry->second.byte_count);
+    offer.set_unreserved_bytes(offer.unreserved_bytes() - entry->second.byte_count);
+    ++entry;
+  }
+  return offer;
+}
+
+void ClusterState::update_model_channel(const pb::ChannelRecord& record) {
+  model_.set_channel(record);
+  const auto& node_ids = record.backfilling_replicas();
+  const Reservation previous = std::exchange(
+      reservations_[record.config().name()],
+      {{node_ids.begin(), node_ids.end()}, static_cast<std::int64_t>(record.repair_bytes())});
+  for (const NodeId& node_id : previous.node_ids) {
+    const auto* node = mirror_.find_node(node_id);
+    if (node == nullptr || contains_node(node_ids, node_id)) continue;
+    released_reservations_.emplace(node_id,
+                                   ReleasedReservation{previous.byte_count, context_.get_time()});
+    update_model_node(node->record);
+  }
 }
 
 void ClusterState::apply_store_changes() {
@@ -59,7 +89,7 @@ void ClusterState::apply_store_changes() {
 void ClusterState::apply_channel_change(const std::string& name) {
   const pb::ChannelRecord* record = mirror_.find_channel(name);
   if (record == nullptr) return model_.remove_channel(name);
-  model_.set_channel(*record);
+  update_model_channel(*record);
 
   const pb::ChannelConfig& config = record->config();
   ChannelState& state = channels_[name];
@@ -80,7 +110,7 @@ void ClusterState::write_channel(const pb::ChannelRecord& record, RepairStep ste
   if (const pb::ChannelRecord* previous = mirror_.find_channel(name)) {
     destinations.merge(get_role_nodes(previous->config()));
   }
-  model_.set_channel(record);
+  update_model_channel(record);
   mirror_.write_channel(
       record, [this, name, destinations = std::move(destinations), step = std::move(step)] {
         const pb::ChannelConfig& config = mirror_.find_channel(name)->config();

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "control/channel_reports.h"
 #include "control/controller_context.h"
@@ -60,7 +61,18 @@ class ClusterState {
     MonotonicTime membership_time;
   };
 
+  struct Reservation {
+    std::vector<NodeId> node_ids;
+    std::int64_t byte_count = 0;  // On each of them.
+  };
+  struct ReleasedReservation {
+    std::int64_t byte_count = 0;
+    MonotonicTime release_time;
+  };
+
   void update_model_node(const pb::NodeRecord& record);
+  void update_model_channel(const pb::ChannelRecord& record);
+  [[nodiscard]] pb::DiskOffer compute_disk_offer(const NodeId& node_id);
   void apply_channel_change(const std::string& name);
 
   ControllerContext& context_;
@@ -72,6 +84,9 @@ class ClusterState {
   bool has_loaded_ = false;
   std::map<std::string, ChannelState> channels_;
   std::set<ChannelId> initialized_ids_;
+  std::map<std::string, Reservation> reservations_;  // Of backfills, by channel name.
+  // The end of a backfill can arrive through the store before a disk offer that counts its bytes.
+  std::multimap<NodeId, ReleasedReservation> released_reservations_;
 };
 
 }  // namespace vmesh::control
