@@ -257,6 +257,21 @@ TEST_F(MergeTest, ViewerOfSegmentsThatARollbackLostGetsNo404AndNoShorterPlaylist
               testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
 }
 
+TEST_F(MergeTest, NodeThatHasNotLearnedOfItGivesNo404AndNoShorterPlaylist) {
+  send_frames(25);
+  roll_back_frames(40);
+  std::unique_ptr<node::NodeCore> paused_core = std::move(nodes["z"].core);
+  merge_tails();
+  nodes["z"].core = std::move(paused_core);
+  drop_filter = [](const NodeId&, const SendMessage& send) { return send.message.has_config(); };
+  for (const auto kind : {ViewerRequest::Kind::kPlaylist, ViewerRequest::Kind::kSegment}) {
+    nodes["z"].viewer_response = {};
+    fetch(kind, "source", 2);
+    advance_time(3s);
+    EXPECT_EQ(nodes["z"].viewer_response.status, 503);
+  }
+}
+
 TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {
   nodes["a"].fails_segment_writes = nodes["b"].fails_segment_writes = true;
   send_frames(25);

@@ -203,6 +203,12 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
     held = {held.request,    held.arrival_time, get_first_epoch(config),
             held.generation, std::nullopt,      held.is_renamed};
   }
+  // Only the configuration tells what a merge has renamed. That of an archive has no merges.
+  if (const pb::LiveEdge* live_edge = stream.find_live_edge();
+      live_edge != nullptr && live_edge->merge_number() > get_last_merge(config).number() &&
+      !config.membership().replicas().empty()) {
+    return check_timeout(held, ReadBarrier::kTimeout, "this node has not learned of a merge");
+  }
   if (held.request.kind == ViewerRequest::Kind::kPlaylist) {
     return decide_playlist(held, stream, config);
   }
