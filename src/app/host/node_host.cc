@@ -77,7 +77,9 @@ NodeHost::NodeHost(const NodeConfig& config)
                      .credentials = credentials_,
                      .revocations = &process_.get_revocations().get_list()}),
       sample_timer_(process_.get_io_context()) {
-  core_.set_link_source([this](const NodeId& peer) { return transport_.get_link(peer); });
+  // The state machines rely on estimates that stay constant while they handle one input.
+  core_.set_link_source(
+      [this](const NodeId& peer) { return transport_.get_link(peer, input_time_); });
   for (const pb::NodeInfo& controller : config.settings.controllers) {
     transport_.update_peer(controller);
   }
@@ -211,7 +213,8 @@ void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
     message->unix_time_ms = read_unix_time_ms();
   }
-  for (Effect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
+  input_time_ = MonotonicClock::now();
+  for (Effect& effect : core_.handle(std::move(input), input_time_)) {
     execute_effect(std::move(effect));
   }
   wal_.submit_commands(std::exchange(wal_commands_, {}));

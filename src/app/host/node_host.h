@@ -58,6 +58,7 @@ class NodeHost {
   http::ViewerServer viewer_server_;
   IngestListeners ingest_;
   SrtLauncher srt_launcher_;
+  MonotonicTime input_time_ = MonotonicClock::now();
   std::uint64_t charged_peer_bytes_ = 0;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;

@@ -122,9 +122,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     return statistics;
   }
 
-  [[nodiscard]] LinkEstimate get_link(const NodeId& id) const {
+  [[nodiscard]] LinkEstimate get_link(const NodeId& id, MonotonicTime now) const {
     const auto entry = peers_.find(id);
-    const MonotonicTime now = MonotonicClock::now();
     if (entry != peers_.end() && entry->second.link) return entry->second.link->get_estimate(now);
     return {.processing_delay = link_group_.processing_delay.get_delay(now)};
   }
@@ -133,7 +132,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     std::vector<LinkStatus> links;
     for (const auto& [id, peer] : peers_) {
       if (peer.link && peer.is_urgent)
-        links.push_back({id, get_link(id), peer.link->get_send_rate()});
+        links.push_back({id, get_link(id, MonotonicClock::now()), peer.link->get_send_rate()});
     }
     return links;
   }
@@ -410,8 +409,8 @@ const security::MutualTlsContext& PeerTransport::get_credentials() const {
 
 PeerStatistics PeerTransport::get_statistics() const { return implementation_->get_statistics(); }
 
-LinkEstimate PeerTransport::get_link(const NodeId& peer) const {
-  return implementation_->get_link(peer);
+LinkEstimate PeerTransport::get_link(const NodeId& peer, MonotonicTime now) const {
+  return implementation_->get_link(peer, now);
 }
 
 std::vector<LinkStatus> PeerTransport::list_links() const { return implementation_->list_links(); }

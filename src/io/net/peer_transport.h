@@ -78,7 +78,9 @@ class PeerTransport {
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] const security::MutualTlsContext& get_credentials() const;
   [[nodiscard]] PeerStatistics get_statistics() const;
-  [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
+  // Estimates decay with `now`.
+  [[nodiscard]] LinkEstimate get_link(const NodeId& peer,
+                                      MonotonicTime now = MonotonicClock::now()) const;
   // Lists the links that are not idle, to peers with which this process shares a log. That excludes
   // most of its peers, which bounds the series of metrics.
   [[nodiscard]] std::vector<LinkStatus> list_links() const;

@@ -134,12 +134,13 @@ Upstream::Link* Upstream::find_mutable_link(std::uint64_t token) {
 }
 
 std::vector<const Upstream::Link*> Upstream::rank_links() const {
+  std::vector<std::pair<int, const Link*>> penalties;
+  penalties.reserve(links_.size());
+  for (const Link& link : links_) penalties.emplace_back(compute_penalty(link), &link);
+  std::ranges::sort(penalties);  // Links of equal penalty keep their order, by address.
   std::vector<const Link*> ranking;
   ranking.reserve(links_.size());
-  for (const Link& link : links_) ranking.push_back(&link);
-  std::stable_sort(ranking.begin(), ranking.end(), [&](const Link* left, const Link* right) {
-    return compute_penalty(*left) < compute_penalty(*right);
-  });
+  for (const auto& [penalty, link] : penalties) ranking.push_back(link);
   return ranking;
 }
 

@@ -1,0 +1,28 @@
+#include "delivery/upstream.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace vmesh::delivery {
+namespace {
+
+// A sort whose order changes between two comparisons reads outside its range.
+TEST(UpstreamTest, RanksEachLinkOnceWhileEstimatesChangeBetweenCalls) {
+  const MonotonicTime start_time(1h);
+  Context context({}, 1, start_time);
+  Upstream upstream(context, {1, kSourceLog});
+  upstream.set_route({.sources = {{.node_id = "a"}, {.node_id = "b"}, {.node_id = "c"}}});
+  upstream.update_subscriptions(false);
+  context.set_time(start_time + 1s);
+  std::map<NodeId, int> call_counts;
+  context.set_link_source([&](const NodeId& peer) {
+    const bool has_timed_out = ++call_counts[peer] > 1 && peer == "a";
+    return LinkEstimate{.processing_delay = has_timed_out ? 0s : 1s};
+  });
+  const std::vector<Upstream::Link>& links = upstream.get_links();
+  EXPECT_THAT(upstream.rank_links(),
+              testing::ElementsAre(&links.at(0), &links.at(1), &links.at(2)));
+}
+
+}  // namespace
+}  // namespace vmesh::delivery
