@@ -148,11 +148,11 @@ void NodeHost::schedule_encoder_job(EncoderId encoder_id) {
   } else if (encoder_faults_.slow_count > 0 && cost > 0s) {
     cost = get_environment().get_random().draw_duration(cost, kMaxSlowFrameCost);
   }
-  get_environment().schedule(cost,
-                             bind_to_run([this, encoder_id] { finish_encoder_job(encoder_id); }));
+  get_environment().schedule(
+      cost, bind_to_run([this, encoder_id, cost] { finish_encoder_job(encoder_id, cost); }));
 }
 
-void NodeHost::finish_encoder_job(EncoderId encoder_id) {
+void NodeHost::finish_encoder_job(EncoderId encoder_id, Duration run_time) {
   const auto entry = encoders_.find(encoder_id);
   if (entry == encoders_.end()) return;
   if (encoder_faults_.hung_count > 0) return schedule_encoder_job(encoder_id);
@@ -161,7 +161,7 @@ void NodeHost::finish_encoder_job(EncoderId encoder_id) {
     return handle_input(EncoderFinished{.encoder_id = encoder_id, .error = "injected failure"});
   }
   RunningEncoder& running = entry->second;
-  EncoderFinished result{encoder_id, running.encoder->encode(running.jobs.front())};
+  EncoderFinished result{encoder_id, running.encoder->encode(running.jobs.front()), {}, run_time};
   running.jobs.pop_front();
   if (!running.jobs.empty()) schedule_encoder_job(encoder_id);
   handle_input(std::move(result));

@@ -85,7 +85,7 @@ class NodeHost : public Process {
   void schedule_tick();
   void sample_resources();
   void schedule_encoder_job(EncoderId encoder_id);
-  void finish_encoder_job(EncoderId encoder_id);
+  void finish_encoder_job(EncoderId encoder_id, Duration run_time);
 
   using Process::execute;
   void execute(const StartEncoder& effect);

@@ -47,7 +47,8 @@ struct ScriptedNode {
   bool encoder_hangs = false;
   bool encoder_fails = false;
   int lost_decoder_count = 0;  // This many further jobs answer with needs_replay.
-  Duration frame_cost{};  // If not 0, all encoders share one thread that takes this long per job.
+  Duration frame_cost{};   // If not 0, all encoders share one thread that takes this long per job.
+  Duration result_wait{};  // The part of frame_cost in which the encoder idles.
 
   std::vector<std::string> wal_entries;  // The synced ones.
   std::vector<AppendWal> unsynced_entries;
@@ -255,7 +256,8 @@ class ScriptedCluster {
   }
 
   static EncoderFinished run_encoder(ScriptedNode& node, const RunEncoder& run) {
-    EncoderFinished result{.encoder_id = run.encoder_id};
+    EncoderFinished result{.encoder_id = run.encoder_id,
+                           .run_time = node.frame_cost - node.result_wait};
     if (node.encoder_fails) result.error = "injected failure";
     if (node.lost_decoder_count > 0) {
       --node.lost_decoder_count;

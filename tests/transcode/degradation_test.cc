@@ -316,6 +316,14 @@ TEST_F(DegradationTest, FramesThatArriveLateAreNotCpuOverload) {
   EXPECT_EQ(get_epoch(), 1);
 }
 
+TEST_F(DegradationTest, EncoderThatWaitsForTheProtocolThreadDoesNotMove) {
+  nodes["x"].frame_cost = 200ms;
+  nodes["x"].result_wait = 150ms;
+  send_frames(50);
+  EXPECT_TRUE(nodes["x"].core->create_report().cpu_overloaded());
+  EXPECT_EQ(get_epoch(), 1);
+}
+
 TEST_F(DegradationTest, StarvedEncoderMovesAlsoAfterOutage) {
   inject_outage("x");
   nodes["x"].frame_cost = 200ms;

@@ -20,7 +20,7 @@ class TranscodeTest : public testing::Test, public ScriptedCluster {
       pb::RenditionConfig& rendition = *config.add_renditions();
       rendition.set_name(name);
       rendition.set_width(width);
-      rendition.set_cpu_us_per_frame(1'000'000 / kFps);
+      rendition.set_cpu_us_per_frame(frame_cost_us);
       for (const char* node_id : {"x", "y", "z"}) rendition.add_candidates(node_id);
     }
     start_cluster();
@@ -57,6 +57,7 @@ class TranscodeTest : public testing::Test, public ScriptedCluster {
   }
 
   std::uint32_t width = 0;  // Above 0, the renditions have a decoder.
+  std::uint32_t frame_cost_us = 1'000'000 / kFps;
 };
 
 TEST_F(TranscodeTest, StandbysTakeOverInRankOrder) {
@@ -483,6 +484,20 @@ TEST_F(DisplacementTest, WatchedRenditionTakesTheCoresOfAMuchLessWatchedOne) {
 TEST_F(DisplacementTest, SimilarAudiencesMoveNoRendition) {
   watch_renditions(70, 100);
   EXPECT_EQ(get_holder(kMiddleLog), "x");
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+}
+
+TEST_F(TranscodeTest, StarvedNodeResumesRenditionOnlyOnceItsEncodersAreFaster) {
+  frame_cost_us = 30'000;
+  nodes["x"].frame_cost = 40ms;
+  start_stream(1, 0.01);
+  send_frames(15 * kFps);
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(get_live_edge(kHighLog).paused()) << "second=" << second;
+    send_frames(kFps);
+  }
+  nodes["x"].frame_cost = 20ms;
+  send_frames(5 * kFps);
   EXPECT_FALSE(get_live_edge(kHighLog).paused());
 }
 

@@ -201,7 +201,7 @@ class EncoderPool::Implementation {
   bool run_job(EncoderSlot& slot, const EncoderJob& job) {
     const Duration cost =
         slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
-    const MonotonicTime end_time = MonotonicClock::now() + cost;
+    const MonotonicTime start_time = MonotonicClock::now();
     const Duration end_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost;
     EncoderFinished result{.encoder_id = slot.id};
     try {
@@ -214,8 +214,9 @@ class EncoderPool::Implementation {
       burn_cpu(end_cpu_time, slot.stopped);
     } else if (cost > Duration::zero()) {
       std::unique_lock lock(mutex_);
-      slot_stopped_.wait_until(lock, end_time, [&slot] { return slot.stopped.load(); });
+      slot_stopped_.wait_until(lock, start_time + cost, [&slot] { return slot.stopped.load(); });
     }
+    result.run_time = MonotonicClock::now() - start_time;
     const bool succeeded = result.error.empty();
     if (!slot.stopped) result_handler_(std::move(result));
     return succeeded;

@@ -56,7 +56,8 @@ struct SegmentLoaded {
 struct EncoderFinished {
   EncoderId encoder_id = 0;
   codec::EncoderOutput output;
-  std::string error;  // Non-empty if the job failed. The encoder then runs no further job.
+  std::string error;    // Non-empty if the job failed. The encoder then runs no further job.
+  Duration run_time{};  // From the job's start to its end, including any wait for a CPU.
 };
 
 // One complete native ingest message, without its length prefix. The first opens the connection.

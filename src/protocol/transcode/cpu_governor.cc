@@ -17,8 +17,11 @@ constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kStarvationTime = 750ms;
 // A pause withdraws a rendition for many seconds, so a brief starvation does not cause one.
 constexpr Duration kPauseBacklog = 1500ms;
-// After this long, the configured capacity is tried again.
+// After this long, the node again keeps any load within its configured capacity.
 constexpr Duration kMeasurementLifetime = 6s;
+// Until this long after a starvation, it adds load only as far as its encoders have sped up.
+constexpr Duration kProbationTime = 60s;
+constexpr Duration kSpeedWindow = 2s;  // One segment.
 // Leaves time to work off a backlog.
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
@@ -34,7 +37,8 @@ pb::CoreOffer CpuGovernor::create_offer() const {
   const bool has_backlog = context_.get_link(context_.get_node_id()).processing_delay >
                            context_.get_settings().heartbeat_interval;
   pb::CoreOffer offer;
-  offer.set_spare_cores(has_backlog ? std::min(get_spare_cores(), 0.0) : get_spare_cores());
+  const double spare_cores = get_admission_limit() - get_load();
+  offer.set_spare_cores(has_backlog ? std::min(spare_cores, 0.0) : spare_cores);
   if (has_backlog) return offer;
   for (const LogId log_id : rank_primaries()) {
     if (!is_pausable(log_id) || offer.pausable_renditions_size() == kMaxOfferedRenditionCount)
@@ -52,6 +56,15 @@ pb::CoreOffer CpuGovernor::create_offer() const {
 double CpuGovernor::get_capacity() const {
   const double configured_cores = context_.get_settings().self.cores();
   return is_starved() ? std::min(configured_cores, measured_cores_) : configured_cores;
+}
+
+double CpuGovernor::get_admission_limit() const {
+  if (context_.get_time() - starvation_time_ >= kProbationTime) return get_capacity();
+  const double busy_cores = get_rate(&Work::run_time, kSpeedWindow);
+  if (busy_cores == 0) return get_capacity();  // No job shows a shortage.
+  const double speed = get_rate(&Work::cost, kSpeedWindow) / busy_cores;
+  const double cores = kMeasuredUtilization * speed * context_.get_settings().self.cores();
+  return std::min(get_capacity(), std::max(measured_cores_, cores));
 }
 
 double CpuGovernor::get_load() const {
@@ -102,6 +115,14 @@ void CpuGovernor::assign_decoder_costs() {
   }
 }
 
+double CpuGovernor::get_rate(Duration Work::*field, Duration duration) const {
+  const MonotonicTime end_time = work_history_.back().first;
+  auto start = work_history_.rbegin();
+  while (start + 1 != work_history_.rend() && end_time - start->first < duration) ++start;
+  return to_seconds(total_work_.*field - start->second.*field) /
+         to_seconds(end_time - start->first);
+}
+
 void CpuGovernor::measure_capacity() {
   const MonotonicTime now = context_.get_time();
   std::map<LogId, Sample> samples;
@@ -110,38 +131,43 @@ void CpuGovernor::measure_capacity() {
   for (const auto& [log_id, transcoder] : transcoders_) {
     const Primary* primary = transcoder.find_primary();
     if (primary == nullptr) continue;
-    const Sample& sample =
-        samples[log_id] = {primary->get_writer().get_epoch(), primary->get_encoded_cost()};
+    const Sample& sample = samples[log_id] = {
+        primary->get_writer().get_epoch(), {primary->get_encoded_cost(), primary->get_run_time()}};
     const auto previous = samples_.find(log_id);
     if (previous == samples_.end() || previous->second.epoch != sample.epoch) continue;
-    encoded_cost_ += sample.encoded_cost - previous->second.encoded_cost;
+    const Duration cost = sample.work.cost - previous->second.work.cost;
+    total_work_.cost += cost;
+    total_work_.run_time += sample.work.run_time - previous->second.work.run_time;
     if (!primary->is_waiting_for_encoder() ||
         !primary->get_move_policy().is_lagging(kStarvationTime)) {
       continue;
     }
     // A hung encoder says nothing about the CPU. Pausing it would exempt it from progress_timeout.
-    if (sample.encoded_cost == previous->second.encoded_cost) continue;
+    if (cost == Duration::zero()) continue;
     max_backlog_ = std::max(max_backlog_, primary->get_backlog());
     starved = true;
   }
   samples_ = std::move(samples);
-  cost_history_.emplace_back(now, encoded_cost_);
-  while (cost_history_.size() > 2 && now - cost_history_[1].first >= kStarvationTime) {
-    cost_history_.pop_front();
+  work_history_.emplace_back(now, total_work_);
+  while (work_history_.size() > 2 && now - work_history_[1].first >= kSpeedWindow) {
+    work_history_.pop_front();
   }
   if (!starved) return;
-  const auto& [start_time, start_cost] = cost_history_.front();
-  const double cores =
-      kMeasuredUtilization * to_seconds(encoded_cost_ - start_cost) / to_seconds(now - start_time);
+  const double cores = kMeasuredUtilization * get_rate(&Work::cost, kStarvationTime);
   // A broadcaster that sends faster than real time also builds a backlog, at no loss of capacity.
   if (cores < get_load()) {
     measured_cores_ = cores;
     starvation_time_ = now;
+    const double thread_cores = std::min(1.0, context_.get_settings().self.cores());
+    were_encoders_idle_ =
+        get_rate(&Work::run_time, kStarvationTime) < kMeasuredUtilization * thread_cores;
   }
 }
 
 bool CpuGovernor::request_handover(Transcoder& transcoder) {
   const Primary& primary = *transcoder.find_primary();
+  // Encoders that idle in spite of a backlog wait for the protocol thread, which a move loads more.
+  if (is_starved() && were_encoders_idle_) return false;
   // A move spares the rendition a pause.
   return primary.get_move_policy().is_worth_moving(kPauseBacklog) &&
          transcoder.request_handover(primary.get_required_cores() / kMeasuredUtilization);
@@ -184,7 +210,7 @@ void CpuGovernor::restore_load() {
     Primary& primary = *transcoder.find_primary();
     if (primary.is_running() || primary.has_failed()) continue;
     if (!is_pausable(log_id) ||
-        get_load() + primary.get_load() <= kResumeUtilization * get_capacity()) {
+        get_load() + primary.get_load() <= kResumeUtilization * get_admission_limit()) {
       primary.resume();
     } else {
       request_handover(transcoder);

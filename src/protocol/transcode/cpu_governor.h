@@ -28,13 +28,22 @@ class CpuGovernor {
   [[nodiscard]] bool is_starved() const;
 
  private:
+  struct Work {
+    Duration cost{};  // As configured.
+    Duration run_time{};
+  };
+
   struct Sample {
     Epoch epoch = 0;
-    Duration encoded_cost{};
+    Work work;
   };
 
   [[nodiscard]] double get_capacity() const;
+  // The load up to which the node takes on or resumes renditions.
+  [[nodiscard]] double get_admission_limit() const;
   [[nodiscard]] double get_load() const;
+  // Returns the cores' worth of `field` in at least the last `duration`, or in all the history.
+  [[nodiscard]] double get_rate(Duration Work::*field, Duration duration) const;
   [[nodiscard]] bool is_pausable(LogId log_id) const;
   // False until a new primary has had time to learn its backlog, frame rate and audience.
   [[nodiscard]] bool is_settled(const Transcoder& transcoder) const;
@@ -52,10 +61,11 @@ class CpuGovernor {
   Transcoders& transcoders_;
   std::map<LogId, Sample> samples_;
   Throttle sample_throttle_;
-  Duration encoded_cost_{};  // Of all primaries so far.
-  std::deque<std::pair<MonotonicTime, Duration>> cost_history_;
+  Work total_work_;  // Of all primaries so far.
+  std::deque<std::pair<MonotonicTime, Work>> work_history_;
   Duration max_backlog_{};  // Of the starved encoders.
   double measured_cores_ = 0;
+  bool were_encoders_idle_ = false;  // At starvation_time_.
   MonotonicTime starvation_time_ = kDistantPast;
 };
 

@@ -334,7 +334,9 @@ void Primary::handle_encoder_result(EncoderFinished result) {
   if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
     record_error("input_concealed", result.output.warning);
   }
+  const Duration previous_cost = encoded_cost_;
   complete_job(std::move(result.output));
+  if (encoded_cost_ > previous_cost) run_time_ += result.run_time;
   while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
   submit_jobs();
 }

@@ -72,6 +72,8 @@ class Primary {
   [[nodiscard]] std::uint64_t get_audience() const;
   // CPU time of all frames encoded so far, at the configured cost.
   [[nodiscard]] Duration get_encoded_cost() const { return encoded_cost_; }
+  // The time that the encoder took for those of them that have a cost.
+  [[nodiscard]] Duration get_run_time() const { return run_time_; }
 
  private:
   // An input record that the encoder is working on.
@@ -137,6 +139,7 @@ class Primary {
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;
   Duration encoded_cost_{};
+  Duration run_time_{};
   std::map<NodeId, std::uint32_t> audiences_;  // By replica.
   std::map<NodeId, bool> off_air_replies_;     // By replica.
   StaleOutputSender stale_output_sender_{context_, log_id_};
