@@ -245,11 +245,19 @@ def test_overloaded_encoders_excuse_second_move(history):
     assert "P17" not in history.create_report()["violation_counts"]
 
 
-@pytest.mark.parametrize(("cores", "violates"), [(4.5, True), (5.5, False)])
-def test_exhausted_cpu_quotas_excuse_refusal(history, cores, violates):
+@pytest.mark.parametrize(
+    ("cores", "viewer_count", "missing_cpu_s", "violates"),
+    [(5.5, 50_000, 0, False), (4.5, 50_000, 0, True), (5.5, 1000, 0, True), (4.5, 50_000, 9, True)],
+    ids=["exhausted", "below 70%", "wasted", "rebound of a sample"],
+)
+def test_only_quotas_that_demand_exhausts_excuse_refusal(
+    history, cores, viewer_count, missing_cpu_s, violates
+):
     history.document["topology"]["node_cores"] = 1
+    history.add_audience({1: viewer_count}, {1: viewer_count})
     for time_s in range(40):
-        history.add_record("resources", time_s, anonymous_kib=1, node_cpu_s=cores * time_s)
+        cpu_s = cores * time_s - missing_cpu_s * (time_s == 15)
+        history.add_record("resources", time_s, anonymous_kib=1, node_cpu_s=cpu_s)
     refuse_join(history, 20)
     assert ("P15" in history.create_report()["violation_counts"]) == violates
 

@@ -19,6 +19,10 @@ NORMAL_DELAY_S = 1
 OVERLOAD_RETURN_S = 15
 MIN_AUDIENCE_FRACTION = 0.9
 MAX_INITIAL_BUFFER_S = 3 * SEGMENT_S
+# Upper bounds of the CPU seconds that HTTPS viewers and the replication of channels need. They are
+# 1.5 times the slowest measurement in journal/overload-controller.md.
+MAX_CPU_S_PER_BIT, MAX_CPU_S_PER_VIEWER_S, MAX_CPU_S_PER_JOIN = 80e-12, 130e-6, 1e-3
+MAX_CORES_PER_LADDER_KBPS = 30e-6
 STATUS_TIMEOUT, STATUS_CLOSED = -1, 0
 
 
@@ -209,18 +213,32 @@ def is_over_capacity(timeline: Timeline, second: int, viewer_bps: float) -> bool
     return uplink_count >= max_count or timeline.are_encoders_overloaded(second)
 
 
-def list_cpu_overloads(timeline: Timeline) -> list[tuple[float, float]]:
-    """Return the intervals in which the nodes used 70% of their quotas. No estimate of a viewer's
-    cost holds on every machine, so this is measured, over one segment duration."""
-    node_cores = timeline.history.scenario["topology"]["node_cores"] or math.inf
-    records = timeline.history["resources"]
-    samples = [(item["time_s"], item.get("node_cpu_s", 0)) for item in records]
-    return [
-        (start_s, end_s)
-        for (start_s, start_cpu_s), (end_s, end_cpu_s) in zip(samples, samples[2:])
-        if (end_cpu_s - start_cpu_s) / (end_s - start_s) / node_cores
-        >= OVERLOAD_THRESHOLD * timeline.count_surviving_nodes(end_s)
-    ]
+def list_cpu_overloads(
+    timeline: Timeline, max_viewer_cores: dict[int, float]
+) -> list[tuple[float, float]]:
+    """Return the intervals in which the nodes used 70% of their quotas over one segment duration.
+
+    Use beyond an upper bound of the demand is waste, and does not count. `max_viewer_cores` has the
+    viewers' part of that bound for each second."""
+    history = timeline.history
+    node_cores = history.scenario["topology"]["node_cores"] or math.inf
+    channel_cores = sum(
+        sum(item["encode_cores"]) + MAX_CORES_PER_LADDER_KBPS * sum(item["ladder_kbps"])
+        for item in history.channels.values()
+    )
+    samples = [(item["time_s"], item.get("node_cpu_s", 0)) for item in history["resources"]]
+    intervals = []
+    for previous, (start_s, start_cpu_s), (end_s, end_cpu_s) in zip(
+        samples, samples[1:], samples[3:]
+    ):
+        if start_cpu_s < previous[1]:  # The sample misses a node, which the next may include.
+            continue
+        seconds = range(math.floor(start_s), math.ceil(end_s) + 1)
+        max_cores = channel_cores + max(max_viewer_cores.get(second, 0) for second in seconds)
+        cores = min((end_cpu_s - start_cpu_s) / (end_s - start_s), max_cores)
+        if cores / node_cores >= OVERLOAD_THRESHOLD * timeline.count_surviving_nodes(end_s):
+            intervals.append((start_s, end_s))
+    return intervals
 
 
 def get_initial_buffer_s(group: Json) -> float:
@@ -238,9 +256,16 @@ def check_shedding(timeline: Timeline) -> Violations:
             viewer_counts[round(record["time_s"]), group] += experience["viewer_count"]
     buffers_s = {item["group"]: get_initial_buffer_s(item) for item in scenario["viewers"]}
     demand_bps: dict[int, float] = defaultdict(float)
+    max_viewer_cores: dict[int, float] = defaultdict(float)
     for (second, group), count in viewer_counts.items():
         arrival_count = max(0, count - viewer_counts.get((second - 1, group), 0))
-        demand_bps[second] += (count + arrival_count * buffers_s[group]) * bitrates[group]
+        group_bps = (count + arrival_count * buffers_s[group]) * bitrates[group]
+        demand_bps[second] += group_bps
+        max_viewer_cores[second] += (
+            MAX_CPU_S_PER_BIT * group_bps
+            + MAX_CPU_S_PER_VIEWER_S * count
+            + MAX_CPU_S_PER_JOIN * arrival_count
+        )
     # These faults reduce capacity by an amount that the estimate does not model.
     kinds = ("cpu_limit", "degrade_link", "disk")
     busy = [(item.onset_s, item.end_s) for item in timeline.faults if item.record["kind"] in kinds]
@@ -249,7 +274,7 @@ def check_shedding(timeline: Timeline) -> Violations:
         for second in range(math.ceil(history.end_s) + 1)
         if is_over_capacity(timeline, second, demand_bps[second])
     ]
-    busy += list_cpu_overloads(timeline)
+    busy += list_cpu_overloads(timeline, max_viewer_cores)
     excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
     reported = set()
