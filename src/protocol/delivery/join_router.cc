@@ -20,7 +20,6 @@ namespace {
 
 constexpr std::size_t kMaxJoinCount = 16384;
 constexpr Duration kLiveEdgeTimeout = 400ms;
-constexpr Duration kAdmitRequestTimeout = 150ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
 constexpr Duration kRefusalLifetime = 500ms;
 // Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
@@ -145,7 +144,7 @@ void JoinRouter::handle_tick() {
   if (!context_.is_draining()) active_time_ = now;
   std::vector<std::uint64_t> due_tokens;
   for (auto& [token, join] : joins_) {
-    if (join.admit_request_time && now - *join.admit_request_time >= kAdmitRequestTimeout) {
+    if (is_reply_overdue(join)) {
       refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
                                                     now + kSilenceLifetime};
       join.admit_request_time.reset();
@@ -173,15 +172,24 @@ void JoinRouter::remove_expired() {
   });
 }
 
+bool JoinRouter::is_reply_overdue(const Join& join) const {
+  if (!join.admit_request_time) return false;
+  const MonotonicTime deadline = std::min(
+      *join.admit_request_time + get_reply_timeout(context_, join.candidates.front().node_id),
+      join.start_time + kRemoteSearchTimeout + kMinReplyTimeout);
+  return context_.get_time() >= deadline;
+}
+
 void JoinRouter::advance_join(std::uint64_t token) {
   Join& join = joins_.at(token);
   const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
   for (; config != nullptr && !join.candidates.empty(); join.candidates.pop_front()) {
     // A node that relays has less capacity for viewers, so it must not take all that enter there.
-    if (join.candidates.front().bound == pb::AdmitRequest::BOUND_CAPACITY &&
+    const Bound bound = join.candidates.front().bound;
+    if (bound >= pb::AdmitRequest::BOUND_CAPACITY &&
         std::exchange(join.spare_utilization, 0) >
             overload_.get_spare_utilization() + kSpareMargin) {
-      join.candidates.push_front({join.spare_node_id, pb::AdmitRequest::BOUND_CAPACITY});
+      join.candidates.push_front({join.spare_node_id, bound});
     }
     const Candidate& candidate = join.candidates.front();
     pb::DeliveryMessage message;
@@ -279,8 +287,10 @@ const JoinRouter::Refusal* JoinRouter::find_refusal(const Candidate& candidate) 
 }
 
 std::string JoinRouter::find_silent_cabinet() const {
+  const Duration timeout =
+      kHeartbeatTimeout + context_.get_link(context_.get_node_id()).processing_delay;
   for (const auto& [cabinet, time] : heartbeat_times_) {
-    if (context_.get_time() - time >= kHeartbeatTimeout) return cabinet;
+    if (context_.get_time() - time >= timeout) return cabinet;
   }
   return {};
 }

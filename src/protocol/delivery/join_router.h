@@ -63,6 +63,7 @@ class JoinRouter {
     double spare_utilization = 0;
   };
 
+  [[nodiscard]] bool is_reply_overdue(const Join& join) const;
   void advance_join(std::uint64_t token);
   [[nodiscard]] bool has_live_edges(const pb::ChannelConfig& config);
   // Counts one join. Returns true if the channel is hot at this node.

@@ -4,6 +4,10 @@
 
 namespace vmesh::delivery {
 
+Duration get_reply_timeout(const Context& context, const NodeId& peer) {
+  return std::max(kMinReplyTimeout, 2 * context.get_link(peer).get_reply_timeout());
+}
+
 void send_message(Context& context, const NodeId& destination, LogId log_id,
                   pb::DeliveryMessage body) {
   const Lane lane = body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()

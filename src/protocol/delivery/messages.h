@@ -8,6 +8,11 @@
 
 namespace vmesh::delivery {
 
+inline constexpr Duration kMinReplyTimeout = 150ms;
+
+// Returns the time after which `peer` counts as having left a request unanswered.
+[[nodiscard]] Duration get_reply_timeout(const Context& context, const NodeId& peer);
+
 // Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries bytes of a segment.
 void send_message(Context& context, const NodeId& destination, LogId log_id,
                   pb::DeliveryMessage body);

@@ -16,7 +16,6 @@ constexpr Duration kAnnouncementTimeout = 2200ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kMaxRetryInterval = 2s;
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kMinReplyTimeout = 150ms;
 constexpr int kMaxBackoffFactor = 16;
 constexpr Duration kMinFeederTimeout = 1s;
 // A notice may trail another source's by this much plus one round trip.
@@ -83,8 +82,9 @@ void Upstream::update_subscriptions(bool push) {
   for (const Link& link : links_) {
     if (link.source.role != Source::Role::kRegular) continue;
     using_fallback_ &= !is_responsive(link);
-    backoff_factor_ =
-        std::min(backoff_factor_, static_cast<int>(get_reply_timeout(link) / kMinReplyTimeout));
+    backoff_factor_ = std::min(
+        backoff_factor_,
+        static_cast<int>(get_reply_timeout(context_, link.source.node_id) / kMinReplyTimeout));
   }
   for (Link& link : links_) {
     if (!is_healthy(link)) link.unhealthy_time = now;
@@ -166,16 +166,12 @@ bool Upstream::is_connected() const {
                      [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
 }
 
-Duration Upstream::get_reply_timeout(const Link& link) const {
-  return std::max(kMinReplyTimeout, 2 * context_.get_link(link.source.node_id).get_reply_timeout());
-}
-
 bool Upstream::is_responsive(const Link& link) const {
   // Leaving a source for a slow handshake would start more handshakes.
-  return link.connected &&
-         (!link.unanswered_since ||
-          context_.get_time() - *link.unanswered_since < get_reply_timeout(link) ||
-          context_.is_connecting(link.source.node_id));
+  return link.connected && (!link.unanswered_since ||
+                            context_.get_time() - *link.unanswered_since <
+                                get_reply_timeout(context_, link.source.node_id) ||
+                            context_.is_connecting(link.source.node_id));
 }
 
 // Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the

@@ -76,7 +76,6 @@ class Upstream {
   [[nodiscard]] int get_backoff_factor() const { return backoff_factor_; }
 
  private:
-  [[nodiscard]] Duration get_reply_timeout(const Link& link) const;
   [[nodiscard]] bool has_failed(const Link& feeder) const;
   [[nodiscard]] bool is_responsive(const Link& link) const;
   [[nodiscard]] bool is_enabled(const Link& link) const;
