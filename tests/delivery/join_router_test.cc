@@ -126,6 +126,20 @@ TEST_F(JoinRouterTest, SkipsDeadRelay) {
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");
 }
 
+TEST_F(JoinRouterTest, WaitsForRelayWhoseLinkIsSlow) {
+  network.added_delays = {{"c3-n0", 200ms}};
+  EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n0");
+}
+
+TEST_F(JoinRouterTest, AnswersWithinOneSecondWhenEveryLinkIsSlow) {
+  for (const NodeId& node_id : network.get_node_ids()) {
+    if (node_id != kEdge) network.added_delays[node_id] = 2s;
+  }
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_EQ(get_target(response), kEdge);
+  EXPECT_LT(response.latency, 1s);
+}
+
 TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
   for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
   const TimedResponse response = network.join_channel(kEdge);
@@ -274,7 +288,7 @@ TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   network.run_for(10s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   network.queue_delay = 1s;
-  network.server_utilization = 1;
+  network.backlog_share = 1;
   network.run_for(10s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
@@ -291,7 +305,51 @@ TEST_F(JoinRouterTest, RefusesJoinsAndWithdrawsOnlyForViewersWhenServerThreadsBi
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   network.server_utilization = 1;
   network.run_for(6s);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);  // Viewers may yet step down.
+  network.queue_delay = 2s;
+  network.run_for(7s);
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
+}
+
+TEST_F(JoinRouterTest, AdmitsViewersOnBusyServerThreadsUntilTheyCannotStepDown) {
+  network.save_segments(20);
+  network.server_utilization = 0.88;
+  const auto join_beside_viewers = [&](const char* rendition) {
+    network.run_for(10s);
+    for (const NodeId& node_id : network.get_node_ids()) {
+      for (int index = 0; index < 10; ++index) network.get_segment(node_id, 19, rendition);
+    }
+    return network.join_channel(kEdge).status;
+  };
+  EXPECT_EQ(join_beside_viewers("720p"), 200);
+  EXPECT_EQ(join_beside_viewers("360p"), 503);
+}
+
+TEST_F(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdraw) {
+  const OverloadController& overload = network.get_node(kEdge).service.get_overload_controller();
+  network.join_channel(kEdge);
+  network.queue_delay = 4s;
+  network.run_for(1s);
+  EXPECT_FALSE(overload.is_deflecting_viewers());
+  set_utilization(0.95);
+  network.run_for(20s);
+  EXPECT_TRUE(overload.is_deflecting_viewers());
+  network.queue_delay = 1s;
+  network.run_for(2s);
+  EXPECT_FALSE(overload.is_deflecting_viewers());
+}
+
+TEST_F(JoinRouterTest, SendsAdmittedViewerToLessLoadedNodeWhenAllAreBusy) {
+  const std::string playlist = *network.join_channel(kEdge).body;
+  const std::size_t token_index = playlist.rfind('?') + 1;
+  network.query = playlist.substr(token_index, playlist.size() - token_index - 1);
+  set_utilization(0.72);
+  set_utilization(1, kEdge);
+  network.run_for(4s);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_NE(get_target(network.join_channel(kEdge)), kEdge);
+    network.run_for(1s);
+  }
 }
 
 TEST_F(JoinRouterTest, LengthensRetryAfterWithTheNumberOfWaitingViewers) {

@@ -32,7 +32,7 @@ class OverloadControllerTest : public testing::TestWithParam<Bottleneck> {
 };
 
 INSTANTIATE_TEST_SUITE_P(, OverloadControllerTest,
-                         testing::Values(Bottleneck{"Cpu", 0.05, 10e9, 0.4},
+                         testing::Values(Bottleneck{"Cpu", 0.05, 10e9, 0.6},
                                          Bottleneck{"Uplink", 2, 300e6, 0.65}),
                          [](const auto& info) { return info.param.name; });
 
@@ -79,7 +79,7 @@ TEST_P(OverloadControllerTest, RarelyRestoresARenditionUnderSustainedOverload) {
 }
 
 TEST_P(OverloadControllerTest, RestoresFullServiceWithinFifteenSecondsOfAnyOverload) {
-  for (const double multiple : {1.1, 1.7, 3.0, 6.0}) {
+  for (const double multiple : {1.1, 1.7, 3.0, 6.0, 12.0}) {
     for (const Duration duration : {20s, 24s, 28s, 120s}) {
       SCOPED_TRACE(testing::Message() << multiple << " for " << to_seconds(duration) << " s");
       QueueingModel model = create_model(1);
@@ -95,6 +95,7 @@ TEST_P(OverloadControllerTest, RestoresFullServiceWithinFifteenSecondsOfAnyOverl
 
 TEST(OverloadControllerCapacityTest, FollowsACpuQuotaThatChanges) {
   QueueingModel model(0.1, 10e9, 1);
+  model.viewers_adapt = false;
   model.add_viewers(0.6 * model.compute_capacity(false), 30s);
   model.run_for(40s);
   model.cores = 0.04;
@@ -104,6 +105,34 @@ TEST(OverloadControllerCapacityTest, FollowsACpuQuotaThatChanges) {
   model.cores = 0.1;
   model.run_for(15s);
   EXPECT_EQ(model.get_controller().get_withdrawn_count(), 0U);
+}
+
+TEST(OverloadControllerCapacityTest, WithdrawsNothingFromViewersThatStepDownForASmallerQuota) {
+  QueueingModel model(0.1, 10e9, 1);
+  model.add_viewers(0.6 * model.compute_capacity(false), 30s);
+  model.run_for(40s);
+  model.cores = 0.04;
+  const QueueingModel::Result result = model.run_for(40s);
+  EXPECT_EQ(result.withdrawal_count, 0);
+  EXPECT_LT(result.stalled_s, 0.01 * result.played_s);
+}
+
+TEST(OverloadControllerCapacityTest, CountsEarlierJoinsAgainstACapacityThatIsMeasuredLater) {
+  Context context({}, 1, MonotonicTime{});
+  OverloadController controller(context);
+  pb::AdmitRequest request;
+  request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
+  request.add_bitrates_bps(3'000'000);
+  for (int index = 0; index < 50; ++index) ASSERT_TRUE(controller.admit_viewer(request).admitted());
+  // 40 Mbit/s take 40% of the viewer threads, so those joins alone exceed the capacity.
+  ResourceSample sample;
+  for (int index = 0; index < 12; ++index) {
+    controller.handle_resource_sample(sample);
+    context.set_time(context.get_time() + 250ms);
+    sample.viewer_bytes_total += 1'250'000;
+    sample.viewer_busy_time_total = sample.viewer_playing_time_total += 100ms;
+  }
+  EXPECT_FALSE(controller.admit_viewer(request).admitted());
 }
 
 }  // namespace

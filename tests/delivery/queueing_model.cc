@@ -44,9 +44,10 @@ QueueingModel::QueueingModel(double cores, double uplink_bps, std::uint64_t seed
     node.set_cabinet(fmt::format("c{}", index));
     context_.get_directory().update_node(node);
   }
-  pb::ChannelConfig config;
-  for (std::size_t index = 0; index < kBitratesBps.size(); ++index) config.add_renditions();
-  controller_.register_ladder(config);
+  for (const double bitrate_bps : kBitratesBps) {
+    config_.add_renditions()->set_bitrate_bps(static_cast<std::uint64_t>(bitrate_bps));
+  }
+  controller_.register_ladder(config_);
 }
 
 double QueueingModel::compute_capacity(bool is_lowest) const {
@@ -132,6 +133,8 @@ void QueueingModel::send_request(std::size_t index) {
   } else if (viewer.next_sequence > get_live_sequence()) {
     request_times_.emplace(MonotonicTime{} + viewer.next_sequence * kTargetDuration, index);
   } else {
+    controller_.record_segment_requests(
+        config_, kSourceLog + static_cast<LogNumber>(viewer.rendition_index), 1);
     segments_.push_back(
         {index, context_.get_time(), kSegmentS * kBitratesBps.at(viewer.rendition_index)});
   }
@@ -165,7 +168,7 @@ void QueueingModel::finish_segment(const Job& job) {
   ++viewer.next_sequence;
   const double fetch_s = to_seconds(context_.get_time() - job.queue_time);
   viewer.fast_fetch_count = fetch_s < kFastFetchS ? viewer.fast_fetch_count + 1 : 0;
-  if (fetch_s > kSlowFetchS) {
+  if (viewers_adapt && fetch_s > kSlowFetchS) {
     viewer.rendition_index = std::min(viewer.rendition_index + 1, kBitratesBps.size() - 1);
   } else if (viewer.fast_fetch_count >= kStepUpFetchCount &&
              viewer.rendition_index >
@@ -176,7 +179,22 @@ void QueueingModel::finish_segment(const Job& job) {
   send_request(job.viewer_index);
 }
 
-// Handshakes get up to half of the time while segments wait.
+bool QueueingModel::is_overdue() const {
+  return context_.get_time() - segments_.front().queue_time >= kTargetDuration;
+}
+
+// As in EgressScheduler, an overdue segment gets every other turn.
+QueueingModel::Job QueueingModel::take_segment() {
+  was_turn_overdue_ = !was_turn_overdue_ && is_overdue();
+  const auto position = controller_.is_short_of_cpu() && !was_turn_overdue_
+                            ? std::ranges::min_element(segments_, {}, &Job::bits)
+                            : segments_.begin();
+  const Job job = *position;
+  segments_.erase(position);
+  return job;
+}
+
+// Handshakes get up to half of the time while segments wait, and a quarter once one is overdue.
 void QueueingModel::run_server() {
   server_credit_s_ = std::min(server_credit_s_, 0.0) + to_seconds(kStep);
   double handshake_s = 0;
@@ -184,10 +202,10 @@ void QueueingModel::run_server() {
   double segment_cpu_s = 0;
   while (server_credit_s_ > 0 && !(handshakes_.empty() && segments_.empty())) {
     const bool is_handshake =
-        segments_.empty() || (!handshakes_.empty() && handshake_s < segment_s);
-    std::deque<Job>& queue = is_handshake ? handshakes_ : segments_;
-    const Job job = queue.front();
-    queue.pop_front();
+        segments_.empty() ||
+        (!handshakes_.empty() && handshake_s * (is_overdue() ? 3 : 1) < segment_s);
+    const Job job = is_handshake ? handshakes_.front() : take_segment();
+    if (is_handshake) handshakes_.pop_front();
     if (viewers_[job.viewer_index].has_left) continue;
     const double cost_s = is_handshake ? kHandshakeCost / cores : compute_segment_cost_s(job.bits);
     server_credit_s_ -= cost_s;

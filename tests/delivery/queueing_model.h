@@ -45,6 +45,7 @@ class QueueingModel {
   [[nodiscard]] const OverloadController& get_controller() const { return controller_; }
 
   double cores;
+  bool viewers_adapt = true;  // Otherwise they step down only from a withdrawn rendition.
 
  private:
   struct Viewer {
@@ -68,17 +69,22 @@ class QueueingModel {
   void send_request(std::size_t index);
   void finish_handshake(const Job& job);
   void finish_segment(const Job& job);
+  // Requires a queued segment.
+  [[nodiscard]] bool is_overdue() const;
+  [[nodiscard]] Job take_segment();
   void run_server();
   void play_media();
 
   const double uplink_bps_;
   std::mt19937_64 random_;
+  pb::ChannelConfig config_;
   Context context_;
   OverloadController controller_{context_};
   std::vector<Viewer> viewers_;
   std::multimap<MonotonicTime, std::size_t> request_times_;  // Of the viewers that are not queued.
   std::deque<Job> handshakes_;
-  std::deque<Job> segments_;
+  std::deque<Job> segments_;  // Oldest first.
+  bool was_turn_overdue_ = false;
   double server_credit_s_ = 0;
   ResourceSample sample_;
   Result result_;

@@ -302,8 +302,11 @@ void TestNetwork::transmit_message(const NodeId& source, SendMessage send) {
 void TestNetwork::run_step() {
   now_ += 1ms;
   const bool is_sample_due = now_.time_since_epoch() % kSampleInterval == Duration::zero();
-  if (is_sample_due)
-    busy_time_total_ += from_seconds(server_utilization * to_seconds(kSampleInterval));
+  if (is_sample_due) {
+    playing_time_total_ += from_seconds(server_utilization * to_seconds(kSampleInterval));
+    busy_time_total_ +=
+        from_seconds(std::max(server_utilization, backlog_share) * to_seconds(kSampleInterval));
+  }
   for (auto& [node_id, node] : nodes_) {
     node->context.set_time(now_);
     if (is_sample_due) {
@@ -311,7 +314,7 @@ void TestNetwork::run_step() {
       node->service.handle_resource_sample(
           {.viewer_bytes_total = static_cast<std::uint64_t>(sent_bytes_[node_id]),
            .viewer_queue_delay = queue_delay,
-           .viewer_playing_time_total = busy_time_total_,
+           .viewer_playing_time_total = playing_time_total_,
            .viewer_busy_time_total = busy_time_total_});
     }
     if (now_ - node->tick_time >= (node->service.is_busy() ? 10ms : 250ms)) {

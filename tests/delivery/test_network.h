@@ -119,6 +119,7 @@ class TestNetwork {
   std::map<NodeId, double> egress_bps;
   std::map<NodeId, Duration> added_delays;  // Of the messages that a node sends.
   double server_utilization = 0;            // Of every node.
+  double backlog_share = 0;                 // Of the time, for which segments wait at every node.
   Duration queue_delay{};                   // Of every node's viewer server.
   std::string query;                        // Of every request.
   Filter filter;
@@ -144,6 +145,7 @@ class TestNetwork {
   std::map<NodeId, std::unique_ptr<TestNode>> nodes_;
   std::multimap<MonotonicTime, Packet> packets_;
   std::map<NodeId, double> sent_bytes_;
+  Duration playing_time_total_{};
   Duration busy_time_total_{};
   std::map<RequestId, MonotonicTime> request_times_;
   std::map<RequestId, TimedResponse> responses_;

@@ -158,6 +158,24 @@ TEST_F(EgressSchedulerTest, GivesProgressInLargeWritesWhileTheWorkerIsTheLimit) 
   EXPECT_EQ(granted_sizes.size(), kWaiterCount);
 }
 
+TEST_F(EgressSchedulerTest, FinishesSmallSegmentsFirstOnRequestButStarvesNoOther) {
+  UplinkPacer unlimited_pacer(0);
+  EgressScheduler scheduler(unlimited_pacer);
+  scheduler.set_prefers_small_segments(true);
+  const std::array<int, 2> segments{};
+  for (WaiterId id = 0; id < 100; ++id) {
+    scheduler.add_waiter(id, {.body = &segments.front(), .body_size = 8 * kSegmentSize}, now);
+    scheduler.add_waiter(100 + id, {.body = &segments.back(), .body_size = kSegmentSize}, now);
+  }
+  int large_count = 0;
+  for (int turn = 0; turn < 80; ++turn) {
+    const WaiterId id = scheduler.take_grant(now).value_or(EgressScheduler::Grant{}).waiter_id;
+    large_count += static_cast<int>(id < 100);
+    scheduler.remove_waiter(id);
+  }
+  EXPECT_EQ(large_count, 10);
+}
+
 TEST_F(EgressSchedulerTest, SharesTheRateBetweenWorkers) {
   start_hot_responses(worker, 500);
   start_hot_responses(other_worker, 500);

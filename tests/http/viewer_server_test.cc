@@ -102,12 +102,33 @@ TEST_F(ViewerServerTest, CountsLoadOnlyOfConnectionsThatRequestSegments) {
 
 TEST_F(ViewerServerTest, UsesNoMoreCpuThanItsLimit) {
   TcpClient client(start_server());
-  get_server().set_limits(1e12, 0.05);
+  get_server().set_limits({.egress_bps = 1e12, .cores = 0.05});
   client.fetch_target(kSegment);
   const MonotonicTime start_time = MonotonicClock::now();
   const Duration end_cpu_time = get_server().get_statistics().cpu_time_total + 40ms;
   while (get_server().get_statistics().cpu_time_total < end_cpu_time) client.fetch_target(kSegment);
   EXPECT_GT(MonotonicClock::now() - start_time, 400ms);
+}
+
+TEST_F(ViewerServerTest, DeflectsOnlyTheFirstPlaylistRequestOfAConnectionThatHasNotJoined) {
+  const std::uint16_t port = start_server();
+  TcpClient earlier_client(port);
+  EXPECT_EQ(earlier_client.fetch_target(kPlaylist).status, 200);
+  get_server().set_limits({.egress_bps = 1e12, .cores = 1, .deflects_viewers = true});
+  EXPECT_EQ(earlier_client.fetch_target(kPlaylist).status, 200);
+
+  TcpClient arriving_client(port);
+  EXPECT_EQ(arriving_client.fetch_target(kSegment).status, 200);
+  auto refusal = arriving_client.fetch_target(kPlaylist);
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_EQ(refusal.fields["Retry-After"], "1");
+  EXPECT_EQ(arriving_client.fetch_target(kPlaylist).status, 200);
+
+  TcpClient joining_client(port);
+  joining_client.fetch_target("/live/a/index.m3u8");
+  EXPECT_EQ(joining_client.fetch_target(kPlaylist).status, 200);
+  const std::string proxied_target = fmt::format("{}?{}", kPlaylist, kRelativeParameter);
+  EXPECT_EQ(TcpClient(port).fetch_target(proxied_target).status, 200);
 }
 
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {

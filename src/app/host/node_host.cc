@@ -195,8 +195,11 @@ void NodeHost::sample_resources() {
                               .viewer_cpu_time_total = viewers.cpu_time_total,
                               .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
                               .unix_time_ms = read_unix_time_ms()});
-  const delivery::LoadMonitor& load = core_.get_overload_controller().get_monitor();
-  viewer_server_.set_limits(load.get_egress_limit_bps(), load.get_cpu_limit_cores());
+  const delivery::OverloadController& overload = core_.get_overload_controller();
+  viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
+                             .cores = overload.get_monitor().get_cpu_limit_cores(),
+                             .prefers_small_segments = overload.is_short_of_cpu(),
+                             .deflects_viewers = overload.is_deflecting_viewers()});
   sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
                                                            : kIdleSampleInterval);
   sample_timer_.async_wait([this](boost::system::error_code error) {

@@ -156,6 +156,10 @@ void Connection::handle_request(Request request) {
   try {
     Resource resource = parse_resource(request.target);
     resource.secure = tls_ != nullptr;
+    if (should_deflect(resource)) {
+      return set_response(render_error(
+          503, {"overloaded", "the node is saturated; join again, or repeat the request"}));
+    }
     if (resource.kind == ViewerRequest::Kind::kSegment && !std::exchange(is_playing_, true)) {
       ++context_.counters.start_total;
     }
@@ -165,6 +169,13 @@ void Connection::handle_request(Request request) {
   } catch (const RequestError& error) {
     set_response(render_error(error.get_status(), error));
   }
+}
+
+bool Connection::should_deflect(const Resource& resource) {
+  if (resource.kind == ViewerRequest::Kind::kJoin) has_requested_playlist_ = true;
+  return resource.kind == ViewerRequest::Kind::kPlaylist &&
+         !std::exchange(has_requested_playlist_, true) && context_.shared->deflects_viewers &&
+         request_options_.keep_alive && !resource.is_relative;
 }
 
 void Connection::reject_input(int status, const Error& error) {
@@ -285,8 +296,9 @@ void Connection::release_response() {
 std::string_view Connection::select_body_part() {
   if (!is_paced_ || unsent_body_.empty()) return unsent_body_;
   if (granted_size_ == 0) {
-    context_.scheduler.add_waiter(id_, {response_->body->data(), remaining_urgent_count_ > 0},
-                                  context_.now);
+    context_.scheduler.add_waiter(
+        id_, {response_->body->data(), remaining_urgent_count_ > 0, response_->body->size()},
+        context_.now);
   }
   return unsent_body_.substr(0, granted_size_);
 }

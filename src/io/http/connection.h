@@ -41,6 +41,8 @@ struct SharedServerState {
   BodyBudget held_bodies;
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<double> cores_per_thread = 1;
+  std::atomic<bool> deflects_viewers = false;
+  std::atomic<bool> prefers_small_segments = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
@@ -137,6 +139,7 @@ class Connection {
   void hold_or_release_body();
   void release_response();
   void handle_request(Request request);
+  [[nodiscard]] bool should_deflect(const Resource& resource);
   void reject_input(int status, const Error& error);
   void finish_response();
   void start_draining();
@@ -158,6 +161,7 @@ class Connection {
   FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
   bool is_paced_ = false;
   bool is_playing_ = false;
+  bool has_requested_playlist_ = false;  // A join counts.
   // A viewer that has just joined or changed node has little to play until it has these segments.
   int remaining_urgent_count_ = 2;
   std::size_t granted_size_ = 0;

@@ -21,9 +21,7 @@ void CpuPacer::pace_thread(double cores) {
   const MonotonicTime now = MonotonicClock::now();
   resume_time_ =
       std::max(resume_time_, now - kBurstDuration) + from_seconds(to_seconds(work) / cores);
-  if (resume_time_ - now < kMinSleepDuration) return;
-  std::this_thread::sleep_until(resume_time_);
-  sleep_time_total_ += MonotonicClock::now() - now;
+  if (resume_time_ - now >= kMinSleepDuration) std::this_thread::sleep_until(resume_time_);
 }
 
 }  // namespace vmesh::http

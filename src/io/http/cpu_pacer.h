@@ -11,12 +11,10 @@ class CpuPacer {
  public:
   // Call it on that thread after each unit of work. Makes no system call if `cores` is at least 1.
   void pace_thread(double cores);
-  [[nodiscard]] Duration get_sleep_time_total() const { return sleep_time_total_; }
 
  private:
   std::optional<Duration> cpu_time_;  // At the last call, if that was paced.
   MonotonicTime resume_time_ = kDistantPast;
-  Duration sleep_time_total_{};
 };
 
 }  // namespace vmesh::http

@@ -7,6 +7,8 @@ namespace {
 
 // The headers of a short packet, and of the acknowledgement of a request.
 constexpr std::size_t kWriteOverheadSize = 132;
+// While small segments are preferred, one turn in this many keeps a flow with few viewers prompt.
+constexpr std::uint64_t kRoundRobinInterval = 4;
 
 }  // namespace
 
@@ -14,7 +16,10 @@ void EgressScheduler::add_waiter(WaiterId waiter_id, FlowKey flow_key, Monotonic
   if (positions_.contains(waiter_id)) return;
   FlowQueue& queue = get_queue(flow_key.is_urgent);
   const auto [entry, is_new_flow] = queue.flows_by_body.try_emplace(flow_key.body);
-  if (is_new_flow) entry->second = queue.flows.insert(queue.flows.end(), {flow_key});
+  if (is_new_flow) {
+    entry->second = queue.flows.insert(queue.flows.end(), {flow_key});
+    queue.flows_by_size.emplace(std::pair(flow_key.body_size, flow_key.body), entry->second);
+  }
   std::list<WaiterId>& waiter_ids = entry->second->waiter_ids;
   positions_[waiter_id] = {entry->second, waiter_ids.insert(waiter_ids.end(), waiter_id),
                            arrivals_.insert(arrivals_.end(), {waiter_id, now}),
@@ -32,6 +37,7 @@ void EgressScheduler::remove_waiter(WaiterId waiter_id) {
   if (!positions.flow->waiter_ids.empty()) return;
   FlowQueue& queue = get_queue(positions.flow->key.is_urgent);
   queue.flows_by_body.erase(positions.flow->key.body);
+  queue.flows_by_size.erase({positions.flow->key.body_size, positions.flow->key.body});
   queue.flows.erase(positions.flow);
 }
 
@@ -53,7 +59,11 @@ std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime 
     was_turn_overdue_ = !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay;
     if (was_turn_overdue_) return create_grant(arrivals_.front().id, quantum_size, now);
   }
-  std::list<Flow>& flows = get_queue(was_turn_urgent_).flows;
+  FlowQueue& queue = get_queue(was_turn_urgent_);
+  if (prefers_small_segments_ && ++queue.turn_count % kRoundRobinInterval != 0) {
+    return create_grant(queue.flows_by_size.begin()->second->waiter_ids.front(), quantum_size, now);
+  }
+  std::list<Flow>& flows = queue.flows;
   flows.splice(flows.end(), flows, flows.begin());
   return create_grant(flows.back().waiter_ids.front(), quantum_size, now);
 }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <optional>
 #include <unordered_map>
 
@@ -26,6 +27,7 @@ class EgressScheduler {
   struct FlowKey {
     const void* body = nullptr;
     bool is_urgent = false;  // The viewer probably has nothing to play.
+    std::size_t body_size = 0;
   };
   struct Grant {
     WaiterId waiter_id = 0;
@@ -44,6 +46,9 @@ class EgressScheduler {
   void add_waiter(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now);
   // Ignores an id that is not queued.
   void remove_waiter(WaiterId waiter_id);
+  // While set, the flow with the smallest segment gets most turns. Viewers of high renditions then
+  // wait longest and step down, which needs no new connection, unlike a withdrawal.
+  void set_prefers_small_segments(bool prefers) { prefers_small_segments_ = prefers; }
   // The caller sends and charges each grant before it takes the next.
   [[nodiscard]] std::optional<Grant> take_grant(MonotonicTime now);
   // Records one write of `size` bytes, including a write that needed no grant.
@@ -63,6 +68,8 @@ class EgressScheduler {
   struct FlowQueue {
     std::list<Flow> flows;  // In order of their turns.
     std::unordered_map<const void*, std::list<Flow>::iterator> flows_by_body;
+    std::map<std::pair<std::size_t, const void*>, std::list<Flow>::iterator> flows_by_size;
+    std::uint64_t turn_count = 0;
   };
   struct TimedWaiter {
     WaiterId id = 0;
@@ -86,6 +93,7 @@ class EgressScheduler {
   MonotonicTime credit_time_ = kDistantPast;  // When the reservation starts.
   FlowQueue urgent_queue_;
   FlowQueue normal_queue_;
+  bool prefers_small_segments_ = false;
   bool was_turn_urgent_ = false;
   bool was_turn_overdue_ = false;    // Of the last turn that was not urgent.
   std::list<TimedWaiter> arrivals_;  // Oldest first.

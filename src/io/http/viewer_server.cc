@@ -84,9 +84,11 @@ void ViewerServer::charge_peer_bytes(std::size_t size) {
   shared_->pacer.charge_peer_bytes(size, MonotonicClock::now());
 }
 
-void ViewerServer::set_limits(double egress_bps, double cores) {
-  shared_->pacer.set_rate(egress_bps);
-  shared_->cores_per_thread = cores / static_cast<double>(workers_.size());
+void ViewerServer::set_limits(const ViewerLimits& limits) {
+  shared_->pacer.set_rate(limits.egress_bps);
+  shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
+  shared_->prefers_small_segments = limits.prefers_small_segments;
+  shared_->deflects_viewers = limits.deflects_viewers;
 }
 
 void ViewerServer::set_frozen(bool frozen) {

@@ -48,6 +48,16 @@ struct ViewerStatistics {
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
 };
 
+// What the overload controller asks of the server.
+struct ViewerLimits {
+  double egress_bps = 0;                // Replaces ViewerServerOptions::uplink_bps. Above 0.
+  double cores = 0;                     // The threads share them equally. Above 0.
+  bool prefers_small_segments = false;  // See EgressScheduler.
+  // The first media playlist request of a connection that has not joined gets 503, so that its
+  // player tries another node. A retry on that connection, or a request through a proxy, is served.
+  bool deflects_viewers = false;
+};
+
 struct SharedServerState;
 class Worker;
 
@@ -71,8 +81,7 @@ class ViewerServer {
   // Records `size` bytes that the node has sent to peers, so that viewers leave capacity for them.
   void charge_peer_bytes(std::size_t size);
 
-  // `egress_bps` replaces options.uplink_bps. The threads share `cores` equally. Both are above 0.
-  void set_limits(double egress_bps, double cores);
+  void set_limits(const ViewerLimits& limits);
 
   // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
   void set_frozen(bool frozen);

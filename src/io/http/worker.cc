@@ -25,12 +25,10 @@ constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 // These bound one iteration of the loop, and so the delay of core requests and responses.
 constexpr std::size_t kMaxEventCount = 512;
 constexpr std::size_t kMaxAcceptCount = 64;
+constexpr std::size_t kMinAcceptCount = 8;
 constexpr Duration kRequestTimeSlice = 2ms;
 constexpr Duration kSegmentTimeSlice = 4ms;
-// Admitted viewers need handshakes too, all at once after a withdrawal or a cabinet loss. But once
-// segments are overdue, their viewers keep most of the time.
 constexpr Duration kHandshakeTimeSlice = 4ms;
-constexpr Duration kOverdueHandshakeTimeSlice = 1ms;
 // Above either limit of the backlog the newest handshake runs first. In order of arrival, an
 // overloaded worker would serve each client just as it times out and reconnects, and so would serve
 // none.
@@ -119,6 +117,7 @@ void Worker::run_loop() {
   pthread_setname_np(pthread_self(), "vmesh-http");
   block_pipe_signal();
   std::array<epoll_event, kMaxEventCount> events{};
+  bool has_grants = false;
   while (true) {
     const int event_count =
         epoll_wait(epoll_.get_value(), events.data(), kMaxEventCount, get_wait_timeout_ms());
@@ -128,22 +127,25 @@ void Worker::run_loop() {
       handle_event(event);
     }
     if (context_.now >= next_tick_time_) handle_tick();
-    for (Listener& listener : listeners_) accept_connections(listener);
     distribute_responses();
-    run_handshakes();
-    run_requests();
-    send_batched_responses();
-    run_granted_connections();
+    if (join_budget_.may_run_joins()) run_joins();
+    if (!join_budget_.are_joins_behind() || !has_join_work()) {
+      run_requests(playing_queue_);
+      send_batched_responses();
+      has_grants = run_granted_connections();
+    }
     send_batched_responses();
     send_requests();
+    join_budget_.record_iteration({.active_time = context_.now - wake_time,
+                                   .playing_time = playing_time_,
+                                   .queue_delay = context_.scheduler.get_queue_delay(context_.now),
+                                   .has_playing_work = has_grants || !playing_queue_.empty()});
     publish_load(wake_time);
   }
 }
 
 int Worker::get_wait_timeout_ms() const {
-  if (!request_queue_.empty() || !handshake_queue_.empty() ||
-      has_listener(Listener::State::kReadable))
-    return 0;
+  if (!playing_queue_.empty() || has_join_work()) return 0;
   if (!needs_ticks()) return -1;
   const MonotonicTime wake_time =
       std::min(next_tick_time_, context_.scheduler.get_next_grant_time());
@@ -155,6 +157,11 @@ bool Worker::needs_ticks() const {
   return !slots_.empty() || !context_.coalescer.is_idle() || has_body_files_ ||
          has_listener(Listener::State::kFailed) ||
          context_.shared->heap_trimmer.is_due(context_.shared->connection_count);
+}
+
+bool Worker::has_join_work() const {
+  return !join_queue_.empty() || !handshake_queue_.empty() ||
+         has_listener(Listener::State::kReadable);
 }
 
 bool Worker::has_listener(Listener::State state) const {
@@ -205,9 +212,9 @@ void Worker::handle_tick() {
   context_.shared->heap_trimmer.trim_if_due(context_.shared->connection_count);
 }
 
-void Worker::accept_connections(Listener& listener) {
-  for (std::size_t count = 0;
-       count < kMaxAcceptCount && listener.state == Listener::State::kReadable; ++count) {
+void Worker::accept_connections(Listener& listener, std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count && listener.state == Listener::State::kReadable;
+       ++count) {
     const int descriptor =
         accept4(listener.descriptor.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (descriptor >= 0) {
@@ -265,16 +272,22 @@ void Worker::schedule_slot(SlotKey key) {
     slot.hello_time = context_.now;
     handshake_queue_.push_back(id);
   } else if (!std::exchange(slot.is_in_request_queue, true)) {
-    request_queue_.push_back(id);
+    (slot.connection.is_playing() ? playing_queue_ : join_queue_).push_back(id);
   }
 }
 
+// Accepts slow down while requests wait, since those complete the joins that have had a handshake.
+void Worker::run_joins() {
+  run_requests(join_queue_);
+  const std::size_t accept_count =
+      join_queue_.size() < kMaxAcceptCount ? kMaxAcceptCount : kMinAcceptCount;
+  for (Listener& listener : listeners_) accept_connections(listener, accept_count);
+  run_handshakes();
+}
+
 void Worker::run_handshakes() {
-  const bool is_overdue =
-      context_.scheduler.get_queue_delay(context_.now) >= EgressScheduler::kOverdueDelay;
-  const MonotonicTime end_time =
-      get_slice_time() + (is_overdue ? kOverdueHandshakeTimeSlice : kHandshakeTimeSlice);
-  while (!handshake_queue_.empty() && get_slice_time() < end_time) {
+  const MonotonicTime end_time = context_.now + kHandshakeTimeSlice;
+  while (!handshake_queue_.empty() && context_.now < end_time) {
     const Slot* oldest = find_slot(handshake_queue_.front());
     const bool takes_oldest =
         oldest == nullptr || (handshake_queue_.size() <= kMaxOrderedHandshakeCount &&
@@ -288,12 +301,11 @@ void Worker::run_handshakes() {
   }
 }
 
-void Worker::run_requests() {
-  const MonotonicTime end_time = get_slice_time() + kRequestTimeSlice;
-  for (std::size_t count = request_queue_.size(); count > 0 && get_slice_time() < end_time;
-       --count) {
-    const WaiterId id = request_queue_.front();
-    request_queue_.pop_front();
+void Worker::run_requests(std::deque<WaiterId>& queue) {
+  const MonotonicTime end_time = context_.now + kRequestTimeSlice;
+  for (std::size_t count = queue.size(); count > 0 && context_.now < end_time; --count) {
+    const WaiterId id = queue.front();
+    queue.pop_front();
     Slot* slot = find_slot(id);
     if (slot == nullptr) continue;
     slot->is_in_request_queue = false;
@@ -303,15 +315,17 @@ void Worker::run_requests() {
   }
 }
 
-void Worker::run_granted_connections() {
-  const MonotonicTime end_time = get_slice_time() + kSegmentTimeSlice;
-  while (get_slice_time() < end_time) {
+bool Worker::run_granted_connections() {
+  context_.scheduler.set_prefers_small_segments(context_.shared->prefers_small_segments);
+  const MonotonicTime end_time = context_.now + kSegmentTimeSlice;
+  while (context_.now < end_time) {
     const auto grant = context_.scheduler.take_grant(context_.now);
-    if (!grant) break;
+    if (!grant) return false;
     const auto key = static_cast<SlotKey>(grant->waiter_id);
     slots_.find_value(key)->connection.grant_bytes(grant->size);
     run_connection(key);
   }
+  return true;
 }
 
 void Worker::run_connection(SlotKey key) {

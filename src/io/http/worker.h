@@ -14,6 +14,7 @@
 
 #include "http/connection.h"
 #include "http/cpu_pacer.h"
+#include "http/join_budget.h"
 #include "http/slot_map.h"
 
 namespace vmesh::http {
@@ -34,6 +35,7 @@ inline constexpr std::size_t kMaxRefusedCount = 256;
 //
 // Requests, TLS handshakes and segment bodies each have a queue and a time slice per iteration, so
 // a backlog of one kind neither starves another nor delays it by more than a few milliseconds.
+// A JoinBudget divides the time between connections that play and the others.
 class Worker {
  public:
   // Starts the thread, frozen. Throws Error("listen_failed").
@@ -63,25 +65,24 @@ class Worker {
   void run_loop();
   [[nodiscard]] int get_wait_timeout_ms() const;
   [[nodiscard]] bool needs_ticks() const;
+  [[nodiscard]] bool has_join_work() const;
   [[nodiscard]] bool has_listener(Listener::State state) const;
   // Blocks while the server is frozen. Returns false when the worker stops.
   [[nodiscard]] bool receive_responses();
   void update_time();
   void handle_event(const epoll_event& event);
   void handle_tick();
-  void accept_connections(Listener& listener);
+  void accept_connections(Listener& listener, std::size_t max_count);
   void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
   // Returns null if the connection has been closed.
   [[nodiscard]] Slot* find_slot(WaiterId id);
   void schedule_slot(SlotKey key);
-  // Stands still while cpu_pacer_ sleeps, so that time slices keep their proportions.
-  [[nodiscard]] MonotonicTime get_slice_time() const {
-    return context_.now - cpu_pacer_.get_sleep_time_total();
-  }
+  void run_joins();
   void run_handshakes();
-  void run_requests();
-  void run_granted_connections();
+  void run_requests(std::deque<WaiterId>& queue);
+  // Returns true if its time slice ended before the grants did.
+  [[nodiscard]] bool run_granted_connections();
   void run_connection(SlotKey key);
   void send_batched_responses();
   void send_requests();
@@ -98,9 +99,11 @@ class Worker {
   ConnectionContext context_;
   CpuPacer cpu_pacer_;
   SlotMap<Slot> slots_;
-  // Oldest first. Both can hold connections that have since been closed.
-  std::deque<WaiterId> request_queue_;
+  // Oldest first. All can hold connections that have since been closed.
+  std::deque<WaiterId> playing_queue_;  // Requests of connections that play.
+  std::deque<WaiterId> join_queue_;     // Those of other connections.
   std::deque<WaiterId> handshake_queue_;
+  JoinBudget join_budget_;
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
   bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;

@@ -24,12 +24,12 @@ void JoinForecast::advance_time(MonotonicTime now) {
   new_join_count_ -= due_count;
   due_join_count_ = (due_join_count_ + due_count) * decay;
   start_count_ *= decay;
-  utilization_ *= decay;
+  egress_bps_ *= decay;
 }
 
-void JoinForecast::add_join(double utilization) {
+void JoinForecast::add_join(double bitrate_bps) {
   const double start_ratio = (start_count_ + kPriorJoinCount) / (due_join_count_ + kPriorJoinCount);
-  utilization_ += std::min(start_ratio, 1.0) * utilization;
+  egress_bps_ += std::min(start_ratio, 1.0) * bitrate_bps;
   ++new_join_count_;
 }
 

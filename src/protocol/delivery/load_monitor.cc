@@ -45,6 +45,7 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
   const bool is_busy = get_sustained_utilization() >= kBusyUtilization;
   if (sample.viewer_queue_delay >= (is_busy ? kTargetDuration : kSaturatedQueueDelay)) {
+    if (!is_saturated()) saturation_start_time_ = now;
     saturation_time_ = now;
   }
   cpu_limiter_.add_sample(now, sample, context_.get_link(context_.get_node_id()).processing_delay);
@@ -67,8 +68,20 @@ double LoadMonitor::get_sustained_utilization() const {
   return std::max(uplink_time_.get_sustained_rate(), server_time_.get_sustained_rate());
 }
 
+double LoadMonitor::get_playing_utilization() const {
+  return std::max(uplink_time_.get_rate(), playing_time_.get_rate());
+}
+
+double LoadMonitor::get_sustained_playing_utilization() const {
+  return std::max(uplink_time_.get_sustained_rate(), playing_time_.get_sustained_rate());
+}
+
 bool LoadMonitor::is_saturated() const {
   return context_.get_time() - saturation_time_ < kSaturationLifetime;
+}
+
+Duration LoadMonitor::get_saturation_duration() const {
+  return is_saturated() ? saturation_time_ - saturation_start_time_ : Duration::zero();
 }
 
 double LoadMonitor::get_capacity_cores() const {
@@ -80,7 +93,7 @@ double LoadMonitor::get_capacity_bps() const {
   const double utilization = get_utilization();
   return utilization < kMinMeasurableUtilization || get_egress_bps() == 0
              ? egress_limiter_.get_limit_bps()
-             : get_egress_bps() / utilization;
+             : std::min(get_egress_bps() / utilization, egress_limiter_.get_limit_bps());
 }
 
 std::optional<Duration> LoadMonitor::measure_uplink_delay() {

@@ -25,13 +25,13 @@ class LoadMonitor {
   [[nodiscard]] double get_utilization() const;  // Of the last 2 s.
   // Ignores a peak of a few seconds, as when viewers refill their buffers after a failover.
   [[nodiscard]] double get_sustained_utilization() const;
-  // Both of the viewer threads alone, and without their handshakes.
-  [[nodiscard]] double get_playing_utilization() const { return playing_time_.get_rate(); }
-  [[nodiscard]] double get_sustained_playing_utilization() const {
-    return playing_time_.get_sustained_rate();
-  }
+  // Both without the handshakes that delay segments.
+  [[nodiscard]] double get_playing_utilization() const;
+  [[nodiscard]] double get_sustained_playing_utilization() const;
   // True if demand exceeds the capacity, which a utilization cannot show.
   [[nodiscard]] bool is_saturated() const;
+  // For how long that has been true without a pause.
+  [[nodiscard]] Duration get_saturation_duration() const;
   // True if the viewer threads are busier than the uplink.
   [[nodiscard]] bool is_cpu_bound() const {
     return playing_time_.get_rate() > uplink_time_.get_rate();
@@ -60,6 +60,7 @@ class LoadMonitor {
   RateMeter playing_time_;
   RateMeter active_time_;
   RateMeter cpu_time_;
+  MonotonicTime saturation_start_time_ = kDistantPast;
   MonotonicTime saturation_time_ = kDistantPast;
 };
 

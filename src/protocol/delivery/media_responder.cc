@@ -144,8 +144,10 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
     stream.demand_segments();
-    if (request.kind == ViewerRequest::Kind::kSegment)
+    if (request.kind == ViewerRequest::Kind::kSegment) {
       stream.count_segment_requests(request.request_count);
+      overload_.record_segment_requests(config, name.number, request.request_count);
+    }
   } else {
     stream.demand_notices();
   }

@@ -17,12 +17,14 @@ constexpr double kPackUtilization = 0.50;  // Joins of a cold channel no longer 
 constexpr double kBusyUtilization = 0.70;  // Joins go to other nodes, and no rendition returns.
 constexpr double kRewindUtilization = 0.85;
 constexpr double kWithdrawUtilization = 0.92;
-// On the CPU, or with no rendition left to withdraw, joins are refused from a utilization in this
-// range.
+// Joins are refused once the viewers would reach a utilization in this range even at their lowest
+// renditions.
 constexpr double kMinFullUtilization = 0.72;
 constexpr double kMaxFullUtilization = 0.85;
-// Before that, admission runs ahead by what a withdrawal frees of an uplink.
+// Before that, admission runs ahead by what viewers free when they step down.
 constexpr double kSheddableUtilization = 1.25;
+// A viewer's requests take as much CPU as sending this bitrate does.
+constexpr double kRequestOverheadBps = 1.5e6;
 
 // A new viewer first fills its buffer, at a multiple of its bitrate. With a larger forecast than
 // the maximum, first segments would take over 2 s.
@@ -31,6 +33,8 @@ constexpr double kMaxForecastUtilization = 0.3;
 
 // One segment duration for viewers to switch, and one for the meter to show it.
 constexpr Duration kSettleDuration = 2 * kTargetDuration;
+// A viewer steps down by one rendition per slow segment.
+constexpr Duration kStepDownDuration = 3 * kTargetDuration;
 constexpr Duration kRefusalLifetime = 1s;
 constexpr Duration kRestoreBackoff = 60s;
 constexpr Duration kPrematureRestoreInterval = 15s;
@@ -67,18 +71,11 @@ void OverloadController::handle_resource_sample(const ResourceSample& sample) {
   forecast_.advance_time(now);
   forecast_.record_starts(sample.viewer_start_total);
   // Refused joins get free capacity before a rendition returns.
-  const bool is_refusing = is_refusing_joins();
-  if (is_refusing || monitor_.is_saturated() || predict_utilization() >= kBusyUtilization) {
+  if (is_refusing_joins() || monitor_.is_saturated() || predict_utilization() >= kBusyUtilization) {
     busy_time_ = now;
   }
   if (now - change_time_ < kSettleDuration) return;
-  // They may never fetch anything, so they withdraw only on an uplink that viewers have filled. A
-  // withdrawal makes viewers reconnect, which costs more CPU than it frees for tens of seconds.
-  const bool is_uplink_full = is_refusing && !monitor_.is_cpu_bound() &&
-                              monitor_.get_utilization() >= compute_full_utilization();
-  const double utilization = monitor_.is_cpu_bound() ? monitor_.get_sustained_playing_utilization()
-                                                     : monitor_.get_sustained_utilization();
-  if (is_uplink_full || utilization >= kWithdrawUtilization) {
+  if (needs_withdrawal()) {
     withdraw_rendition();
   } else if (busy_time_ < now) {
     restore_renditions();
@@ -89,6 +86,13 @@ void OverloadController::register_ladder(const pb::ChannelConfig& config) {
   const auto withdrawable_count =
       static_cast<std::size_t>(std::max(config.renditions_size() - 1, 0));
   max_withdrawn_count_ = std::max(max_withdrawn_count_, withdrawable_count);
+}
+
+void OverloadController::record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
+                                                 std::uint32_t request_count) {
+  bitrates_.add_requests(context_.get_time(), request_count,
+                         static_cast<double>(get_rendition(config, number).bitrate_bps()),
+                         static_cast<double>(config.renditions().rbegin()->bitrate_bps()));
 }
 
 pb::AdmitReply OverloadController::admit_viewer(const pb::AdmitRequest& request) {
@@ -107,8 +111,7 @@ pb::AdmitReply OverloadController::admit_viewer(const pb::AdmitRequest& request)
   reply.set_withholds_parts(is_withholding_parts());
   // With every candidate busy, as many admitted viewers leave this node as arrive.
   if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
-    forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count_) /
-                       monitor_.get_capacity_bps());
+    forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count_));
   }
   return reply;
 }
@@ -141,10 +144,17 @@ bool OverloadController::is_refusing_rewind() const {
           monitor_.get_utilization() >= kBusyUtilization);
 }
 
+bool OverloadController::is_short_of_cpu() const {
+  return monitor_.is_cpu_bound() && !has_capacity(pb::AdmitRequest::BOUND_SPILL);
+}
+
+bool OverloadController::is_deflecting_viewers() const {
+  return monitor_.is_saturated() && withdrawn_count_ >= max_withdrawn_count_;
+}
+
 // Parts cost CPU but no bandwidth, so on the CPU they end before the lowest full utilization.
 bool OverloadController::is_withholding_parts() const {
-  return withdrawn_count_ > 0 || is_refusing_joins() || is_refusing_rewind() ||
-         (monitor_.is_cpu_bound() && !has_capacity(pb::AdmitRequest::BOUND_SPILL));
+  return withdrawn_count_ > 0 || is_refusing_joins() || is_refusing_rewind() || is_short_of_cpu();
 }
 
 bool OverloadController::is_refusing_joins() const {
@@ -154,6 +164,18 @@ bool OverloadController::is_refusing_joins() const {
 void OverloadController::fill_report(pb::NodeReport& report) const {
   report.set_egress_bps(static_cast<std::uint64_t>(monitor_.get_egress_bps()));
   report.set_viewer_connection_count(viewer_connection_count_);
+}
+
+// A withdrawal makes viewers reconnect, which costs about as much CPU as it frees. So on the CPU it
+// waits until the viewers have failed to step down by themselves. Refused joins may never fetch
+// anything, so they withdraw only on an uplink that viewers have filled.
+bool OverloadController::needs_withdrawal() const {
+  if (monitor_.is_cpu_bound()) {
+    return monitor_.get_saturation_duration() >= kStepDownDuration &&
+           monitor_.get_sustained_playing_utilization() >= kWithdrawUtilization;
+  }
+  return monitor_.get_sustained_utilization() >= kWithdrawUtilization ||
+         (is_refusing_joins() && monitor_.get_utilization() >= compute_full_utilization());
 }
 
 void OverloadController::withdraw_rendition() {
@@ -186,9 +208,23 @@ double OverloadController::get_spare_utilization() const {
   return std::max(1 - predict_utilization(), 0.0);
 }
 
+// Uses the present capacity, which the first viewers of a surge reveal after their admission.
+double OverloadController::get_forecast_utilization() const {
+  return forecast_.get_egress_bps() / monitor_.get_capacity_bps();
+}
+
 // Includes the viewers that have just been admitted.
 double OverloadController::predict_utilization() const {
-  return monitor_.get_utilization() + kStartupFactor * forecast_.get_utilization();
+  return monitor_.get_utilization() + kStartupFactor * get_forecast_utilization();
+}
+
+// Of the handshakes, only those of retries continue after a surge.
+double OverloadController::predict_lowest_utilization() const {
+  if (withdrawn_count_ >= max_withdrawn_count_) return predict_utilization();
+  const double utilization =
+      std::min(monitor_.get_utilization(), monitor_.get_playing_utilization() + kRetryCpuShare);
+  return bitrates_.get_lowest_share(monitor_.is_cpu_bound() ? kRequestOverheadBps : 0) *
+         (utilization + kStartupFactor * get_forecast_utilization());
 }
 
 void OverloadController::set_withdrawn_count(std::size_t count) {
@@ -203,20 +239,15 @@ void OverloadController::set_withdrawn_count(std::size_t count) {
 
 bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
-  const double forecast = forecast_.get_utilization();
+  const double forecast = get_forecast_utilization();
   if (monitor_.is_saturated() || forecast >= kMaxForecastUtilization) return false;
   if (bound != pb::AdmitRequest::BOUND_CAPACITY) {
     const double limit =
         bound == pb::AdmitRequest::BOUND_PACK ? kPackUtilization : kBusyUtilization;
     return withdrawn_count_ == 0 && monitor_.get_utilization() + forecast < limit;
   }
-  if (monitor_.is_cpu_bound()) {
-    return monitor_.get_utilization() + forecast < kWithdrawUtilization &&
-           monitor_.get_playing_utilization() + forecast < compute_full_utilization();
-  }
-  const bool can_withdraw = withdrawn_count_ < max_withdrawn_count_;
-  return predict_utilization() <
-         (can_withdraw ? kSheddableUtilization : compute_full_utilization());
+  return predict_utilization() < kSheddableUtilization &&
+         predict_lowest_utilization() < compute_full_utilization();
 }
 
 // Admitted viewers are never refused, so the other cabinets keep capacity for those of the largest.

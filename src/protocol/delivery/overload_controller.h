@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "delivery/bitrate_meter.h"
 #include "delivery/join_forecast.h"
 #include "delivery/load_monitor.h"
 #include "runtime/context.h"
@@ -20,6 +21,9 @@ class OverloadController {
   void handle_resource_sample(const ResourceSample& sample);
   // Records that viewers watch `config`, so that shedding can reach its lowest rendition.
   void register_ladder(const pb::ChannelConfig& config);
+  // Records `request_count` requests for a live segment of log `number`.
+  void record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
+                               std::uint32_t request_count);
   // Reserves capacity for the viewer if it is admitted.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
   // Returns Retry-After for a refused join. Each gets the next free time in a schedule, so retries
@@ -30,6 +34,12 @@ class OverloadController {
   // rewind is refused, a small share of the capacity remains for it.
   [[nodiscard]] bool admit_rewind(std::uint64_t size);
   [[nodiscard]] bool is_refusing_rewind() const;
+
+  // True while the viewer threads are the busiest resource, and joins go to other nodes first.
+  [[nodiscard]] bool is_short_of_cpu() const;
+  // True if the node is saturated with nothing left to withdraw. Viewers that arrive from their
+  // other pathway would stay, since slow viewers never try a withdrawn rendition again.
+  [[nodiscard]] bool is_deflecting_viewers() const;
 
   [[nodiscard]] double get_spare_utilization() const;
   [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_count_; }
@@ -45,17 +55,22 @@ class OverloadController {
 
   [[nodiscard]] bool is_withholding_parts() const;
   [[nodiscard]] bool is_refusing_joins() const;
+  [[nodiscard]] double get_forecast_utilization() const;
   [[nodiscard]] double predict_utilization() const;
+  // The same, once every viewer has stepped down to its lowest rendition.
+  [[nodiscard]] double predict_lowest_utilization() const;
+  [[nodiscard]] bool needs_withdrawal() const;
   void withdraw_rendition();
   void restore_renditions();
   void set_withdrawn_count(std::size_t count);
   [[nodiscard]] bool has_capacity(pb::AdmitRequest::Bound bound) const;
-  // Returns the utilization up to which a node with only the lowest renditions admits viewers.
+  // Returns the utilization that the admitted viewers may reach at their lowest renditions.
   [[nodiscard]] double compute_full_utilization() const;
 
   Context& context_;
   LoadMonitor monitor_;
   JoinForecast forecast_;
+  BitrateMeter bitrates_;
   std::uint64_t viewer_connection_count_ = 0;
   std::size_t withdrawn_count_ = 0;
   std::size_t max_withdrawn_count_ = 0;

@@ -1,0 +1,40 @@
+#include "http/join_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace vmesh::http {
+namespace {
+
+// Returns the joins' share of the time, if both kinds always have work that runs for these times.
+double measure_join_share(Duration join_time, Duration playing_time, Duration queue_delay) {
+  JoinBudget budget;
+  Duration join_time_total{};
+  Duration active_time_total{};
+  for (int index = 0; index < 1000; ++index) {
+    const Duration joining = budget.may_run_joins() ? join_time : 0ms;
+    const Duration playing = budget.are_joins_behind() ? 0ms : playing_time;
+    budget.record_iteration({joining + playing, playing, queue_delay, true});
+    join_time_total += joining;
+    active_time_total += joining + playing;
+  }
+  return to_seconds(join_time_total) / to_seconds(active_time_total);
+}
+
+TEST(JoinBudgetTest, KeepsTheSharesWhenAQuotaStopsTheThreadInATimeSlice) {
+  for (const Duration join_time : {1ms, 20ms, 40ms}) {
+    for (const Duration playing_time : {4ms, 20ms}) {
+      SCOPED_TRACE(testing::Message() << join_time.count() << ", " << playing_time.count());
+      EXPECT_NEAR(measure_join_share(join_time, playing_time, 1s), 0.5, 0.02);
+      EXPECT_NEAR(measure_join_share(join_time, playing_time, 2s), 0.25, 0.02);
+    }
+  }
+}
+
+TEST(JoinBudgetTest, ChargesJoinsNothingWhileNoViewerWaits) {
+  JoinBudget budget;
+  budget.record_iteration({.active_time = 1s});
+  EXPECT_TRUE(budget.may_run_joins());
+}
+
+}  // namespace
+}  // namespace vmesh::http
