@@ -75,6 +75,7 @@ void read_durations(TomlTable& table, Settings& settings) {
       std::pair{"heartbeat_interval", &Settings::heartbeat_interval},
       std::pair{"progress_timeout", &Settings::progress_timeout},
       std::pair{"chunk_duration", &Settings::chunk_duration},
+      std::pair{"frame_batch_duration", &Settings::frame_batch_duration},
       std::pair{"session_timeout", &Settings::session_timeout},
       std::pair{"max_backfill_lag", &Settings::max_backfill_lag}};
   for (const auto& [key, field] : kFields) {
