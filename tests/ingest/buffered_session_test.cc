@@ -49,9 +49,12 @@ std::vector<int> create_range(int begin, int end) {
   return values;
 }
 
+const Duration kBatchDuration = Settings().frame_batch_duration;
+
 class PublisherCluster : public ScriptedCluster {
  public:
   PublisherCluster() {
+    for (auto& [node_id, node] : nodes) node.settings.frame_batch_duration = kBatchDuration;
     config.set_codec(pb::CODEC_H264);
     config.mutable_renditions(0)->add_candidates("x");
     drop_filter = [this](const NodeId& /*source*/, const SendMessage& send) {
@@ -141,6 +144,7 @@ class PublisherCluster : public ScriptedCluster {
 
   // The log has the event up to `missing_count` pictures ago, as if from one connection.
   void expect_seamless_log(int missing_count = 0) {
+    advance_time(kBatchDuration);
     const Output output = read_log();
     EXPECT_EQ(output.pictures, create_range(0, picture_count - missing_count));
     EXPECT_EQ(output.packets, create_range(0, static_cast<int>(output.packets.size())));
