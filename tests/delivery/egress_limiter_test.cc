@@ -55,6 +55,15 @@ TEST_F(EgressLimiterTest, FollowsUplinkWhoseRateChanges) {
   EXPECT_EQ(limiter.get_limit_bps(), kCeilingBps);
 }
 
+TEST_F(EgressLimiterTest, ReturnsNearTheCarriedRateOnceALongQueueHasDrained) {
+  constexpr double kUplinkBps = 60e6;
+  const double bits = kUplinkBps * to_seconds(kInterval);
+  for (int index = 0; index < 10; ++index) add_sample(bits, 0, index < 4 ? 0ms : 200ms);
+  ASSERT_LT(limiter.get_limit_bps(), 0.65 * kUplinkBps);
+  add_sample(bits, 0, 0ms);
+  EXPECT_NEAR(limiter.get_limit_bps(), 0.9 * kUplinkBps, 0.01 * kUplinkBps);
+}
+
 TEST_F(EgressLimiterTest, IgnoresIsolatedDelayAndQueueOfPeerTraffic) {
   for (int index = 0; index < 40; ++index) add_sample(1e6, 0, index % 8 == 4 ? 500ms : 40ms);
   for (int index = 0; index < 40; ++index) add_sample(1e6, 4e6, index < 8 ? 0ms : 500ms);

@@ -34,6 +34,11 @@ void EgressLimiter::add_sample(const Sample& sample) {
       decrease_limit(sample, *sample.uplink_delay);
     }
     queue_delay_ = *sample.uplink_delay;
+  } else if (sample.uplink_delay && std::exchange(is_draining_, false)) {
+    // The queue is gone, so the uplink has carried the episode's bits. The limit fell below their
+    // rate only to drain it.
+    limit_bps_ =
+        std::clamp(kDecreaseFactor * compute_episode_bps(sample), limit_bps_, ceiling_bps_);
   } else if (sample.are_viewers_waiting && limit_bps_ < ceiling_bps_) {
     const double increase = kIncreaseStep * ++increase_count_ / (decrease_count_ * decrease_count_);
     limit_bps_ = std::min(limit_bps_ * (1 + std::min(increase, kMaxIncrease)), ceiling_bps_);
@@ -48,12 +53,19 @@ void EgressLimiter::decrease_limit(const Sample& sample, Duration delay) {
   if (sample.time - decrease_time_ >= kDecreaseLifetime) decrease_count_ = 0;
   decrease_count_ = std::min(decrease_count_ + 1, kMaxDecreaseCount);
   // The uplink has not yet carried all of these bits.
-  limit_bps_ = std::min(limit_bps_, bits / to_seconds(sample.time - episode_baseline_.time));
+  limit_bps_ = std::min(limit_bps_, compute_episode_bps(sample));
   if (delay > kDecreaseFactor * queue_delay_)
     limit_bps_ *= kDecreaseFactor;  // It drains too slowly.
   limit_bps_ = std::max(limit_bps_, std::min(kMinLimitBps, ceiling_bps_));
   decrease_time_ = sample.time;
   increase_count_ = 0;
+  is_draining_ = true;
+}
+
+double EgressLimiter::compute_episode_bps(const Sample& sample) const {
+  const double bits = sample.viewer_bits_total - episode_baseline_.viewer_bits_total +
+                      sample.peer_bits_total - episode_baseline_.peer_bits_total;
+  return bits / to_seconds(sample.time - episode_baseline_.time);
 }
 
 }  // namespace vmesh::delivery

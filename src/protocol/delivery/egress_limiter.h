@@ -28,6 +28,7 @@ class EgressLimiter {
 
  private:
   void decrease_limit(const Sample& sample, Duration delay);
+  [[nodiscard]] double compute_episode_bps(const Sample& sample) const;
 
   const double ceiling_bps_;
   double limit_bps_;
@@ -37,8 +38,9 @@ class EgressLimiter {
   MonotonicTime queue_time_ = kDistantPast;  // Of the last sample with a queue.
   Duration queue_delay_{};
   MonotonicTime decrease_time_ = kDistantPast;
-  int decrease_count_ = 0;  // Recent ones.
-  int increase_count_ = 0;  // Since the last decrease.
+  bool is_draining_ = false;  // From a decrease until a sample shows no queue.
+  int decrease_count_ = 0;    // Recent ones.
+  int increase_count_ = 0;    // Since the last decrease.
 };
 
 }  // namespace vmesh::delivery
