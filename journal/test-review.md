@@ -93,8 +93,8 @@ A third review, by a model that wrote none of these changes. "Restored" refers t
 | `UsesSuppressedCabinetForExactlyTheTakeoversAboveTheBound` | 20 nodes per cabinet for 2 | **Loosened**: with 2 the excess is now -3, and this test no longer checked the bound there. Restored as an inequality |
 | `BusyReceiverHandlesDatagramsFirst...` | `processing_delay` above 100 ms, for a reply timeout above 400 ms | Looser with the new estimate. That the timeout includes the delay is restored |
 | `ScriptedCluster` | `frame_batch_duration` is 0 | **Looser, open**: scripted tests run without the default batching unless they enable it |
-| `LoadShedderTest` | Removed with its class | **Looser, open**: the replacement for the 15 s recovery omits a 12-fold overload, and overloads of 6 to 14 s. The other three tests were not matched to replacements |
-| Checker, P15 (`list_cpu_overloads`) | Measured CPU use of 70% of the quotas excuses shedding | **Looser, open**: it matches P15's threshold, but wasted CPU time also excuses a refusal. Only scenarios with `node_cores` |
+| `LoadShedderTest` | Removed with its class | **Loosened**: the replacement for the 15 s recovery omitted a 12-fold overload, and overloads of 6 to 14 s. All four tests have since returned as `RenditionWithdrawalTest`, with the same loads and limits. Its overloads also have a queue and refused joins |
+| Checker, P15 (`list_cpu_overloads`) | Measured CPU use of 70% of the quotas excuses shedding | **Loosened**: wasted CPU time also excused a refusal. It now counts only up to an upper bound of the demand, 1.5 times the slowest measured cost; waste within that bound still excuses |
 | `RestoresNoRenditionWhileJoinsAreRefused` | Utilization 0.6 for 0.75; restoration within 9 s for 6 s | Looser, but within P15 |
 | Other `JoinRouterTest` and `CpuLimiterTest` cases | Follow the new overload controller | Justified by new behavior: refused joins withdraw no rendition |
 | `RelayTreeTest` backoff | Measures a fallback instead of reading the factor | Equal or stricter: 5 s to recover for 20 s |
