@@ -6,6 +6,7 @@ const SLOW_RATE = 0.92;
 const FAST_RATE = 1.06;
 const CATCH_UP_RATE = 1.2; // Not one of the rates in a browser's menu.
 const AUTOMATIC_RATES = [0, SLOW_RATE, 1, FAST_RATE, CATCH_UP_RATE]; // Any other is the viewer's.
+const EDGE_MARGIN_S = 0.05;
 
 // Distances from the live edge in seconds. Except for `empty` and `live`, they apply when a segment
 // or a part arrives. Below `low` and above `high`, the rate changes until the distance is `target`,
@@ -66,7 +67,10 @@ export class BufferControl {
     if (this.getBufferedSeconds() > empty) return false;
     this.isStalled = true;
     // Not at a hole, which hls.js skips. Unlike pause(), this leaves the viewer's controls alone.
-    if (this.getLiveDistance() < empty) video.playbackRate = 0;
+    const distance = this.getLiveDistance();
+    if (distance < empty) video.playbackRate = 0;
+    // Firefox stops beyond the edge, from where hls.js would seek back by a segment or more.
+    if (distance < 0) video.currentTime += distance - EDGE_MARGIN_S;
     return true;
   }
 

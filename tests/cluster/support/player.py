@@ -10,10 +10,12 @@ from urllib.parse import urlencode
 from support.waiting import wait_until
 
 # Records, for each displayed picture, its stripes' index minus the index that its time implies.
+# Firefox tells no picture's exact time, so there the offset is 0 unless the index has decreased.
 RECORD_OFFSETS = """
 const [bitCount, fps] = arguments;
 const video = document.querySelector("video");
 const context = new OffscreenCanvas(bitCount, 1).getContext("2d", { willReadFrequently: true });
+const isFirefox = navigator.userAgent.includes("Firefox");
 window.indexOffsets = new Set();
 window.shownIndex = null;
 video.requestVideoFrameCallback(function recordPicture() {
@@ -22,7 +24,8 @@ video.requestVideoFrameCallback(function recordPicture() {
   const pixels = context.getImageData(0, 0, bitCount, 1).data;
   let index = 0;
   for (let bit = 0; bit < bitCount; ++bit) index += (pixels[4 * bit] > 128) << bit;
-  window.indexOffsets.add(Math.round(index - (frame.timestamp * fps) / 1e6));
+  const offset = Math.round(index - (frame.timestamp * fps) / 1e6);
+  window.indexOffsets.add(isFirefox ? Math.min(0, index - window.shownIndex) : offset);
   window.shownIndex = index;
   frame.close();
   video.requestVideoFrameCallback(recordPicture);
