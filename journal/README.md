@@ -10,6 +10,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Proving that a disk is current](current-disk.md)
 - [Continuing on two unproven disks](tail-merge.md)
 - [Recovery that loses as little as possible](channel-recovery.md)
+- [A saturated host: one false loss and one crash](saturation.md)
 
 ## Failover and the transport
 

@@ -121,3 +121,5 @@ One run each; all failed. Each history was checked again, to count its violation
 - The runs end while overloaded, so they do not show that late frames are listed eventually.
 - **The process exit did not recur, and its cause is unknown.** `dmesg` showed no out-of-memory kill or segmentation fault, and only etcd wrote to `output.log`.
   The `crash` check also covers etcd, so the process need not have been vmesh.
+
+The report of lost frames and the exit were [examined later](saturation.md).

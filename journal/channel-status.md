@@ -10,3 +10,10 @@ An operator who stopped a broadcaster saw "off air" beside renditions marked `li
 | The list's state | Forwarding each channel's state to every controller multiplies the summaries by 60 | The command asks every controller, and merges with the dashboard's model |
 
 On 12 local nodes, 20 viewers were counted as 20 or 21, and 3 as 3. Fourteen seconds after all but 8 had left, the count was 9.
+
+## A live channel without an ingest node
+
+`measure_backup_switch.py` had seen `ingest` null, which was put down to a cabinet's return. On the reference network, 2,855 queries in the 3 s after 22 partitions all named the node.
+That version of the tool also read it just after starting its sender, which is the likelier cause.
+
+Reading the code did show two such cases, which scripted tests reproduce. A missing reply counted as a vacant lease. And the answer left after 120 ms with two replies, even if one was from a replica that was still reconciling.

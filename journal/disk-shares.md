@@ -68,3 +68,10 @@ instead, until the backfill ends. The node's offer counts them too once it has t
 channel's record would be exact, but would write to etcd whenever a broadcast starts or ends.
 
 Space for the long run is only a preference for a lost replica. As a condition, it would leave a fleet that is too small for its steady state with two copies while it still has space.
+
+## A reservation ended before the offer showed it
+
+In `--low-latency` seed 4439 at 4740895, a controller gave a replica of 692 kB to a node that offered 741 kB, of which another repair had just taken 688. That repair's reservation had ended through etcd
+70 ms earlier, while the node's smaller offer was still waiting for the next summary. The replica could not backfill, and moved again.
+
+A controller now keeps an ended reservation until it has a later report of the node. With that change, the seed passes at 4740895. Keeping the reservation in the record for 3 s more would cost one more write per repair.

@@ -23,7 +23,7 @@ before a segment's end. The hypervisor also withheld 85 to 823 CPU seconds from 
 
 | Check | Result |
 | --- | --- |
-| 100,800 simulator seeds in five modes, without `--cpu-quota` | No safety violation. **`--second-failure` seeds 1292 and 7146 do not resume within 120 s (P23)**; not diagnosed |
+| 100,800 simulator seeds in five modes, without `--cpu-quota` | No safety violation. **`--second-failure` seeds 1292 and 7146 do not resume within 120 s (P23)**; [fixed since](tail-merge.md#the-timeout-restarted-with-the-controller) |
 | `cpu_overload`, on one machine with that scenario's links | **Fails twice:** segment delay p99 613 and 814 ms, limit 500 |
 | `small_disks` | Passes 6 of 6 |
 | `check_cluster.py`, on loopback, at 738633e | Passes for all three faults on all three roles; the longest delay is 0.56 s |

@@ -147,7 +147,7 @@ Only 47385 still failed on trunk. The others were replayed at 326a41b, and pass 
 
 None of the failures is fixed:
 
-- Seed 4439 (P19): three controllers moved three replicas to one node within 2 s, and one of them moved again 25 s later.
+- Seed 4439 (P19): three controllers moved three replicas to one node within 2 s, and one of them moved again 25 s later. [Fixed later](disk-shares.md#a-reservation-ended-before-the-offer-showed-it).
 - `--cpu-quota`: in 9 seeds a lease moved twice (38, 4098), in 3 one moved for `no_progress` or `degraded_link` (10, 95, 4188), and in 7 recovery took over 15 s (97, 4094).
   In 4094, nodes paused renditions after the overload had ended, with measured capacities as low as 0.012 cores.
 

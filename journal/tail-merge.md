@@ -108,3 +108,35 @@ Two intact disks suffice, so this is a miss of P3. P23's frames are kept, under 
 No replica has to lag: C's loss and B's power loss within about one round trip of the commit are enough.
 If B never restarted and has promised no later epoch, A's version appears to be the only possible one, which would be a third proof. It was not built or modelled:
 it does not cover B's power loss, and it fails if A was rolled back twice. Only the second sync closes every case.
+
+## Parts of the interrupted segment
+
+A merge renames the segment in progress, so on a low-latency channel its listed parts answered 503 for good. But the new name continues the same chunks, and so has the same parts.
+The survivors now report their position in parts, the two proofs above apply to it, and a request for a proven part resolves to the new name. The proofs concern records, so the model is unchanged.
+The position comes from an assembler that runs to the tail, because `Checkpoint.parts` also counts parts without bytes, which get no index.
+
+With only that change, 18 of 500 `--second-failure --low-latency` seeds left a listed part at 503. In each, one survivor had been cut off. In the eight that I read, the other then lost power, and with it the commit index.
+In seeds 30001 to 31000, 1,909 such parts were served and 205 refused; that profile cuts off a survivor in 30% of its power losses.
+
+| Option for those | Why not |
+| --- | --- |
+| Serve the only copy | A second body after a rollback, as for segments |
+| Store the commit index with the next record | Free, but the last listed part is often not followed by a record yet |
+| Sync the commit index of each part | Three more syncs a second per rendition, and the window of a few milliseconds remains |
+
+Seeds 20125 and 21355 then broke P8. A returning node received the merged live edge before the merged configuration, and so did not know that it must refuse a blocking reload beyond the end. It also gave 404 for renamed segments.
+A node now answers nothing from a live edge of a merge that it does not know.
+
+## The timeout restarted with the controller
+
+Seeds 1292 and 7146 did not resume within 120 s. Each controller timed `merge_timeout` from its first read of the lost node's record, so the restart of a channel's owner began the 60 s again.
+In 1292 that delayed a second merge, which a survivor's power loss during the joint phase had made necessary.
+
+| Option | Why not |
+| --- | --- |
+| A wall-clock time in the record | A clock step would rename renditions early, and the time without any controller would count |
+| The duration in controllers' summaries | Lost when all restart, and sent twice a second for every down node |
+| One write when the timeout has passed | A restart before then still loses up to 60 s |
+| **The duration in the record, four times per timeout** | Chosen. A restart of all controllers loses up to 15 s. It costs four directory updates per lost node |
+
+Keeping `survivors` through the joint phase would spare 1292 its second merge, but needs a model with both a merge and a replacement. It was not built.
