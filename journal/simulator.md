@@ -152,3 +152,8 @@ None of the failures is fixed:
   In 4094, nodes paused renditions after the overload had ended, with measured capacities as low as 0.012 cores.
 
 At ec0f753 with the trailing-audio fix, 1,848 further seeds from 10001, in the modes other than `--cpu-quota`, had no failure.
+
+## Sweep after the fixes of the merge
+
+Just before cfaa687, no seed failed: `--second-failure` 20001 to 22000, and 30001 to 31000 with `--low-latency`; 1,500 default seeds from 200001; 700 with `--low-latency` from 210001;
+500 with `--degraded-link` from 220001; and 150 with `--maintenance` from 230001. The first range had [two failures](tail-merge.md#parts-of-the-interrupted-segment) before its fix.

@@ -124,6 +124,8 @@ In seeds 30001 to 31000, 1,909 such parts were served and 205 refused; that prof
 | Store the commit index with the next record | Free, but the last listed part is often not followed by a record yet |
 | Sync the commit index of each part | Three more syncs a second per rendition, and the window of a few milliseconds remains |
 
+With `merge_keeps_names`, none of 400 such seeds gave a part a second body, so only `PartMergeTest` guards the proof for parts.
+
 Seeds 20125 and 21355 then broke P8. A returning node received the merged live edge before the merged configuration, and so did not know that it must refuse a blocking reload beyond the end. It also gave 404 for renamed segments.
 A node now answers nothing from a live edge of a merge that it does not know.
 

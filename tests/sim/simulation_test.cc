@@ -126,17 +126,15 @@ TEST_P(DefectTest, ViolatesTheExpectedPromise) {
 
 INSTANTIATE_TEST_SUITE_P(
     Defect, DefectTest,
-    testing::Values(
-        Defect{"no_fencing", {"P5", "P11"}}, Defect{"early_acknowledgement", {"P7"}},
-        Defect{"single_copy_commit", {"P1", "P2"}}, Defect{"no_sync", {"P1", "P2"}},
-        Defect{"counter_reset", {"P4", "P5"}}, Defect{"stale_playlist", {"P8"}},
-        Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
-        Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
-        Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
-        Defect{"merge_keeps_names", {"P27"}, {.runs_second_failure = true, .low_latency = true}},
-        Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
-        Defect{"stale_playlist", {"P27"}, {.low_latency = true}}, Defect{"early_expiry", {"P3"}},
-        Defect{"no_final_segment", {"P7 delay"}}));
+    testing::Values(Defect{"no_fencing", {"P5", "P11"}}, Defect{"early_acknowledgement", {"P7"}},
+                    Defect{"single_copy_commit", {"P1", "P2"}}, Defect{"no_sync", {"P1", "P2"}},
+                    Defect{"counter_reset", {"P4", "P5"}}, Defect{"stale_playlist", {"P8"}},
+                    Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
+                    Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
+                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
+                    Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
+                    Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
+                    Defect{"early_expiry", {"P3"}}, Defect{"no_final_segment", {"P7 delay"}}));
 
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {
   set_defect("zombie_primary");
