@@ -196,6 +196,7 @@ TEST_F(PartMergeTest, PartWithoutProofOfItsCommitNeverAppearsUnderTheOldName) {
   start_node("x");
   advance_time(2s);
   EXPECT_THAT(fetch_playlist("source"), HasSubstr("rendition_shed"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).status, 503);
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
 }
 
