@@ -53,6 +53,19 @@ TEST_F(SteadyTrafficTest, LowLatencyChannelHasNoBatches) {
   EXPECT_THAT(batch_sizes, Each(1));
 }
 
+TEST_F(SteadyTrafficTest, EncoderThatIsBehindAtSegmentEndGetsSingleFramesForAMinute) {
+  start_stream();
+  nodes["x"].frame_cost = 115ms;
+  send_frames(2 * kFps);
+  nodes["x"].frame_cost = 10ms;
+  send_frames(2 * kFps);
+  batch_sizes.clear();
+  send_frames(56 * kFps);
+  EXPECT_EQ(batch_sizes, std::vector<int>(std::size_t{56} * kFps, 1));
+  send_frames(6 * kFps);
+  EXPECT_THAT(batch_sizes, testing::Contains(2));
+}
+
 TEST_F(SteadyTrafficTest, IncompleteBatchIsCommittedAfterDisconnect) {
   start_stream();
   send_frames(1);

@@ -35,6 +35,7 @@ void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
   if (finished_ || !writer_) return;
   writer_->handle_heartbeat_reply(source, send_time, lease);
   move_policy_->handle_heartbeat_reply(source, lease);
+  needs_single_frames_ = lease.needs_single_frames();
 }
 
 void FrameLogOwner::handle_tick() {

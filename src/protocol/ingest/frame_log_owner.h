@@ -39,6 +39,8 @@ class FrameLogOwner {
   // Releases the lease, and returns true, if another node would commit frames measurably sooner.
   // `input_lag` is the time by which the next frame is overdue. Requires a writer.
   bool try_leave_link(Duration input_lag);
+  // True if the last reply of a replica said that an encoder has no time to absorb batches.
+  [[nodiscard]] bool needs_single_frames() const { return needs_single_frames_; }
   // Runs after each message and tick.
   virtual void update_state() = 0;
 
@@ -52,6 +54,7 @@ class FrameLogOwner {
   std::optional<log::Writer> writer_;
   std::optional<log::MovePolicy> move_policy_;  // Set with writer_.
   bool finished_ = false;
+  bool needs_single_frames_ = false;
 };
 
 }  // namespace vmesh::ingest

@@ -106,7 +106,8 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
 // Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
 // time has finished them when the last frame arrives (journal/channel-cost.md).
 Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame_interval) const {
-  if (state.segment_frame_count() == 0 || get_config().low_latency()) return {};
+  if (state.segment_frame_count() == 0 || get_config().low_latency() || needs_single_frames())
+    return {};
   const Duration remaining =
       std::chrono::seconds(kSegmentSeconds) - state.segment_frame_count() * frame_interval;
   return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);

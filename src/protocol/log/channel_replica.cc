@@ -217,6 +217,9 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
   }
   if (!is_active()) return;
   const Position frame_commit = logs_[kFrameLog]->get_records().get_commit();
+  if (lease.needs_single_frames()) single_frame_request_time_ = context_.get_time();
+  lease.set_needs_single_frames(context_.get_time() - single_frame_request_time_ <
+                                context_.get_settings().lease_duration);
   lease.set_frame_commit_epoch(frame_commit.epoch);
   lease.set_frame_commit_index(frame_commit.index);
   lease.set_off_air(lease.log_number() != kFrameLog &&

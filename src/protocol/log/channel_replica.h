@@ -94,6 +94,7 @@ class ChannelReplica {
   std::map<LogNumber, PrimarySupervisor> supervisors_;     // Since the last activation.
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
   std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.
+  MonotonicTime single_frame_request_time_ = kDistantPast;
   MonotonicTime last_frame_time_;
   Position tracked_tail_;  // Of the frame log, at the last track_session.
   // A peer's tail of the frame log, while the lease is vacant both there and here.

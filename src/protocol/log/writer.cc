@@ -284,6 +284,7 @@ pb::Heartbeat::Lease Writer::create_lease() const {
   lease.set_log_number(log_id_.number);
   lease.set_epoch(epoch_);
   lease.set_commit_index(commit_index_);
+  lease.set_needs_single_frames(needs_single_frames_);
   return lease;
 }
 

@@ -38,6 +38,8 @@ class Writer {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_tick();
+  // Sets Heartbeat.Lease.needs_single_frames.
+  void set_needs_single_frames(bool value) { needs_single_frames_ = value; }
 
   // Lets another candidate, `successor` first, acquire the lease at once.
   void release(pb::Cause cause, const NodeId& successor = {}, Duration move_penalty = {});
@@ -96,6 +98,7 @@ class Writer {
   std::deque<pb::Record> uncommitted_;
   std::deque<MonotonicTime> append_times_;  // Of uncommitted_.
   std::size_t uncommitted_bytes_ = 0;
+  bool needs_single_frames_ = false;
   LogIndex commit_index_ = 0;  // Invariant: 0, or the index of a record of epoch_.
   pb::LogState committed_state_;
   MonotonicTime progress_time_;

@@ -9,8 +9,8 @@ namespace vmesh {
 namespace {
 
 // Encoded, for values below 2^49: with the reply's fields, or with a release and its successor.
-constexpr std::size_t kMaxRenewalSize = 69;
-constexpr std::size_t kMaxReleaseSize = 132;
+constexpr std::size_t kMaxRenewalSize = 71;
+constexpr std::size_t kMaxReleaseSize = 134;
 
 }  // namespace
 

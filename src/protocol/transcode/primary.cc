@@ -26,6 +26,8 @@ constexpr Duration kCaughtUpBacklog = 300ms;
 constexpr Duration kAccelerationBacklog = 250ms;  // Below the lag budget of MovePolicy.
 constexpr Duration kOffAirTimeout = 2s;
 constexpr Duration kMinEncoderQueue = 150ms;
+// An encoder that was behind at the end of a segment gets no batches of frames for this long.
+constexpr Duration kSingleFrameDuration = 60s;
 
 pb::Record create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
@@ -144,6 +146,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 }
 
 void Primary::handle_tick() {
+  writer_.set_needs_single_frames(context_.get_time() - late_segment_time_ < kSingleFrameDuration);
   writer_.handle_tick();
   if (reader_) reader_->handle_tick();
   // One frame in the encoder is no lag.
@@ -286,6 +289,7 @@ void Primary::submit_job(pb::Record record) {
   if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
       (record.has_frame() || !has_defect("no_final_segment"))) {
     encoder_job.ends_segment = true;
+    if (jobs_.size() + 1 == kMaxPendingJobs) late_segment_time_ = context_.get_time();
     job.segment_duration_us = submitted_.segment_duration_us();
     submitted_.set_next_sequence(submitted_.next_sequence() + 1);
     submitted_.set_segment_frame_count(0);

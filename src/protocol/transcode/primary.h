@@ -140,8 +140,9 @@ class Primary {
   std::uint32_t fps_;
   Duration encoded_cost_{};
   Duration run_time_{};
-  std::map<NodeId, std::uint32_t> audiences_;  // By replica.
-  std::map<NodeId, bool> off_air_replies_;     // By replica.
+  MonotonicTime late_segment_time_ = kDistantPast;  // When a last frame had to queue.
+  std::map<NodeId, std::uint32_t> audiences_;       // By replica.
+  std::map<NodeId, bool> off_air_replies_;          // By replica.
   StaleOutputSender stale_output_sender_{context_, log_id_};
 };
 
