@@ -9,6 +9,7 @@
 #include "core/ingest_protocol.h"
 #include "core/merges.h"
 #include "core/rendition_cost.h"
+#include "log/link_delay.h"
 #include "transcode/part_cutter.h"
 
 namespace vmesh::transcode {
@@ -146,7 +147,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 }
 
 void Primary::handle_tick() {
-  writer_.set_needs_single_frames(context_.get_time() - late_segment_time_ < kSingleFrameDuration);
+  update_single_frame_request();
   writer_.handle_tick();
   if (reader_) reader_->handle_tick();
   // One frame in the encoder is no lag.
@@ -174,6 +175,16 @@ void Primary::handle_tick() {
   if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
   send_checkpoint();
   submit_jobs();
+}
+
+void Primary::update_single_frame_request() {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  // Single frames are more messages, which would lengthen a wait for the protocol threads.
+  const bool is_needed = context_.get_time() - late_segment_time_ < kSingleFrameDuration &&
+                         log::get_quorum_processing_delay(context_, config.membership()) <=
+                             context_.get_settings().heartbeat_interval;
+  if (!is_needed) late_segment_time_ = kDistantPast;
+  writer_.set_needs_single_frames(is_needed);
 }
 
 void Primary::advance_backfill() {

@@ -108,6 +108,7 @@ class Primary {
   void complete_job(codec::EncoderOutput output);
   [[nodiscard]] bool is_chunk_complete() const;
   void append_chunk();
+  void update_single_frame_request();
   void advance_backfill();
   void send_checkpoint();
 
