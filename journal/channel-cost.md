@@ -39,6 +39,24 @@ The changes were timed only together. The last column follows from the code, and
 
 `segment_delay` fails on this VM either way; its encoders burn 3.5 of the 8 vCPUs. These runs cannot exclude a regression of about 10 ms.
 
+### Batches only for encoders that have time
+
+Batches alone, with `frame_batch_duration` of 200 ms and off, on loopback. The quiet machine had 32 cores, and ran the variants and release 0.2.0 alternately.
+
+| | Batches | Single frames | 0.2.0 |
+| --- | --- | --- | --- |
+| Cores per channel | 0.168, 0.155 | 0.233, 0.251 | |
+| `segment_delay` p99 on the quiet machine, ms | 40, 41, 42 | 34, 34, 33 | 33, 33, 33 |
+| `failover_worst_phase` there | 764, 740, 746 | 734, 739, 728 | 749, 767, 756 |
+| `segment_delay` on 10 cores of a shared machine | 88, 90, 77 | 53, 62, 62 | |
+| `cpu_overload`, steady delay p99 | 714, 662, 912 | 276 | |
+
+They save a third of the cost, for 8 ms on a quiet machine. An encoder that is busy over two thirds of the time, or that shares its core, cannot make up for the withheld frames.
+**Wrong guess:** that single frames in a segment's last 800 ms would be enough. That gave 95 and 70 ms on the shared machine, for 0.199 cores.
+
+A primary now asks for single frames, for 60 s, when a segment's last frame has queued behind two others. My first version failed a `--cpu-quota` seed: a node whose protocol thread was behind also saw such queues,
+and the extra messages kept it behind. The request now ends when the processing delay exceeds 50 ms.
+
 ### Roofline
 
 | Per channel | Floor, computed | Measured |
@@ -83,6 +101,18 @@ The figure is the sum of the nodes' `vmesh_peer_sent_packets_total` before the f
 
 **Wrong guess:** that one frame a second and rare heartbeats would reach the 400 that 3,000 channels need on our VMs. About 470 packets/s depend on
 neither. They were not counted by kind. Likely causes are each segment's commit notices and delivery, and that a lossy link sends a small message twice and acknowledges it separately.
+
+Counted by kind, on 250 nodes with 30 channels at 2 frames/s, 50 viewers and the probes, a channel had 833 packets/s and 0.16 cores:
+
+| Per channel and second | Count |
+| --- | --- |
+| Heartbeats; their replies; their ticks | 270; 135; 109 |
+| Delivery subscriptions; notices. The clients made one join a second per channel, and each subscribes to the whole ladder | 82; 139 |
+| Packets without a message; timers of links | 136; 156 |
+| Appends, acknowledgements and sync notices | 72 |
+
+A 6 Mbit/s channel on 12 nodes has about 1,090 events a second: 405 of liveness, 120 encoder results, 100 syncs, and 280 log messages. **Not built**, with the estimated share of those events:
+one answered heartbeat per 100 ms (13%; it leaves 45 ms of margin in a 500 ms outage), one wakeup per batch of encoder results (7%), and syncing unawaited chunks with the next frames (4%, and 45% of the syncs). Together they would give about 0.12 cores.
 
 ## 1,000 processes
 

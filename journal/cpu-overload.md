@@ -62,3 +62,37 @@ With 16 busy loops on its two cores, `test_overload.py` failed at its first wait
 but its encoders burned real CPU at nice 10, so the product was right to shed. The pool also lost budget whenever a thread woke over
 5 ms late. It now carries over 200 ms while jobs wait. With an eighth of the cost and of the budget, the test passed 3 of 4 such runs, and with
 timer encoders as well, 2 of 2.
+
+## A priority inversion between nodes
+
+`test_unwatched_channels_lose_their_top_rendition_and_regain_it` timed out once under ThreadSanitizer. Six more runs passed. In 48 runs on saturated cores, one showed the same timeout with no node starved:
+a node held the watched 720p beside five lowest renditions, and paused it, while its standbys encoded unwatched 720p. Each node ranked only its own renditions, so a channel with 900,000 viewers could have met the same.
+In another run a new primary, which assumes 30 frames/s until it has read a frame, doubled the estimated load for 200 ms.
+
+A standby's offer now lists the renditions that it would pause first. One with over twice their audience may take their cores. A primary is not ranked in its first 250 ms.
+
+## Forgetting the capacity made leases circulate
+
+In `cpu_overload`, the quota of 0.6 cores leaves the encoders about 0.37. A node measured that, forgot it after 6 s, offered 0.3 cores that it did not have, and starved again. Some renditions were renamed four times in 90 s.
+Each row adds one change, on 3 to 5 cores of a shared machine. The counts are of the whole run, including the cabinet's loss and return.
+
+| Change | Moves | Pauses | Bitrate, % | Steady delay p99, ms (limit 500) |
+| --- | --- | --- | --- | --- |
+| Before | 49 | 60 | 81 | 774 |
+| Displacement by audience | 70 | 41 | 84 | 505 |
+| **Dropped:** offer only measured cores while a rendition is paused or waiting | 56, 46 | 40, 50 | 84, 83 | 862, 869 |
+| Instead, for 60 s admit only as far as jobs have sped up | 21, 26 | 8, 11 | 95, 89 | 810, 1,061 |
+| No move while the lagging encoders idle | 21, 17, 17 | 15, 11, 14 | 78, 85, 88 | 714, 662, 912 |
+| [No batches for an encoder that is behind](channel-cost.md#batches-only-for-encoders-that-have-time) | | | | 505; two runs passed with no steady sample |
+| Release 0.2.0 | | | 77, 80 | 161; one run with no steady sample |
+
+The dropped rule failed because a node that tests its own paused renditions looks healthy for some seconds. A longer constant lifetime would break P15, which allows 15 s. The encoder pool therefore reports each job's run time, and
+cost over run time shows at once when a limit is lifted. The 60 s bound remains because an H.264 job's cost is only a model. The overload returns once after each such minute.
+
+The run time also tells who is slow. In `vmesh-sim --seeds 1..120 --cpu-quota`, the protocol threads are, and ten seeds failed, five of them by a second move.
+
+| If the lagging encoders were idle | Failing seeds |
+| --- | --- |
+| Before | 10 |
+| **Wrong guess:** that is no starvation | 7. No second move, but three new misses of P15: pausing also relieves the protocol thread |
+| It pauses renditions, and moves none | 4: 9 and 19 (`no_progress`), 110 (`expired`), 70 (P15) |

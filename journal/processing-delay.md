@@ -45,7 +45,7 @@ In those six runs, no lease moved for `degraded_link` or `no_progress`, two expi
 
 ## Open defects
 
-**The simulator.** At df8359f, `vmesh-sim --seeds 1..40 --cpu-quota` fails five seeds. In 9 and 19 a lease moves for `no_progress`, in 26 and 28 a rendition moves twice, and in 38 service
+**The simulator.** `vmesh-sim --seeds 1..120 --cpu-quota` fails [four seeds](cpu-overload.md#forgetting-the-capacity-made-leases-circulate). In 9 and 19 a lease moves for `no_progress`, in 110 one expires, and in 70 service
 is not whole after 15 s. `CpuQuotaSeedTest` runs only seeds 1 to 4.
 
 **Cabinet losses near CPU saturation.** Base ran `reference_network` at 0.7 cores per node under `taskset -c 4-7`. In 20 losses, three takeovers overloaded their node and caused a second move (P17),
