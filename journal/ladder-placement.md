@@ -73,7 +73,7 @@ but spread placement needs 1.25 x 1.76 = 2.2 cores on average on every node. Its
 
 The node killed a worker that was silent for 3 s, and committed black pictures. Under CPU starvation that destroyed valid ones. A longer timeout only moves the limit, and
 none at all lets a blocked worker hold a thread of the shared pool. The node now checks once a second while a request is unanswered. It kills a worker whose CPU clock has stopped
-and which has no runnable thread, or which has used 3 s of CPU per rendition. `PipelineTest.StarvedWorkerLosesNoPicture` fails with the old timeout.
+and which has no runnable thread, or which has used 3 s of CPU per rendition. `SharedWorkerTest.StarvedWorkerLosesNoPicture` fails with the old timeout.
 No test covers the 3 s limit.
 
 A worker that was stopped or killed without its node still gave black pictures. Neither says anything about the input, so the primary now replays from the keyframe, as after a takeover. Only a crash or an exceeded CPU limit is concealed.

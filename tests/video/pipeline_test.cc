@@ -1,22 +1,16 @@
 // Compares each rendition's decoded pictures and sound with the input's.
 
-#include "video/pipeline.h"
-
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <sys/wait.h>
 
 #include <cmath>
-#include <csignal>
-#include <fstream>
 #include <future>
-#include <random>
-#include <thread>
 
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
 #include "core/big_endian.h"
 #include "source/normalizer.h"
+#include "video/pipeline_fixture.h"
 
 namespace vmesh::test {
 namespace {
@@ -25,100 +19,6 @@ using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::Field;
 using ::testing::HasSubstr;
-
-constexpr double kMinPsnr = 33;  // Consecutive pictures have less than 25 dB.
-constexpr double kTimeTolerance = 0.002;
-constexpr int kSampleRate = 48'000;
-const std::string kFit =
-    "scale='min(128,2*round(36*dar))':'min(72,2*round(64/dar))':"
-    "out_range=tv,format=yuv420p,pad=128:72:(ow-iw)/2:(oh-ih)/2";
-
-// A smooth pattern without symmetry, which moves with every frame.
-std::string create_video_input(double seconds, const std::string& fps = "15",
-                               const std::string& size = "256x144") {
-  return fmt::format(
-      "-f lavfi -i \"nullsrc=s=32x18:r={}:d={},format=yuv444p,geq='120+50*sin(X/5+N)+2*(X-2*Y)':"
-      "'128+40*sin(Y/5+N/3)':'90+2*X',scale={},setsar=1,format=yuv420p\" ",
-      fps, seconds, size);
-}
-
-// Its volume changes every 100 ms, and repeats only after 1.3 s.
-std::string create_audio_input(double seconds) {
-  return fmt::format(
-      "-f lavfi -i \"aevalsrc='sin(3000*t)*(1+mod(5*floor(10*t),13))/16':s=48000:d={}\" ", seconds);
-}
-
-// Returns the RMS amplitude in the middle half of each 100 ms.
-std::vector<double> measure_volumes(const std::vector<std::int16_t>& samples) {
-  constexpr std::size_t kWindow = kSampleRate / 10;
-  std::vector<double> volumes;
-  for (std::size_t start = 0; start + kWindow <= samples.size(); start += kWindow) {
-    double sum = 0;
-    for (std::size_t index = start + kWindow / 4; index < start + 3 * kWindow / 4; ++index) {
-      sum += std::pow(samples[index], 2);
-    }
-    volumes.push_back(std::sqrt(2 * sum / kWindow));
-  }
-  return volumes;
-}
-
-// Each expected picture appears once and at its time. Only a segment in a pause adds a repetition.
-void expect_pictures(const Pictures& actual, const Pictures& expected, std::size_t repeat_count = 0,
-                     double min_psnr = kMinPsnr) {
-  EXPECT_EQ(actual.size(), expected.size() + repeat_count);
-  std::size_t next = 0;
-  for (const Picture& picture : actual) {
-    if (next < expected.size() && picture.time_s > expected[next].time_s - kTimeTolerance) {
-      ASSERT_NEAR(picture.time_s, expected[next++].time_s, kTimeTolerance);
-    }
-    ASSERT_GE(compute_psnr(picture, expected.at(next - 1)), min_psnr) << picture.time_s << " s";
-  }
-  EXPECT_EQ(next, expected.size());
-}
-
-class PipelineTest : public ::testing::Test, protected Pipeline {
- protected:
-  void encode_input(const std::string& arguments, const std::string& name = "in.ts") const {
-    const bool is_mp4 = name.ends_with(".mp4");
-    run_ffmpeg(
-        fmt::format("{} -fps_mode passthrough -c:v libx264 -crf 14 -threads 1 -c:a aac {} {}",
-                    arguments, is_mp4 ? "-movflags faststart" : "", name));
-  }
-
-  void publish_input(const std::string& arguments, const std::string& name = "in.ts") {
-    encode_input(arguments, name);
-    publish_session(demux_file(name));
-  }
-
-  void expect_sound(const std::string& actual_name, const std::string& expected_name) const {
-    const std::vector<double> actual = measure_volumes(decode_sound(actual_name));
-    const std::vector<double> expected = measure_volumes(decode_sound(expected_name));
-    ASSERT_GE(actual.size(), expected.size());
-    for (std::size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
-      ASSERT_NEAR(actual[index], expected[index], 1000) << index * 100 << " ms";
-    }
-  }
-
-  // A hole in either track stalls a player.
-  void expect_contiguous_audio(const std::string& name) const {
-    std::istringstream times(probe_file(name, "a", "packet=pts"));
-    std::int64_t previous = 0;
-    times >> previous;
-    for (std::int64_t time = 0; times >> time; previous = time) {
-      ASSERT_NEAR(time - previous, 1024, 512) << time;
-    }
-  }
-
-  static void expect_playable(const Segments& segments) {
-    for (const Segment& segment : segments) {
-      EXPECT_TRUE(segment.media.independent());
-      EXPECT_LT(segment.duration_s, 2.5);
-      EXPECT_TRUE(segment.media.config().has_video() && segment.media.config().has_audio());
-      // The audio of a short last segment may precede its pictures.
-      EXPECT_TRUE(segment.media.audio_byte_count() > 0 || segment.duration_s < 0.5);
-    }
-  }
-};
 
 TEST_F(PipelineTest, LastSegmentKeepsTheAudioThatFollowsItsLastPicture) {
   publish_input(create_video_input(3) + create_audio_input(3.3));
@@ -321,84 +221,6 @@ INSTANTIATE_TEST_SUITE_P(
         {"SoftPulldown", "256x144", "-x264-params pulldown=32"},
     }),
     ::testing::PrintToStringParamName());
-
-TEST_F(PipelineTest, SharedDecoderChangesNoByteWhicheverRenditionLeads) {
-  publish_input(create_video_input(6) + "-g 20");
-  std::array renditions = {start_rendition(kTranscoded), start_rendition(kTranscoded),
-                           start_rendition(kTranscoded)};
-  std::mt19937 random(1);
-  while (!std::ranges::all_of(renditions, &Rendition::has_finished)) {
-    Rendition& rendition = renditions.at(random() % renditions.size());
-    for (auto count = random() % 10; count > 0 && !rendition.has_finished(); --count) {
-      ASSERT_TRUE(rendition.encode_record());
-    }
-  }
-  const Segments expected = encode_rendition(kTranscoded);
-  for (const Rendition& rendition : renditions) {
-    EXPECT_TRUE(
-        std::ranges::equal(rendition.get_segments(), expected, {}, &Segment::body, &Segment::body));
-  }
-}
-
-// Requires that the calling thread has one child.
-pid_t find_worker_pid() {
-  pid_t pid = 0;
-  if (!(std::ifstream("/proc/thread-self/children") >> pid)) throw std::runtime_error("no worker");
-  return pid;
-}
-
-TEST_F(PipelineTest, StarvedWorkerLosesNoPicture) {
-  publish_input(create_video_input(0.4, "15", "1920x1080") + "-preset superfast -bf 0");
-  const auto connection = get_worker().open_connection();  // Starts the process.
-  // Emulates a CPU quota that is too small for an answer within 4 s.
-  const std::jthread throttle([pid = find_worker_pid()] {
-    for (int period_index = 0; period_index < 80; ++period_index) {
-      kill(pid, SIGSTOP);
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
-      kill(pid, SIGCONT);
-    }
-  });
-  Rendition starved = start_rendition(kTranscoded);
-  while (!starved.has_finished()) ASSERT_TRUE(starved.encode_record());
-  expect_pictures(decode_pictures(write_segments(starved.get_segments())),
-                  decode_pictures("in.ts", kFit));
-}
-
-TEST_F(PipelineTest, StoppedOrKilledWorkerIsReplacedAndLosesNoPicture) {
-  publish_input(create_video_input(3));
-  const Pictures expected = decode_pictures("in.ts", kFit);
-  std::array renditions = {start_rendition(kTranscoded), start_rendition(kTranscoded)};
-  for (const int signal_number : {SIGSTOP, SIGKILL}) {
-    for (int index = 0; index < 10; ++index) {
-      for (Rendition& rendition : renditions) ASSERT_TRUE(rendition.encode_record());
-    }
-    const pid_t pid = find_worker_pid();
-    ASSERT_EQ(kill(pid, signal_number), 0);
-    siginfo_t status{};
-    ASSERT_EQ(waitid(P_PID, pid, &status, WSTOPPED | WEXITED | WNOWAIT), 0);
-    for (Rendition& rendition : renditions) EXPECT_FALSE(rendition.encode_record());
-    EXPECT_NE(kill(pid, 0), 0);
-  }
-  for (Rendition& rendition : renditions) {
-    while (!rendition.has_finished()) ASSERT_TRUE(rendition.encode_record());
-    expect_pictures(decode_pictures(write_segments(rendition.get_segments())), expected);
-  }
-}
-
-TEST_F(PipelineTest, StalledRenditionDelaysNoOtherAndLosesNoPictureBeyondTheDecoderCache) {
-  publish_input(create_video_input(4, "15", "1920x1080") + "-preset superfast");
-  Rendition stalled = start_rendition(kTranscoded);
-  Rendition leading = start_rendition(kTranscoded);
-  for (int index = 0; index < 5; ++index)
-    ASSERT_TRUE(stalled.encode_record() && leading.encode_record());
-  while (!leading.has_finished()) ASSERT_TRUE(leading.encode_record());
-  EXPECT_FALSE(stalled.encode_record());
-  while (!stalled.has_finished()) ASSERT_TRUE(stalled.encode_record());
-  const Pictures expected = decode_pictures("in.ts", kFit);
-  for (const Rendition* rendition : {&stalled, &leading}) {
-    expect_pictures(decode_pictures(write_segments(rendition->get_segments())), expected);
-  }
-}
 
 TEST_F(PipelineTest, SourceDeclaresTheAspectRatioOfTheSpsOrElseOfTheContainer) {
   publish_input(create_video_input(0.2, "15", "180x144") + "-vf setsar=64/45");
