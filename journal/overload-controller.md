@@ -11,7 +11,103 @@ Release 0.2.0 compared egress with the configured `uplink_mbps`, and nothing els
 
 A refused join also counted as five times its bitrate, so joins alone could withdraw renditions.
 
-## Design
+## The third version
+
+It changes the [second](#the-second-version) in the three places below. All runs had nine cores of a shared 32-vCPU guest. **Its speed varied by a factor of 1.5 within minutes:**
+one binary of the second version had 6,481, 3,540, 3,932 and 4,204 playing at 27,000 offered. Compare only neighbouring rows; most are one run.
+
+### A large cabinet
+
+The host is one cause: the scenario takes all nine cores, and 20 nodes with as many viewers each still take seven. But that smaller run showed a defect too.
+
+A withdrawal answers 503, so its viewer moves to its backup, which is in another cabinet. It moves back only when it tries the withdrawn rendition again, after three fast
+fetches. A slow node therefore collects viewers and never loses them. One of the 12 small nodes had 1,870 connections and a queue of 22 s, while a node of the large cabinet had 130,
+looked idle and admitted more. The small cabinets also hold most replicas, which would explain the segments that were `unavailable`.
+**Wrong guess** of the second version: that utilization had to include the wait for the upstream.
+
+Now a saturated node with nothing left to withdraw refuses the first playlist request of a connection that has not joined there. A viewer that joins again goes to the least loaded candidate.
+The two were not measured apart. Backups inside a cabinet that has most nodes were considered, but would cost its viewers their redundancy.
+
+| `large_cabinet_overload` | Playing | Rebuffering | Moves | Violations |
+| --- | --- | --- | --- | --- |
+| Second version | 7,556; 7,154 | 50%; 52% | 5; 4 | 862; 293 |
+| Third | 13,436 | 1.9% | 0 | 270: late joins (P10), and four of P13 |
+| Second, with `topology.cabinets=[14,2,2,2]` and 9,230 viewers | 6,599 | 2.1% | 0 | 0 |
+| Third, likewise, in an intermediate build | 6,390 | 0 | 0 | 0 |
+
+### A CPU quota
+
+**Where the quota goes.** At 27,000 offered, viewer threads had 75% of a node's time and the protocol thread 18%. In the ramp, handshakes were 46% of the viewer threads and segments 33%.
+No function of a handshake stood out: key generation was 13% of it and the signature 15%. Loopback delivery to the client, which the kernel charges to the sender, was 18% of the threads.
+
+| Roofline, from the nodes' counters | Fast host | Slow host |
+| --- | --- | --- |
+| A join, admitted or refused | 0.43 ms | 0.65 to 0.7 ms |
+| A viewer-second | About 78 µs per Mbit/s at the preferred bitrates | 85 µs, plus 54 µs per Mbit/s |
+| Joins a second that take all 1.25 cores of the viewer threads | 2,900 | 1,800 |
+| Viewers at 750 kbit/s in 72% of those cores | | 7,200 |
+
+So on the slow host the four arrival rates take 25, 50, 75 and 125% of the viewer threads, and **a full audience and an answer to every join exclude each other from about 500 joins a second.**
+The one lever left was the bitrate. A withdrawal is a poor way to lower it: its viewers reconnect about every 6 s, which costs about 60 µs a second, more than the step from 1.5 Mbit/s frees.
+
+| Variant | Offered | Playing | Rebuffering | Late joins | What it showed |
+| --- | --- | --- | --- | --- | --- |
+| Second version, on 0.24 cores | 13,500 | 2,933 | 0.01% | 17,313 | |
+| Utilization without handshakes | 13,500 | 2,149 | 34% | 50,019 | Playing viewers got 45% of a thread with a queue of 20 s: the quota ends each time slice early, so slices of 1 and 4 ms are equal |
+| And the uplink's rules unchanged | 13,500 | 3,069 | 22% | 51,968 | The same |
+| A balance that holds joins to 25% | 13,500 | 1,521 | 1.2% | 102,225 | Accepts outran closes, and no join finished. The host was saturated |
+| Second version, on 0.4 cores | 27,000 | 4,204 | 0.33% | 71,982 | |
+| Joins at 25%, and a listen backlog of 100 ms, so that the kernel drops the excess | 27,000 | 5,035 | 0 | 177,431 | A repeated SYN arrives just before its client's timeout, and nobody gets `Retry-After` |
+| The same with 50% until a segment has waited 1 s | 27,000 | 5,306 | 0 | 146,910 | |
+| And small segments first, with admission by the load at the lowest rendition | 18,000 | 6,596 | 0 | 93,751 | The bitrate falls to 47% with no withdrawal |
+| **The same with the newest handshake first, and the full backlog** | 18,000 | 6,373 | 0.01% | 25,265 | The short backlog was removed without a commit |
+
+- **The load at the lowest rendition** was first taken as proportional to bytes. That overfilled nodes: the model's cabinet loss failed, and the real one rebuffered 1.5%. With 1.5 Mbit/s for a viewer's
+  requests it was 0.9%, and 5,606 played instead of 6,243.
+- **Withdrawal on the CPU** first needed a wait of 4 s. The model showed that viewers which cannot adapt never cause one, since each has one request outstanding. It now needs 6 s of saturation.
+- Giving joins half of the thread until a wait of 3.5 s, or admitting up to 105%, left as many late joins in `cpu_quota_cabinet_loss`: 1,759 and 1,887. The second version had 556 beside them,
+  with 4,782 playing against 5,521 and 5,334, and 3.2% rebuffering against 1.9 and 1.5%.
+- Not tried: omitting the session ticket under overload, which is at most a sixth of a handshake.
+
+The final series ran the three versions in turn, once each, with `duration_s=48`, while the host was slow. Cells are viewers playing; rebuffering; late joins.
+
+| Offered | Third version | Second | 0.2.0 |
+| --- | --- | --- | --- |
+| 9,000 | 5,631; 0; 382 | 5,674; 0; 1,230 | 6,387; 5.7%; 7,752 |
+| 18,000 | 4,573; 0; 43,532 | 3,969; 0; 17,589 | 6,776; 3.9%; 83,411 |
+| 27,000 | 3,676; 0; 173,705 | 3,399; 0; 99,459 | 4,775; 9.3%; 180,424 |
+| 45,000 | 3,137; 0; 354,779 | 1,143; 24%; 286,272 | 204; 42%; 336,302 |
+
+**The goal is missed.** Admitted viewers are now safe at every load, and only P10 is violated. But the audience at five times is 56% of that at one time, and nothing is gained at one time.
+From twice the capacity on, more joins are late than before. At 45,000 only 7% of the sessions got a refusal, against 30%; the likely cause is that accepting and closing the connections of clients
+that time out fills the joins' share. Viewers still play 64 to 69% of their bitrate. Cheaper handshakes, or TLS ended elsewhere, are the next step.
+
+### An uplink below its setting
+
+The pauses come in the first 4 s of a surge. Its first viewers fill the kernel's buffers before any limit exists. To drain them the limit fell from 58 to 38 Mbit/s, and stayed there for over 4 s.
+Each row is the first 26 s at 1,200 or 1,500 viewers, with four to six runs at a time.
+
+| Variant | Runs | With a P9 violation | With a move | Rebuffering, % |
+| --- | --- | --- | --- | --- |
+| Second version | 3 | 1 | 0 | 0.7 to 4.9 |
+| The forecast of joins is a bitrate, which counts against the limit once that is known | 6 | 4 | 1 | 0.4 to 3.4 |
+| And successive decreases count as one, so probing is faster (rejected) | 6 | 4 | 5 | 1.0 to 20 |
+| The second row, and a capacity of at most the limit | 3 | 1 | 1 | 0.05 to 2.4 |
+| And relays paced by the limit (not kept) | 3 | 1 | 0 | 0.2 to 1.0 |
+| And utilization from the present limit (not kept: one P15) | 3 | 1 | 0 | 0.04 to 0.4 |
+| **The fourth row, and a return to 90% of the carried rate after the drain** | 8 | 1 | 1 | 0.01 to 0.5 |
+
+Whole runs of the last row at 300, 600, 900 and 1,500 viewers had 269, 293, 300 and 298 playing, at most 0.03% rebuffering, and no P9. The last had two P13 and one move, all within 4 s of the surge's start.
+
+### Open
+
+- Before its first queue a node has no limit, so a surge can still delay an acknowledgement or move a lease once. An initial limit that rises with use might prevent that.
+- A round trip includes the peer's queue. One node took its peers' queues for its own, and set 9 Mbit/s on a link of 60.
+- Relays' pushes are still paced by `uplink_mbps`.
+- `surge` was not run again. Unthrottled CPU has no run of this version.
+- A node now admits viewers that cannot adapt until it is saturated, and may then withdraw their rendition, as on an uplink.
+
+## The second version
 
 `LoadMonitor` has the trigger and `OverloadController` the actions. For a queue that works whenever it has work, the busy share of time is load over capacity, whatever
 the bottleneck. So one utilization covers the pacer, the threads and a quota. Only playing connections count, or a flood of joins would withdraw renditions.
@@ -30,10 +126,9 @@ The [first version](#the-first-version) kept 0.2.0's `LoadShedder`, and rebuffer
 | `CpuLimiter` reads the delay of messages, not the run queue | It tolerates one period of a quota | `CpuLimiterTest` |
 | Handshakes get as much time as segments, until those are overdue | Admitted viewers need them after a cabinet loss | None |
 
-The checker's P15 now also excuses a refusal once nodes have used 70% of `node_cores`; it had no notion of viewers' CPU. Nobody else has reviewed that. The measure includes waste,
-and its total sometimes drops for a sample without a fault, so that the rebound can excuse a refusal wrongly.
+The checker's P15 also excuses a refusal once nodes have used 70% of `node_cores`, [up to a bound](test-review.md); it had no notion of viewers' CPU.
 
-## Goodput
+### Goodput
 
 Commit 1ffd122 and 0.2.0 alternately, with the same generator, on 8-core AMD EPYC VMs. **One run each, not three.** The uplink series shared its VM with other scenarios.
 *Playing* is the mean of the surge's last 10 s, as in `tools/plot_goodput.py`. Capacity is taken as 300 and 9,000 viewers. *Bitrate* is the share of the preferred one.
@@ -77,7 +172,7 @@ and 5,339 of 18,000, with under 0.01% rebuffering. Beside it 0.2.0 had 9,006 at 
 of the remaining 1.04 cores. So handshakes bind at 45,000. They do not explain the lower goodput at 9,000. There viewers keep a third more bitrate, and the audience was still
 growing when the surge ended, while refused viewers waited out `Retry-After`.
 
-## Other scenarios
+### Other scenarios
 
 The last figure of a row is of 1ffd122, and earlier ones are of the branch before its rebase.
 
@@ -95,14 +190,7 @@ The last figure of a row is of 1ffd122, and earlier ones are of the branch befor
 | `large_cabinet_overload` | 41; 49 | **Fails** P3, P9, P10, P13 and P24, with 1 and 2 moves. 0.2.0: 52% and 17 moves, but no late join |
 | `surge` | 56; 47 | **Collapses** after 47,000 and 60,000 of 93,400 viewers, with 31 and 10 moves and 3% refused |
 
-## Open
-
-- `surge` puts 18 nodes and 12 generator processes on 8 cores, which may be the cause. There is no run of 0.2.0 or on a larger host, so a regression is not excluded.
-- In the first `large_cabinet_overload`, 13,677 segment requests got 503 `unavailable`, while sampled nodes were often below 75%. A guess: an edge that is not supplied sends little,
-  looks idle and admits more. Utilization ignores the wait for the upstream.
-- On the CPU, refused joins never cause a withdrawal, so bitrate wins over audience.
-- Relays' pushes are still paced by `uplink_mbps`.
-- Unthrottled CPU and handshakes have one load each, and the two series have no cabinet loss.
+`surge` put 18 nodes and 12 generator processes on 8 cores, which may be the cause. Unthrottled CPU and handshakes have one load each, and the two series have no cabinet loss.
 
 ## The first version
 
