@@ -51,7 +51,17 @@ Batches alone, with `frame_batch_duration` of 200 ms and off, on loopback. The q
 | `segment_delay` on 10 cores of a shared machine | 88, 90, 77 | 53, 62, 62 | |
 | `cpu_overload`, steady delay p99 | 714, 662, 912 | 276 | |
 
-They save a third of the cost, for 8 ms on a quiet machine. An encoder that is busy over two thirds of the time, or that shares its core, cannot make up for the withheld frames.
+On the quiet machine, three scenarios then ran at a time, on 10 or 11 cores each. Failover p99 / segment delay p99, in ms; the host withheld 306 and 635 CPU seconds in the first round, and under 36 later:
+
+| | Batches | Single frames |
+| --- | --- | --- |
+| `reference_network` | 875 / 145; 789 / 142; 774 / 132 | 949 / 152; 810 / 136; 784 / 118 |
+| Without loss | 829 / 147; 865 / 137; 796 / 144 | 906 / 137; 824 / 132; 795 / 123 |
+| `failover` | 841 / 179; 769 / 149; 730 / 156 | 847 / 166, with six violations; 781 / 122; 728 / 113 |
+
+**Wrong guess:** that batches had caused the slower failovers on rented VMs. Withheld CPU time moves that figure, and batches do not.
+
+They save a third of the cost, for 8 to 40 ms of segment delay on a quiet machine. An encoder that is busy over two thirds of the time, or that shares its core, cannot make up for the withheld frames.
 **Wrong guess:** that single frames in a segment's last 800 ms would be enough. That gave 95 and 70 ms on the shared machine, for 0.199 cores.
 
 A primary now asks for single frames, for 60 s, when a segment's last frame has queued behind two others. My first version failed a `--cpu-quota` seed: a node whose protocol thread was behind also saw such queues,
