@@ -124,9 +124,12 @@ class TranscodeProcess {
   // cause that the first one saw.
   [[nodiscard]] Error terminate(const std::optional<Error>& cause = {}) {
     const std::lock_guard lock(mutex_);
-    if (exit_cause_) return *exit_cause_;
-    ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
-    return exit_cause_.emplace(cause.value_or(create_exit_error(reap_child(pid_))));
+    if (!exit_cause_) {
+      ::kill(pid_, SIGKILL);  // Does not change the status of a process that is already exiting.
+      exit_cause_.emplace(cause.value_or(create_exit_error(reap_child(pid_))));
+    }
+    // A copy would share its message between the connections' threads.
+    return {exit_cause_->get_code(), "{}", exit_cause_->get_message()};
   }
 
  private:
