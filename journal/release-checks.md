@@ -16,8 +16,8 @@ The cost, overload, storage and playback changes were each tested alone. Togethe
 Twelve separate 6-vCPU VMs at 1%, losing cabinets in rotation, gave 897 (maximum 1,183) and 213, with no violation. The nodes did not log at `debug`, so the audits of their logs were left out.
 On loopback and 32 cores, alternately with 0.2.0, `segment_delay` at 65be14e gave 51, 57 and 42 ms against 31, 33 and 36. `surge` had no refusal or rebuffering in either, but all six runs were invalid by generator lateness.
 
-The tail is in the stages `encode` (p99 121 to 323 ms) and `replay`. The cause is not established. The first suspect is [frame batching](channel-cost.md), which leaves an encoder little slack
-before a segment's end. The hypervisor also withheld 85 to 823 CPU seconds from these VMs in an hour. **Next step:** run 04ce01b, the same without batches, and 4740895 alternately. That comparison was started, and its results were lost.
+The tail is in the stages `encode` (p99 121 to 323 ms) and `replay`. I suspected frame batches. [A comparison](channel-cost.md#batches-only-for-encoders-that-have-time) showed that they add to the segment delay, but not to the failover delay.
+That follows the CPU time that the hypervisor withholds, which was 85 to 823 s in an hour on these VMs.
 
 ## Other results
 
@@ -28,8 +28,26 @@ before a segment's end. The hypervisor also withheld 85 to 823 CPU seconds from 
 | `small_disks` | Passes 6 of 6 |
 | `check_cluster.py`, on loopback, at 738633e | Passes for all three faults on all three roles; the longest delay is 0.56 s |
 | `failover`, on loopback and 8 cores | 816, 840 and 949 ms |
-| Cluster tests | **`test_unwatched_channels_lose_their_top_rendition_and_regain_it` timed out under ThreadSanitizer**, and passed in the other builds; not diagnosed |
+| Cluster tests | **`test_unwatched_channels_lose_their_top_rendition_and_regain_it` timed out under ThreadSanitizer**, and passed in the other builds; [fixed](cpu-overload.md#a-priority-inversion-between-nodes) |
 | `multi_host_fleet` on the reference network, cut to 240 nodes on 6 VMs, 60 channels and a surge of 9,000 | Passes: failover p99 729 ms, segment delay p99 148 ms, 3.1 cores per VM. With 300 channels, earlier code had collapsed at the VMs' limit of 140,000 packets/s |
 | Debian package, from 0.2.0 to 4740895, under systemd in a container on each of three VMs | All 84 stored objects keep their digests at each node. Keys work, a rotated key stays refused, and the new SRT URL works |
 
 The soak, and the separate VMs at other losses and under BBR have no result: the VMs' budget ran out before their output was copied. Copy each result when its run ends.
+
+## At dc5f1c4
+
+One 32-core host ran three scenarios at a time, on 10 or 11 cores each, with encoders that burn CPU, under BBR. Failover p99 / segment delay p99, in ms. No run had a violation, or a move without a fault.
+
+| Scenario | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| `reference_network` | 928 / **366** | 786 / 131 | 881 / 135 |
+| Without loss | 837 / **385** | 801 / 121 | 799 / 142 |
+| `failover`, on loopback | **1,034** / 163 | **819** / 138 | **856** / 151 |
+| CPU seconds withheld from these three | 656 | 15 | 437 |
+| 3% loss | 823 / **341** | 823 / 122 | 819 / 142 |
+| 1% in bursts | 815 / **290** | 779 / 163 | 765 / 152 |
+| `reference_network_outages` | 781 / **395** | 775 / 123 | 832 / 160 |
+| CPU seconds withheld from these three | 55 | 2 | 7 |
+
+Round 1's slow segments waited in `encode` (p99 200 to 302 ms, later 66 to 98). Withheld time alone does not explain that, and the cause is not established. The first round of db486d0 had no such tail.
+`failover` is also slower than at db486d0 (841, 769, 730), but those runs did not alternate with these. Single frames after each takeover cost CPU time, and may be the reason. **Next step:** alternate the two commits on a whole host.
