@@ -60,3 +60,43 @@ Counts are of run 2. Run 1 agrees, unless stated.
 
 P12, P16, P22 and P24; P10 and P15 under overload; P3's 600 s, wall-clock steps and disk corruption; P11's rejection of stale output, beyond its effect on bytes; replacement of controllers;
 full HLS validity; SRT; P26's geometry, colour, captions and refusals. The checker was not tested against deliberate defects.
+
+## Second check, at dc5f1c4
+
+A model that wrote none of the code repeated the check, with a new client and checker that are not in the repository. It shares only the reference codec.
+No response had a wrong byte or a second version, no acknowledged frame was lost, and no process crashed. **Uplink overload misses P9, P10, P15 and P16.**
+
+Everything was emulated on one machine, which also ran the CI: network namespaces, MTU 1,500, 1% loss between cabinets by nftables, and no added delay.
+A power loss was SIGSTOP, dropped packets, SIGKILL and erased evidence, so **unsynced writes survived**. Each cabinet had one node.
+
+| Scenario | Runs | Workload |
+| --- | --- | --- |
+| Faults | 2 of 640 s | Five cabinets, nine divergent channels (six low-latency), 162 viewers. Twelve faults of one cabinet, and three power losses of all, two of which lose a cabinet permanently |
+| Uplink | 3 of 175 s | Four nodes at 40 Mbit/s by `tc`, default settings, two channels. 30 players, whose start takes 68% of all uplinks for 5 s; then 600 more |
+| Encoders | 2 of 150 s | Two channels, then eight, at about 150% of the CPU: once by `cores = 0.4`, once by confining the cluster to two cores |
+| Resources | 1 of 640 s | A retention of 60 s, and 450 viewers that read nothing |
+| Video | 1 of 66 s | RTMP through a 4 s outage, a backup's takeover, and killed and stopped workers |
+
+| Promise | Observation |
+| --- | --- |
+| P4-P6, P8, P27 | No violation in the fault runs' 318,123 playlist and 601,657 media requests. 14,674 segments equal the reference codec's, and 9,906 match their parts |
+| P1, P2 | Hold, on one clock. The syncs of two parts, listed just after a restart, are inferred from `sync_recovered_entries` |
+| P7, P23 | All 292,266 acknowledged frames appear once, through 24 merges. Every merged channel was followed, and listed a new session 71 to 75 s after the restart |
+| P3 | All 84 listed parts of interrupted segments were served, as was every other URL at each surviving node, 3,170 per run at an age of 598 s. **The documented miss remains:** in a CPU-saturated trial at 60cc7b3, 5 of 82 such parts answered 503. One survivor and the lost replica had synced them, and they were listed under 70 ms before the power loss |
+| P9, P13 | With one cabinet down, at most 3.66 s between segments and 1.99 s to an acknowledgement. **Missed** in one uplink run: the overloaded channel's lowest rendition took 4.1 and 4.5 s |
+| P10 | All 42,554 joins of the uplink runs were answered within 0.8 s, and withdrawals began at the top. **Missed** in two runs: one request for the lowest playlist got 503 |
+| P15 | Holds for encoders: full service after 4 and 8 s. **Missed** in two uplink runs, narrowly: nodes withdrew the source while the 30 players started. In one, a node restored it 20.4 s after the overload; the other runs took 6 s |
+| P16 | No lease moved. **Missed** in the same two runs, because a withdrawal covers every channel: the other channel's source stopped for 7 to 10 s at three nodes, or at one node until after the overload |
+| P24 | At least 95.8% of the peak of 226 to 235 players kept playing, and no lease moved |
+| P11, P12, P18 | Epochs rose. Each of 6,015 checkpoints outside faults reached two standbys. No 500 ms outage moved a transcoder |
+| P21 | The first of two publishers got `fenced`. Four bad inputs got errors |
+| P22 | From the second quarter on, a node's peak memory rose by at most 3 MiB, to 60 MiB. Descriptors and disk were level |
+| P25 | All 1,980 pictures appear in order, in four renditions |
+
+The checker rejected ten doctored histories: a wrong byte in a segment and in a part, a second version, a playlist that goes backwards, an unsaved acknowledged frame, a missing merged name,
+a refused part, a missing sync, a missing checkpoint and a stall.
+
+Its errors: it first required a segment to equal its parts although the last had not been seen, took a withdrawn source for lost frames, and ended the overload before the players' last requests.
+It flagged 4.4 s between a merged channel's last segment and its new session as P9, although the broadcaster had no session for 2.4 s of that.
+
+Unchecked: lost unsynced writes, disk corruption and clock steps; P14, P17 and P19; overload of the viewer threads, and HTTPS; slow peers; that standbys do not encode; SRT; P26 beyond the order of pictures.

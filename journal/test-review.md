@@ -100,3 +100,23 @@ A third review, by a model that wrote none of these changes. "Restored" refers t
 | `RelayTreeTest` backoff | Measures a fallback instead of reading the factor | Equal or stricter: 5 s to recover for 20 s |
 | The decoder crash test; `test_disks.py`; the simulator's history | Asserts a shared node; damages references too; checks parts and 404s after a rollback | Stricter |
 | The other tests, `scenarios/`, `spec/` | Renames and additions | Equal |
+
+## From 738633e to dc5f1c4
+
+A fourth review, by a model that wrote none of these changes. It read the diffs, and reverted no fix. It found nothing that loses data, gives a wrong byte or crashes.
+Two source changes have a cost. `should_deflect` refuses an admitted viewer's first playlist, even the lowest, [against P10](promise-check.md#second-check-at-dc5f1c4). An input that deadlocks the decoder would now be replayed without bound instead of concealed; none is known.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `expect_sound` (f16336c) | No longer allows 0.5 s of missing sound at the end | Stricter. It still ignores surplus sound, and a loss within the last 100 ms |
+| Checker, P7 | Orders sessions by their first `READY`; probes continue after the run | Justified: that is the order in which a channel saves them. The deadlines are unchanged |
+| Checker, `verification_failure`; `GapFetcher` | Records failed requests for skipped numbers; a timeout of 8 s for 1 s | Stricter for 404 and 410. `rendition_shed` is final and not flagged, so the checker misses P3 after a merge |
+| Checker, P15 | CPU time beyond a bound of the demand excuses nothing | Stricter. It closes the open item above, up to 1.5 times the measured cost |
+| Simulator, `fetch_interrupted_parts` | New | Stricter for P5, but **weak for P3**: it accepts `rendition_shed` for every listed part. Only `PartMergeTest` guards 60f475a |
+| `merge_keeps_names` for P27 | Added, then removed | Equal. The simulator does not detect that defect for parts; `PartMergeTest` has the case |
+| `BlockedWorkerIsKilled` | Replaced by `StoppedOrKilledWorkerIsReplacedAndLosesNoPicture` | Stricter: the process must end, and every picture must remain |
+| `RefusesJoinsAndWithdrawsOnlyForViewers...`, `FollowsACpuQuotaThatChanges` | A withdrawal needs saturation, or viewers that do not adapt | Justified by new behavior. A new test covers viewers that adapt |
+| `OverloadControllerTest`, `RenditionWithdrawalTest` | CPU goodput of 0.6 for 0.4; a 12-fold overload; four restored tests | Stricter, though the queueing model changed with the scheduler |
+| `buffered_session_test.cc` | Default frame batches, and a wait of one batch | Stricter. The other scripted tests still run without batches |
+| The page's failover with parts | Moved; B-frames, one buffered range, three more players | Stricter in Chromium. With `--firefox`, it checks only that the index never falls |
+| Expected `Cache-Control`, `PART-HOLD-BACK` and steering; moved CPU and worker tests | New exact values; new files | Equal |
