@@ -128,6 +128,30 @@ TEST_F(LifecycleTest, FillsReturnedNodeGraduallyAfterRebalanceDelayAndThenStops)
   EXPECT_EQ(cluster.get_store().get_revision(), revision);
 }
 
+TEST_F(LifecycleTest, MovesNoPrimaryOffALightlyLoadedNode) {
+  for (const char* node_id : {"c4-n1", "c5-n1"}) cluster.set_isolated(node_id, true);
+  cluster.run_for(10s);
+  create_channels(3);  // 29% of the other nodes' encoder budgets.
+  for (const char* node_id : {"c4-n1", "c5-n1"}) cluster.set_isolated(node_id, false);
+  cluster.run_for(800s);
+  EXPECT_EQ(cluster.get_event_count("primary_rebalanced"), 0);
+}
+
+TEST_F(LifecycleTest, ControllersThatStartedTogetherDoNotRebalanceTogether) {
+  for (const char* node_id : {"c4-n1", "c5-n1"}) cluster.set_isolated(node_id, true);
+  cluster.run_for(10s);
+  create_channels(10);
+  for (const char* node_id : {"c4-n1", "c5-n1"}) cluster.set_isolated(node_id, false);
+  cluster.restart_controllers();
+  cluster.run_for(595s);
+  for (int interval = 0; interval < 2000; ++interval) {
+    const int move_count = count_moves();
+    cluster.run_for(100ms);
+    ASSERT_LE(count_moves() - move_count, 1);
+  }
+  EXPECT_GE(count_moves(), 6);
+}
+
 TEST_F(LifecycleTest, RegroupsH264LadderAfterTakeoversHaveSplitIt) {
   const auto get_primaries = [&] {
     const pb::ChannelConfig config = cluster.get_stored_config("video");

@@ -16,8 +16,6 @@ namespace {
 
 using Node = LoadModel::Node;
 
-// Below this share of its budget, a node keeps a new primary even if others have less load.
-constexpr double kBusyUtilization = 0.4;
 // A successor encodes its backlog at several times its cost, so a node that is merely within its
 // budget after a takeover catches up slowly. Above this share, first standbys go by load.
 constexpr double kCatchUpUtilization = 0.5;

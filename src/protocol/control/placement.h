@@ -12,6 +12,8 @@ namespace vmesh::control {
 
 inline constexpr int kReplicaCount = 3;
 inline constexpr int kCandidateCount = 3;
+// Below this share of its budget, a node keeps its primaries even if others have less load.
+inline constexpr double kBusyUtilization = 0.4;
 
 // Sets the slot, the replicas and the candidates of `record`, and adds them to `model`. Nodes in
 // `avoided_nodes` rank as suppressed. The renditions with a decoder get one primary node, if one

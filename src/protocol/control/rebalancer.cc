@@ -30,7 +30,10 @@ LogId get_log_id(const pb::ChannelRecord& record, int rendition_index) {
 
 void Rebalancer::handle_tick() {
   const MonotonicTime now = context_.get_time();
-  if (!move_throttle_.try_acquire(now, kMoveInterval)) return;
+  if (now < next_move_time_) return;
+  // Controllers in phase would not see each other's moves, and would choose the same nodes.
+  const Duration jitter(context_.generate_token() % (kMoveInterval / 4).count());
+  next_move_time_ = now + kMoveInterval + jitter;
   const Fleet fleet = list_stable_nodes();
   if (fleet.nodes.empty()) return;
   const Duration cooldown = std::min(kMaxChannelCooldown, context_.get_settings().rebalance_delay);
@@ -153,7 +156,10 @@ std::optional<RepairStep> Rebalancer::plan_primary_move(pb::ChannelRecord& recor
     if (rendition.cpu_us_per_frame() == 0 || !can_move(record, {index})) continue;
     const std::vector<int> group = list_decoder_group(record, index);
     const Node& source = *model.find_node(rendition.candidates(0));
-    if (!can_move(record, group) || get_utilization(source) <= fleet.mean_utilization) continue;
+    if (!can_move(record, group) ||
+        get_utilization(source) <= std::max(fleet.mean_utilization, kBusyUtilization)) {
+      continue;
+    }
     const Microcores cost = get_group_cost(record, group);
     // The target stays below the source's present load by a margin, so no move is ever undone.
     const auto target = std::ranges::find_if(fleet.nodes, [&](const Node* node) {

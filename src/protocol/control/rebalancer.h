@@ -45,7 +45,7 @@ class Rebalancer {
 
   ControllerContext& context_;
   ClusterState& state_;
-  Throttle move_throttle_;
+  MonotonicTime next_move_time_ = kDistantPast;
 };
 
 // Removes the handovers that have happened, or that their primary has ignored for too long.
