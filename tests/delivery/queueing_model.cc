@@ -194,7 +194,7 @@ QueueingModel::Job QueueingModel::take_segment() {
   return job;
 }
 
-// Handshakes get up to half of the time while segments wait, and a quarter once one is overdue.
+// Handshakes get up to 80% of the time while segments wait, and a quarter once one is overdue.
 void QueueingModel::run_server() {
   server_credit_s_ = std::min(server_credit_s_, 0.0) + to_seconds(kStep);
   double handshake_s = 0;
@@ -203,7 +203,7 @@ void QueueingModel::run_server() {
   while (server_credit_s_ > 0 && !(handshakes_.empty() && segments_.empty())) {
     const bool is_handshake =
         segments_.empty() ||
-        (!handshakes_.empty() && handshake_s * (is_overdue() ? 3 : 1) < segment_s);
+        (!handshakes_.empty() && handshake_s * (is_overdue() ? 3 : 0.25) < segment_s);
     const Job job = is_handshake ? handshakes_.front() : take_segment();
     if (is_handshake) handshakes_.pop_front();
     if (viewers_[job.viewer_index].has_left) continue;

@@ -203,6 +203,17 @@ TEST_F(HttpsServerTest, ResumesSessionFromTicketAndAcceptsKeyUpdate) {
   EXPECT_THAT(second->exchange_bytes(join_request_), EndsWith("secure"));
 }
 
+TEST_F(HttpsServerTest, AcceptsButIssuesNoTicketsWhileShortOfCpu) {
+  start_server();
+  const auto first = connect_client();
+  EXPECT_THAT(first->exchange_bytes(join_request_), EndsWith("secure"));
+  server_->set_limits({.egress_bps = 1e12, .cores = 1, .is_short_of_cpu = true});
+  const auto second = connect_client();
+  EXPECT_THAT(second->exchange_bytes(join_request_), EndsWith("secure"));
+  EXPECT_EQ(SSL_SESSION_has_ticket(SSL_get0_session(second->get_tls())), 0);
+  EXPECT_EQ(SSL_session_reused(connect_client(SSL_get0_session(first->get_tls()))->get_tls()), 1);
+}
+
 TEST_F(HttpsServerTest, AcceptsOnlyCheapKeyExchangeGroups) {
   start_server();
   const auto connect_with_group = [&](const char* name) {

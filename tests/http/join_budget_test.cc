@@ -24,7 +24,7 @@ TEST(JoinBudgetTest, KeepsTheSharesWhenAQuotaStopsTheThreadInATimeSlice) {
   for (const Duration join_time : {1ms, 20ms, 40ms}) {
     for (const Duration playing_time : {4ms, 20ms}) {
       SCOPED_TRACE(testing::Message() << join_time.count() << ", " << playing_time.count());
-      EXPECT_NEAR(measure_join_share(join_time, playing_time, 1s), 0.5, 0.02);
+      EXPECT_NEAR(measure_join_share(join_time, playing_time, 1s), 0.8, 0.02);
       EXPECT_NEAR(measure_join_share(join_time, playing_time, 2s), 0.25, 0.02);
     }
   }

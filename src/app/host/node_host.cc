@@ -198,7 +198,7 @@ void NodeHost::sample_resources() {
   const delivery::OverloadController& overload = core_.get_overload_controller();
   viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
                              .cores = overload.get_monitor().get_cpu_limit_cores(),
-                             .prefers_small_segments = overload.is_short_of_cpu(),
+                             .is_short_of_cpu = overload.is_short_of_cpu(),
                              .deflects_viewers = overload.is_deflecting_viewers()});
   sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
                                                            : kIdleSampleInterval);

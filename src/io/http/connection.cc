@@ -55,8 +55,11 @@ Connection::Progress Connection::process_io() {
   if (needs_tls_session_) {
     if (!socket_.is_readable()) return Progress::kBlocked;
     needs_tls_session_ = false;
-    tls_ = std::make_unique<TlsSession>(context_.shared->tls_context->create_session(), socket_,
-                                        context_.tls_buffers, context_.options.tls.key_usage_limit);
+    auto session = context_.shared->tls_context->create_session();
+    // A ticket saves CPU only if its viewer returns to this node.
+    if (context_.shared->is_short_of_cpu) SSL_set_num_tickets(session.get(), 0);
+    tls_ = std::make_unique<TlsSession>(std::move(session), socket_, context_.tls_buffers,
+                                        context_.options.tls.key_usage_limit);
   }
   if (tls_) tls_->set_socket(socket_);
   int step_count = 0;

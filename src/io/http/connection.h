@@ -42,7 +42,7 @@ struct SharedServerState {
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<double> cores_per_thread = 1;
   std::atomic<bool> deflects_viewers = false;
-  std::atomic<bool> prefers_small_segments = false;
+  std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.

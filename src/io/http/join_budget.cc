@@ -7,9 +7,9 @@
 namespace vmesh::http {
 namespace {
 
-// Admitted viewers need handshakes too, all at once after a withdrawal or a cabinet loss. But once
-// segments are overdue, their viewers keep most of the time.
-constexpr double kJoinShare = 0.5;
+// A join that gets no answer has no Retry-After and returns at once, whereas a viewer whose segment
+// is slow steps down. So joins have most of the time until segments are overdue.
+constexpr double kJoinShare = 0.8;
 constexpr double kOverdueJoinShare = 0.25;
 constexpr Duration kPriorityCredit = 4ms;
 constexpr Duration kMaxCredit = 25ms;

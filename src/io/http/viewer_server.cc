@@ -87,7 +87,7 @@ void ViewerServer::charge_peer_bytes(std::size_t size) {
 void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->pacer.set_rate(limits.egress_bps);
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
-  shared_->prefers_small_segments = limits.prefers_small_segments;
+  shared_->is_short_of_cpu = limits.is_short_of_cpu;
   shared_->deflects_viewers = limits.deflects_viewers;
 }
 

@@ -50,9 +50,10 @@ struct ViewerStatistics {
 
 // What the overload controller asks of the server.
 struct ViewerLimits {
-  double egress_bps = 0;                // Replaces ViewerServerOptions::uplink_bps. Above 0.
-  double cores = 0;                     // The threads share them equally. Above 0.
-  bool prefers_small_segments = false;  // See EgressScheduler.
+  double egress_bps = 0;  // Replaces ViewerServerOptions::uplink_bps. Above 0.
+  double cores = 0;       // The threads share them equally. Above 0.
+  // Small segments are sent first, and TLS 1.3 handshakes issue no session ticket.
+  bool is_short_of_cpu = false;
   // The first media playlist request of a connection that has not joined gets 503, so that its
   // player tries another node. A retry on that connection, or a request through a proxy, is served.
   bool deflects_viewers = false;

@@ -316,7 +316,7 @@ void Worker::run_requests(std::deque<WaiterId>& queue) {
 }
 
 bool Worker::run_granted_connections() {
-  context_.scheduler.set_prefers_small_segments(context_.shared->prefers_small_segments);
+  context_.scheduler.set_prefers_small_segments(context_.shared->is_short_of_cpu);
   const MonotonicTime end_time = context_.now + kSegmentTimeSlice;
   while (context_.now < end_time) {
     const auto grant = context_.scheduler.take_grant(context_.now);
