@@ -143,6 +143,19 @@ TEST_F(PacerTest, NewSessionHasBacklogOnlyAfterFailedConnections) {
   EXPECT_EQ(send_burst(), Pacer::kMaxBacklog / 1s * kFps + kLeadFrameCount + 1);
 }
 
+TEST_F(PacerTest, SessionCatchesUpAtANodeWhoseClockIsBehind) {
+  for (std::int64_t offset_ms = 0; offset_ms <= 30'000; offset_ms += 500) {
+    state.set_next_frame_index(0);
+    advance_time(1h);
+    connect();
+    add_frame();
+    advance_time(4s);
+    step_wall_clock(-offset_ms);
+    connect(true);
+    EXPECT_GE(send_burst(), kLeadFrameCount) << "offset_ms=" << offset_ms;
+  }
+}
+
 TEST_F(PacerTest, WallClockStepBackwardsDelaysNoFrame) {
   add_frame();
   step_wall_clock(-kHourMs);

@@ -19,9 +19,11 @@ constexpr Duration kMaxOvershoot = 2 * std::chrono::seconds(kSegmentSeconds);
 Duration get_initial_lead(const pb::FrameState& state, std::int64_t unix_time_ms, bool is_retry) {
   const bool resumes = state.next_frame_index() > 0;
   const Duration min_lead = resumes || is_retry ? -Pacer::kMaxBacklog : Duration::zero();
-  const milliseconds lead(state.schedule_unix_time_ms() - unix_time_ms);
+  milliseconds lead(state.schedule_unix_time_ms() - unix_time_ms);
   // No pacer permits such a lead, so the clocks of two nodes differ.
   if (lead > Pacer::kMaxLead + kMaxOvershoot) return min_lead;
+  // A lead never grows without frames, although this node's clock may be behind the writer's.
+  lead = std::min(lead, milliseconds(state.lead_ms()));
   if (resumes) return std::max<Duration>(lead, min_lead);
   return min_lead + std::max(lead, 0ms);
 }
@@ -51,6 +53,7 @@ void Pacer::add_frame(const pb::FrameState& previous, pb::FrameState& state,
   lead_ += get_frame_duration(previous, state);
   byte_count_ += static_cast<double>(byte_count);
   state.set_schedule_unix_time_ms(unix_time_ms_ + lead_ / 1ms);
+  state.set_lead_ms(lead_ / 1ms);
 }
 
 bool Pacer::accepts_frame() {

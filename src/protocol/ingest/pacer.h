@@ -22,7 +22,7 @@ class Pacer {
   Pacer(Context& context, const pb::FrameState& state, bool is_retry);
 
   // Counts the frame of `byte_count` bytes that turns `previous` into `state`, and sets
-  // state.schedule_unix_time_ms.
+  // state.schedule_unix_time_ms and state.lead_ms.
   void add_frame(const pb::FrameState& previous, pb::FrameState& state, std::size_t byte_count);
 
   // False while the connection must not be read. Requests a tick for the end of that time.
