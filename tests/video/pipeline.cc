@@ -114,11 +114,15 @@ std::string Pipeline::run_ffmpeg(const std::string& arguments) const {
 }
 
 std::vector<pb::MediaFrame> Pipeline::demux_file(const std::string& name) const {
+  return demux_output("cat " + name, "");  // A pipe is not paced.
+}
+
+std::vector<pb::MediaFrame> Pipeline::demux_output(const std::string& command,
+                                                   const std::string& options) const {
   const auto program =
       std::filesystem::read_symlink("/proc/self/exe").parent_path() / "vmesh-media";
-  // A pipe is not paced.
   const std::string output =
-      run_command(fmt::format("cat {} | '{}' demux -", name, program.string()));
+      run_command(fmt::format("({}) | '{}' demux {} -", command, program.string(), options));
   std::vector<pb::MediaFrame> frames;
   net::IngestParser parser;
   for (std::string_view rest = output; const auto message = parser.parse_message(rest);) {

@@ -71,6 +71,9 @@ class Pipeline {
 
   // Returns the frames of the file `name`.
   [[nodiscard]] std::vector<pb::MediaFrame> demux_file(const std::string& name) const;
+  // Returns the frames in the standard output of `command`. `options` are the demultiplexer's.
+  [[nodiscard]] std::vector<pb::MediaFrame> demux_output(const std::string& command,
+                                                         const std::string& options) const;
   void publish_session(const std::vector<pb::MediaFrame>& frames);
   // All renditions of a pipeline share one worker.
   [[nodiscard]] codec::TranscodeWorker& get_worker() const { return *worker_; }

@@ -6,7 +6,7 @@ namespace vmesh::media {
 
 struct DemuxOptions {
   std::string path;     // "-" is standard input.
-  bool is_srt = false;  // Standard input is MPEG-TS in the framing of LossyInput.
+  bool is_srt = false;  // Standard input is MPEG-TS in the framing of StreamInput.
   bool loops = false;   // Needs a regular file.
 };
 

@@ -16,6 +16,8 @@ namespace {
 constexpr std::int64_t kMinPauseDuration = codec::kTicksPerSecond / 4;
 constexpr std::string_view kStartCode{"\0\0\1", 3};
 constexpr std::size_t kTimeEnd = 14;  // In a PES header with a PTS.
+constexpr unsigned kAssociationTablePid = 0;
+constexpr char kProgramMapTableId = 2;
 
 std::uint64_t get_byte(std::string_view bytes, std::size_t index) {
   return static_cast<std::uint8_t>(bytes[index]);
@@ -25,15 +27,12 @@ unsigned get_low_bits(std::string_view bytes, std::size_t index, unsigned bit_co
   return (get_byte(bytes, index) << 8U | get_byte(bytes, index + 1)) & ((1U << bit_count) - 1);
 }
 
-// Returns the stream type of each PID, if `payload` holds a whole, current program map section.
-std::optional<std::map<unsigned, unsigned>> parse_program_map(std::string_view payload) {
+// Returns the stream type of each PID, if `section` is a whole, current program map section.
+std::optional<std::map<unsigned, unsigned>> parse_program_map(std::string_view section) {
   constexpr std::size_t kHeaderSize = 12;
   constexpr std::size_t kEntrySize = 5;
   constexpr std::size_t kCrcSize = 4;
-  const std::string_view section =
-      payload.substr(std::min<std::size_t>(1 + get_byte(payload, 0), payload.size()));
-  if (section.size() < kHeaderSize || section[0] != 2 || (get_byte(section, 5) & 1U) == 0)
-    return std::nullopt;
+  if (section.size() < kHeaderSize || (get_byte(section, 5) & 1U) == 0) return std::nullopt;
   const std::size_t size = 3 + get_low_bits(section, 1, 12);
   if (size > section.size() ||
       av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX,
@@ -61,7 +60,10 @@ struct TransportPacket {
     const std::string_view header = bytes.substr(offset);
     if ((get_byte(bytes, 1) & 0x40U) == 0 || header.size() < kTimeEnd) return;
     if (!header.starts_with(kStartCode)) {
-      stream_types = parse_program_map(header);
+      const std::string_view section =
+          header.substr(std::min<std::size_t>(1 + get_byte(header, 0), header.size()));
+      starts_program_map = section.starts_with(kProgramMapTableId);
+      if (starts_program_map) stream_types = parse_program_map(section);
       return;
     }
     starts_video = (get_byte(header, 3) & 0xf0U) == 0xe0;
@@ -77,6 +79,7 @@ struct TransportPacket {
   bool is_padded = false;
   bool starts_video = false;
   bool starts_audio = false;
+  bool starts_program_map = false;
   std::optional<std::int64_t> audio_time;
   std::optional<std::map<unsigned, unsigned>> stream_types;
 };
@@ -85,6 +88,8 @@ struct TransportPacket {
 
 void PesTracker::add_packet(std::string_view packet) {
   const TransportPacket parsed(packet);
+  has_association_table_ |= parsed.pid == kAssociationTablePid;
+  has_program_map_ |= has_association_table_ && parsed.starts_program_map;
   if (parsed.stream_types) stream_types_[parsed.pid] = *parsed.stream_types;
   if (parsed.starts_video) video_pids_.insert(parsed.pid);
   if (parsed.starts_video || parsed.starts_audio) media_pids_.insert(parsed.pid);

@@ -17,8 +17,11 @@ class PesTracker {
 
   // Each `packet` has kPacketSize bytes.
   void add_packet(std::string_view packet);
-  // True if video has arrived since the last flush, and no PES packet is incomplete.
-  [[nodiscard]] bool can_flush() const { return has_video_ && !has_incomplete_packet(); }
+  // True if video has arrived since the last flush, and no PES packet is incomplete. False before
+  // the program tables, without which libavformat would guess the codecs.
+  [[nodiscard]] bool can_flush() const {
+    return has_program_map_ && has_video_ && !has_incomplete_packet();
+  }
   // True if `packet` shows that the audio continues without the video.
   [[nodiscard]] bool shows_video_pause(std::string_view packet) const;
   [[nodiscard]] bool has_incomplete_packet() const { return !incomplete_pids_.empty(); }
@@ -31,6 +34,8 @@ class PesTracker {
   std::set<unsigned> media_pids_;
   std::set<unsigned> video_pids_;
   std::set<unsigned> incomplete_pids_;
+  bool has_association_table_ = false;
+  bool has_program_map_ = false;  // After that table, which names its PID.
   bool has_video_ = false;
   std::optional<std::int64_t> audio_time_;  // Of the first audio after the last video.
 };
