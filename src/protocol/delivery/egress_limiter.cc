@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxUplinkDelay = 20ms;
 constexpr Duration kFirstDecreaseDelay = 50ms;
 constexpr Duration kEpisodeGap = 1s;
+constexpr Duration kMaxEpisodeDuration = 2500ms;  // Long enough to halve the limit.
 constexpr Duration kDecreaseLifetime = 30s;
 constexpr double kDecreaseFactor = 0.9;
 constexpr double kMinLimitBps = 1e6;
@@ -44,6 +45,11 @@ void EgressLimiter::add_sample(const Sample& sample) {
     limit_bps_ = std::min(limit_bps_ * (1 + std::min(increase, kMaxIncrease)), ceiling_bps_);
   }
   previous_samples_ = {previous_samples_.back(), sample};
+}
+
+bool EgressLimiter::is_delay_external() const {
+  return queue_time_ == previous_samples_.back().time &&
+         queue_time_ - episode_baseline_.time >= kMaxEpisodeDuration;
 }
 
 void EgressLimiter::decrease_limit(const Sample& sample, Duration delay) {

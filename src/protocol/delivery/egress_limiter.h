@@ -25,6 +25,9 @@ class EgressLimiter {
   void add_sample(const Sample& sample);
   // Of all egress, that to peers included.
   [[nodiscard]] double get_limit_bps() const { return limit_bps_; }
+  // True if the last sample's delay has outlasted the decreases, and so belongs to the path or to
+  // other traffic.
+  [[nodiscard]] bool is_delay_external() const;
 
  private:
   void decrease_limit(const Sample& sample, Duration delay);

@@ -38,6 +38,7 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   uplink_seconds_total_ +=
       (bits - std::exchange(egress_bits_total_, bits)) / egress_limiter_.get_limit_bps();
   egress_.add_sample(now, bits);
+  peer_egress_.add_sample(now, peer_bits);
   uplink_time_.add_sample(now, uplink_seconds_total_);
   server_time_.add_sample(now, to_seconds(sample.viewer_busy_time_total));
   playing_time_.add_sample(now, to_seconds(sample.viewer_playing_time_total));
@@ -54,9 +55,8 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
 }
 
 void LoadMonitor::record_peer(const NodeId& peer) {
-  if (round_trips_.size() < kMaxPeerCount && !round_trips_.contains(peer) &&
-      peer != context_.get_node_id()) {
-    round_trips_.emplace(peer, context_.get_link(peer).round_trip);
+  if (peers_.size() < kMaxPeerCount && !peers_.contains(peer) && peer != context_.get_node_id()) {
+    peers_.emplace(peer, Peer{context_.get_link(peer).round_trip});
   }
 }
 
@@ -74,6 +74,10 @@ double LoadMonitor::get_playing_utilization() const {
 
 double LoadMonitor::get_sustained_playing_utilization() const {
   return std::max(uplink_time_.get_sustained_rate(), playing_time_.get_sustained_rate());
+}
+
+double LoadMonitor::get_peer_utilization() const {
+  return is_cpu_bound() ? 0 : peer_egress_.get_rate() / get_egress_limit_bps();
 }
 
 bool LoadMonitor::is_saturated() const {
@@ -99,18 +103,23 @@ double LoadMonitor::get_capacity_bps() const {
 std::optional<Duration> LoadMonitor::measure_uplink_delay() {
   std::vector<Duration> delays;
   std::vector<Duration> remote_delays;
-  for (auto entry = round_trips_.begin(); entry != round_trips_.end();) {
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
     const LinkEstimate link = context_.get_link(entry->first);
     const pb::NodeInfo* node = context_.get_directory().find_node(entry->first);
+    Peer& peer = entry->second;
+    if (peer.base_round_trip == 0s || link.base_round_trip < peer.base_round_trip ||
+        egress_limiter_.is_delay_external()) {
+      peer.base_round_trip = link.base_round_trip;
+    }
     // An idle link keeps its last estimate.
-    if (std::exchange(entry->second, link.round_trip) != link.round_trip && node != nullptr) {
-      delays.push_back(link.network_queue_delay);
+    if (std::exchange(peer.round_trip, link.round_trip) != link.round_trip && node != nullptr) {
+      delays.push_back(link.network_queue_delay + link.base_round_trip - peer.base_round_trip);
       if (node->cabinet() != context_.get_settings().self.cabinet()) {
-        remote_delays.push_back(link.network_queue_delay);
+        remote_delays.push_back(delays.back());
       }
     }
     const bool is_silent = context_.get_time() - link.last_ack_time > kPeerLifetime;
-    entry = is_silent ? round_trips_.erase(entry) : std::next(entry);
+    entry = is_silent ? peers_.erase(entry) : std::next(entry);
   }
   // A single link cannot tell this node's queue from its peer's, and one inside the cabinet may
   // bypass the uplink.

@@ -28,6 +28,8 @@ class LoadMonitor {
   // Both without the handshakes that delay segments.
   [[nodiscard]] double get_playing_utilization() const;
   [[nodiscard]] double get_sustained_playing_utilization() const;
+  // The part of the utilization that stays when viewers step down: egress to peers.
+  [[nodiscard]] double get_peer_utilization() const;
   // True if demand exceeds the capacity, which a utilization cannot show.
   [[nodiscard]] bool is_saturated() const;
   // For how long that has been true without a pause.
@@ -45,16 +47,23 @@ class LoadMonitor {
   [[nodiscard]] double get_cpu_limit_cores() const { return cpu_limiter_.get_limit_cores(); }
 
  private:
+  struct Peer {
+    Duration round_trip{};  // At the last sample.
+    // Unlike the link's, it excludes a queue that viewers have built gradually.
+    Duration base_round_trip{};
+  };
+
   // Returns the queueing delay that all links with a new measurement share.
   [[nodiscard]] std::optional<Duration> measure_uplink_delay();
 
   Context& context_;
   EgressLimiter egress_limiter_;
   CpuLimiter cpu_limiter_;
-  std::map<NodeId, Duration> round_trips_;  // Of each recorded peer, at the last sample.
+  std::map<NodeId, Peer> peers_;
   double egress_bits_total_ = 0;
   double uplink_seconds_total_ = 0;  // The time that the egress takes at the limit.
   RateMeter egress_;
+  RateMeter peer_egress_;
   RateMeter uplink_time_;
   RateMeter server_time_;
   RateMeter playing_time_;

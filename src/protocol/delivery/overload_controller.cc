@@ -223,8 +223,10 @@ double OverloadController::predict_lowest_utilization() const {
   if (withdrawn_count_ >= max_withdrawn_count_) return predict_utilization();
   const double utilization =
       std::min(monitor_.get_utilization(), monitor_.get_playing_utilization() + kRetryCpuShare);
-  return bitrates_.get_lowest_share(monitor_.is_cpu_bound() ? kRequestOverheadBps : 0) *
-         (utilization + kStartupFactor * get_forecast_utilization());
+  const double peer_utilization = std::min(utilization, monitor_.get_peer_utilization());
+  return peer_utilization +
+         bitrates_.get_lowest_share(monitor_.is_cpu_bound() ? kRequestOverheadBps : 0) *
+             (utilization - peer_utilization + kStartupFactor * get_forecast_utilization());
 }
 
 void OverloadController::set_withdrawn_count(std::size_t count) {

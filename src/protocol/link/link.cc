@@ -193,6 +193,7 @@ std::size_t Link::get_queued_bytes() const {
 LinkEstimate Link::get_estimate(MonotonicTime now) const {
   LinkEstimate estimate = estimator_.get_estimate(now);
   estimate.network_queue_delay = rate_controller_.get_queue_delay();
+  estimate.base_round_trip = rate_controller_.get_base_round_trip();
   // The age of the backlog would also count the wait for a peer that is short of CPU time.
   const auto unsent_bytes = static_cast<double>(senders_[0].get_unsent_bytes());
   estimate.queue_delay =

@@ -36,6 +36,9 @@ class RateController {
   [[nodiscard]] double get_rate() const { return rate_; }
   [[nodiscard]] std::size_t get_window() const;  // The most bytes in flight.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
+  [[nodiscard]] Duration get_base_round_trip() const {
+    return base_round_trip_.value_or(Duration::zero());
+  }
   [[nodiscard]] bool is_congested() const { return congested_round_count_ > 0; }
 
  private:

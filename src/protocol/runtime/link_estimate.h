@@ -15,6 +15,9 @@ struct LinkEstimate {
   Duration round_trip_variation = 10ms;
   Duration queue_delay{};  // Of a message to the peer: in the send queue and in the network.
   Duration network_queue_delay{};  // The part of queue_delay that the round trip shows.
+  // The round trip without network_queue_delay. It rises to include a lasting queue of other
+  // traffic. 0 before the first measurement.
+  Duration base_round_trip{};
   // How long a message and its reply wait for the protocol threads at both ends. It is in none of
   // the fields above. A process that is short of CPU time is late, but has neither failed nor lost
   // the message, so a timeout that would repeat or move work must add this.

@@ -1,0 +1,87 @@
+#include "delivery/load_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "delivery/overload_controller.h"
+
+namespace vmesh::delivery {
+namespace {
+
+constexpr Duration kSampleInterval = 250ms;
+constexpr double kCeilingBps = 1e9;
+
+Settings create_settings() {
+  Settings settings;
+  settings.self.set_uplink_bps(static_cast<std::uint64_t>(kCeilingBps));
+  return settings;
+}
+
+// A node with two peers, whose links both have the estimate `link`.
+class LoadMonitorTest : public testing::Test {
+ protected:
+  LoadMonitorTest() {
+    context.set_link_source([this](const NodeId&) { return link; });
+    for (const char* node_id : {"a", "b"}) {
+      pb::NodeInfo node;
+      node.set_id(node_id);
+      node.set_cabinet(node_id);
+      context.get_directory().update_node(node);
+      controller.record_peer(node_id);
+    }
+  }
+
+  // Viewers take up to `viewer_bps`, within the limit.
+  void add_samples(int count, double viewer_bps, double peer_bps = 0) {
+    const auto compute_size = [](double rate_bps) {
+      return static_cast<std::uint64_t>(rate_bps / 8 * to_seconds(kSampleInterval));
+    };
+    for (int index = 0; index < count; ++index) {
+      context.set_time(link.last_ack_time = context.get_time() + kSampleInterval);
+      link.round_trip += 1ns;  // Marks a new measurement.
+      sample.viewer_bytes_total += compute_size(std::min(viewer_bps, get_limit_bps()));
+      sample.peer_bytes_total += compute_size(peer_bps);
+      sample.viewer_queue_delay = viewer_bps > get_limit_bps() ? 1s : 0s;
+      controller.handle_resource_sample(sample);
+    }
+  }
+
+  [[nodiscard]] double get_limit_bps() const {
+    return controller.get_monitor().get_egress_limit_bps();
+  }
+
+  Context context{create_settings(), 1, MonotonicTime{}};
+  OverloadController controller{context};
+  LinkEstimate link{.base_round_trip = 30ms};
+  ResourceSample sample;
+};
+
+TEST_F(LoadMonitorTest, LimitsEgressForAQueueThatTheLinksHaveAddedToTheirBase) {
+  for (int step = 0; step < 3; ++step, link.base_round_trip += 30ms) add_samples(8, 40e6);
+  EXPECT_LE(get_limit_bps(), 40e6);
+}
+
+TEST_F(LoadMonitorTest, RestoresEgressWithinFifteenSecondsOfALongerRoute) {
+  add_samples(8, 40e6);
+  link.base_round_trip += 100ms;
+  add_samples(15s / kSampleInterval, 40e6);
+  EXPECT_GE(get_limit_bps(), 40e6);
+}
+
+TEST_F(LoadMonitorTest, AdmitsNoViewerToTheShareOfTheUplinkThatPeersUse) {
+  pb::ChannelConfig config;
+  for (const int bitrate_bps : {6'000'000, 750'000})
+    config.add_renditions()->set_bitrate_bps(bitrate_bps);
+  controller.register_ladder(config);
+  pb::AdmitRequest request;
+  request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
+  controller.record_segment_requests(config, kSourceLog, 1);
+  add_samples(20, 0.88 * kCeilingBps);
+  EXPECT_TRUE(controller.admit_viewer(request).admitted());
+  add_samples(20, 0.02 * kCeilingBps, 0.86 * kCeilingBps);
+  EXPECT_FALSE(controller.admit_viewer(request).admitted());
+}
+
+}  // namespace
+}  // namespace vmesh::delivery
