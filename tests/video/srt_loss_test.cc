@@ -11,48 +11,45 @@ namespace vmesh::test {
 namespace {
 
 constexpr std::uint16_t kPacketSize = 188;
+// The first bytes of a packet that starts a PES packet on ffmpeg's PID 0x100 or 0x101.
+constexpr std::string_view kVideoStart{"\x47\x41\x00", 3};
+constexpr std::string_view kAudioStart{"\x47\x41\x01", 3};
 
-class SrtLossTest : public PipelineTest {
- protected:
-  // Writes three files: "head" ends with a loss, "picture" follows it, and "tail" has one audio
-  // packet before its first tables.
-  void SetUp() override {
-    encode_input(create_video_input(6) + create_audio_input(6) +
-                 "-g 15 -bf 0 -pes_payload_size 0 -pat_period 1");
-    // Each unit is a table or a PES packet, in the gateway's framing.
-    std::vector<std::string> units;
-    std::string kinds;
-    const std::string stream = run_command("cat in.ts");
-    for (std::size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
-      if ((stream[offset + 1] & 0x40) != 0) {
-        units.emplace_back();
-        const char media_kind = stream[offset + 2] == 0 ? 'v' : 'a';  // PID 0x100 or 0x101.
-        kinds += stream[offset + 1] == 0x41 ? media_kind : 't';
-      }
-      units.back().append(reinterpret_cast<const char*>(&kPacketSize), sizeof(kPacketSize));
-      units.back().append(stream, offset, kPacketSize);
-    }
-    const auto join_units = [&](std::size_t first, std::size_t end) {
-      std::string bytes;
-      for (; first < end; ++first) bytes += units.at(first);
-      return bytes;
-    };
-    const std::size_t index = kinds.find("va", kinds.size() * 5 / 12);
-    ASSERT_NE(index, std::string::npos);
-    write_input("head", join_units(0, units.size() / 4) + std::string(sizeof(kPacketSize), '\0'));
-    write_input("picture", units.at(index));
-    write_input("tail", units.at(index + 1) + join_units(kinds.find('t', index), units.size()));
+// Returns `stream` as the gateway passes it on.
+std::string frame_packets(std::string_view stream) {
+  std::string bytes;
+  for (; !stream.empty(); stream.remove_prefix(kPacketSize)) {
+    bytes.append(reinterpret_cast<const char*>(&kPacketSize), sizeof(kPacketSize));
+    bytes.append(stream.substr(0, kPacketSize));
   }
+  return bytes;
+}
 
-  [[nodiscard]] std::ptrdiff_t count_pictures(const std::string& command) const {
-    return std::ranges::count_if(demux_output(command, "--srt"), &pb::MediaFrame::has_video);
-  }
-};
+using SrtLossTest = PipelineTest;
 
+// The short tones give audio packets of many sizes, of which libavformat misidentifies a few.
 TEST_F(SrtLossTest, PauseBeforeTheTablesChangesNoCodec) {
-  const std::ptrdiff_t expected_count = count_pictures("cat head picture tail");
-  EXPECT_GE(expected_count, 60);
-  EXPECT_EQ(count_pictures("cat head picture; sleep 1; cat tail"), expected_count);
+  run_ffmpeg(
+      "-f lavfi -i testsrc=r=15:d=6 "
+      "-f lavfi -i \"aevalsrc='0.5*sin(3000*t)*lt(mod(t,1),0.2)':s=48000:d=6\" "
+      "-c:v libx264 -threads 1 -pix_fmt yuv420p -g 15 -bf 0 -c:a aac in.ts");
+  const std::string stream = run_command("cat in.ts");
+  const std::string loss(sizeof(kPacketSize), '\0');
+  std::size_t picture_offset = 0;
+  int loss_count = 0;
+  for (std::size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
+    const std::string_view packet = std::string_view(stream).substr(offset);
+    if (packet.starts_with(kVideoStart)) picture_offset = offset;
+    if (!packet.starts_with(kAudioStart) || offset < stream.size() / 4) continue;
+    write_input("head", frame_packets(stream.substr(0, picture_offset)) + loss +
+                            frame_packets(stream.substr(picture_offset, offset - picture_offset)));
+    write_input("tail", frame_packets(packet));
+    const auto frames = demux_output("cat head; sleep 0.5; cat tail", "--srt");
+    // A loss takes the two pictures before it, and the rest of its GOP.
+    EXPECT_GE(std::ranges::count_if(frames, &pb::MediaFrame::has_video), 90 - 17) << offset;
+    ++loss_count;
+  }
+  EXPECT_GE(loss_count, 5);
 }
 
 }  // namespace
