@@ -262,6 +262,17 @@ def test_only_quotas_that_demand_exhausts_excuse_refusal(
     assert ("P15" in history.create_report()["violation_counts"]) == violates
 
 
+@pytest.mark.parametrize(
+    ("time_s", "duration_s", "violates"), [(7, 1, True), (7, 3, False), (25, 3, True)],
+    ids=["before the overload", "during it", "after the recovery time"],
+)
+def test_blocking_reload_is_refused_at_the_end_of_its_wait(history, time_s, duration_s, violates):
+    history.document["topology"]["node_uplink_mbps"] = 100
+    history.add_audience({1: 0, 10: 50_000, 11: 0}, {1: 0})
+    history.add_failure("playlist", 503, time_s, code="overloaded", duration_s=duration_s)
+    assert ("P15" in history.create_report()["violation_counts"]) == violates
+
+
 def test_viewers_that_leave_are_no_lost_audience(history):
     history.add_audience({1: 1000, 20: 500}, {1: 500, 20: 250})
     refuse_join(history, 20)

@@ -279,10 +279,12 @@ def check_shedding(timeline: Timeline) -> Violations:
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
     reported = set()
     for item in refusals:
-        if item["time_s"] not in excused and item["channel"] not in reported:
+        # A blocking reload is refused at the end of its wait.
+        time_s = item["time_s"] + (item["duration_s"] if item["request"] == "playlist" else 0)
+        if time_s not in excused and item["channel"] not in reported:
             reported.add(item["channel"])
             message = f"{item['channel']}: {item['request']} got {item['code']} without overload"
-            yield Violation("P15", item["time_s"], message)
+            yield Violation("P15", time_s, message)
     for rendition, withdrawals in timeline.withdrawals.items():
         for start_s, end_s in withdrawals.intervals:
             # The ends of a withdrawal include a margin for sampling.
