@@ -52,6 +52,10 @@ loads then falls with each move, so the process ends. Ten minutes of stability k
 Controllers choose among all qualifying targets at random, not the least loaded one. They cannot see each other's moves for a
 moment, and would all pick the same new node.
 
+The soak then moved six leases at 603 s, with the busiest node at 37% of its budget. Creation accepts an imbalance below 40%, and the rebalancer did not, so it now uses the same threshold.
+The random choice was also not enough: controllers that had started together stayed in phase, five moved a primary within 70 ms onto two nodes, and the sixth move corrected that. Their intervals now have jitter,
+which makes such a collision rare, not impossible. An owner per target node would exclude it, but a controller can write only its own channels.
+
 ## Verification
 
 `vmesh-sim --maintenance` restarts every node, drains one, removes and returns a cabinet, and fails if a lease expires or a segment

@@ -11,6 +11,46 @@ Release 0.2.0 compared egress with the configured `uplink_mbps`, and nothing els
 
 A refused join also counted as five times its bitrate, so joins alone could withdraw renditions.
 
+## The fourth version
+
+### Late joins were a share, not a cost
+
+Counters in each viewer thread showed 160 ms of CPU a second under the quota, of which joins got 60, at 0.45 ms each. What did not fit timed out, got no `Retry-After`, and returned after 3 s.
+At five times the load a thread then accepted and closed up to 2,300 dead connections a second, in some seconds with no handshake at all. Segments had the rest of the time, at bitrates that their viewers could have lowered.
+
+**Wrong guess** of the third version: that a full audience and an answer to every join exclude each other from 500 joins a second. They do only at the same instant, and a surge's joins come before its audience.
+
+`cpu_quota_surge` with 27,000 offered and `duration_s=48`, one run each on five cores of a shared guest. The first row ran earlier, and the others at the same time.
+
+| Change, alone | Playing | Late joins | |
+| --- | --- | --- | --- |
+| None, twice | 6,874; 5,924 | 48,475; 90,626 | The first on ten cores |
+| **Joins get 80% instead of 50% until a segment is overdue** | 8,010 | 1 | |
+| **No ticket while short of CPU** | 7,911 | 14,908 | The generator never resumes a session, so this favours the change |
+| 100 ms of credit instead of 25 | 7,092 | 48,757 | Not kept |
+| All three, and admission leaves room for the measured handshakes | 6,736 | 0 | Not kept: fewer play, and at 36,000 it left as many joins late (26,814 against 27,410) |
+
+Keeping the 80% until a wait of 3 or 3.5 s gained nothing at 27,000, and rebuffered up to 0.95% at 45,000.
+In three simultaneous pairs of `cpu_quota_cabinet_loss`, ended at 96 s, late joins went from 2,059, 836 and 328 to 1,680, 323 and 303, counting those at the lost cabinet. Rebuffering went from 1.2, 1.0 and 1.3% to 1.3, 0.9 and 0.5%.
+In the timeline that I read, nearly all of it came 7 to 11 s after the loss, which fits the 9 s for which the lost cabinet's viewers wait on a blocking reload.
+
+### A queue that the links forgot
+
+An [independent check](promise-check.md) gave the viewers a round trip of 30 ms too, which none of our uplink scenarios does. Their TCP then fills the queue gradually, and a link adds any delay that lasts 2 s to its base.
+A trace showed round trips of 96 to 108 ms with a queue estimate of 0. In one run the nodes refused one join of 667.
+
+Four nodes at 40 Mbit/s by `tc`, with default settings, 30 players and then 600:
+
+| Build | Joins admitted | Lowest share of the peak playing | Longest wait for a segment |
+| --- | --- | --- | --- |
+| Third version | 320 to 399 | 74, 88, 75% | 5.8 s |
+| Admission counts egress to peers as fixed | 664, 280 | 82, 90% | 28 s |
+| And admits up to 100% instead of 125% (not kept) | 363, 666 | 80, 55% | 40 s |
+| **The second row, and a base that rises only after 2 s of decreases** | 271, 292, 271, 291 | 90, 95, 97, 98% | 5.5, 3.8, 3.9, 4.2 s |
+
+**Wrong guess:** that admission was at fault. The second row corrects its arithmetic, but has no measured gain. A minimum over a fixed window was rejected on paper: after a change of route,
+the limit would fall to its floor for the whole window. P9 is still missed in two runs of four.
+
 ## The third version
 
 It changes the [second](#the-second-version) in the three places below. All runs had nine cores of a shared 32-vCPU guest. **Its speed varied by a factor of 1.5 within minutes:**
@@ -67,7 +107,6 @@ The one lever left was the bitrate. A withdrawal is a poor way to lower it: its 
 - **Withdrawal on the CPU** first needed a wait of 4 s. The model showed that viewers which cannot adapt never cause one, since each has one request outstanding. It now needs 6 s of saturation.
 - Giving joins half of the thread until a wait of 3.5 s, or admitting up to 105%, left as many late joins in `cpu_quota_cabinet_loss`: 1,759 and 1,887. The second version had 556 beside them,
   with 4,782 playing against 5,521 and 5,334, and 3.2% rebuffering against 1.9 and 1.5%.
-- Not tried: omitting the session ticket under overload, which is at most a sixth of a handshake.
 
 The final series ran the three versions in turn, once each, with `duration_s=48`, while the host was slow. Cells are viewers playing; rebuffering; late joins.
 
