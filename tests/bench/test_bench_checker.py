@@ -267,7 +267,7 @@ def test_only_quotas_that_demand_exhausts_excuse_refusal(
     ids=["before the overload", "during it", "after the recovery time"],
 )
 def test_blocking_reload_is_refused_at_the_end_of_its_wait(history, time_s, duration_s, violates):
-    history.document["topology"]["node_uplink_mbps"] = 100
+    history.document["topology"]["node_uplink_mbps"] = 10
     history.add_audience({1: 0, 10: 50_000, 11: 0}, {1: 0})
     history.add_failure("playlist", 503, time_s, code="overloaded", duration_s=duration_s)
     assert ("P15" in history.create_report()["violation_counts"]) == violates

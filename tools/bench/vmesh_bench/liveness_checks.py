@@ -7,7 +7,14 @@ from .audit_checks import index_events
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, Json
 from .history import History, get_base_name, get_segment_key
 from .plan import get_mean_bitrate_bps
-from .timeline import OVERLOAD_CODES, OVERLOAD_THRESHOLD, RESUME_LIMIT_S, IntervalSet, Timeline
+from .timeline import (
+    OVERLOAD_CODES,
+    OVERLOAD_THRESHOLD,
+    RESUME_LIMIT_S,
+    IntervalSet,
+    Timeline,
+    get_refusal_time_s,
+)
 from .violations import Violation, Violations, format_segment
 
 LISTING_LIMIT_S, ENDED_LISTING_LIMIT_S, ABANDONED_LISTING_LIMIT_S = 6, 4, 15
@@ -279,8 +286,7 @@ def check_shedding(timeline: Timeline) -> Violations:
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
     reported = set()
     for item in refusals:
-        # A blocking reload is refused at the end of its wait.
-        time_s = item["time_s"] + (item["duration_s"] if item["request"] == "playlist" else 0)
+        time_s = get_refusal_time_s(item)
         if time_s not in excused and item["channel"] not in reported:
             reported.add(item["channel"])
             message = f"{item['channel']}: {item['request']} got {item['code']} without overload"

@@ -85,6 +85,12 @@ class Fault:
         return f"{self.record['id']}#{self.record['repeat_index']}"
 
 
+def get_refusal_time_s(failure: Json) -> float:
+    """A blocking reload is refused at the end of its wait, and any other request at its start."""
+    wait_s = failure["duration_s"] if failure["request"] == "playlist" else 0
+    return float(failure["time_s"] + wait_s)
+
+
 class Timeline:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -205,7 +211,8 @@ class Timeline:
                 continue
             # The lowest rendition is never withdrawn, so a refusal does not excuse its delay.
             if get_base_name(item["rendition"]) != self._get_lowest_name(item["channel"]):
-                margins = item["time_s"] - WITHDRAWAL_MARGIN_S, item["time_s"] + WITHDRAWAL_MARGIN_S
+                time_s = get_refusal_time_s(item)
+                margins = time_s - WITHDRAWAL_MARGIN_S, time_s + WITHDRAWAL_MARGIN_S
                 intervals[item["channel"], get_base_name(item["rendition"])].append(margins)
         return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
 
