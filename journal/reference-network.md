@@ -79,3 +79,50 @@ The later commits removed most moves, but not the stalls. The cause is not estab
 
 I first reported `large_cabinet_overload` as a regression too, before running the old release on the same VMs, where it also collapses. The difference in moves was real, about 200 against 12 to 42, and fell to 49 at 326a41b.
 That run had 1,868 reports of P10, against 3 to 128.
+
+## Alternating with 0.2.0, at cccc054
+
+[Three scenarios on one host](release-checks.md#at-dc5f1c4) had left two questions: whether `failover` had regressed, and why each first round was slow. Here cccc054 alternated with 7225405 on otherwise idle 32-core hosts, under BBR, with encoders that burn CPU.
+The `vmesh-bench` of cccc054 drove both, from a directory with the old `vmesh`, because 0.2.0's emulates delay inside the nodes. Every run was valid. Times are in ms, and *withheld* is the whole host's steal time in CPU seconds.
+
+`failover` ran alone. Failover p99 / maximum; segment delay p99; withheld:
+
+| Commit | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| 7225405 | 745 / 794; 79; 21 | 745 / 755; 75; 1 | 739 / 808; 75; 2 |
+| cccc054 | 714 / 740; 67; 1 | 691 / 712; 63; 15 | 709 / 750; 66; 3 |
+
+**There is no regression**, and neither had a violation or a move without a fault. The scenario averages seven cores as the hypervisor counts them, so the earlier 819 to 1,034 probably came from its limit of 10 or 11.
+
+On a second host, `reference_network` ran two at a time on 16 cores each: 0 beside 1%, and bursts beside 3%. The same figures:
+
+| Commit | Loss | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- | --- |
+| 7225405 | 0 | 1,034 / 1,131; 258; 9 | 1,016 / 1,053; 293; 2 | 951 / 1,079; 307; 3 |
+| 7225405 | 1% | 2,735 / 3,280; 409; 9 | 2,697 / 3,521; 595; 2 | 1,919 / 2,279; 525; 3 |
+| cccc054 | 0 | 785 / 821; 126; 2 | 768 / 823; 117; 2 | 752 / 808; 121; 2 |
+| cccc054 | 1% | 777 / 807; 126; 2 | 763 / 832; 127; 2 | 778 / 814; 127; 2 |
+| cccc054 | 1% in bursts | 779 / 811; 146; 2 | 783 / 791; 134; 2 | 803 / 817; 148; 4 |
+| cccc054 | 3% | 798 / 829; 126; 2 | 809 / 831; 123; 2 | 776 / 841; 126; 4 |
+
+Only 7225405 at 1% had violations (13, 14 and 4, of P9 and P16 to P18) or moves without a fault (1, 4 and 3). At cccc054, the stages' p99 were 64 to 98 for `encode`, 26 to 28 for `commit` (43 to 70 with bursts), 42 to 46 for `relay`, and 7 to 11 for `viewer_link`.
+
+**The slow first round did not recur, and its cause is still not established.** This time 0.2.0 ran first on each host, and its first round was like its others.
+**Wrong guess:** that the VM's first access to each memory page delays the encoders. I alternated `segment_delay`, cut to 36 s, between unused memory and memory that had been written and freed. The p99 of `encode` was 74 and 74, against 68 and 72.
+
+### The last segment of a broadcast
+
+Those short runs had a segment delay p99 of 73 to 79. At its full 60 s and alone on the second host, `segment_delay` gave a p99 / maximum of 48 / 136, 45 / 123 and 42 / 134. Between them, 7225405 gave 32 / 35 and 42 / 55; the budget did not allow a third run.
+In each run of cccc054, the six slowest segments were the last of their broadcasts, and no earlier segment took over 37 ms. Frame batches are the probable cause, since nothing announces that such a segment ends early. I did not test that.
+
+### HTTPS
+
+`delivery_benchmark.py https --mtu 1500 --runs 1` followed each `failover` of cccc054. Viewers per core:
+
+| Server | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| vmesh | 4,421 | 3,913 | 4,189 |
+| nginx | 2,523 | 2,204 | 2,374 |
+| nginx with Nagle's algorithm | 2,355 | 2,306 | 2,084 |
+
+The ratio of medians is **1.76**, against [2.07 on another VM](measurements-0.2.0.md). Both medians are inside that VM's ranges. Release 0.2.0 did not run here, so a small regression is not excluded.
