@@ -100,3 +100,54 @@ Its errors: it first required a segment to equal its parts although the last had
 It flagged 4.4 s between a merged channel's last segment and its new session as P9, although the broadcaster had no session for 2.4 s of that.
 
 Unchecked: lost unsynced writes, disk corruption and clock steps; P14, P17 and P19; overload of the viewer threads, and HTTPS; slow peers; that standbys do not encode; SRT; P26 beyond the order of pictures.
+
+## Third check, at cccc054 and 45297c7
+
+A model that wrote none of the code repeated the check, with a new client and checker that are not in the repository. It shares only the reference codec.
+No response had a wrong byte or a second version, and no playlist went backwards. At 45297c7, about 40,000 segments equal the reference codec's, and about 730,000 acknowledged frames each appear once.
+**Jitter on all links misses P3's 4 s, P9, P14 and P15. Uplink overload still misses P9, P10 and P24.**
+
+Everything was emulated on one machine: a network namespace, MTU 1,500, and a TUN emulator with 1% loss and a round trip of 30 to 40 ms between cabinets and to RTMP and SRT senders.
+Native broadcasters had that delay without loss. etcd's peers had a clean link, as did viewers outside the uplink runs; half of those used HTTPS. Unsynced writes survived a power loss. libfaketime stepped the clocks.
+
+The runs of 45297c7 shared their cores with the CI and a simulator, at load averages of up to 97. The emulator was then up to 40 to 215 ms late, and **six of nine fault runs missed liveness promises**:
+faults, repair, corruption, clocks, video and spread. Faults, corruption and spread were repeated once with the emulator at real-time priority, and then kept them, with the reservation on P17 below. The others were not repeated.
+
+| Defect at cccc054 | Observation | At 45297c7 |
+| --- | --- | --- |
+| A broadcaster resumes at a node whose clock is 12 to 14 s behind (P9, P13, P14) | 5.9 s between segments, and then a lasting delay of 2 to 4 s | Fixed: 2.15 s, and 0.28 s |
+| After an SRT outage, AAC is refused as MP3 (P25, P26) | 1 of 41 outages; offline, 334 of 1,992 gaps | Fixed: 0 of 42, and 0 of 1,992 |
+| With a round trip, full uplinks admit too many viewers (P24) | Players fell to 74, 88 and 75% of their peak, in two runs for 30 s or more | Partly fixed; see below |
+| Jitter counts as a full uplink | With no rate limit, the emulator paused repeatedly for 20 s. Pauses of 10 to 25 ms gave 8.8 s between segments. With 10 to 60 ms every node withdrew renditions, some until over 25 s afterwards | **Open**, and alike: 10.6 s, and the same withdrawals |
+| A primary's clock steps forward by an hour | Its rewind playlists lose their history at every node. The URLs still work | **Open**, documented |
+
+| Promise | Observation at 45297c7 |
+| --- | --- |
+| P1, P4-P6, P8, P11, P27 | No violation. P1 was audited for whole segments, outside the uplink runs. The starved spread run left transcoded segments unfetched |
+| P7, P23 | Channels resumed 5 to 8 s after a power loss of all cabinets, and seven merged ones after 76 to 79 s. The starved spread run ended before its frames were fetched; a restart from its disks served all 97,979 |
+| P3 | No listed URL answered 404 or 410. After clock steps from -1 to +60 days and restarts, three nodes served all 4,773 URLs at 590 s |
+| P6 with corruption | Bit flips in one node's segment files, extents, log and directory, and truncated files, changed no response. Every segment had three copies again 122 s after the last. At cccc054, two nodes' segment files were also damaged together |
+| P9, P13, P14, P18 | In the three repeated runs, with one cabinet down: at most 2.72 s between segments, 1.2 s to an acknowledgement, and 0.89 s of delay. No 480 ms outage moved a transcoder. At cccc054, 48 fetches in three runs had 1.0 to 1.5 s of delay, over 10 s after a fault's onset or without one |
+| P12 | Each checkpoint outside faults reached two standbys in those runs. The encoder threads of nodes without a primary used under 1 ms of CPU in each run, over 410 s in all |
+| P17 | Four losses, with 108 transcoders in timer mode at 50% load, caused no second move. The bound holds **only if source renditions count**, and is then reached three times. Without them, a cabinet that had returned idle took 13 of 24, against a bound of 9 |
+| P19 | Three cabinets of six were lost 120 s apart, with all original replicas of one channel. Copies took at most 40 s, standbys 9 s and etcd members 62 s. Controllers are not replaced; the others take over |
+| P25 | RTMP lost no frame in 21 outages of 4 s, and neither did RTMP and SRT backups. SRT sessions survived. At cccc054, an outage gave up to 10.0 s between RTMP segments |
+| P26 | Anamorphic, portrait, rotated, full-range and 10-bit inputs kept their geometry, colours within 1 of 255, captions, and audio within 1 ms. HEVC, MP3 and AC-3 were refused by name, MP3 after one picture was saved |
+
+The uplink runs had four nodes at 40 Mbit/s by `tc` with a 100 ms queue, default settings and two channels: 30 players, and then 600 more on one channel for 80 s. No lease moved.
+
+| At 45297c7 | No delay, 3 runs | 30 ms round trip, 3 runs | The same at real-time priority, 2 runs |
+| --- | --- | --- | --- |
+| P9: longest interval of the lowest rendition (s) | 3.4, 3.9, 3.5 | **5.1, 6.0, 5.2** | **5.4**, 3.6 |
+| P24: fewest players, of the peak so far (%) | 98.9, 95.9, **89.9** | 93.7, **50.8, 67.3** | **88.4**, 95.1 |
+| The same, from 25 s into the surge (%) | 100, 95.9, 97.4 | 97.5, 98.8, 97.9 | 97.8, 95.9 |
+| Stalls of the other channel's 15 players, summed (s) | 0, 0, 0 | **18, 31, 25** | **8, 21** |
+
+Every join was answered within 1.6 s, but 2 to 17% of an admitted viewer's new connections got 503 for the lowest playlist, **against P10**. P15 held: nothing was withdrawn before the surge, and full service returned within 11 s.
+The other channel lost its two top renditions for most of the surge. That surge exceeds the capacity, so P16 itself is unchecked.
+
+The checker rejected 14 doctored histories, for P1, P3, P5 to P9, P11, P12, P14, P17, P19 and P27.
+Its errors: libfaketime first also intercepted timers, and that run, in which a channel did not resume, was discarded; without that, the same scenario had no stall. It took the AAC decoder's overlap across a gap for misplaced audio,
+a reset of a stale connection for a refused join, and the CPU time of a node without transcoders for a standby's, although it held a source's lease.
+
+Unchecked: lost unsynced writes; real hosts; P16, P21 and P22; overload of the CPU; slow peers; P1 for parts; full HLS validity; interlaced input and multichannel audio; steps of etcd's clock.

@@ -120,3 +120,20 @@ Two source changes have a cost. `should_deflect` refuses an admitted viewer's fi
 | `buffered_session_test.cc` | Default frame batches, and a wait of one batch | Stricter. The other scripted tests still run without batches |
 | The page's failover with parts | Moved; B-frames, one buffered range, three more players | Stricter in Chromium. With `--firefox`, it checks only that the index never falls |
 | Expected `Cache-Control`, `PART-HOLD-BACK` and steering; moved CPU and worker tests | New exact values; new files | Equal |
+
+## From dc5f1c4 to 9cb6fc4
+
+A fifth review, by a model that wrote none of these changes. No test was removed, and no tolerance widened. Two new tests were run against the earlier code; the others were only read.
+
+| Test or check | Change | Verdict |
+| --- | --- | --- |
+| `JoinBudgetTest` | A join share of 0.8 for 0.5 | Equal: it follows the new constant, with the same tolerance and the same 0.25 for overdue segments |
+| `QueueingModel` | Handshakes get 80% for 50% | Equal: it follows the server, and its tests' limits are unchanged |
+| `MovesNoPrimaryOffALightlyLoadedNode`, `ControllersThatStartedTogether...` | New | Stricter. The second also requires six moves, so it cannot pass without any |
+| `LoadMonitorTest` | Three new tests | Stricter. None has jitter, or the first seconds of a surge, which [both miss promises](promise-check.md#third-check-at-cccc054-and-45297c7) |
+| `AcceptsButIssuesNoTicketsWhileShortOfCpu` | New | Stricter |
+| `SessionCatchesUpAtANodeWhoseClockIsBehind` | New, for offsets of 0 to 30 s | Stricter |
+| `SrtLossTest` | New | Stricter. It fails with the `vmesh-media` of cccc054, and passes with that of 45297c7 |
+| `Pipeline::demux_file` | Calls `demux_output` | Equal |
+| Checker, P15 and withdrawals | A refused playlist request is dated by its response, not its start | As strict: the excused interval shifts by the request's duration, and does not grow. It now accepts a request that began before the overload, and rejects one that ends after the recovery time. This covers every playlist request, blocking or not |
+| `test_blocking_reload_is_refused_at_the_end_of_its_wait` | New | Stricter. Both of those cases fail with the earlier checker |
