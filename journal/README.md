@@ -115,4 +115,4 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Baseline](baseline.md)
 - [Accounts of single runs](measurements-0.2.0.md)
 
-[Checks of the integrated 0.3.0 code](release-checks.md) has the latest runs, and the open defects that they found.
+[Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.

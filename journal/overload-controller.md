@@ -49,7 +49,10 @@ Four nodes at 40 Mbit/s by `tc`, with default settings, 30 players and then 600:
 | **The second row, and a base that rises only after 2 s of decreases** | 271, 292, 271, 291 | 90, 95, 97, 98% | 5.5, 3.8, 3.9, 4.2 s |
 
 **Wrong guess:** that admission was at fault. The second row corrects its arithmetic, but has no measured gain. A minimum over a fixed window was rejected on paper: after a change of route,
-the limit would fall to its floor for the whole window. P9 is still missed in two runs of four.
+the limit would fall to its floor for the whole window. P9 is still missed in two runs of four. The independent check's runs of this build were worse: 88 and 95%, and 51 to 94% on a saturated host.
+
+**Open: jitter passes for a queue,** in this version and the third. The limit then falls although that removes no delay, and eight recent decreases make its return slow. `is_delay_external` now detects that case, but only moves the base.
+The next step is to undo the episode's decreases there, and to raise the threshold to the delay that remained. It needs a deep real queue as its control, which also outlasts 2 s.
 
 ## The third version
 

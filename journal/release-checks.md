@@ -50,4 +50,4 @@ One 32-core host ran three scenarios at a time, on 10 or 11 cores each, with enc
 | CPU seconds withheld from these three | 55 | 2 | 7 |
 
 Round 1's slow segments waited in `encode` (p99 200 to 302 ms, later 66 to 98). Withheld time alone does not explain that, and the cause is not established. The first round of db486d0 had no such tail.
-`failover` is also slower than at db486d0 (841, 769, 730), but those runs did not alternate with these. Single frames after each takeover cost CPU time, and may be the reason. **Next step:** alternate the two commits on a whole host.
+`failover` is also slower than at db486d0 (841, 769, 730), but those runs did not alternate with these. Alone on a host, and alternately with 0.2.0, [it has not regressed](reference-network.md).
