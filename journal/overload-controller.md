@@ -34,6 +34,8 @@ Keeping the 80% until a wait of 3 or 3.5 s gained nothing at 27,000, and rebuffe
 In three simultaneous pairs of `cpu_quota_cabinet_loss`, ended at 96 s, late joins went from 2,059, 836 and 328 to 1,680, 323 and 303, counting those at the lost cabinet. Rebuffering went from 1.2, 1.0 and 1.3% to 1.3, 0.9 and 0.5%.
 In the timeline that I read, nearly all of it came 7 to 11 s after the loss, which fits the 9 s for which the lost cabinet's viewers wait on a blocking reload.
 
+[The final series](../docs/performance.md#past-capacity) ran three lanes of ten cores, each alternating with 0.2.0. Earlier, on four or five cores of a busier host, the same code had 780 late joins at 9,000 offered, and 331 to 3,486 at 18,000.
+
 ### A queue that the links forgot
 
 An [independent check](promise-check.md) gave the viewers a round trip of 30 ms too, which none of our uplink scenarios does. Their TCP then fills the queue gradually, and a link adds any delay that lasts 2 s to its base.
