@@ -5,18 +5,13 @@
 #include <algorithm>
 
 #include "delivery/overload_controller.h"
+#include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
 constexpr double kCeilingBps = 1e9;
-
-Settings create_settings() {
-  Settings settings;
-  settings.self.set_uplink_bps(static_cast<std::uint64_t>(kCeilingBps));
-  return settings;
-}
 
 // A node with two peers, whose links both have the estimate `link`.
 class LoadMonitorTest : public testing::Test {
@@ -51,7 +46,7 @@ class LoadMonitorTest : public testing::Test {
     return controller.get_monitor().get_egress_limit_bps();
   }
 
-  Context context{create_settings(), 1, MonotonicTime{}};
+  Context context{create_uplink_settings(kCeilingBps), 1, MonotonicTime{}};
   OverloadController controller{context};
   LinkEstimate link{.base_round_trip = 30ms};
   ResourceSample sample;

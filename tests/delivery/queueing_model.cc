@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "delivery/playlist.h"
+#include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -25,19 +26,13 @@ constexpr double kHandshakeCost = 500e-6;
 constexpr double kSegmentCost = 60e-6;
 constexpr double kBitCost = 60e-12;
 
-Settings create_settings(double uplink_bps) {
-  Settings settings;
-  settings.self.set_uplink_bps(static_cast<std::uint64_t>(uplink_bps));
-  return settings;
-}
-
 }  // namespace
 
 QueueingModel::QueueingModel(double cores, double uplink_bps, std::uint64_t seed)
     : cores(cores),
       uplink_bps_(uplink_bps),
       random_(seed),
-      context_(create_settings(uplink_bps), seed, MonotonicTime{}) {
+      context_(create_uplink_settings(uplink_bps), seed, MonotonicTime{}) {
   for (int index = 0; index < kCabinetCount; ++index) {
     pb::NodeInfo node;
     node.set_id(fmt::format("n{}", index));

@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "delivery/overload_controller.h"
+#include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
 namespace {
 
 constexpr double kUplinkBps = 1e9;
-
-Settings create_settings() {
-  Settings settings;
-  settings.self.set_uplink_bps(static_cast<std::uint64_t>(kUplinkBps));
-  return settings;
-}
 
 // Viewers fetch in one burst every 2 s, and each withdrawal halves their bitrate. While they fill
 // the uplink, a queue remains and more viewers ask to join.
@@ -49,7 +44,7 @@ class RenditionWithdrawalTest : public testing::Test {
   }
 
  private:
-  Context context_{create_settings(), 1, MonotonicTime{}};
+  Context context_{create_uplink_settings(kUplinkBps), 1, MonotonicTime{}};
   ResourceSample sample_;
 
  protected:
