@@ -39,6 +39,6 @@ The dates now lead by at most 10 s and one frame, plus the 0.2% that a fast cloc
 exited with seconds of video in its socket, and the next RTMP acknowledgement caused a reset that discarded them. RTMP replies now wait while input is unread.
 Dropping them instead could deadlock a sender that waits for its window.
 
-"A wrong clock only changes the burst." An independent check resumed a session at a node whose clock was 13 s behind. That is just within what a pacer permits, so it passed for a lead:
+"A wrong clock only changes the burst." With a 30 ms round trip and 1% loss, an independent check resumed a session at a node whose clock was 13 s behind. That is just within what a pacer permits, so it passed for a lead:
 the live edge stalled for 5.9 s, and stayed 2 to 4 s late. Our tests had used steps of an hour. The log now carries the lead as well as the schedule, and a lead cannot grow without frames.
 At such a node an outage earns no credit, so the publisher catches up within its unused lead, normally 10 s. Treating any such offset as a backlog was rejected: 50 ms of skew would give each reconnection 120 s.

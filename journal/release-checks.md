@@ -58,7 +58,7 @@ On one 32-core guest, one run each.
 
 | Check | Result |
 | --- | --- |
-| `soak`, on ten cores | Passes: segment delay p99 43 ms, no move, memory +8.2% against a limit of 10%. At cccc054 it had failed with [six rebalancing moves](drain.md#rebalancing) |
+| `soak`, on loopback and ten cores | Passes: segment delay p99 43 ms, no move, memory +8.2% against a limit of 10%. At cccc054 it had failed with [six rebalancing moves](drain.md#rebalancing) |
 | `surge`, `whole_node`, `large_cabinet_overload`, `thousand_nodes` | Pass. The last has a failover p99 of 440 ms, with 100 channels and no delay between cabinets |
 | `check_cluster.py`, on loopback | Passes for all three faults on all three roles; the longest delay is 0.61 s |
 | Simulator seeds 500001 to 600000: half by default, a fifth `--low-latency`, and a tenth each `--second-failure`, `--degraded-link` and `--maintenance` | No safety violation. **Two fail, and are open.** In 561081, two controllers repaired onto one small disk 243 ms apart, and one replica moved again. In `--maintenance` 539608, a segment took 349 ms, against a limit of 307 |
@@ -68,8 +68,11 @@ The soak's defect went unseen because nobody had run it, so most other single-ma
 
 - `cpu_quota_surge` and `cpu_quota_cabinet_loss`, as [documented](../docs/performance.md#past-capacity).
 - `cluster_power_loss` violated P9 (5.1 s) and P15 on three cores, which it saturates. It passed on ten.
-- `cpu_overload` had 755 and 573 ms. Its nodes are at their quota before the fault: 41% of their time is outside the encoders, in a flat profile.
+- `cpu_overload` had 755 and 573 ms, with its 10 ms round trip. Its nodes are at their quota before the fault: 41% of their time is outside the encoders, in a flat profile.
 
 `cabinet_power_loss`, `link_flap`, `surge_recession`, `full_bitrate_failover`, `failover_worst_phase` and `reference_network_outages` did not run.
 
 HTTPS at an MTU of 1,500, alternately on this guest, which has AVX-512 and other load: 2.18, 2.69 and 2.27 times nginx, against 3.06, 3.16 and 2.32 for 0.2.0. Single runs varied by 40%, but each pair favours 0.2.0.
+
+`reference_network` passes three simultaneous runs on ten cores each, under BBR: failover p99 843, 877 and 843 ms, at most 1,022; segment delay p99 141, 153 and 152 ms; no violation, and no move without a fault.
+That is slower than [cccc054 on 16 cores of another host](reference-network.md), and within the range of dc5f1c4 on ten. The two commits were not alternated.

@@ -40,7 +40,7 @@ The repeated picture makes finding B2's clip 271 pictures in a transcoded rendit
 frame at the start of each transcoded one. A 3 s pause with audio therefore has a segment that must show something, and the input shows its last picture then too.
 
 That signal ended 1 of 41 SRT sessions after an outage, with "the audio codec is mp3". A loss starts a new demultiplexer, and a pause ended its search for the program tables, so it guessed.
-No pause is now signalled before both tables. Of 1,992 offline gaps, 334 were refused before, and none is now. Whether the guess is wrong depends on the data: four earlier versions of the regression test passed without the fix.
+No pause is now signalled before both tables. Of 1,992 offline gaps, 334 were refused before, and none is now. Whether the guess is wrong depends on the data: five earlier versions of the regression test passed without the fix.
 
 ## Audio after the last picture
 
