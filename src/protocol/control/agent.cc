@@ -30,6 +30,7 @@ constexpr Duration kDegradedWalkInterval = 10s;
 constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
+constexpr std::size_t kMaxPendingSyncCount = 4096;
 
 }  // namespace
 
@@ -64,6 +65,8 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
     lookup_.handle_response(control.lookup_response());
   } else if (control.has_push()) {
     apply_entries(control.push());
+  } else if (control.has_sync_request()) {
+    handle_sync_request(source, control.sync_request());
   } else if (control.has_replica_query()) {
     context_.send(source, create_report_message(kNoChangesNeeded));
   } else if (control.has_upload_response() &&
@@ -72,6 +75,30 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
     revision_ = 0;
     request_report();
   }
+}
+
+void Agent::handle_sync_request(const NodeId& source, const pb::DirectorySync& request) {
+  if (request.store_era() != era_ || pending_syncs_.size() >= kMaxPendingSyncCount) return;
+  apply_entries(request.entries());
+  const bool is_saved = sum_versions() == saved_version_sum_;
+  pending_syncs_.push_back({source, request.token(), save_number_ + (is_saved ? 0 : 1)});
+  advance_syncs();
+}
+
+void Agent::handle_directory_saved(const DirectorySaved& saved) {
+  durable_save_number_ = saved.save_number;
+  advance_syncs();
+}
+
+void Agent::advance_syncs() {
+  for (; !pending_syncs_.empty() && pending_syncs_.front().save_number <= durable_save_number_;
+       pending_syncs_.pop_front()) {
+    pb::Message message;
+    message.mutable_control()->mutable_sync_response()->set_token(pending_syncs_.front().token);
+    context_.send(pending_syncs_.front().source, std::move(message));
+  }
+  // The requests that arrive during a save share the next one.
+  if (!pending_syncs_.empty() && durable_save_number_ == save_number_) save_snapshot_if_changed();
 }
 
 void Agent::handle_handshake(const NodeId& peer) {
@@ -256,7 +283,7 @@ void Agent::save_snapshot_if_changed() {
   std::string bytes = snapshot.SerializeAsString();
   next_save_time_ += std::min(
       kMaxSaveInterval, from_seconds(static_cast<double>(bytes.size()) / kSaveBytesPerSecond));
-  context_.emit(SaveDirectory{std::move(bytes)});
+  context_.emit(SaveDirectory{std::move(bytes), ++save_number_});
 }
 
 }  // namespace vmesh::control

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -13,6 +14,7 @@
 #include "control/store.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"
+#include "runtime/inputs.h"
 
 namespace vmesh::control {
 
@@ -30,6 +32,7 @@ class Agent : public ChannelResolver {
   // The host of `peer`, which may be any process, has accepted a new connection.
   void handle_handshake(const NodeId& peer);
   void handle_tick();  // At least every 250 ms.
+  void handle_directory_saved(const DirectorySaved& saved);
 
   // Sends a report at the next tick, because a controller may be waiting for a change in it.
   void request_report();
@@ -39,6 +42,15 @@ class Agent : public ChannelResolver {
   [[nodiscard]] bool has_controller() const;
 
  private:
+  // A sync_request, which is answered once the save with `save_number` is durable.
+  struct PendingSync {
+    NodeId source;
+    std::uint64_t token = 0;
+    std::uint64_t save_number = 0;
+  };
+
+  void handle_sync_request(const NodeId& source, const pb::DirectorySync& request);
+  void advance_syncs();
   void load_snapshot(const std::string& directory_snapshot);
   // Returns false at the first malformed entry.
   [[nodiscard]] bool load_entries(const pb::DirectorySnapshot::Entries& entries);
@@ -75,6 +87,9 @@ class Agent : public ChannelResolver {
 
   std::uint64_t saved_version_sum_ = 0;
   MonotonicTime next_save_time_ = kDistantPast;
+  std::uint64_t save_number_ = 0;  // Of the last SaveDirectory.
+  std::uint64_t durable_save_number_ = 0;
+  std::deque<PendingSync> pending_syncs_;
 };
 
 }  // namespace vmesh::control

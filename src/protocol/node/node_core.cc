@@ -151,6 +151,7 @@ class NodeCore::Services {
             [&](WalFailed& failed) { replicas_.get_wal().handle_failed(failed); },
             [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },
             [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
+            [&](DirectorySaved& saved) { agent_.handle_directory_saved(saved); },
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },

@@ -75,6 +75,7 @@ struct DeleteSegment {
 // Atomically replaces the persisted directory, which becomes RecoveredState::directory.
 struct SaveDirectory {
   std::string snapshot;
+  std::uint64_t save_number = 0;  // Rises with each save. See DirectorySaved.
 };
 
 struct StartEncoder {

@@ -53,6 +53,10 @@ struct SegmentLoaded {
   bool may_be_intact = false;
 };
 
+struct DirectorySaved {
+  std::uint64_t save_number = 0;  // This SaveDirectory is durable, and replaces the earlier ones.
+};
+
 struct EncoderFinished {
   EncoderId encoder_id = 0;
   codec::EncoderOutput output;
@@ -108,9 +112,9 @@ struct ResourceSample {
 // Asks the node to hand over its work. The host exits once NodeCore::can_exit.
 struct StopRequest {};
 
-using Input =
-    std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
-                 SegmentLoaded, EncoderFinished, IngestMessage, IngestClosed, PassphraseRequest,
-                 CallerRefused, ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
+using Input = std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed,
+                           SegmentStored, SegmentLoaded, DirectorySaved, EncoderFinished,
+                           IngestMessage, IngestClosed, PassphraseRequest, CallerRefused,
+                           ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
 
 }  // namespace vmesh
