@@ -62,6 +62,11 @@ std::uint32_t get_next_generation(const pb::ChannelRecord* stored) {
   return stored->config().generation() + (stored->config().initialized() ? 1 : 0);
 }
 
+void set_next_generation(pb::ChannelConfig& config, const pb::ChannelRecord* stored) {
+  config.set_generation(get_next_generation(stored));
+  config.set_names_include_generation(true);
+}
+
 // Returns the next generation of `stored`, not yet placed. The current replicas keep their
 // segments.
 pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
@@ -73,6 +78,8 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
     pb::ArchivedGeneration& archive = *config.add_archives();
     archive.set_id(config.id());
     archive.set_generation(config.generation());
+    archive.set_names_include_generation(config.names_include_generation());
+    *archive.mutable_merges() = config.merges();
     pb::Membership& membership = *archive.mutable_membership();
     membership.set_number(config.membership().number() + 1);
     *membership.mutable_retiring_replicas() = config.membership().retiring_replicas();
@@ -86,7 +93,7 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
   config.clear_merges();
   config.clear_end_count();
   config.set_initialized(false);
-  config.set_generation(get_next_generation(&stored));
+  set_next_generation(config, &stored);
   return record;
 }
 
@@ -253,7 +260,7 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
                                          kMaxChannelNameCount))};
   }
   // This also replaces an unfinished creation, whose stream key no client has.
-  target.mutable_config()->set_generation(get_next_generation(stored));
+  set_next_generation(*target.mutable_config(), stored);
   std::ignore = assign_retention(*target.mutable_config(), state_.get_load_model());
   return write_placement(operation, target);
 }

@@ -22,6 +22,8 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   result.set_name(config.name() + '@' + std::to_string(archive.generation()));
   result.set_version(config.version());
   result.set_generation(archive.generation());
+  result.set_names_include_generation(archive.names_include_generation());
+  *result.mutable_merges() = archive.merges();
   result.set_initialized(true);
   result.set_codec(config.codec());
   result.set_low_latency(config.low_latency());
