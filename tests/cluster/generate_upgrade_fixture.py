@@ -71,15 +71,15 @@ def write_fixture(cluster, work_directory, output_directory):
             archive.add(node["data_directory"], f"{node['id']}/data")
 
 
-def main():
+def run_generator(write_files):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with tempfile.TemporaryDirectory() as name:
         cluster = Cluster(Vmesh(Path(sys.argv[1]).resolve(), Path(name)), Path(name) / "cluster")
         try:
-            write_fixture(cluster.start(cabinet_sizes="1,1,1"), Path(name), Path(sys.argv[2]))
+            write_files(cluster.start(cabinet_sizes="1,1,1"), Path(name), Path(sys.argv[2]))
         finally:
             cluster.stop()
 
 
 if __name__ == "__main__":
-    main()
+    run_generator(write_fixture)

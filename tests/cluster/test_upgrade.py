@@ -1,4 +1,4 @@
-"""Data that release 0.2.0 stored. generate_upgrade_fixture.py describes how it was written."""
+"""Data that the releases stored. The generate_*_fixture.py files describe how it was written."""
 
 import hashlib
 import json
@@ -11,13 +11,13 @@ from support.cluster import BITRATES, Channel
 from support.codec import Segment
 from support.etcd import call_etcd
 from support.ingest import GOP_FRAMES, IngestConnection, MessageType, create_frame, create_hello
-from support.ingest import encode_message
+from support.ingest import Broadcaster, encode_message
 from support.video import Publisher, check_content, create_frames, fetch_body, fetch_playlist
 from support.video import generate_clip
 from support.waiting import wait_until
 
-FIXTURE = Path(__file__).parent / "release_0_2_0"
-EXPECTED = json.loads((FIXTURE / "expected.json").read_text())
+RELEASE_0_2_0 = Path(__file__).parent / "release_0_2_0"
+RELEASE_0_3_0 = Path(__file__).parent / "release_0_3_0"
 OPEN_SEQUENCE = 10**9 + 3  # The segment of channel "final" that was in progress.
 
 
@@ -25,13 +25,17 @@ def compute_digest(data):
     return hashlib.sha256(data).hexdigest()
 
 
-def restore_etcd_records(cluster):
+def read_expected(fixture):
+    return json.loads((fixture / "expected.json").read_text())
+
+
+def restore_etcd_records(cluster, fixture):
     """Write each record at its original revision, so that this is the store that the nodes know."""
     members = [process for process in cluster.processes if process["role"] == "etcd"]
     children = [subprocess.Popen(member["argv"], stderr=subprocess.DEVNULL) for member in members]
     try:
         revision = int(call_etcd(cluster, "kv/range", key="AA==")["header"]["revision"])
-        records = json.loads((FIXTURE / "etcd.json").read_text())
+        records = json.loads((fixture / "etcd.json").read_text())
         for record in sorted(records, key=lambda record: int(record["mod_revision"])):
             while revision < int(record["mod_revision"]):
                 result = call_etcd(cluster, "kv/put", key=record["key"], value=record["value"])
@@ -42,24 +46,24 @@ def restore_etcd_records(cluster):
             child.wait()
 
 
-def start_on_released_data(cluster):
+def start_on_released_data(cluster, fixture):
     # Creates the settings and credentials.
     cluster.start("--node-option", "retention=900s", cabinet_sizes="1,1,1").stop()
     for process in cluster.processes:
         shutil.rmtree(process["data_directory"])
-    with tarfile.open(FIXTURE / "nodes.tar.xz") as archive:
+    with tarfile.open(fixture / "nodes.tar.xz") as archive:
         archive.extractall(cluster.directory)
-    restore_etcd_records(cluster)
+    restore_etcd_records(cluster, fixture)
     return cluster.start(cabinet_sizes="1,1,1")
 
 
-def check_session_resumes(cluster):
+def check_session_resumes(cluster, expected):
     """The acknowledged frames of the open session continue the renditions' states."""
-    node, channel = cluster.nodes[0], Channel("final", EXPECTED["stream_keys"]["final"])
+    node, channel = cluster.nodes[0], Channel("final", expected["stream_keys"]["final"])
     cluster.wait_for_active_replicas(channel)
-    frame_count = GOP_FRAMES + len(EXPECTED["unsaved_frames"])
+    frame_count = GOP_FRAMES + len(expected["unsaved_frames"])
     with IngestConnection(node) as connection:
-        connection.send_bytes(create_hello(channel, EXPECTED["session_id"], 100))
+        connection.send_bytes(create_hello(channel, expected["session_id"], 100))
         assert int.from_bytes(connection.receive_until(MessageType.READY)) == frame_count
         connection.send_bytes(create_frame(frame_count, b"new") + encode_message(MessageType.END))
         connection.receive_until(MessageType.END)
@@ -73,7 +77,7 @@ def check_session_resumes(cluster):
         assert segment.first_frame_index + len(segment.frames) == frame_count + 1
         if rendition == "source":
             digests = [compute_digest(data) for _, data in segment.frames]
-            assert digests == [*EXPECTED["unsaved_frames"], compute_digest(b"new")]
+            assert digests == [*expected["unsaved_frames"], compute_digest(b"new")]
 
 
 def get_retentions(cluster):
@@ -81,25 +85,26 @@ def get_retentions(cluster):
     return {entry["channel"]: entry["retention_s"] for entry in channels}
 
 
-def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_path):
-    clip = generate_clip(tmp_path / "clip.mp4", 2, size="160x90", sample_rate=8000)
-    cluster = start_on_released_data(unstarted_cluster)
-    check_session_resumes(cluster)
+def check_cluster_continues(cluster, fixture, expected_retentions, clip_path):
+    clip = generate_clip(clip_path, 2, size="160x90", sample_rate=8000)
+    expected = read_expected(fixture)
+    start_on_released_data(cluster, fixture)
+    check_session_resumes(cluster, expected)
 
     for node in cluster.nodes:
-        actual = {path: compute_digest(fetch_body(node, path)) for path in EXPECTED["digests"]}
-        assert actual == EXPECTED["digests"]
+        actual = {path: compute_digest(fetch_body(node, path)) for path in expected["digests"]}
+        assert actual == expected["digests"]
         for event in ("wal_corrupt", "directory_file_corrupt", "segment_file_unreadable"):
             assert cluster.read_events(node["id"], event) == []
     wait_until(
-        lambda: get_retentions(cluster) == {"final": 900, "idle": 900, "video": 900},
-        "the released channels, with the retention that the nodes' settings have",
+        lambda: get_retentions(cluster) == expected_retentions,
+        f"the released channels, with the retentions {expected_retentions}",
     )
     with IngestConnection(node) as connection:
-        connection.send_bytes(create_hello(Channel("final", EXPECTED["revoked_key"]), 1))
+        connection.send_bytes(create_hello(Channel("final", expected["revoked_key"]), 1))
         assert connection.receive_error()["code"] == "unauthorized"
 
-    video = Channel("video", EXPECTED["stream_keys"]["video"])
+    video = Channel("video", expected["stream_keys"]["video"])
     cluster.wait_for_active_replicas(video)
     Publisher(video, node, create_frames(clip), speed=4, session_id=2).run()
     for rendition in ("source", "72p"):
@@ -108,3 +113,53 @@ def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_p
         check_content(clip, segments[2:])
     cluster.create_channel("deleted")
     assert cluster.show_channel("deleted")["renditions"]["source"]["next_sequence"] == 10**9
+
+
+def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_path):
+    retentions = dict.fromkeys(("final", "idle", "video"), 900)  # From the nodes' settings.
+    check_cluster_continues(unstarted_cluster, RELEASE_0_2_0, retentions, tmp_path / "clip.mp4")
+
+
+def check_state_of_release_0_3_0(cluster):
+    """Each channel has its key and generation, and each revocation holds."""
+    backup_path = cluster.directory / "backup.json"
+    cluster.run_command("cluster", "backup", "--out", backup_path)
+
+    def list_identities(path):
+        configs = json.loads(path.read_text())["state"]["channels"]
+        fields = ("name", "id", "stream_key_hash", "generation", "end_count")
+        return [
+            [config.get(field) for field in fields]
+            for config in configs
+            if config["name"] in read_expected(RELEASE_0_3_0)["stream_keys"]
+        ]
+
+    identities = list_identities(backup_path)
+    assert identities == list_identities(RELEASE_0_3_0 / "backup.json")
+    assert len(identities) == 5 and all(all(identity[:3]) for identity in identities)
+    expected = {"revoked_ids": read_expected(RELEASE_0_3_0)["revoked_ids"]}
+    for node in cluster.nodes:
+        wait_until(
+            lambda: json.loads(cluster.fetch_admin(node, "/v1/revocations").body) == expected,
+            f"the revocations at {node['id']}",
+        )
+
+
+def test_cluster_continues_on_the_data_of_release_0_3_0(unstarted_cluster, tmp_path):
+    cluster, stream_keys = unstarted_cluster, read_expected(RELEASE_0_3_0)["stream_keys"]
+    retentions = dict.fromkeys([*stream_keys, "idle"], 600)
+    check_cluster_continues(cluster, RELEASE_0_3_0, retentions, tmp_path / "clip.mp4")
+    check_state_of_release_0_3_0(cluster)
+    for node in cluster.nodes:
+        assert b"#EXT-X-ENDLIST" in fetch_body(node, "ended/source/playlist.m3u8")
+    for name, path in (("merged", "source.2/4.seg"), ("recovered", "source/1000000002.seg")):
+        Broadcaster(Channel(name, stream_keys[name]), cluster.nodes, GOP_FRAMES).start().finish()
+        rendition, sequence = path.removesuffix(".seg").split("/")
+        fetch_body(node, f"{name}/{rendition}/playlist.m3u8?_HLS_msn={sequence}")
+        assert len(Segment(fetch_body(node, f"{name}/{path}")).frames) == GOP_FRAMES
+
+
+def test_new_cluster_restores_a_backup_of_release_0_3_0(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+    cluster.run_command("cluster", "restore", "--from", RELEASE_0_3_0 / "backup.json")
+    check_state_of_release_0_3_0(cluster)
