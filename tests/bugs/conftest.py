@@ -1,0 +1,28 @@
+from pathlib import Path
+
+DIRECTORY = Path(__file__).parent
+LIBRARY_NAMES = {
+    "check_history",
+    "generate_history",
+    "harness",
+    "ingest_harness",
+    "synthetic",
+    "test_checker",
+}
+
+collect_ignore = ["history/test_checker.py"]  # A program.
+
+
+def pytest_addoption(parser):
+    parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
+    parser.addoption("--fixed-bugs", action="store_true", help="also run the scripts of fixed bugs")
+
+
+def pytest_generate_tests(metafunc):
+    lines = (DIRECTORY / "open_bugs.txt").read_text().splitlines()
+    cases = {line: True for line in lines if not line.startswith("#")}
+    if metafunc.config.getoption("fixed_bugs"):
+        for path in sorted(DIRECTORY.glob("*/*.py")):
+            if path.stem not in LIBRARY_NAMES:
+                cases.setdefault(f"{path.parent.name}/{path.stem}", False)
+    metafunc.parametrize("script_name, is_open", cases.items(), ids=cases)
