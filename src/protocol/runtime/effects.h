@@ -109,6 +109,7 @@ struct PassphraseResponse {
   RequestId request_id = 0;
   std::string passphrase;
   std::optional<Error> refusal;
+  bool accepts_key = false;  // Answers a request with stream_key.
 };
 
 struct AdminResponse {

@@ -76,6 +76,7 @@ struct PassphraseRequest {
   RequestId request_id = 0;
   std::string channel;
   std::string token;
+  std::string stream_key;  // Replaces token for an unencrypted caller.
 };
 // The SRT gateway has refused a caller that had no session.
 struct CallerRefused {
