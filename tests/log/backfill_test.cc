@@ -12,7 +12,8 @@ constexpr LogIndex kBaseIndex = 30;
 // The `reporting_peers` hold no segment.
 bool is_backfilled(const std::vector<Sequence>& stored_sequences,
                    const std::vector<NodeId>& reporting_peers,
-                   LogIndex peer_commit_index = kBaseIndex) {
+                   LogIndex peer_commit_index = kBaseIndex,
+                   std::optional<Sequence> skipped_sequence = {}) {
   Settings settings;
   settings.self.set_id("d");
   Context context(settings, 1, MonotonicTime());
@@ -26,6 +27,12 @@ bool is_backfilled(const std::vector<Sequence>& stored_sequences,
   StoredLog source_log;
   source_log.header.emplace().mutable_base()->mutable_live_edge()->set_next_sequence(kNextSequence);
   source_log.header->mutable_base()->mutable_summary()->set_index(kBaseIndex);
+  if (skipped_sequence) {
+    pb::SequenceRange& range =
+        *source_log.header->mutable_base()->mutable_live_edge()->add_skipped_ranges();
+    range.set_begin(*skipped_sequence);
+    range.set_end(*skipped_sequence + 1);
+  }
   for (const Sequence sequence : stored_sequences) source_log.segment_sizes[sequence] = 1;
   ReplicaLogs logs;
   logs.push_back(std::make_unique<ReplicaLog>(environment, config, kFrameLog, StoredLog{}));
@@ -46,6 +53,11 @@ TEST(BackfillTest, IsIncompleteWhileSilentRetiringReplicaMayHoldMissingSegment) 
 
 TEST(BackfillTest, IsCompleteWithoutRetiringReplicaIfNoSegmentIsMissing) {
   EXPECT_TRUE(is_backfilled({0, 1, 2}, {"a", "b"}));
+}
+
+TEST(BackfillTest, SkippedSequenceIsNotMissing) {
+  EXPECT_TRUE(is_backfilled({0, 2}, {"a", "b"}, kBaseIndex, 1));
+  EXPECT_FALSE(is_backfilled({2}, {"a", "b"}, kBaseIndex, 1));
 }
 
 TEST(BackfillTest, IsIncompleteWhileInventoriesPredateMissingSegment) {

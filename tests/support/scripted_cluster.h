@@ -44,6 +44,7 @@ struct ScriptedNode {
   bool fails_syncs = false;
   bool fails_segment_writes = false;
   bool fails_opens = false;  // Of segment files.
+  std::set<SegmentKey> unreadable_segments;
   bool encoder_hangs = false;
   bool encoder_fails = false;
   int lost_decoder_count = 0;  // This many further jobs answer with needs_replay.
@@ -309,7 +310,8 @@ class ScriptedCluster {
                                   SegmentStored{store.key, fails ? "injected failure" : ""});
             },
             [&](LoadSegment& load) {
-              queue_.emplace_back(node_id, node.fails_opens
+              const bool fails = node.fails_opens || node.unreadable_segments.contains(load.key);
+              queue_.emplace_back(node_id, fails
                                                ? SegmentLoaded{load.key, nullptr, true}
                                                : SegmentLoaded{load.key, node.segments[load.key]});
             },

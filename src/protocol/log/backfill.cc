@@ -15,11 +15,17 @@ constexpr Duration kTransferTimeout = 5s;
 constexpr Duration kBurstDuration = 100ms;
 constexpr std::size_t kMaxUnsyncedSegments = 4;
 
-// True if `store` lacks any sequence number between its retention floor and its live edge.
+// True if `store` lacks any segment between its retention floor and its live edge.
 bool has_gap(const RenditionStore& store) {
   const Sequence next_sequence = store.get_live_edge().next_sequence();
   pb::LogStatus complete_status;
-  complete_status.add_stored_segments()->set_end(next_sequence);
+  pb::SequenceRange* range = complete_status.add_stored_segments();
+  for (const pb::SequenceRange& skipped : store.get_live_edge().skipped_ranges()) {
+    range->set_end(skipped.begin());
+    range = complete_status.add_stored_segments();
+    range->set_begin(skipped.end());
+  }
+  range->set_end(next_sequence);
   return store.get_archive().find_missing(complete_status, next_sequence).has_value();
 }
 
@@ -34,6 +40,29 @@ void RepairBudget::consume_bytes(std::size_t byte_count) {
 void Backfill::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
   inventories_[source] = {status, context_.get_time()};
   needs_scan_ = true;
+}
+
+void Backfill::handle_former_replica_status(const NodeId& source, const pb::ReplicaStatus& status) {
+  const bool holds_all_data = std::ranges::all_of(logs_, [&](const auto& log) {
+    const pb::LogStatus& former = status.logs(static_cast<int>(log->get_id().number));
+    if (log->get_records().get_commit() < Position{former.commit_epoch(), former.commit_index()}) {
+      return false;
+    }
+    if (log->get_id().number == kFrameLog || former.stored_segments().empty()) return true;
+    const SegmentArchive& archive = log->get_store().get_archive();
+    const Sequence end = former.stored_segments().rbegin()->end();
+    return !archive.find_missing(former, end) && archive.is_synced_below(end);
+  });
+  if (!holds_all_data) return handle_peer_status(source, status);
+  inventories_.erase(source);
+  pb::Message message = context_.create_message(logs_[kFrameLog]->get_id());
+  message.mutable_log()->set_copy_confirmation(true);
+  environment_.wal.send_after_sync(source, std::move(message));
+}
+
+void Backfill::clear_inventories() {
+  inventories_.clear();
+  inventory_deadline_.reset();
 }
 
 void Backfill::handle_request(const NodeId& source, LogNumber number,
@@ -56,7 +85,10 @@ void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
                      compute_digest(segment.body()) == segment.info().digest();
   const auto transfer = transfers_.find(number);
   if (transfer != transfers_.end() && transfer->second.segment.sequence == reply.sequence()) {
-    if (!valid) inventories_.erase(transfer->second.segment.source);
+    if (!valid) {
+      inventories_.erase(transfer->second.segment.source);
+      inventory_deadline_.reset();
+    }
     transfers_.erase(transfer);
   }
   needs_scan_ = true;
@@ -86,6 +118,7 @@ std::optional<Backfill::MissingSegment> Backfill::find_missing(LogNumber number,
 
 void Backfill::handle_tick() {
   const MonotonicTime now = context_.get_time();
+  if (!inventory_deadline_) inventory_deadline_ = now + kInventoryLifetime;
   std::erase_if(inventories_,
                 [&](const auto& entry) { return now - entry.second.time > kInventoryLifetime; });
   std::erase_if(transfers_, [&](const auto& entry) {
@@ -139,6 +172,38 @@ bool Backfill::is_ahead_of_full_quorum(const pb::Membership& membership) const {
   });
 }
 
+bool Backfill::lacks_peer_frames() const {
+  return std::ranges::any_of(inventories_, [&](const auto& entry) {
+    const pb::ReplicaStatus& status = entry.second.status;
+    return status.active() &&
+           get_position(status.logs(kFrameLog).tail()) > logs_[kFrameLog]->get_records().get_tail();
+  });
+}
+
+bool Backfill::is_in_progress(const pb::Membership& membership) const {
+  const bool awaits_inventory =
+      (!inventory_deadline_ || context_.get_time() < *inventory_deadline_) &&
+      !has_member_inventories(membership);
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    const RenditionStore& store = logs_[number]->get_store();
+    // The log has the records of the later segments.
+    const Sequence trimmed_end =
+        logs_[number]->get_records().get_base().live_edge().next_sequence();
+    if (!store.get_archive().is_synced_below(trimmed_end) ||
+        (has_gap(store) && (awaits_inventory || has_outdated_inventory(membership, number) ||
+                            find_missing(number, 0)))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Backfill::has_member_inventories(const pb::Membership& membership) const {
+  return std::ranges::all_of(get_members(membership), [&](const NodeId& peer) {
+    return peer == context_.get_node_id() || inventories_.contains(peer);
+  });
+}
+
 bool Backfill::has_outdated_inventory(const pb::Membership& membership, LogNumber number) const {
   return std::ranges::any_of(inventories_, [&](const auto& entry) {
     return is_member(membership, entry.first) &&
@@ -148,9 +213,7 @@ bool Backfill::has_outdated_inventory(const pb::Membership& membership, LogNumbe
 }
 
 bool Backfill::is_complete(const pb::Membership& membership) const {
-  for (const NodeId& peer : get_members(membership)) {
-    if (peer != context_.get_node_id() && !inventories_.contains(peer)) return false;
-  }
+  if (!has_member_inventories(membership)) return false;
   const bool has_silent_former_member =
       std::ranges::any_of(membership.retiring_replicas(),
                           [&](const NodeId& peer) { return !inventories_.contains(peer); });

@@ -28,6 +28,8 @@ class Backfill {
       : environment_(environment), context_(environment.context), logs_(logs), budget_(budget) {}
 
   void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
+  // Copies what only the former replica `source` holds, and then confirms that to it.
+  void handle_former_replica_status(const NodeId& source, const pb::ReplicaStatus& status);
   void handle_request(const NodeId& source, LogNumber number, const pb::BackfillRequest& request);
   void handle_reply(LogNumber number, pb::BackfillReply reply);
   void handle_tick();
@@ -40,7 +42,12 @@ class Backfill {
   // lease.
   [[nodiscard]] bool is_ahead_of_full_quorum(const pb::Membership& membership) const;
   // Call at a membership change. A retiring replica may have saved segments since its last status.
-  void clear_inventories() { inventories_.clear(); }
+  void clear_inventories();
+  // True if an active peer has reported a greater tail of the frame log.
+  [[nodiscard]] bool lacks_peer_frames() const;
+  // True if a peer holds a retained segment that this replica has not synced, or has not had time
+  // to say whether it does.
+  [[nodiscard]] bool is_in_progress(const pb::Membership& membership) const;
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
   // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.
@@ -63,6 +70,7 @@ class Backfill {
   [[nodiscard]] std::optional<MissingSegment> find_missing(LogNumber number,
                                                            std::uint64_t random_value) const;
 
+  [[nodiscard]] bool has_member_inventories(const pb::Membership& membership) const;
   // True if a member's inventory predates this replica's base, which may have skipped segments.
   [[nodiscard]] bool has_outdated_inventory(const pb::Membership& membership,
                                             LogNumber number) const;
@@ -74,6 +82,8 @@ class Backfill {
   std::map<NodeId, PeerInventory> inventories_;
   std::map<LogNumber, Transfer> transfers_;  // One at a time for each log.
   bool needs_scan_ = false;
+  // Members that are up report by this time. Unset until the first tick after an inventory is lost.
+  std::optional<MonotonicTime> inventory_deadline_;
 };
 
 }  // namespace vmesh::log

@@ -54,6 +54,12 @@ std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
   return end_count;
 }
 
+bool has_unreadable_segments(const ReplicaLogs& logs) {
+  return std::any_of(logs.begin() + kSourceLog, logs.end(), [](const auto& log) {
+    return log->get_store().get_archive().has_unreadable_segments();
+  });
+}
+
 }  // namespace
 
 ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
@@ -64,7 +70,9 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
       logs_(create_logs(environment_, config, stored)),
       lifecycle_(environment_, logs_, config.id(), stored.header),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
-      backfill_(environment_, logs_, budget) {
+      backfill_(environment_, logs_, budget),
+      needs_initial_backfill_(
+          contains_node(config.membership().replicas(), context.get_node_id())) {
   environment_.get_learners = std::bind_front(&ChannelReplica::get_learners, this);
   handle_config(config);
 }
@@ -138,10 +146,11 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   const auto is_valid = [&](const pb::ReplicaStatus& status) {
     return static_cast<std::size_t>(status.logs_size()) == logs_.size();
   };
-  const bool is_replica = is_member(config_.membership(), source) ||
-                          contains_node(config_.membership().retiring_replicas(), source);
-  if (body.has_peer_status() && is_replica && is_valid(body.peer_status())) {
-    return handle_peer_status(source, body.peer_status());
+  if (body.has_peer_status() && is_valid(body.peer_status())) {
+    if (is_assigned(config_.membership(), source))
+      return handle_peer_status(source, body.peer_status());
+    is_idle_ = false;
+    if (is_active()) backfill_.handle_former_replica_status(source, body.peer_status());
   }
   if (!is_member(config_.membership(), source)) return;
   if (body.has_reconcile_request()) {
@@ -149,6 +158,9 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   } else if (body.has_reconcile_reply() && is_valid(body.reconcile_reply())) {
     lifecycle_.handle_reconcile_reply(source, body.reconcile_reply());
     advance_lifecycle();
+  } else if (body.has_copy_confirmation()) {
+    // The status that this answers omitted unreadable segments.
+    if (!has_unreadable_segments(logs_)) lifecycle_.handle_copy_confirmation(source);
   } else if (body.has_sync_notice()) {
     logs_[message.log_number()]->handle_sync_notice(source, body.sync_notice(),
                                                     config_.membership());
@@ -234,10 +246,19 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
 }
 
 void ChannelReplica::handle_segment_loaded(const SegmentLoaded& loaded) {
-  is_idle_ &= loaded.segment != nullptr;
-  if (RenditionStore* store = find_store(loaded.key.log_id.number)) {
-    store->get_archive().handle_loaded(loaded);
-  }
+  const auto& [log_id, sequence] = loaded.key;
+  RenditionStore* store = find_store(log_id.number);
+  if (store == nullptr) return;
+  SegmentArchive& archive = store->get_archive();
+  const bool was_readable = archive.is_readable(sequence);
+  // A power loss can undo the deletion of a segment whose number a merge gave to a later name.
+  const bool is_void =
+      loaded.segment &&
+      is_renamed_segment(config_, log_id.number, loaded.segment->info().generation(), sequence);
+  archive.handle_loaded(is_void ? SegmentLoaded{loaded.key} : loaded);
+  if (archive.is_readable(sequence) == was_readable) return;
+  is_idle_ = false;
+  status_throttle_.reset();
 }
 
 void ChannelReplica::handle_tick() {
@@ -248,13 +269,27 @@ void ChannelReplica::handle_tick() {
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
     send_peer_status(get_members(config_.membership()));
   }
+  if (lifecycle_.is_former()) return;
   if (!is_active()) return request_busy_tick(context_);
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
   delay_tracker_.observe_logs();
   backfill_.handle_tick();
+  needs_initial_backfill_ =
+      needs_initial_backfill_ && backfill_.is_in_progress(config_.membership());
   is_idle_ = can_idle();
+}
+
+bool ChannelReplica::is_recovering() const {
+  if (lifecycle_.is_stopped() || !config_.initialized() ||
+      !contains_node(config_.membership().replicas(), context_.get_node_id())) {
+    return false;
+  }
+  // A backfill that lacks disk space does not end, and must not keep viewers from the node.
+  const DiskShare& share = environment_.disk_share;
+  return !is_active() || (needs_initial_backfill_ && share.allows_backfill &&
+                          !share.is_exhausted() && backfill_.is_in_progress(config_.membership()));
 }
 
 bool ChannelReplica::can_idle() const {
@@ -317,7 +352,7 @@ void ChannelReplica::trim_frames() {
     const bool abandoned =
         frames.get_byte_count() > kMaxBackfillFrameBytes ||
         (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
-         context_.get_time() - supervisors_.at(number).get_consume_time() > max_lag);
+         supervisors_.at(number).get_stall_duration() > max_lag);
     if (number == kSourceLog || !abandoned) {
       trim_index = std::min<LogIndex>(trim_index, get_resume_index(checkpoint) - 1);
     } else if (trim_index > 0) {
@@ -353,6 +388,11 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   if (is_idle_ || !is_active()) return std::nullopt;
   const ReplicaLog& log = *logs_[kFrameLog];
   if (log.get_lease().is_live()) return std::nullopt;
+  // A replica that cannot store the records of a finalizer would start one after another.
+  if (!environment_.wal.accepts_records() ||
+      (environment_.disk_share.is_exhausted() && backfill_.lacks_peer_frames())) {
+    return std::nullopt;
+  }
   const std::vector<NodeId> members = get_members(config_.membership());
   const auto rank = std::ranges::find(members, context_.get_node_id()) - members.begin();
   const MonotonicTime time = context_.get_time() - rank * kOrphanRankDelay;
@@ -405,6 +445,7 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
     }
   } else if (is_active()) {
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
+    status.set_backfilling(backfill_.is_in_progress(config_.membership()));
   }
   if (request_token != 0) publishers_.fill_status(status);
   if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
@@ -441,13 +482,10 @@ void ChannelReplica::write_snapshot() {
   lifecycle_.write_header();  // Last, so that `intact` is never durable without the logs.
 }
 
-void ChannelReplica::delete_data() {
-  pb::WalEntry entry;
-  entry.set_channel_dropped(true);
-  environment_.wal.append({config_.id(), kFrameLog}, std::move(entry));
-  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
-    logs_[number]->get_store().get_archive().delete_segments();
-  }
+StoredChannel ChannelReplica::release_data() {
+  StoredChannel stored{lifecycle_.create_header()};
+  for (const auto& log : logs_) stored.logs[log->get_id().number] = log->release_data();
+  return stored;
 }
 
 RenditionStore* ChannelReplica::find_store(LogNumber number) {

@@ -48,10 +48,12 @@ class ChannelReplica {
 
   void handle_wal_rotation();
   void write_snapshot();
-  // Deletes everything that the replica stores.
-  void delete_data();
+  // Returns what a restart would recover. The replica must not be used afterwards.
+  [[nodiscard]] StoredChannel release_data();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
+  // True from the start of a member until it votes, and has copied the segments that it lacked.
+  [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {
     return environment_.incarnations;
   }
@@ -101,6 +103,8 @@ class ChannelReplica {
   std::optional<Position> vacant_peer_tail_;
   Throttle status_throttle_;
   bool is_idle_ = false;
+  bool
+      needs_initial_backfill_;  // False for a new member, since the one it replaces keeps its data.
   PublisherRegistry publishers_{context_};
 };
 

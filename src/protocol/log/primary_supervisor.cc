@@ -12,6 +12,8 @@ namespace {
 
 // A broadcast's first segment ends after 2 s, so its placed primary has longer to connect.
 constexpr Duration kInitialRankDelay = 1s;
+// A longer time between two commits of frames is an interruption of the input.
+constexpr Duration kMaxFrameInterval = 2s;
 
 }  // namespace
 
@@ -47,8 +49,12 @@ void PrimarySupervisor::check_progress() {
   const MonotonicTime now = context_.get_time();
   const RecordLog& records = log_.get_records();
   const pb::Checkpoint& checkpoint = records.get_state(records.get_tail().index).checkpoint();
+  if (std::exchange(frame_commit_index_, frames_.get_commit_index()) !=
+      frames_.get_commit_index()) {
+    stall_duration_ += std::min(now - std::exchange(frame_commit_time_, now), kMaxFrameInterval);
+  }
   if (std::exchange(input_index_, checkpoint.input_index()) != checkpoint.input_index()) {
-    consume_time_ = now;
+    stall_duration_ = {};
   }
   // A replica that cannot store the primary's output cannot judge its progress.
   if (checkpoint.paused() || !environment_.wal.accepts_records() ||

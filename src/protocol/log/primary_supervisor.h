@@ -16,8 +16,9 @@ class PrimarySupervisor {
   void handle_tick(const pb::ChannelConfig& config);
   // False once the session has ended, and all output for its frames is committed.
   [[nodiscard]] bool needs_primary(const pb::ChannelConfig& config) const;
-  // When the rendition's log last consumed a frame.
-  [[nodiscard]] MonotonicTime get_consume_time() const { return consume_time_; }
+  // For how long frames have kept committing since the rendition's log last consumed one. Time off
+  // air or without a quorum does not count.
+  [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
 
  private:
   void check_progress();
@@ -30,7 +31,9 @@ class PrimarySupervisor {
   ReplicaLog& log_;
   const RecordLog& frames_;
   LogIndex input_index_ = 0;
-  MonotonicTime consume_time_ = context_.get_time();
+  LogIndex frame_commit_index_ = 0;
+  MonotonicTime frame_commit_time_ = context_.get_time();
+  Duration stall_duration_{};
   MonotonicTime idle_time_ = context_.get_time();  // When the primary last had nothing to do.
   std::optional<MonotonicTime> demand_time_;       // Since when needs_primary has been true.
   Duration peak_processing_delay_{};  // Of the link to the primary, since its progress became late.

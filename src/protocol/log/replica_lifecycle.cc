@@ -36,6 +36,10 @@ pb::SealedLog create_sealed_log(const ReplicaLog& log, bool has_parts) {
 
 }  // namespace
 
+bool is_assigned(const pb::Membership& membership, const NodeId& node_id) {
+  return is_member(membership, node_id) || contains_node(membership.retiring_replicas(), node_id);
+}
+
 ReplicaLifecycle::ReplicaLifecycle(ReplicaEnvironment& environment, ReplicaLogs& logs,
                                    ChannelId channel_id,
                                    const std::optional<pb::ChannelHeader>& header)
@@ -48,6 +52,7 @@ ReplicaLifecycle::ReplicaLifecycle(ReplicaEnvironment& environment, ReplicaLogs&
   intact_ = header->intact();
   environment_.incarnations = header->incarnations();
   environment_.stop_reason = header->stop_reason();
+  excluding_merge_number_ = header->excluding_merge_number();
   // If the replica has forgotten nothing, its restart is equivalent to a pause.
   if (header->voting_lineage_id() == environment_.wal.get_lineage_id()) {
     enter_state(State::kActivating);
@@ -66,8 +71,14 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   const bool is_unchanged =
       state_entry_number_ != 0 && config.membership().number() == config_.membership().number();
   config_ = config;
-  if (is_unchanged) return false;
   const pb::Membership& membership = config_.membership();
+  if (is_assigned(membership, self)) {
+    expiry_time_.reset();
+  } else if (!expiry_time_) {
+    expiry_time_ = context_.get_time() + get_retention(config_);
+  }
+  if (is_unchanged) return false;
+  confirming_members_.clear();
   if (!is_member(membership, self)) {
     enter_state(State::kInactive);
   } else if (membership.sealed()) {
@@ -99,8 +110,10 @@ void ReplicaLifecycle::exclude(const pb::Merge& merge) {
                    .name = has_unmerged_frames ? "unmerged_frames_found" : "replica_excluded",
                    .log_id = log_id_,
                    .detail = environment_.stop_reason});
+  excluding_merge_number_ = merge.number();
   enter_state(State::kInactive);
-  if (!has_unmerged_frames) expiry_time_ = context_.get_time();
+  expiry_time_ =
+      context_.get_time() + (has_unmerged_frames ? get_retention(config_) : Duration::zero());
 }
 
 void ReplicaLifecycle::enter_state(State state) {
@@ -134,6 +147,15 @@ void ReplicaLifecycle::handle_peer_status(const pb::ReplicaStatus& status) {
   if (environment_.active && known > get_incarnation(environment_.incarnations, self)) {
     (*environment_.incarnations.mutable_by_node())[self] = known;
     enter_state(State::kReconciling);
+  }
+}
+
+void ReplicaLifecycle::handle_copy_confirmation(const NodeId& source) {
+  if (!is_former()) return;
+  confirming_members_.insert(source);
+  if (has_quorum(config_.membership(),
+                 [&](const NodeId& id) { return confirming_members_.contains(id); })) {
+    expiry_time_ = context_.get_time();
   }
 }
 
@@ -173,14 +195,20 @@ bool ReplicaLifecycle::has_expired() const {
   return expiry_time_ && context_.get_time() >= *expiry_time_;
 }
 
-void ReplicaLifecycle::write_header() {
-  pb::WalEntry entry;
-  pb::ChannelHeader& header = *entry.mutable_channel_header();
+pb::ChannelHeader ReplicaLifecycle::create_header() const {
+  pb::ChannelHeader header;
   *header.mutable_config() = config_;
   *header.mutable_incarnations() = environment_.incarnations;
   header.set_intact(intact_);
   header.set_stop_reason(environment_.stop_reason);
   if (may_vote()) header.set_voting_lineage_id(environment_.wal.get_lineage_id());
+  header.set_excluding_merge_number(excluding_merge_number_);
+  return header;
+}
+
+void ReplicaLifecycle::write_header() {
+  pb::WalEntry entry;
+  *entry.mutable_channel_header() = create_header();
   environment_.wal.append(log_id_, std::move(entry));
 }
 

@@ -298,12 +298,18 @@ void ReplicaLog::persist_fence_change() {
   write_header();
 }
 
+pb::LogHeader ReplicaLog::create_header() const {
+  pb::LogHeader header;
+  *header.mutable_fence() = lease_.get_fence();
+  *header.mutable_base() = records_.get_base();
+  header.set_retention_floor(persisted_retention_floor_);
+  return header;
+}
+
 void ReplicaLog::write_header() {
   if (store_) persisted_retention_floor_ = store_->get_archive().get_retention_floor();
   pb::WalEntry entry;
-  *entry.mutable_log_header()->mutable_fence() = lease_.get_fence();
-  *entry.mutable_log_header()->mutable_base() = records_.get_base();
-  entry.mutable_log_header()->set_retention_floor(persisted_retention_floor_);
+  *entry.mutable_log_header() = create_header();
   environment_.wal.append(log_id_, std::move(entry));
 }
 
@@ -332,6 +338,13 @@ void ReplicaLog::write_snapshot() {
     if (record.index() > last_index_in_old_files_) break;
     write_record(record);
   }
+}
+
+StoredLog ReplicaLog::release_data() {
+  StoredLog stored{create_header()};
+  for (const pb::Record& record : records_.get_records()) stored.records[record.index()] = record;
+  if (store_) stored.segment_sizes = store_->get_archive().release_segments();
+  return stored;
 }
 
 pb::LogStatus ReplicaLog::create_status() const {

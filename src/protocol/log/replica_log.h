@@ -66,6 +66,8 @@ class ReplicaLog {
   // A write-ahead log file can be deleted once write_snapshot has repeated its live content.
   void handle_wal_rotation() { last_index_in_old_files_ = records_.get_tail().index; }
   void write_snapshot();
+  // Returns what a restart would recover. The log must not be used afterwards.
+  [[nodiscard]] StoredLog release_data();
 
   [[nodiscard]] pb::LogStatus create_status() const;
   [[nodiscard]] LogId get_id() const { return log_id_; }
@@ -91,6 +93,7 @@ class ReplicaLog {
   void send_append_reply(const NodeId& writer, Epoch epoch, pb::AppendReply::Result result,
                          std::uint64_t round);
   void persist_fence_change();
+  [[nodiscard]] pb::LogHeader create_header() const;
   void write_header();
   void write_record(const pb::Record& record);
 

@@ -14,6 +14,16 @@ constexpr Duration kIdleTickInterval = 1s;
 constexpr Duration kMinShortageDuration = 12s;
 constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
 
+// True if an operator has deleted `channel_id`, or it is an archive that has expired. The tombstone
+// of an abandoned creation may derive from an outdated record.
+bool has_tombstone(const Directory& directory, ChannelId channel_id) {
+  return std::ranges::any_of(directory.get_channels(), [&](const auto& entry) {
+    const pb::ChannelConfig& config = entry.second.get_message();
+    const bool is_archive = entry.first.find('@') != std::string::npos;
+    return config.id() == channel_id && config.deleted() && (config.initialized() || is_archive);
+  });
+}
+
 }  // namespace
 
 ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered)
@@ -21,62 +31,78 @@ ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered
       wal_(context, recovered),
       repair_budget_(context),
       scrubber_(context, *this, [this](SegmentKey key) { return find_stored_key(key); }),
-      unclaimed_(replay_wal(recovered.wal_entries, recovered.segment_sizes)),
       start_time_(context.get_time()),
       snapshot_time_(start_time_ + kSnapshotDelay) {
-  std::vector<ChannelId> deleted_channels;
-  for (const auto& [channel_id, stored] : unclaimed_) {
-    if (!stored.header) continue;
-    context_.get_directory().update_channel(stored.header->config());
-    if (context_.get_directory().find_channel(channel_id) == nullptr) {
-      deleted_channels.push_back(channel_id);
-    }
+  for (auto& [channel_id, stored] : replay_wal(recovered.wal_entries, recovered.segment_sizes)) {
+    if (stored.header) context_.get_directory().update_channel(stored.header->config());
+    unclaimed_[channel_id] = {std::move(stored), start_time_};
   }
-  for (const ChannelId channel_id : deleted_channels) drop_unclaimed(channel_id);
 }
 
 void ReplicaService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  const NodeId& self = context_.get_node_id();
-  const bool assigned =
-      config != nullptr && (is_member(config->membership(), self) ||
-                            contains_node(config->membership().retiring_replicas(), self));
   ChannelReplica* replica = find_replica(channel_id);
-  const auto stored = unclaimed_.find(channel_id);
-  const bool has_header = stored != unclaimed_.end() && stored->second.header;
-  if (replica != nullptr) {
-    if (config != nullptr) replica->handle_config(*config);
-    if (config == nullptr || (!assigned && !replica->get_lifecycle().is_stopped())) {
-      drop_replica(channel_id);
+  const auto unclaimed = unclaimed_.find(channel_id);
+  if (config == nullptr) {
+    if (replica == nullptr && unclaimed == unclaimed_.end()) return;
+    if (has_tombstone(context_.get_directory(), channel_id)) {
+      delete_data(channel_id, release_data(channel_id));
+    } else if (replica != nullptr) {
+      // Another id has taken the name, perhaps through an outdated record, so this one may return.
+      unclaimed_[channel_id] = {release_data(channel_id), context_.get_time()};
     }
-  } else if (assigned || (has_header && config != nullptr && !config->merges().empty())) {
-    // A replica that a merge has excluded reports and keeps its data, even if it is not assigned.
-    replicas_[channel_id] = std::make_unique<ChannelReplica>(
-        context_, wal_, repair_budget_, listener_, *config,
-        stored == unclaimed_.end() ? StoredChannel{}
-                                   : std::move(unclaimed_.extract(stored).mapped()));
-    if (!assigned) handle_channel_change(channel_id);
-    assign_disk_shares(list_disk_usages());  // Before its first frame.
-  } else if (has_header) {
-    // Without a header, the directory may be older than the segments.
-    drop_unclaimed(channel_id);
+  } else if (replica != nullptr) {
+    replica->handle_config(*config);
+  } else if (is_assigned(config->membership(), context_.get_node_id()) ||
+             // Without a header, the directory may be older than the segments.
+             (unclaimed != unclaimed_.end() && unclaimed->second.stored.header)) {
+    start_replica(*config, release_data(channel_id));
   }
 }
 
-void ReplicaService::drop_replica(ChannelId channel_id) {
-  replicas_.extract(channel_id).mapped()->delete_data();
+void ReplicaService::start_replica(const pb::ChannelConfig& config, StoredChannel stored) {
+  replicas_[config.id()] = std::make_unique<ChannelReplica>(context_, wal_, repair_budget_,
+                                                            listener_, config, std::move(stored));
+  assign_disk_shares(list_disk_usages());  // Before its first frame.
 }
 
-void ReplicaService::drop_unclaimed(ChannelId channel_id) {
-  const auto stored = unclaimed_.extract(channel_id);
+StoredChannel ReplicaService::release_data(ChannelId channel_id) {
+  if (const auto replica = replicas_.extract(channel_id)) return replica.mapped()->release_data();
+  if (auto unclaimed = unclaimed_.extract(channel_id)) return std::move(unclaimed.mapped().stored);
+  return {};
+}
+
+StoredChannel ReplicaService::delete_data(ChannelId channel_id, const StoredChannel& stored,
+                                          const pb::Merge* merge) {
   pb::WalEntry entry;
   entry.set_channel_dropped(true);
   wal_.append({channel_id, kFrameLog}, std::move(entry));
-  for (const auto& [number, log] : stored.mapped().logs) {
+  StoredChannel kept;
+  for (const auto& [number, log] : stored.logs) {
     for (const auto& [sequence, size] : log.segment_sizes) {
-      context_.emit(DeleteSegment{{{channel_id, number}, sequence}});
+      if (merge != nullptr &&
+          sequence < merge->logs(static_cast<int>(number)).first_renamed_sequence()) {
+        kept.logs[number].segment_sizes[sequence] = size;
+      } else {
+        context_.emit(DeleteSegment{{{channel_id, number}, sequence}});
+      }
     }
   }
+  return kept;
+}
+
+void ReplicaService::expire_replica(ChannelId channel_id) {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(channel_id);
+  const auto merge = std::ranges::find(
+      config.merges(), find_replica(channel_id)->get_lifecycle().get_excluding_merge_number(),
+      &pb::Merge::number);
+  const StoredChannel stored = release_data(channel_id);
+  if (merge != config.merges().end()) {
+    // The survivors may not have backfilled the segments before the merge.
+    return start_replica(config, delete_data(channel_id, stored, &*merge));
+  }
+  delete_data(channel_id, stored);
+  handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
 }
 
 void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
@@ -126,10 +152,7 @@ void ReplicaService::handle_tick() {
     replica->handle_tick();
     if (replica->get_lifecycle().has_expired()) expired_channels.push_back(channel_id);
   }
-  for (const ChannelId channel_id : expired_channels) {
-    drop_replica(channel_id);
-    handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
-  }
+  for (const ChannelId channel_id : expired_channels) expire_replica(channel_id);
   maintain_wal();
   scrubber_.handle_tick();
   expire_unclaimed();
@@ -140,10 +163,14 @@ void ReplicaService::handle_tick() {
 
 void ReplicaService::expire_unclaimed() {
   for (auto entry = unclaimed_.begin(); entry != unclaimed_.end();) {
-    const ChannelId channel_id = (entry++)->first;
-    const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+    const ChannelId channel_id = entry->first;
+    const auto& [stored, start_time] = (entry++)->second;
+    const pb::ChannelConfig* config = stored.header
+                                          ? &stored.header->config()
+                                          : context_.get_directory().find_channel(channel_id);
     const Duration retention = config == nullptr ? kDefaultRetention : get_retention(*config);
-    if (context_.get_time() - start_time_ > retention) drop_unclaimed(channel_id);
+    if (context_.get_time() - start_time > retention)
+      delete_data(channel_id, release_data(channel_id));
   }
 }
 
@@ -197,8 +224,27 @@ void ReplicaService::maintain_wal() {
 
 void ReplicaService::write_snapshots() {
   for (const auto& [channel_id, replica] : replicas_) replica->write_snapshot();
+  for (const auto& [channel_id, unclaimed] : unclaimed_)
+    write_stored_channel(channel_id, unclaimed.stored);
   wal_.trim();
   snapshot_time_.reset();
+}
+
+void ReplicaService::write_stored_channel(ChannelId channel_id, const StoredChannel& stored) {
+  if (!stored.header) return;
+  pb::WalEntry entry;
+  for (const auto& [number, log] : stored.logs) {
+    if (log.header) {
+      *entry.mutable_log_header() = *log.header;
+      wal_.append({channel_id, number}, entry);
+    }
+    for (const auto& [index, record] : log.records) {
+      *entry.mutable_record() = record;
+      wal_.append({channel_id, number}, entry);
+    }
+  }
+  *entry.mutable_channel_header() = *stored.header;
+  wal_.append({channel_id, kFrameLog}, std::move(entry));
 }
 
 std::vector<OrphanedFrameLog> ReplicaService::find_orphaned_frame_logs() const {
@@ -217,12 +263,7 @@ std::size_t ReplicaService::count_stalled_renditions() const {
 
 std::optional<ChannelId> ReplicaService::find_reconciling_channel() const {
   for (const auto& [channel_id, replica] : replicas_) {
-    if (replica->is_active() || replica->get_lifecycle().is_stopped()) continue;
-    const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-    if (config != nullptr && config->initialized() &&
-        contains_node(config->membership().replicas(), context_.get_node_id())) {
-      return channel_id;
-    }
+    if (replica->is_recovering()) return channel_id;
   }
   return std::nullopt;
 }

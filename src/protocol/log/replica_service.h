@@ -30,7 +30,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
-  // Returns a channel whose quorum includes this node, but whose replica does not vote yet.
+  // Returns a channel for which ChannelReplica::is_recovering holds.
   [[nodiscard]] std::optional<ChannelId> find_reconciling_channel() const;
   // Sets replicas, disk_free_bytes, disk_offer and disk_unavailable.
   void fill_report(pb::NodeReport& report) const;
@@ -43,18 +43,30 @@ class ReplicaService : public SavedSegments {
   void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) override;
 
  private:
+  struct UnclaimedChannel {
+    StoredChannel stored;
+    MonotonicTime start_time;  // Of its retention period.
+  };
+
   [[nodiscard]] ChannelReplica* find_replica(ChannelId channel_id) const;
   [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
   [[nodiscard]] RenditionStore* find_active_store(LogId log_id) const;
   [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
-  void drop_replica(ChannelId channel_id);
-  void drop_unclaimed(ChannelId channel_id);
+  void start_replica(const pb::ChannelConfig& config, StoredChannel stored);
+  // Removes the replica or the unclaimed data of `channel_id`, and returns what the disk holds.
+  [[nodiscard]] StoredChannel release_data(ChannelId channel_id);
+  // Deletes the logs and segments of `stored`. Keeps and returns the segments that `merge`, which
+  // may be null, has not renamed.
+  StoredChannel delete_data(ChannelId channel_id, const StoredChannel& stored,
+                            const pb::Merge* merge = nullptr);
+  void expire_replica(ChannelId channel_id);
   void expire_unclaimed();
   [[nodiscard]] std::vector<DiskUsage> list_disk_usages() const;
   void assign_disk_shares(const std::vector<DiskUsage>& usages);
   void select_replica_to_move(pb::NodeReport& report) const;
   void maintain_wal();
   void write_snapshots();
+  void write_stored_channel(ChannelId channel_id, const StoredChannel& stored);
 
   Context& context_;
   WalQueue wal_;
@@ -63,8 +75,8 @@ class ReplicaService : public SavedSegments {
   Scrubber scrubber_;
   Listener listener_;
   std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
-  // Found on disk, for channels that the directory does not list yet.
-  std::map<ChannelId, StoredChannel> unclaimed_;
+  // The data of channels that the directory does not list, or does not assign to this node.
+  std::map<ChannelId, UnclaimedChannel> unclaimed_;
   MonotonicTime start_time_;
   std::optional<MonotonicTime> snapshot_time_;  // Set while older write-ahead log files exist.
   MonotonicTime sufficient_space_time_ = start_time_;  // When all demands last fitted the disk.

@@ -116,9 +116,9 @@ void SegmentArchive::expire_below(Sequence floor) {
   }
 }
 
-void SegmentArchive::delete_segments() {
-  if (!sizes_.empty()) expire_below(sizes_.rbegin()->first + 1);
+std::map<Sequence, std::uint64_t> SegmentArchive::release_segments() {
   while (!pending_reads_.empty()) complete_reads(pending_reads_.begin()->first, {});
+  return sizes_;
 }
 
 std::optional<Sequence> SegmentArchive::find_first_from(Sequence sequence) const {
@@ -144,6 +144,7 @@ void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
   pb::SequenceRange* range = nullptr;
   for (const auto& [sequence, size] : sizes_) {
+    if (unreadable_.contains(sequence)) continue;
     if (range == nullptr || range->end() != sequence) {
       range = status.add_stored_segments();
       range->set_begin(sequence);

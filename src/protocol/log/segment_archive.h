@@ -39,14 +39,15 @@ class SegmentArchive {
   void handle_window_change(Sequence first_listed);
   // Deletes the segments below `floor`, whose retention period has ended here or on a peer.
   void expire_below(Sequence floor);
-  // Deletes every segment, and answers pending reads.
-  void delete_segments();
+  // Answers pending reads, and returns the size of each segment. The files stay.
+  [[nodiscard]] std::map<Sequence, std::uint64_t> release_segments();
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] bool contains(Sequence sequence) const { return sizes_.contains(sequence); }
   [[nodiscard]] bool is_readable(Sequence sequence) const {
     return contains(sequence) && !unreadable_.contains(sequence);
   }
+  [[nodiscard]] bool has_unreadable_segments() const { return !unreadable_.empty(); }
   // Returns the lowest segment that is not below `sequence`.
   [[nodiscard]] std::optional<Sequence> find_first_from(Sequence sequence) const;
   // True if every added segment below `sequence` is durable.
@@ -57,7 +58,7 @@ class SegmentArchive {
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::uint64_t get_synced_byte_count() const;
 
-  // Sets retention_floor and stored_segments.
+  // Sets retention_floor, and stored_segments to the readable segments.
   void fill_status(pb::LogStatus& status) const;
   // Returns the newest retained segment below `limit` that `peer` holds and this archive cannot
   // read.

@@ -68,6 +68,12 @@ class Diagnosis {
       } else if (reply->second.active()) {
         usable.insert(node_id);
         voting.insert(node_id);
+        if (reply->second.backfilling()) {
+          add_problem(
+              kDegraded,
+              Error("replica_backfilling",
+                    "replica {} is still copying retained segments from its peers", node_id));
+        }
       } else {
         add_problem(kDegraded,
                     Error(reply->second.intact() ? "replica_reconciling" : "replica_empty",
