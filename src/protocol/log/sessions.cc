@@ -27,7 +27,9 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
   state.mutable_end()->set_unix_time_ms(unix_time_ms);
   end_segment(state);
   state.set_open(false);
-  if (state.has_media()) state.mutable_media()->clear_awaits_picture();
+  if (!state.has_media()) return;
+  state.mutable_media()->clear_awaits_picture();
+  state.mutable_media()->set_ends_audio(true);
 }
 
 bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state) {
