@@ -375,6 +375,7 @@ void ChannelReplica::track_session() {
   if (std::exchange(last_frame_, frame) != frame && !is_delayed) {
     last_frame_time_ = context_.get_time();
   }
+  publishers_.track_tail(state, last_frame_time_);
 }
 
 bool ChannelReplica::must_end_session() const {
@@ -397,9 +398,11 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   const auto rank = std::ranges::find(members, context_.get_node_id()) - members.begin();
   const MonotonicTime time = context_.get_time() - rank * kOrphanRankDelay;
   const RecordLog& frames = log.get_records();
+  const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
+  const Duration overdue = time - last_frame_time_ - context_.get_settings().session_timeout;
   const bool session_expired =
-      must_end_session() || (frames.get_state(frames.get_tail().index).frames().open() &&
-                             time - last_frame_time_ >= context_.get_settings().session_timeout);
+      must_end_session() || (state.open() && overdue >= Duration::zero()) ||
+      (state.timeout_epoch() != 0 && state.has_media() && overdue >= kContinuationTimeout);
   const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
                            time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
   if (!session_expired && !uncommitted) return std::nullopt;

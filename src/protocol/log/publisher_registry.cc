@@ -7,8 +7,14 @@ namespace {
 
 constexpr Duration kReplacementWindow = 60s;
 constexpr std::size_t kMaxReplacementCount = 100;
+constexpr std::size_t kMaxWaitingNodeCount = 16;
 
 }  // namespace
+
+void PublisherRegistry::track_tail(const pb::FrameState& state, MonotonicTime frame_time) {
+  frame_time_ = frame_time;
+  history_.add_tail(state, frame_time);
+}
 
 void PublisherRegistry::handle_refusal(const pb::IngestRefusal& refusal) {
   last_refusal_ = refusal;
@@ -21,14 +27,23 @@ void PublisherRegistry::handle_tail_request(const NodeId& source, const pb::Tail
                                             ReplicaLog& frames) {
   const MonotonicTime now = context_.get_time();
   std::erase_if(waiting_until_, [&](const auto& entry) { return entry.second <= now; });
-  if (request.is_waiting()) waiting_until_[source] = now + context_.get_settings().lease_duration;
   pb::Message message = context_.create_message(frames.get_id());
   pb::TailReply& reply = *message.mutable_log()->mutable_tail_reply();
   reply.set_token(request.token());
+  if (request.is_waiting() && !waiting_until_.contains(source) &&
+      waiting_until_.size() >= kMaxWaitingNodeCount) {
+    reply.set_refuses_waiting(true);
+  } else if (request.is_waiting()) {
+    waiting_until_[source] = now + context_.get_settings().lease_duration;
+    if (request.has_same_bitstream()) same_bitstream_until_ = waiting_until_[source];
+    if (request.needs_history()) history_.fill_reply(reply, now);
+  }
   *reply.mutable_tail() = frames.get_records().summarize(frames.get_records().get_tail().index);
   reply.mutable_tail()->clear_epoch_start();
   reply.set_lease_live(frames.get_lease().is_live());
   reply.set_has_waiting_publisher(!waiting_until_.empty());
+  reply.set_has_same_bitstream(now < same_bitstream_until_);
+  reply.set_frame_age_ms((now - frame_time_.value_or(now)) / 1ms);
   context_.send(source, std::move(message));
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "log/position_history.h"
 #include "log/replica_log.h"
 
 namespace vmesh::log {
@@ -13,6 +14,8 @@ class PublisherRegistry {
  public:
   explicit PublisherRegistry(Context& context) : context_(context) {}
 
+  // `frame_time` is when the last frame or session of `state`, the frame log's tail, arrived.
+  void track_tail(const pb::FrameState& state, MonotonicTime frame_time);
   void handle_refusal(const pb::IngestRefusal& refusal);
   void handle_tail_request(const NodeId& source, const pb::TailRequest& request,
                            ReplicaLog& frames);
@@ -23,6 +26,9 @@ class PublisherRegistry {
   std::optional<pb::IngestRefusal> last_refusal_;
   std::deque<MonotonicTime> replacement_times_;
   std::map<NodeId, MonotonicTime> waiting_until_;  // By the node of a waiting publisher.
+  MonotonicTime same_bitstream_until_ = kDistantPast;
+  std::optional<MonotonicTime> frame_time_;
+  PositionHistory history_;
 };
 
 }  // namespace vmesh::log

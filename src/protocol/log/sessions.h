@@ -5,12 +5,15 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/time.h"
 #include "proto/log.pb.h"
 
 namespace vmesh::log {
 
 // Replicas remember this many sessions of a channel. An older one counts as new.
 inline constexpr int kRememberedSessionCount = 64;
+// Replicas keep the last GOP of a session for this long after its timeout, for the decoders.
+inline constexpr Duration kContinuationTimeout = 30s;
 
 // Returns the final next_frame_index of `session_id`, if that session has ended in `summary`.
 [[nodiscard]] std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
@@ -31,6 +34,11 @@ void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,
 
 // Call for each frame. The first after end_broadcast begins the next broadcast.
 void begin_broadcast(pb::FrameState& state);
+
+// True if `session_id` has timed out in `state`, and no other session, `channel end` or merge has
+// followed.
+[[nodiscard]] bool can_continue_session(const pb::ChannelConfig& config,
+                                        const pb::FrameState& state, std::uint64_t session_id);
 
 // Closes the id of the session of `first_record`, an epoch-start record. Its frame indexes and its
 // segment continue under `session_id`.

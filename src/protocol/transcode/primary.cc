@@ -46,6 +46,11 @@ std::uint32_t get_segment_duration_us(const pb::FrameState& input, std::uint32_t
          codec::kTicksPerSecond;
 }
 
+// True if a later frame may belong to the GOP in progress.
+bool may_continue(const pb::FrameState& input) {
+  return input.open() || input.timeout_epoch() != 0;
+}
+
 bool is_keyframe(const pb::Record& record) {
   return record.has_frame() && record.state().frames().media().gop_frame_count() == 1;
 }
@@ -230,7 +235,7 @@ void Primary::submit_jobs() {
       return;
     }
     const pb::FrameState& input = record->state().frames();
-    media_session_ended_ = input.has_media() && !input.open();
+    media_session_ended_ = input.has_media() && !may_continue(input);
     if (record->has_frame()) {
       fps_ = input.fps();
       has_video_ = !input.has_media() || input.media().config().has_video();
@@ -249,7 +254,7 @@ void Primary::submit_jobs() {
 void Primary::skip_record(pb::Record record) {
   const pb::FrameState input = record.state().frames();
   const LogIndex index = record.index();
-  const bool needs_keyframe = input.open() && input.media().gop_frame_count() > 0;
+  const bool needs_keyframe = may_continue(input) && input.media().gop_frame_count() > 0;
   if (is_keyframe(record)) log::add_random_access_point(skipped_, index, input.media());
   if (!needs_keyframe) skipped_.Clear();
   if (skipped_.recovery_point_index() != 0) submit_replay(std::move(record));
@@ -284,7 +289,7 @@ void Primary::submit_job(pb::Record record) {
   }
   if (is_keyframe(record) && log_id_.number != kSourceLog) {
     log::add_random_access_point(submitted_, record.index(), input.media());
-  } else if (!input.open() || input.next_frame_index() == 0 ||
+  } else if (!may_continue(input) || input.next_frame_index() == 0 ||
              input.media().gop_frame_count() == 0) {
     submitted_.clear_keyframe_index();
   }
