@@ -152,6 +152,29 @@ TEST_F(RequestCoalescerTest, KeepsPartsApartAndCountsOnlyTheFirstAsASegmentReque
   EXPECT_THAT(counts, ElementsAre(0, 0, 1, 1));
 }
 
+TEST_F(RequestCoalescerTest, GivesEachLateWaiterItsOwnTimeout) {
+  submit_request(get_reload_target(5), 1);
+  const RequestId first = take_only_request();
+  now_ += 1s;
+  submit_request(get_reload_target(5), 2);
+  now_ += 4s;
+  submit_request(get_reload_target(5), 3);
+  now_ += 1s;
+  ASSERT_THAT(send_response(first, 503), ElementsAre(Pair(1, 503)));
+  const RequestId second = take_only_request();
+  coalescer_.handle_tick(now_ += 999ms);
+  EXPECT_THAT(take_statuses(), IsEmpty());
+  coalescer_.handle_tick(now_ += 1ms);
+  EXPECT_THAT(take_statuses(), ElementsAre(Pair(2, 503)));
+  EXPECT_THAT(send_response(second, 200, 6), ElementsAre(Pair(3, 200)));
+}
+
+TEST_F(RequestCoalescerTest, SeparatesSequenceFromOtherParameters) {
+  submit_request(get_reload_target(3472328296227680626));  // Its bytes are "r1000000".
+  submit_request(fmt::format("{}?rewind=1&from=1000000", kPlaylist));
+  EXPECT_EQ(coalescer_.take_requests().size(), 2);
+}
+
 TEST_F(RequestCoalescerTest, NeverSharesJoins) {
   submit_request("/live/a/index.m3u8?x", 1);
   submit_request("/live/a/index.m3u8?x", 2);

@@ -90,6 +90,18 @@ TEST_F(ViewerServerTest, ReleasesBodyAboveBudgetAndResumesItAfterRefusal) {
   EXPECT_TRUE(expected->starts_with(truncated));
 }
 
+TEST_F(ViewerServerTest, SendsLargeGzipBodyFromItsFile) {
+  TcpClient client(start_server());
+  const auto body = create_large_body();
+  const auto gzip_body = create_body(body->substr(1, 1 << 20));
+  for (int index = 0; index < 5; ++index) {
+    client.send_request("GET", "/live/held/720p/playlist.m3u8", "Accept-Encoding: gzip\r\n");
+    answer_held_request({.status = 200, .body = body, .gzip_body = gzip_body});
+    ASSERT_EQ(client.read_response_header().status, 200);
+    ASSERT_TRUE(client.read_bytes(gzip_body->size()) == *gzip_body);
+  }
+}
+
 TEST_F(ViewerServerTest, CountsLoadOnlyOfConnectionsThatRequestSegments) {
   TcpClient client(start_server());
   for (int index = 0; index < 20; ++index) client.fetch_target("/live/a/index.m3u8");

@@ -194,8 +194,9 @@ bool Connection::start_response() {
   unsent_body_ = content.body;
   if (unsent_body_.size() <= kMaxCopiedBodySize) header += std::exchange(unsent_body_, {});
   if (!tls_ && content.status < 300 && !unsent_body_.empty()) {
-    body_file_ = context_.shared->body_files.locate_body(
-        content.is_compressed ? response_->gzip_body : response_->body, context_.now);
+    const auto& body = content.is_compressed ? response_->gzip_body : response_->body;
+    body_file_ = context_.shared->body_files.locate_body(body, context_.now);
+    body_file_.offset += static_cast<std::size_t>(unsent_body_.data() - body->data());
   }
   is_paced_ = unsent_body_.size() >
               (response_->accepts_ranges ? kMaxUnpacedSegmentSize : kMaxUnpacedTextSize);
@@ -237,6 +238,7 @@ bool Connection::write_response(std::string_view header) {
   const std::size_t header_size = std::min(size, header.size());
   assign_buffer(unsent_header_, header.substr(header_size));
   unsent_body_.remove_prefix(size - header_size);
+  body_file_.offset += size - header_size;
   granted_size_ -= std::min(granted_size_, size - header_size);
   if (size > 0) charge_write(size);
   // A full socket gives up its position, and asks again after its next event.
@@ -309,9 +311,7 @@ std::string_view Connection::select_body_part() {
 std::size_t Connection::write_bytes(std::string_view header, std::string_view body) {
   if (tls_) return tls_->write_bytes(header, body);
   if (!body_file_.file) return socket_.write_bytes(header, body);
-  const auto body_offset = static_cast<std::size_t>(body.data() - response_->body->data());
-  return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset + body_offset,
-                            body.size());
+  return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset, body.size());
 }
 
 void Connection::charge_write(std::size_t size) {

@@ -158,7 +158,7 @@ class Connection {
   std::unique_ptr<ReleasedBody> released_body_;
   std::string unsent_header_;
   std::string_view unsent_body_;  // Points into response_.
-  FilePosition body_file_;        // Where the whole body of response_ is, if sendfile can send it.
+  FilePosition body_file_;        // Where unsent_body_ starts, if sendfile can send it.
   bool is_paced_ = false;
   bool is_playing_ = false;
   bool has_requested_playlist_ = false;  // A join counts.

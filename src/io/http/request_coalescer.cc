@@ -1,9 +1,13 @@
 #include "http/request_coalescer.h"
 
+#include <algorithm>
+
 namespace vmesh::http {
 namespace {
 
 using Kind = ViewerRequest::Kind;
+
+constexpr Duration kMinExpiryInterval = 100ms;
 
 // The response to a join or a steering request is a decision for one viewer.
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
@@ -68,6 +72,7 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .is_relative = resource.is_relative},
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
+  if (pending.issued) pending.late_arrival_times.push_back(now);
   ++waiter_count_;
   return nullptr;
 }
@@ -98,14 +103,39 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   }
   deliver_response(rendered, std::move(pending.waiters));
   if (pending.late_waiters.empty()) return;
-  if (is_valid_for_late_request(resource, *rendered)) {
-    deliver_response(rendered, std::move(pending.late_waiters));
-  } else {
-    add_pending(std::move(pending.request), now).waiters = std::move(pending.late_waiters);
+  const Duration wait_duration = now - pending.start_time;
+  const bool is_valid = is_valid_for_late_request(resource, *rendered);
+  const bool is_timeout =
+      is_valid && rendered->status == 503 && wait_duration >= kMinExpiryInterval;
+  if (is_valid && !is_timeout) return deliver_response(rendered, std::move(pending.late_waiters));
+  PendingRequest& next = add_pending(std::move(pending.request), now);
+  next.waiters = std::move(pending.late_waiters);
+  if (!is_timeout) return;
+  next.timeout_response = rendered;
+  for (const MonotonicTime arrival_time : pending.late_arrival_times) {
+    next.deadlines.push_back(arrival_time + wait_duration);
   }
+  next_deadline_ = std::min(next_deadline_, next.deadlines.front());
+}
+
+void RequestCoalescer::expire_waiters(MonotonicTime now) {
+  if (now < next_deadline_) return;
+  next_deadline_ = MonotonicTime::max();
+  for (auto& [request_id, pending] : pending_) {
+    auto& deadlines = pending.deadlines;
+    auto& waiters = pending.waiters;
+    const auto expired_count = std::ranges::upper_bound(deadlines, now) - deadlines.begin();
+    deliver_response(pending.timeout_response,
+                     std::vector<WaiterId>(waiters.begin(), waiters.begin() + expired_count));
+    waiters.erase(waiters.begin(), waiters.begin() + expired_count);
+    deadlines.erase(deadlines.begin(), deadlines.begin() + expired_count);
+    if (!deadlines.empty()) next_deadline_ = std::min(next_deadline_, deadlines.front());
+  }
+  next_deadline_ = std::max(next_deadline_, now + kMinExpiryInterval);
 }
 
 void RequestCoalescer::handle_tick(MonotonicTime now) {
+  expire_waiters(now);
   std::erase_if(cache_, [&](const auto& entry) {
     const bool expired = now >= entry.second.expiry_time;
     if (expired) cache_size_ -= entry.second.response->body->size();
@@ -125,15 +155,17 @@ void RequestCoalescer::handle_tick(MonotonicTime now) {
 const std::string& RequestCoalescer::format_key(const Resource& resource) {
   key_.assign(1, static_cast<char>(resource.kind));
   key_.append(resource.channel).append(1, '/').append(resource.rendition).append(1, '/');
+  // Each field has a distinct tag, so that no bytes of one can be taken for another.
   if (resource.sequence) {
-    key_.append(reinterpret_cast<const char*>(&*resource.sequence), sizeof(Sequence));
+    key_.append(1, 'n').append(reinterpret_cast<const char*>(&*resource.sequence),
+                               sizeof(Sequence));
   }
   if (resource.part_index) key_.append(1, 'p').append(1, static_cast<char>(*resource.part_index));
   if (resource.omits_parts) key_.append(1, 'w');
   if (resource.fragmented_mp4) key_.append(1, 'm');
   // A redirect keeps the scheme.
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
-  if (resource.is_relative) key_.append(1, 'p');
+  if (resource.is_relative) key_.append(1, 'l');
   if (resource.rewind) {
     key_.append(1, resource.rewind->is_delta ? 'd' : 'r')
         .append(std::to_string(resource.rewind->first_sequence));

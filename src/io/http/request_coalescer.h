@@ -31,6 +31,9 @@ struct CoalescerOptions {
 // Each resource has at most one core request in flight. A viewer that arrives after the request was
 // issued is a late waiter. It shares the response only if the response cannot be stale; otherwise
 // all late waiters share the next core request. Joins and steering requests are never shared.
+//
+// A 503 may be a timeout. A late waiter gets it only once it has waited as long as the core
+// request.
 class RequestCoalescer {
  public:
   struct Delivery {
@@ -54,6 +57,10 @@ class RequestCoalescer {
   // Frees expired cache entries, and answers overdue core requests with 503.
   void handle_tick(MonotonicTime now);
 
+  // Answers the late waiters whose timeout has passed. Does nothing before get_next_deadline().
+  void expire_waiters(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
+
   [[nodiscard]] std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
   // True if handle_tick has nothing to do.
@@ -66,6 +73,9 @@ class RequestCoalescer {
     bool issued = false;
     std::vector<WaiterId> waiters;
     std::vector<WaiterId> late_waiters;
+    std::vector<MonotonicTime> late_arrival_times;  // Of late_waiters.
+    std::vector<MonotonicTime> deadlines;  // When the first `waiters` get timeout_response.
+    ResponsePointer timeout_response;
   };
   struct CacheEntry {
     ResponsePointer response;
@@ -91,6 +101,7 @@ class RequestCoalescer {
   std::unordered_map<std::string, PendingRequest*> pending_by_key_;
   std::vector<RequestId> unissued_ids_;
   std::size_t waiter_count_ = 0;
+  MonotonicTime next_deadline_ = MonotonicTime::max();
   std::unordered_map<std::string, CacheEntry> cache_;
   std::size_t cache_size_ = 0;
   std::unordered_map<std::string, std::uint32_t> request_counts_;  // At most max_cache_count.

@@ -127,6 +127,7 @@ void Worker::run_loop() {
       handle_event(event);
     }
     if (context_.now >= next_tick_time_) handle_tick();
+    context_.coalescer.expire_waiters(context_.now);
     distribute_responses();
     if (join_budget_.may_run_joins()) run_joins();
     if (!join_budget_.are_joins_behind() || !has_join_work()) {
@@ -148,7 +149,8 @@ int Worker::get_wait_timeout_ms() const {
   if (!playing_queue_.empty() || has_join_work()) return 0;
   if (!needs_ticks()) return -1;
   const MonotonicTime wake_time =
-      std::min(next_tick_time_, context_.scheduler.get_next_grant_time());
+      std::min({next_tick_time_, context_.scheduler.get_next_grant_time(),
+                context_.coalescer.get_next_deadline()});
   const Duration remaining = std::max(wake_time - MonotonicClock::now(), Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
 }
