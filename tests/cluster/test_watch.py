@@ -44,6 +44,8 @@ def run_watch(vmesh, files):
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             body = files.get(self.path.removeprefix("/live/final/"), b"")
+            if isinstance(body, list):  # Successive responses.
+                body = body.pop(0) if len(body) > 1 else body[0]
             self.send_response(200 if body else 404)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -52,12 +54,35 @@ def run_watch(vmesh, files):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
         arguments = ["--node", f"127.0.0.1:{server.server_port}", "--segments", SEGMENT_COUNT]
+        arguments += ["--rendition=720p", "--duration=20s"]
         yield lambda status: vmesh.run_command("watch", "final", *arguments, expected_status=status)
         server.shutdown()
 
 
 def test_correct_segments_pass(run_watch):
     assert "3 segments verified" in run_watch(0)
+
+
+def rename_renditions(files):
+    """Serve only 720p.3 and source.2, and return the join that offers them."""
+    for path in list(files):
+        files[path.replace("720p/", "720p.3/").replace("source/", "source.2/")] = files.pop(path)
+    return b"#EXTM3U\nsource.2/playlist.m3u8\n720p.3/playlist.m3u8\n"
+
+
+def test_names_of_a_later_broadcast_come_from_the_join(run_watch, files):
+    files["index.m3u8"] = rename_renditions(files)
+    assert "3 segments verified" in run_watch(0)
+
+
+def test_watch_continues_with_the_next_broadcast(run_watch, files):
+    first_broadcast = {path: body for path, body in files.items() if "/2.seg" not in path}
+    next_join = rename_renditions(files)
+    files.update(first_broadcast)
+    files["index.m3u8"] = [files["index.m3u8"], next_join]
+    files["720p/playlist.m3u8?_HLS_msn=2"] = format_playlist(2) + b"#EXT-X-ENDLIST\n"
+    files["720p.3/playlist.m3u8"] = b"#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:2\n#EXTINF:2.000,\n2.seg\n"
+    assert "720p.3   segment 2" in run_watch(0)
 
 
 def test_one_flipped_bit_fails(run_watch, files):

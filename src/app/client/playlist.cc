@@ -65,6 +65,8 @@ MediaPlaylist parse_media_playlist(std::string_view text) {
       if (error != std::errc{} || end != value.end()) {
         throw Error("bad_playlist", "cannot parse {}", line);
       }
+    } else if (line == "#EXT-X-ENDLIST") {
+      playlist.is_ended = true;
     } else if (line.starts_with("#EXT-X-MAP:")) {
       throw Error("codec_mismatch",
                   "the channel has codec=h264, expected synthetic; open /play/CHANNEL at a node");

@@ -22,6 +22,7 @@ struct Variant {
 struct MediaPlaylist {
   Sequence first_sequence = 0;
   std::vector<std::string> uris;
+  bool is_ended = false;
 
   [[nodiscard]] Sequence get_end_sequence() const { return first_sequence + uris.size(); }
 };

@@ -22,6 +22,7 @@ constexpr Duration kOverdueReloadTimeout = 1s;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kJoinRetryDelay = 250ms;
+constexpr Duration kRejoinInterval = 1s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr std::ptrdiff_t kMaxHedgeCount = 3;
 
@@ -73,10 +74,27 @@ std::uint64_t get_frame_budget(const codec::SyntheticSegment& segment) {
   return total / segment.frames.size();
 }
 
+std::string_view get_base_name(std::string_view name) { return name.substr(0, name.find('.')); }
+
+// Returns null unless `variants` has a name of the rendition `name`.
+const Variant* find_variant(const std::vector<Variant>& variants, std::string_view name) {
+  const auto variant = std::ranges::find_if(variants, [&](const Variant& entry) {
+    return get_base_name(entry.rendition) == get_base_name(name);
+  });
+  return variant != variants.end() ? &*variant : nullptr;
+}
+
+net::ClientResponse fetch_join(const WatchConfig& config, NodeList& nodes) {
+  return nodes.fetch("/live/" + config.channel + "/index.m3u8", kFetchTimeout);
+}
+
 class RenditionViewer {
  public:
-  RenditionViewer(const WatchConfig& config, Variant variant, NodeList nodes)
-      : config_(config), variant_(std::move(variant)), nodes_(std::move(nodes)) {}
+  RenditionViewer(const WatchConfig& config, const std::vector<Variant>& variants,
+                  const Variant& variant, NodeList nodes)
+      : config_(config), nodes_(std::move(nodes)) {
+    select_variant(variants, variant);
+  }
 
   void run() {
     while (!is_finished()) {
@@ -85,12 +103,54 @@ class RenditionViewer {
         receive_segment(*next_sequence_);
         ++*next_sequence_;
       }
+      if ((playlist_.is_ended || is_shed_) && !is_finished()) follow_next_name();
     }
   }
 
  private:
   [[nodiscard]] bool is_finished() const {
     return verified_count_ >= config_.segment_count || config_.should_stop();
+  }
+
+  void select_variant(const std::vector<Variant>& variants, const Variant& variant) {
+    variant_ = variant;
+    // The suffixes are equal until a pause or a merge.
+    const Variant* source = find_variant(variants, kSourceRenditionName);
+    source_name_ = source != nullptr
+                       ? source->rendition
+                       : std::string(kSourceRenditionName) +
+                             variant.rendition.substr(get_base_name(variant.rendition).size());
+    playlist_ = {};
+    next_sequence_.reset();
+    previous_.reset();
+  }
+
+  // Returns none if the join fails.
+  std::vector<Variant> fetch_variants() {
+    const net::ClientResponse response = fetch_join(config_, nodes_);
+    return is_ok(response) ? parse_multivariant_playlist(response.body) : std::vector<Variant>();
+  }
+
+  void follow_next_name() {
+    if (MonotonicClock::now() < rejoin_time_) return std::this_thread::sleep_for(kJoinRetryDelay);
+    rejoin_time_ = MonotonicClock::now() + kRejoinInterval;
+    const std::vector<Variant> variants = fetch_variants();
+    const Variant* variant = find_variant(variants, variant_.rendition);
+    if (variant != nullptr && variant->rendition != variant_.rendition) {
+      select_variant(variants, *variant);
+    }
+  }
+
+  // A join that omitted the source left its name uncertain.
+  void update_source_name() {
+    const std::vector<Variant> variants = fetch_variants();
+    const Variant* source = find_variant(variants, kSourceRenditionName);
+    if (source == nullptr || source->rendition == source_name_) {
+      throw Error("source_unavailable",
+                  "rendition={} has lacked the reference for a segment of {} for {} s",
+                  source_name_, variant_.rendition, to_seconds(kJoinTimeout));
+    }
+    source_name_ = source->rendition;
   }
 
   [[nodiscard]] std::string format_target(std::string_view rendition, std::string_view name,
@@ -111,7 +171,10 @@ class RenditionViewer {
       if (!is_ok(response)) nodes_.rotate();
     }
     if (!is_ok(response)) response = nodes_.fetch(target, kOverdueReloadTimeout);
-    if (is_missing(response) && previous_) parse_response(response);  // The channel is deleted.
+    is_shed_ =
+        response.status == 410 ||
+        (response.status == 503 && response.body.find("\"rendition_shed\"") != std::string::npos);
+    if (response.status == 404 && previous_) parse_response(response);  // The channel is deleted.
     if (!is_ok(response)) return false;
 
     MediaPlaylist playlist = parse_media_playlist(response.body);
@@ -130,15 +193,21 @@ class RenditionViewer {
   }
 
   // Retries until the segment arrives. Returns nothing if the watch stops first.
-  std::optional<net::ClientResponse> fetch_segment(std::string_view rendition, Sequence sequence) {
-    const std::string target = format_target(rendition, fmt::format("{}.seg", sequence));
+  std::optional<net::ClientResponse> fetch_segment(Sequence sequence, bool is_reference) {
+    MonotonicTime deadline = MonotonicClock::now() + kJoinTimeout;
     while (!config_.should_stop()) {
+      const std::string target = format_target(is_reference ? source_name_ : variant_.rendition,
+                                               fmt::format("{}.seg", sequence));
       net::ClientResponse response = nodes_.fetch(target, kFetchTimeout);
       if (is_ok(response)) return response;
       // The source rendition may save its segment later than this rendition.
-      if (response.status == 410 || (response.status == 404 && rendition == variant_.rendition)) {
+      if (response.status == 410 || (response.status == 404 && !is_reference)) {
         throw Error("segment_lost", "{} answered status={} for the listed segment {}",
                     net::format_http_address(response.address), response.status, target);
+      }
+      if (response.status != 404 || MonotonicClock::now() >= deadline) {
+        if (response.status == 404) update_source_name();
+        deadline = MonotonicClock::now() + kJoinTimeout;
       }
       std::this_thread::sleep_for(kRetryDelay);
     }
@@ -146,11 +215,11 @@ class RenditionViewer {
   }
 
   void receive_segment(Sequence sequence) {
-    const auto response = fetch_segment(variant_.rendition, sequence);
+    const auto response = fetch_segment(sequence, /*is_reference=*/false);
     const MonotonicTime arrival_time = MonotonicClock::now();
-    const bool is_source = variant_.rendition == kSourceRenditionName;
+    const bool is_source = get_base_name(variant_.rendition) == kSourceRenditionName;
     const auto source_response =
-        is_source ? response : fetch_segment(kSourceRenditionName, sequence);
+        is_source ? response : fetch_segment(sequence, /*is_reference=*/true);
     if (!response || !source_response) return;
 
     codec::SyntheticSegment segment = codec::parse_segment(response->body);
@@ -176,7 +245,10 @@ class RenditionViewer {
 
   const WatchConfig& config_;
   Variant variant_;
+  std::string source_name_;
   NodeList nodes_;
+  bool is_shed_ = false;  // At the last reload. Also set for an expired playlist.
+  MonotonicTime rejoin_time_ = kDistantPast;
   MediaPlaylist playlist_;
   std::optional<Sequence> next_sequence_;
   MonotonicTime overdue_time_ = kDistantPast;
@@ -188,7 +260,7 @@ std::vector<Variant> join_channel(const WatchConfig& config) {
   NodeList nodes(config, {});
   const MonotonicTime deadline = MonotonicClock::now() + kJoinTimeout;
   while (true) {
-    const auto response = nodes.fetch("/live/" + config.channel + "/index.m3u8", kFetchTimeout);
+    const auto response = fetch_join(config, nodes);
     if (is_ok(response)) return parse_multivariant_playlist(response.body);
     if (is_missing(response) || config.should_stop() || MonotonicClock::now() >= deadline) {
       parse_response(response);
@@ -199,14 +271,15 @@ std::vector<Variant> join_channel(const WatchConfig& config) {
 
 std::vector<RenditionViewer> create_viewers(const WatchConfig& config) {
   std::map<std::string, std::vector<Variant>> offered;
-  for (const Variant& variant : join_channel(config)) offered[variant.rendition].push_back(variant);
+  const std::vector<Variant> all_variants = join_channel(config);
+  for (const Variant& variant : all_variants) offered[variant.rendition].push_back(variant);
   for (const std::string& name : config.renditions) {
-    if (offered.contains(name)) continue;
+    if (find_variant(all_variants, name) != nullptr) continue;
     throw Error("unknown_rendition", "channel {} does not offer rendition={}", config.channel,
                 name);
   }
   const auto is_selected = [&names = config.renditions](const std::string& name) {
-    return names.empty() || std::find(names.begin(), names.end(), name) != names.end();
+    return names.empty() || std::ranges::count(names, get_base_name(name), get_base_name) > 0;
   };
   std::vector<RenditionViewer> viewers;
   for (const auto& [name, variants] : offered) {
@@ -215,7 +288,7 @@ std::vector<RenditionViewer> create_viewers(const WatchConfig& config) {
     for (const Variant& variant : variants) {
       if (variant.address) addresses.push_back(*variant.address);
     }
-    viewers.emplace_back(config, variants.front(), NodeList(config, addresses));
+    viewers.emplace_back(config, all_variants, variants.front(), NodeList(config, addresses));
   }
   return viewers;
 }

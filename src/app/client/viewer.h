@@ -37,10 +37,11 @@ struct WatchConfig {
 // Joins the channel, and follows each rendition from the oldest listed segment on its own thread.
 // Also asks other nodes when a segment is 300 ms overdue or a fetch stalls for 300 ms. Encodes each
 // segment again from the source rendition's frames, and checks its link to the previous one.
+// A rendition that ends or is shed continues under the next name that a join offers.
 //
 // Blocks until should_stop() or until each rendition has delivered segment_count segments. Throws
 // Error if the join fails, and at the first violation: "wrong_bytes", "broken_chain",
-// "bad_segment", "bad_playlist", "playlist_regressed" or "segment_lost".
+// "bad_segment", "bad_playlist", "playlist_regressed", "segment_lost" or "source_unavailable".
 void watch_channel(const WatchConfig& config);
 
 }  // namespace vmesh::client
