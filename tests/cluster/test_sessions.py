@@ -4,7 +4,7 @@ from urllib.parse import urljoin
 
 from support.cluster import BITRATES
 from support.ingest import GOP_FRAMES, IngestConnection, create_hello
-from support.viewer import fetch_definitive, fetch_url, get_listed_range, get_live_url
+from support.viewer import fetch_definitive, fetch_url, get_live_url
 from support.waiting import wait_until
 
 SEQUENCES_PER_GENERATION = 1_000_000_000
@@ -97,7 +97,7 @@ def test_recreated_channel_reuses_no_url_and_no_key(cluster, stream, create_stre
         return response.status == 410
 
     for node in stream.nodes:
-        assert 0 not in get_listed_range(fetch_definitive(node, "final/720p/playlist.m3u8").body)
+        assert fetch_definitive(node, "final/720p/playlist.m3u8").status == 410
         wait_until(lambda: is_old_url_gone(node), f"status 410 at {node['id']}")
     with IngestConnection(stream.nodes[0]) as connection:
         connection.send_bytes(create_hello(stream.channel, 1))

@@ -111,7 +111,7 @@ TEST_F(JoinRouterTest, ServesHotChannelAtEntryNode) {
   for (int index = 0; index < 4; ++index) network.join_channel(kEdge);
   const TimedResponse response = network.join_channel(kEdge);
   EXPECT_EQ(get_target(response), kEdge);
-  EXPECT_EQ(response.latency, 0ms);
+  EXPECT_LT(response.latency, 60ms);  // One read barrier.
 }
 
 TEST_F(JoinRouterTest, PacksJoinsAgainSoonAfterSurge) {
@@ -136,14 +136,14 @@ TEST_F(JoinRouterTest, AnswersWithinOneSecondWhenEveryLinkIsSlow) {
     if (node_id != kEdge) network.added_delays[node_id] = 2s;
   }
   const TimedResponse response = network.join_channel(kEdge);
-  EXPECT_EQ(get_target(response), kEdge);
+  EXPECT_THAT(*response.body, HasSubstr(R"("unavailable")"));
   EXPECT_LT(response.latency, 1s);
 }
 
 TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
   for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
   const TimedResponse response = network.join_channel(kEdge);
-  EXPECT_EQ(get_target(response), kEdge);
+  EXPECT_THAT(*response.body, HasSubstr(R"("unavailable")"));
   EXPECT_LT(response.latency, 1s);
 }
 
@@ -385,14 +385,17 @@ TEST_F(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
   network.save_segments(20);
   set_utilization(0.6);
   network.run_for(10s);
+  std::vector<RequestId> requests;
   for (int step = 0; step < 100; ++step) {
     for (int index = 0; index < 50; ++index) {
-      network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
-    }
-    if (step >= 70) {
-      EXPECT_EQ(network.join_channel(kEdge).status, 200) << step;
+      const RequestId request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+      // The forecast converges after 7 to 7.5 s, depending on the random candidates.
+      if (step >= 80) requests.push_back(request_id);
     }
     network.run_for(100ms);
+  }
+  for (const RequestId request_id : requests) {
+    EXPECT_EQ(network.wait_for_response(request_id).status, 200);
   }
   EXPECT_EQ(network.event_counts["bandwidth_shedding_changed"], 0);
 }

@@ -42,6 +42,7 @@ const pb::LiveEdge* FakeReplica::find_live_edge(LogId log_id) const {
     return live_edge;
   }();
   if (log_id.number == paused_log_number) return &kPausedLiveEdge;
+  if (other_live_edges.contains(log_id.number)) return &other_live_edges.at(log_id.number);
   return log_id == kLogId ? &live_edge_ : &pb::LiveEdge::default_instance();
 }
 
@@ -87,6 +88,7 @@ TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t
     self.set_id(fmt::format("{}-n{}", self.cabinet(), self.slot()));
     self.set_host(self.id());
     self.set_http_port(8080);
+    self.set_https_port(8443);
     self.set_uplink_bps(kUplinkBps);
     self.set_version(1);
     nodes_[self.id()] = std::make_unique<TestNode>(settings, random_());
@@ -204,6 +206,8 @@ RequestId TestNetwork::start_part_request(const NodeId& node_id, ViewerRequest::
 
 RequestId TestNetwork::send_request(const NodeId& node_id, ViewerRequest request) {
   request.request_id = request_times_.size() + 1;
+  request.secure = is_secure;
+  if (query == kRewindParameter) request.rewind.emplace();
   request.omits_parts = query == kNoPartsParameter;
   request_times_[request.request_id] = now_;
   get_node(node_id).service.handle_request(request);

@@ -32,7 +32,8 @@ class FakeReplica : public log::SavedSegments {
 
   bool active = false;
   pb::Incarnations incarnations;
-  std::optional<LogNumber> paused_log_number;  // One of the empty renditions.
+  std::optional<LogNumber> paused_log_number;          // One of the empty renditions.
+  std::map<LogNumber, pb::LiveEdge> other_live_edges;  // Changes send no notice.
   Sequence retention_floor = 0;
   std::map<Sequence, SegmentPointer> segments;
   std::map<MediaId, SegmentPointer> open_parts;
@@ -122,6 +123,7 @@ class TestNetwork {
   double backlog_share = 0;                 // Of the time, for which segments wait at every node.
   Duration queue_delay{};                   // Of every node's viewer server.
   std::string query;                        // Of every request.
+  bool is_secure = false;                   // Likewise.
   Filter filter;
   double loss_probability = 0;
   Duration max_jitter{};

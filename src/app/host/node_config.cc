@@ -129,6 +129,7 @@ NodeConfig read_node_config(TomlTable table) {
       "http_threads", std::min(thread_count, kMaxThreadCount), 1, kMaxThreadCount));
   config.https_paths = read_https_paths(table);
   if (config.https_paths.certificate_file.empty()) {
+    settings.self.clear_https_port();
     settings.self.clear_ingest_tls_port();
     settings.self.clear_rtmps_port();
   }

@@ -7,6 +7,7 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/rendition_names.h"
 #include "delivery/admission_token.h"
 #include "delivery/messages.h"
 #include "delivery/node_selection.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr std::size_t kMaxJoinCount = 16384;
 constexpr Duration kLiveEdgeTimeout = 400ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
+constexpr Duration kConfirmationTimeout = 950ms;
 constexpr Duration kRefusalLifetime = 500ms;
 // Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
 // viewers.
@@ -42,17 +44,28 @@ constexpr std::uint64_t kRedirectTargetCount = 4;
 constexpr Duration kRedirectDelay = 1500ms;
 
 // Draws from `avoided_cabinet` only if no third cabinet has a node.
-const pb::NodeInfo* select_remote_node_avoiding(Context& context,
+const pb::NodeInfo* select_remote_node_avoiding(Context& context, const ViewerRequest& request,
                                                 const std::string& excluded_cabinet,
                                                 const std::string& avoided_cabinet) {
-  const pb::NodeInfo* node = select_remote_node(context, excluded_cabinet, avoided_cabinet);
-  return node != nullptr ? node : select_remote_node(context, excluded_cabinet);
+  const pb::NodeInfo* node =
+      select_remote_node(context, request, excluded_cabinet, avoided_cabinet);
+  return node != nullptr ? node : select_remote_node(context, request, excluded_cabinet);
+}
+
+// A merge after the end of a broadcast gives a rendition a name that never gets a segment. A join
+// then offers the playlist that has the broadcast's last segments.
+const pb::LiveEdge& select_playlist(const pb::LiveEdge& live_edge) {
+  if (!live_edge.broadcast().ended() || !live_edge.window().empty()) return live_edge;
+  const auto ended = std::ranges::find_if(live_edge.ended(), [&](const pb::LiveEdge& entry) {
+    return !entry.window().empty() && entry.next_sequence() == live_edge.next_sequence();
+  });
+  return ended != live_edge.ended().end() ? *ended : live_edge;
 }
 
 }  // namespace
 
 void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConfig& config) {
-  if (joins_.size() >= kMaxJoinCount) {
+  if (joins_.size() + admitted_join_count_ >= kMaxJoinCount) {
     refuse_join(request, "overloaded", "too many joins are waiting");
     return;
   }
@@ -60,7 +73,9 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     streams_.get_stream(config, number).demand_live_edge();
   }
   const std::uint64_t token = context_.generate_token();
-  joins_[token] = {request, config.id(), context_.get_time(), select_candidates(config, request)};
+  joins_[token] = {request, config.id(), context_.get_time(),
+                   streams_.get_stream(config, kSourceLog).get_barrier().issue_ticket(),
+                   select_candidates(config, request)};
   if (has_live_edges(config)) {
     advance_join(token);
   } else {
@@ -83,14 +98,16 @@ bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::Channel
     if (cabinet == context_.get_settings().self.cabinet() || weight < best_weight) continue;
     const auto offset = static_cast<std::ptrdiff_t>(seed % node_ids.size());
     const pb::NodeInfo* node = directory.find_node(*std::next(node_ids.begin(), offset));
-    if (node->suppressed()) continue;
+    if (!accepts_scheme(*node, request)) node = select_random_node(context_, request, cabinet);
+    if (node == nullptr || node->suppressed()) continue;
     target = node;
     best_weight = weight;
   }
   // The name goes into a header, so only names that can exist are passed on.
-  std::string name = request.rendition;
-  std::erase(name, '.');
-  if (target == nullptr || !is_valid_name(name)) return false;
+  if (target == nullptr ||
+      parse_rendition_name(config, request.rendition).generation == kUnknownGeneration) {
+    return false;
+  }
   ViewerResponse response =
       create_error_response(request, kStatusTemporaryRedirect, "draining", "the node is draining");
   response.location = format_channel_url(*target, request) + request.rendition + "/playlist.m3u8";
@@ -132,6 +149,7 @@ void JoinRouter::handle_heartbeat(const NodeId& source, const pb::Heartbeat& hea
 }
 
 void JoinRouter::handle_live_edge(ChannelId channel_id) {
+  answer_admitted_joins(channel_id);
   if (!live_edge_waiters_.contains(channel_id)) return;
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   if (config != nullptr && !has_live_edges(*config)) return;
@@ -157,6 +175,9 @@ void JoinRouter::handle_tick() {
     return true;
   });
   for (const std::uint64_t token : due_tokens) advance_join(token);
+  for (auto entry = admitted_joins_.begin(); entry != admitted_joins_.end();) {
+    answer_admitted_joins((entry++)->first);
+  }
   while (!held_refusals_.empty() && held_refusals_.begin()->first <= now) {
     context_.emit(std::move(held_refusals_.extract(held_refusals_.begin()).mapped()));
   }
@@ -233,6 +254,28 @@ bool JoinRouter::has_live_edges(const pb::ChannelConfig& config) {
   return true;
 }
 
+bool JoinRouter::request_new_names(const pb::ChannelConfig& config) {
+  bool is_pending = false;
+  const std::uint32_t broadcast_number = get_broadcast_number(config);
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const pb::LiveEdge& live_edge = get_live_edge(config, number);
+    if (live_edge.paused() || live_edge.broadcast().number() == broadcast_number) continue;
+    is_pending = true;
+    ReadBarrier& barrier = streams_.get_stream(config, number).get_barrier();
+    if (!barrier.is_waiting()) std::ignore = barrier.issue_ticket();
+  }
+  return is_pending;
+}
+
+std::uint32_t JoinRouter::get_broadcast_number(const pb::ChannelConfig& config) {
+  std::uint32_t broadcast_number = 0;
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    broadcast_number =
+        std::max(broadcast_number, get_live_edge(config, number).broadcast().number());
+  }
+  return broadcast_number;
+}
+
 bool JoinRouter::count_join(ChannelId channel_id) {
   const MonotonicTime now = context_.get_time();
   JoinRate& rate = join_rates_.try_emplace(channel_id, JoinRate{0, now}).first->second;
@@ -254,19 +297,21 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   if (!count_join(config.id())) {
     for (const NodeId& node_id : streams_.get_route(config).relays) {
       const pb::NodeInfo* node = context_.get_directory().find_node(node_id);
-      if (!node->suppressed()) candidates.push_back({node_id, pb::AdmitRequest::BOUND_PACK});
+      if (!node->suppressed() && accepts_scheme(*node, request)) {
+        candidates.push_back({node_id, pb::AdmitRequest::BOUND_PACK});
+      }
     }
   }
   candidates.push_back({self.id(), pb::AdmitRequest::BOUND_SPILL});
   for (int index = 0; index < kSpillCandidateCount; ++index) {
-    if (const pb::NodeInfo* node = select_random_node(context_, self.cabinet())) {
+    if (const pb::NodeInfo* node = select_random_node(context_, request, self.cabinet())) {
       candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
     }
   }
   // A draining node depends on these, so one silent cabinet must not have them all.
   const pb::NodeInfo* node = nullptr;
   for (int index = 0; index < kSpillCandidateCount; ++index) {
-    node = select_remote_node_avoiding(context_, self.cabinet(),
+    node = select_remote_node_avoiding(context_, request, self.cabinet(),
                                        node != nullptr ? node->cabinet() : "");
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
   }
@@ -296,17 +341,20 @@ std::string JoinRouter::find_silent_cabinet() const {
 }
 
 const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
+                                              const ViewerRequest& request,
                                               const pb::NodeInfo& target) {
   const pb::NodeInfo& self = context_.get_settings().self;
   if (target.cabinet() != self.cabinet() && !context_.is_draining()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
   const pb::NodeInfo* node =
-      select_remote_node_avoiding(context_, target.cabinet(), find_silent_cabinet());
-  if (node == nullptr) return select_any_remote_node(context_, target.cabinet());
+      select_remote_node_avoiding(context_, request, target.cabinet(), find_silent_cabinet());
+  if (node == nullptr) return select_any_remote_node(context_, request, target.cabinet());
   const auto rate = join_rates_.find(config.id());
   if (rate != join_rates_.end() && rate->second.count > kHotJoinCount) return node;
   const Directory& directory = context_.get_directory();
-  return directory.find_node(select_relays(directory, config, node->cabinet()).front());
+  const pb::NodeInfo* relay =
+      directory.find_node(select_relays(directory, config, node->cabinet()).front());
+  return accepts_scheme(*relay, request) ? relay : node;
 }
 
 const pb::LiveEdge& JoinRouter::get_live_edge(const pb::ChannelConfig& config, LogNumber number) {
@@ -318,25 +366,23 @@ std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
                                                std::size_t withdrawn_count) {
   std::vector<Variant> variants;
   std::size_t source_count = 0;
-  std::uint32_t broadcast_number = 0;
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    broadcast_number =
-        std::max(broadcast_number, get_live_edge(config, number).broadcast().number());
-  }
+  const std::uint32_t broadcast_number = get_broadcast_number(config);
+  const pb::LiveEdge& source = select_playlist(get_live_edge(config, kSourceLog));
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge& live_edge = get_live_edge(config, number);
     // A player would stop at the ended playlist of a rendition that has yet to get its new name.
     if (live_edge.broadcast().number() < broadcast_number) continue;
-    // A player that gets the empty playlist of a new name waits a whole target duration.
+    // A name that began after a pause has nothing to play before its first segment.
+    const pb::LiveEdge& playlist = select_playlist(live_edge);
     const bool is_returning =
-        live_edge.generation() > 0 && live_edge.window().empty() &&
+        playlist.generation() > 0 && playlist.window().empty() && !source.window().empty() &&
         number + 1 < get_log_count(config) &&
-        (live_edge.broadcast().ended() || streams_.get_stream(config, kSourceLog).is_advancing());
+        (live_edge.broadcast().ended() || playlist.first_sequence() > source.first_sequence());
     const bool is_paused = live_edge.paused() || is_returning;
     // Primaries pause independently, but the ladder is only ever withdrawn from the top.
     if (is_paused) variants.resize(source_count);
     if (is_paused || is_withdrawn(config, number, withdrawn_count)) continue;
-    if (std::optional<Variant> variant = create_variant(config, number, live_edge)) {
+    if (std::optional<Variant> variant = create_variant(config, number, playlist)) {
       variants.push_back(std::move(*variant));
     }
     if (number == kSourceLog) source_count = variants.size();
@@ -357,7 +403,35 @@ pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& confi
 
 void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& config,
                              const pb::NodeInfo& target, const pb::AdmitReply& admission) {
-  const ViewerRequest request = std::move(joins_.extract(token).mapped().request);
+  Join join = std::move(joins_.extract(token).mapped());
+  admitted_joins_[config.id()].emplace(
+      join.ticket, AdmittedJoin{std::move(join.request), join.start_time, target, admission});
+  ++admitted_join_count_;
+  answer_admitted_joins(config.id());
+}
+
+void JoinRouter::answer_admitted_joins(ChannelId channel_id) {
+  const auto entry = admitted_joins_.find(channel_id);
+  if (entry == admitted_joins_.end()) return;
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  for (auto& joins = entry->second; !joins.empty(); joins.erase(joins.begin())) {
+    const auto& [ticket, join] = *joins.begin();
+    const Duration age = context_.get_time() - join.start_time;
+    if (config != nullptr && has_live_edges(*config) &&
+        streams_.get_stream(*config, kSourceLog).get_barrier().is_confirmed(ticket)) {
+      if (age < kConfirmationTimeout && request_new_names(*config)) return;
+      send_playlist(join, *config);
+    } else {
+      if (age < kConfirmationTimeout) return;
+      refuse_join(join.request, "unavailable", "no quorum of replicas confirmed the live edge");
+    }
+    --admitted_join_count_;
+  }
+  admitted_joins_.erase(entry);
+}
+
+void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config) {
+  const auto& [request, start_time, target, admission] = join;
   const std::vector<Variant> variants = list_variants(config, admission.withdrawn_count());
   if (variants.empty()) {
     refuse_join(request, "overloaded", "every rendition is shed, or about to start");
@@ -381,7 +455,7 @@ void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& confi
   if (request.is_relative) {
     pathways.front().channel_url.clear();
     query += fmt::format("&{}", kRelativeParameter);
-  } else if (const pb::NodeInfo* backup = select_backup(config, target)) {
+  } else if (const pb::NodeInfo* backup = select_backup(config, request, target)) {
     pathways.push_back({backup->id(), format_channel_url(*backup, request)});
     steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }

@@ -18,6 +18,9 @@ namespace vmesh::delivery {
 //
 // The entry node asks candidates in turn. A candidate's reply both proves that it is alive and
 // reserves bandwidth under its own bound, so no decision rests on a stale load report.
+//
+// A read barrier of the source rendition runs beside that search. The response waits for it, since
+// a stale live edge would name the playlists of an ended broadcast.
 class JoinRouter {
  public:
   JoinRouter(Context& context, StreamTable& streams, OverloadController& overload)
@@ -35,7 +38,9 @@ class JoinRouter {
   void handle_tick();
   void remove_expired();
 
-  [[nodiscard]] bool is_busy() const { return !joins_.empty() || !held_refusals_.empty(); }
+  [[nodiscard]] bool is_busy() const {
+    return !joins_.empty() || !admitted_joins_.empty() || !held_refusals_.empty();
+  }
 
  private:
   using Bound = pb::AdmitRequest::Bound;
@@ -47,11 +52,18 @@ class JoinRouter {
     ViewerRequest request;
     ChannelId channel_id = 0;
     MonotonicTime start_time;
+    ReadBarrier::Ticket ticket = 0;
     std::deque<Candidate> candidates;
     std::optional<MonotonicTime> admit_request_time;  // Set until candidates.front() replies.
     // The least loaded node that has refused below BOUND_CAPACITY.
     NodeId spare_node_id;
     double spare_utilization = 0;
+  };
+  struct AdmittedJoin {
+    ViewerRequest request;
+    MonotonicTime start_time;
+    pb::NodeInfo target;
+    pb::AdmitReply admission;
   };
   struct JoinRate {
     double count = 0;  // Decays exponentially.
@@ -66,6 +78,10 @@ class JoinRouter {
   [[nodiscard]] bool is_reply_overdue(const Join& join) const;
   void advance_join(std::uint64_t token);
   [[nodiscard]] bool has_live_edges(const pb::ChannelConfig& config);
+  // Starts a barrier for each rendition that is not paused, and lacks the name of the newest
+  // broadcast. Returns false if there is none.
+  [[nodiscard]] bool request_new_names(const pb::ChannelConfig& config);
+  [[nodiscard]] std::uint32_t get_broadcast_number(const pb::ChannelConfig& config);
   // Counts one join. Returns true if the channel is hot at this node.
   [[nodiscard]] bool count_join(ChannelId channel_id);
   [[nodiscard]] std::deque<Candidate> select_candidates(const pb::ChannelConfig& config,
@@ -75,6 +91,7 @@ class JoinRouter {
   // Returns a cabinet whose heartbeats have just stopped, or an empty name.
   [[nodiscard]] std::string find_silent_cabinet() const;
   [[nodiscard]] const pb::NodeInfo* select_backup(const pb::ChannelConfig& config,
+                                                  const ViewerRequest& request,
                                                   const pb::NodeInfo& target);
   // Returns default values before the first notice.
   [[nodiscard]] const pb::LiveEdge& get_live_edge(const pb::ChannelConfig& config,
@@ -85,6 +102,9 @@ class JoinRouter {
                                                       std::uint64_t token, Bound bound);
   void accept_join(std::uint64_t token, const pb::ChannelConfig& config, const pb::NodeInfo& target,
                    const pb::AdmitReply& admission);
+  // Answers the admitted joins whose names are confirmed, or whose timeout has passed.
+  void answer_admitted_joins(ChannelId channel_id);
+  void send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config);
   // Sends the 503 no earlier than `send_time`.
   void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason,
                    MonotonicTime send_time = kDistantPast);
@@ -95,6 +115,8 @@ class JoinRouter {
   MonotonicTime active_time_ = kDistantPast;  // The last tick at which the node was not draining.
   std::map<std::uint64_t, Join> joins_;       // By token.
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;
+  std::map<ChannelId, std::multimap<ReadBarrier::Ticket, AdmittedJoin>> admitted_joins_;
+  std::size_t admitted_join_count_ = 0;
   std::map<ChannelId, JoinRate> join_rates_;
   std::map<std::string, MonotonicTime> heartbeat_times_;  // The last of each cabinet.
   std::map<NodeId, Refusal> refusals_;

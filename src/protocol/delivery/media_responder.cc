@@ -3,14 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
-#include <limits>
 #include <utility>
 
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/digest.h"
 #include "core/merges.h"
+#include "core/rendition_names.h"
 #include "delivery/messages.h"
 #include "delivery/playlist.h"
 #include "delivery/responses.h"
@@ -26,28 +25,6 @@ constexpr Duration kFirstSegmentTimeout = 400ms;
 constexpr std::string_view kUnconfirmedReason = "no quorum of replicas confirmed the live edge";
 // The Advance Part Limit of HLS.
 constexpr PartIndex kMaxAdvancePartCount = 3s / kPartTarget;
-// No live edge reaches this generation, so a request for it ends in 404 after a barrier.
-constexpr std::uint32_t kUnknownGeneration = std::numeric_limits<std::uint32_t>::max();
-
-struct RenditionName {
-  LogNumber number = kSourceLog;
-  std::uint32_t generation = kUnknownGeneration;
-};
-
-// The inverse of format_rendition_name.
-RenditionName parse_rendition_name(const pb::ChannelConfig& config, std::string_view name) {
-  const std::size_t separator = name.find('.');
-  std::uint32_t suffix = 1;
-  if (separator != std::string_view::npos) {
-    std::from_chars(name.data() + separator + 1, name.data() + name.size(), suffix);
-  }
-  for (LogNumber number = kSourceLog; number < get_log_count(config) && suffix > 0; ++number) {
-    if (name == format_rendition_name(get_rendition(config, number).name(), suffix - 1)) {
-      return {number, suffix - 1};
-    }
-  }
-  return {};
-}
 
 ViewerResponse create_not_found(const ViewerRequest& request, std::string_view code) {
   return create_error_response(request, kStatusNotFound, code,
@@ -57,6 +34,11 @@ ViewerResponse create_not_found(const ViewerRequest& request, std::string_view c
 ViewerResponse create_expired(const ViewerRequest& request) {
   return create_error_response(request, kStatusGone, "segment_expired",
                                "the segment is past its retention period");
+}
+
+ViewerResponse create_playlist_expired(const ViewerRequest& request) {
+  return create_error_response(request, kStatusGone, "playlist_expired",
+                               "the playlist no longer exists; reload the multivariant playlist");
 }
 
 ViewerResponse create_unavailable(const ViewerRequest& request, std::string_view code,
@@ -105,6 +87,20 @@ const pb::LiveEdge* find_ended_playlist(const pb::LiveEdge& live_edge, std::uint
   return ended != live_edge.ended().end() ? &*ended : nullptr;
 }
 
+ViewerResponse create_ended_playlist(const ViewerRequest& request, const pb::ChannelConfig& config,
+                                     Stream& stream, const pb::LiveEdge& ended) {
+  ViewerResponse response =
+      request.rewind
+          ? stream.get_rewind_playlists().create_response(request, config, ended, /*is_ended=*/true)
+          : create_text_response(request,
+                                 format_media_playlist(ended, ended.next_sequence(), config.codec(),
+                                                       lists_parts(request, config))
+                                     .append(kEndTag));
+  // The tag counts as an entry, so this playlist replaces the open one in the server's cache.
+  response.next_sequence = ended.next_sequence() + 1;
+  return response;
+}
+
 bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
   return sequence < live_edge.next_sequence() - static_cast<Sequence>(live_edge.window_size());
 }
@@ -135,6 +131,10 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
                                        MonotonicTime arrival_time) {
   const RenditionName name = parse_rendition_name(config, request.rendition);
   Stream& stream = streams_.get_stream(config, name.number);
+  if (name.is_obsolete && request.kind == ViewerRequest::Kind::kPlaylist) {
+    context_.emit(create_playlist_expired(request));
+    return stream;
+  }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   const bool follows_live_edge =
       request.kind == ViewerRequest::Kind::kPlaylist ||
@@ -205,7 +205,7 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
     held = {held.request,    held.arrival_time, get_first_epoch(config),
             held.generation, std::nullopt,      held.is_renamed};
   }
-  // Only the configuration tells what a merge has renamed. That of an archive has no merges.
+  // Only the configuration tells what a merge has renamed. An archive of 0.3.0 has no merges.
   if (const pb::LiveEdge* live_edge = stream.find_live_edge();
       live_edge != nullptr && live_edge->merge_number() > get_last_merge(config).number() &&
       !config.membership().replicas().empty()) {
@@ -244,12 +244,11 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                            ended->next_sequence())) {
       return create_shed(request);
     }
-    if (request.rewind)
-      return stream.get_rewind_playlists().create_response(request, config, *ended,
-                                                           /*is_ended=*/true);
-    return create_text_response(
-        request, format_media_playlist(*ended, ended->next_sequence(), config.codec(), has_parts)
-                     .append(kEndTag));
+    // The end is final, but the channel may have been deleted.
+    if (!request.sequence && !confirm_live_edge(held, stream)) {
+      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    }
+    return create_ended_playlist(request, config, stream, *ended);
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
     // A pause can end, and stock players give up on the first 503.
@@ -306,9 +305,8 @@ std::string MediaResponder::format_rendition_reports(const pb::ChannelConfig& co
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge* live_edge = streams_.get_stream(config, number).find_live_edge();
     if (number == excluded_number || live_edge == nullptr || live_edge->paused()) continue;
-    text += format_rendition_report(
-        format_rendition_name(get_rendition(config, number).name(), live_edge->generation()),
-        *live_edge);
+    text += format_rendition_report(format_rendition_name(config, number, live_edge->generation()),
+                                    *live_edge);
   }
   return text;
 }
@@ -335,7 +333,8 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
   }
-  if (request.part_index && (live_edge == nullptr || sequence >= live_edge->next_sequence())) {
+  // Without a live edge, as in an archive, a part can only come from its saved segment.
+  if (request.part_index && live_edge != nullptr && sequence >= live_edge->next_sequence()) {
     return decide_open_part(held, stream, {sequence, *request.part_index}, results);
   }
   if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
@@ -373,7 +372,7 @@ MediaResponder::Decision MediaResponder::decide_open_part(HeldRequest& held, Str
                                                           MediaId part,
                                                           const std::vector<FetchResult>& results) {
   const pb::LiveEdge* live_edge = stream.find_live_edge();
-  if (live_edge == nullptr || held.generation > live_edge->generation() ||
+  if (held.generation > live_edge->generation() ||
       is_too_far_ahead(part, get_next_part(*live_edge))) {
     if (confirm_live_edge(held, stream)) return create_not_found(held.request, "unknown_segment");
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);

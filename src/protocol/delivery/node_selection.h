@@ -1,20 +1,27 @@
 #pragma once
 
-// Random choices among the other nodes that are not suppressed. Each function returns null if its
-// draws find none.
+// Random choices among the other nodes that are not suppressed, and accept the scheme of
+// `request`. Each function returns null if its draws find none.
 
 #include <string>
 
 #include "runtime/context.h"
+#include "runtime/viewer.h"
 
 namespace vmesh::delivery {
 
-[[nodiscard]] const pb::NodeInfo* select_random_node(Context& context, const std::string& cabinet);
+[[nodiscard]] inline bool accepts_scheme(const pb::NodeInfo& node, const ViewerRequest& request) {
+  return !request.secure || node.https_port() != 0;
+}
+
+[[nodiscard]] const pb::NodeInfo* select_random_node(Context& context, const ViewerRequest& request,
+                                                     const std::string& cabinet);
 [[nodiscard]] const pb::NodeInfo* select_remote_node(
-    Context& context, const std::string& excluded_cabinet,
+    Context& context, const ViewerRequest& request, const std::string& excluded_cabinet,
     const std::string& second_excluded_cabinet = {});
 // The last resort: also draws a suppressed node, unless an operator has drained it.
 [[nodiscard]] const pb::NodeInfo* select_any_remote_node(Context& context,
+                                                         const ViewerRequest& request,
                                                          const std::string& excluded_cabinet);
 
 }  // namespace vmesh::delivery

@@ -49,7 +49,13 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
     sources.push_back(
         {.node_id = node_id, .role = role, .is_origin = true, .is_local = !is_remote});
   }
-  for (const NodeId& node_id : config.membership().retiring_replicas()) {
+  const auto& retiring_replicas = config.membership().retiring_replicas();
+  std::vector<NodeId> retiring_ids(retiring_replicas.begin(), retiring_replicas.end());
+  std::stable_partition(retiring_ids.begin(), retiring_ids.end(), [&](const NodeId& node_id) {
+    const pb::NodeInfo* node = directory.find_node(node_id);
+    return node != nullptr && !node->suppressed();
+  });
+  for (const NodeId& node_id : retiring_ids) {
     if (is_member(config.membership(), node_id)) continue;
     sources.push_back({.node_id = node_id, .role = Source::Role::kFetchOnly, .is_origin = true});
   }

@@ -59,7 +59,7 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
   const std::uint32_t clone_port = get_port(base != nullptr ? *base : self, request);
   std::vector<const pb::NodeInfo*> nodes;
   const auto add_node = [&](const pb::NodeInfo* node) {
-    if (node != nullptr && !node->suppressed() &&
+    if (node != nullptr && !node->suppressed() && accepts_scheme(*node, request) &&
         !(node->id() == self.id() && context.is_draining()) &&
         (nodes.empty() || nodes.front()->cabinet() != node->cabinet()) &&
         (contains_node(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
@@ -72,9 +72,9 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
   const pb::NodeInfo* previous = context.get_directory().find_node(query.previous);
   for (std::size_t count = nodes.size(); count < kPathwayCount; ++count) {
     const std::string& cabinet = nodes.empty() ? self.cabinet() : nodes.front()->cabinet();
-    const pb::NodeInfo* node =
-        select_remote_node(context, cabinet, previous != nullptr ? previous->cabinet() : "");
-    add_node(node != nullptr ? node : select_remote_node(context, cabinet));
+    const pb::NodeInfo* node = select_remote_node(context, request, cabinet,
+                                                  previous != nullptr ? previous->cabinet() : "");
+    add_node(node != nullptr ? node : select_remote_node(context, request, cabinet));
   }
   return nodes;
 }

@@ -146,10 +146,6 @@ bool Stream::is_segment_overdue() const {
   return lateness >= kMinProbedLateness && lateness < kMaxProbedLateness;
 }
 
-bool Stream::is_advancing() const {
-  return context_.get_time() - advance_time_ < kTargetDuration + kMaxProbedLateness;
-}
-
 bool Stream::has_demand() const {
   return context_.get_time() < demand_end_time_ || !subscribers_.is_empty() ||
          barrier_.is_waiting() || !fetcher_.is_idle();

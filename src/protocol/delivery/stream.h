@@ -67,8 +67,6 @@ class Stream {
   // True while a timer needs ticks 10 ms apart.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_demand() const;
-  // True if this node has just seen a new segment, so the channel is live.
-  [[nodiscard]] bool is_advancing() const;
   [[nodiscard]] bool has_feeder() const { return upstream_.has_feeder(); }
 
  private:

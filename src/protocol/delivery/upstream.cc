@@ -79,9 +79,14 @@ void Upstream::update_subscriptions(bool push) {
   const MonotonicTime now = context_.get_time();
   using_fallback_ = true;
   backoff_factor_ = kMaxBackoffFactor;
+  const auto is_regular = [](const Link& link) {
+    return link.source.role == Source::Role::kRegular;
+  };
+  const bool has_regular_link =
+      std::ranges::any_of(links_, is_regular);  // Not at an archive's root.
   for (const Link& link : links_) {
-    if (link.source.role != Source::Role::kRegular) continue;
-    using_fallback_ &= !is_responsive(link);
+    if (has_regular_link && !is_regular(link)) continue;
+    using_fallback_ &= !has_regular_link || !is_responsive(link);
     backoff_factor_ = std::min(
         backoff_factor_,
         static_cast<int>(get_reply_timeout(context_, link.source.node_id) / kMinReplyTimeout));

@@ -9,6 +9,7 @@
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
 #include "core/channel.h"
+#include "core/rendition_names.h"
 #include "source/sps.h"
 
 namespace vmesh::delivery {
@@ -122,7 +123,7 @@ std::optional<Variant> create_variant(const pb::ChannelConfig& config, LogNumber
   const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::MediaConfig* media = find_media_config(live_edge);
   const Peaks peaks = measure_peaks(live_edge);
-  Variant variant{format_rendition_name(rendition.name(), live_edge.generation()),
+  Variant variant{format_rendition_name(config, number, live_edge.generation()),
                   rendition.bitrate_bps(),
                   media != nullptr ? format_attributes(*media, peaks) : std::string()};
   if (number == kSourceLog || (media != nullptr && !codec::has_input_video(*media))) {

@@ -8,6 +8,7 @@
 
 #include "core/cause.h"
 #include "core/channel.h"
+#include "core/rendition_names.h"
 #include "core/session_end.h"
 #include "delivery/variants.h"
 #include "node/channel_diagnosis.h"
@@ -35,15 +36,14 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
                       : !view.lease_live         ? "no_primary"
                       : view.live_edge->paused() ? "paused"
                                                  : "live";
-  Json description = {
-      {"primary", primary},
-      {"standbys", standbys},
-      {"epoch", tail.epoch()},
-      {"next_sequence", view.live_edge->next_sequence()},
-      {"state", state},
-      {"viewer_count", view.audience},
-      {"name", format_rendition_name(rendition.name(), view.live_edge->generation())},
-      {"epoch_cause", tail.epoch_start().cause()}};
+  Json description = {{"primary", primary},
+                      {"standbys", standbys},
+                      {"epoch", tail.epoch()},
+                      {"next_sequence", view.live_edge->next_sequence()},
+                      {"state", state},
+                      {"viewer_count", view.audience},
+                      {"name", format_rendition_name(config, number, view.live_edge->generation())},
+                      {"epoch_cause", tail.epoch_start().cause()}};
   if (const std::string& error = tail.state().checkpoint().encoder_error(); !error.empty()) {
     description["last_error"] = error;
   }

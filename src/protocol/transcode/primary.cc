@@ -9,6 +9,7 @@
 #include "core/ingest_protocol.h"
 #include "core/merges.h"
 #include "core/rendition_cost.h"
+#include "core/rendition_names.h"
 #include "log/link_delay.h"
 #include "transcode/part_cutter.h"
 
@@ -101,7 +102,7 @@ const pb::RenditionConfig& Primary::get_config() const {
 std::string Primary::format_name() const {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
   return format_rendition_name(
-      get_config().name(),
+      config, log_id_.number,
       get_name_generation(config, log_id_.number, encoded_, get_last_merge(config).number()));
 }
 

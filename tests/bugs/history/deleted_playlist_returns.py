@@ -28,7 +28,8 @@ def check_promise(build_directory, is_control):
         cluster.run_command("channel", "delete", "match")
         Publisher("match", cluster.create_channel("match"), others, 3000)
         time.sleep(7)
-        seen = fetch_playlist(others[0], "match/source/playlist.m3u8")
+        name = cluster.get_channel("match")["renditions"]["source"]["name"]
+        seen = fetch_playlist(others[0], f"match/{name}/playlist.m3u8")
         playlist = fetch_playlist(replica, "match/source/playlist.m3u8")
         expected = f"503, or a live playlist that ends at {seen['end']} or later"
         if not playlist:

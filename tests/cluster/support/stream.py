@@ -15,7 +15,10 @@ class Stream:
         self.nodes = cluster.nodes
         self.channel = cluster.create_channel(name)
         self.first_sequence = first_sequence
-        self.records = {rendition: RenditionRecord(name, rendition) for rendition in BITRATES}
+        suffix = f".{first_sequence + 1}" if first_sequence else ""
+        self.records = {
+            rendition: RenditionRecord(name, rendition + suffix) for rendition in BITRATES
+        }
         self.broadcasters = []  # In the order of their sessions.
         self.viewers = [Viewer(record, self.nodes).start() for record in self.records.values()]
         self.viewers += [Viewer(self.records["720p"], [node]).start() for node in self.nodes]
@@ -101,7 +104,7 @@ class Stream:
 
     def _verify_bytes(self, rendition):
         record, layout = self.records[rendition], self.get_layout(rendition)
-        encoder = Encoder(self.channel.name, rendition, BITRATES[rendition], FPS)
+        encoder = Encoder(*record.path.split("/"), BITRATES[rendition], FPS)
         sequence = self.first_sequence
         for broadcaster in self.broadcasters:
             session_id = broadcaster.session_id
