@@ -24,7 +24,9 @@ void run_rtmp(std::string_view input) {
   pb::FrameState state;
   std::string output;
   for (std::string_view bytes : {std::string_view(handshake), input}) {
-    while (const auto message = translator.parse_message(bytes, output)) {
+    std::optional<net::FramedMessage> message;
+    while ((message = translator.parse_message(bytes, output)) || translator.has_yielded()) {
+      if (!message) continue;
       if (message->type == ingest::kHello) translator.encode_message(ingest::kReady, "", output);
       if (message->type != ingest::kFrame) continue;
       state =

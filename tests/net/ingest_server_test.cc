@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/post.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "net/ingest_framing.h"
 #include "support/blocking_queue.h"
@@ -190,6 +193,42 @@ TEST_F(IngestServerTest, TransfersNothingWhileFrozen) {
   EXPECT_EQ(client.read_bytes(5), encode_ingest_message(ingest::kKeepalive, ""));
   EXPECT_EQ(pop_message().body, "held");
   EXPECT_EQ(pop_message().body, "held");
+}
+
+TEST_F(IngestServerTest, RefusedConnectionsKeepNoBroadcasterOut) {
+  const std::uint16_t port = start_server({.max_connection_count = 2, .close_timeout = 60s});
+  std::deque<TcpClient> refused_clients;
+  for (int count = 0; count < 100; ++count) {
+    refused_clients.emplace_back(port).send_request("GET", "/");
+    expect_final_error(refused_clients.back(), "bad_message", false);
+    ASSERT_FALSE(HasFailure());
+  }
+  TcpClient publisher(port);
+  send_hello(publisher);
+  EXPECT_LT(thread_.run_function([this] { return server_->get_connection_count(); }), 100);
+}
+
+TEST(IngestServerSchedulingTest, OtherHandlersRunBetweenExpensiveMessages) {
+  constexpr int kClientCount = 20;
+  constexpr int kMessageCount = 20;
+  boost::asio::io_context io_context;
+  int delivered_count = 0;
+  const IngestServer server(io_context, {.host = test::kLoopbackHost}, [&](const Input&) {
+    std::this_thread::sleep_for(1ms);
+    ++delivered_count;
+  });
+  std::deque<TcpClient> clients;
+  for (int index = 0; index < kClientCount * kMessageCount; ++index) {
+    if (index % kMessageCount == 0) clients.emplace_back(server.get_port());
+    clients.back().send_bytes(encode_ingest_message(ingest::kFrame, "x"));
+  }
+  while (delivered_count < kClientCount * kMessageCount) {
+    const int previous_count = delivered_count;
+    bool has_run = false;
+    boost::asio::post(io_context, [&] { has_run = true; });
+    while (!has_run) io_context.run_one();
+    ASSERT_LE(delivered_count - previous_count, 4);
+  }
 }
 
 }  // namespace

@@ -17,7 +17,9 @@ struct Connection {
   void receive_bytes(std::string_view bytes, std::size_t read_size = 1000) {
     for (; !bytes.empty(); bytes.remove_prefix(std::min(bytes.size(), read_size))) {
       std::string_view input = bytes.substr(0, read_size);
-      while (auto message = translator.parse_message(input, output)) {
+      std::optional<net::FramedMessage> message;
+      while ((message = translator.parse_message(input, output)) || translator.has_yielded()) {
+        if (!message) continue;
         if (message->type == ingest::kHello) translator.encode_message(ingest::kReady, "", output);
         messages.push_back(std::move(*message));
       }
@@ -90,15 +92,17 @@ TEST(RtmpTranslatorTest, AcceptsType3ChunksWithoutTheExtendedTimestamp) {
   }
 }
 
+std::string encode_tag(const Message& message) {
+  std::string tag(1, static_cast<char>(message.type));
+  append_big_endian(tag, message.body.size(), 3);
+  append_big_endian(tag, std::rotl(message.timestamp + 0xffffa0, 8), 4);
+  tag += std::string(3, '\0') + message.body;
+  append_big_endian(tag, tag.size(), 4);
+  return tag;
+}
+
 TEST(RtmpTranslatorTest, SplitsAggregateMessages) {
-  const std::string tags = rewrite_media(0, [](const Message& message) {
-    std::string tag(1, static_cast<char>(message.type));
-    append_big_endian(tag, message.body.size(), 3);
-    append_big_endian(tag, std::rotl(message.timestamp + 0xffffa0, 8), 4);
-    tag += std::string(3, '\0') + message.body;
-    append_big_endian(tag, tag.size(), 4);
-    return tag;
-  });
+  const std::string tags = rewrite_media(0, encode_tag);
   EXPECT_EQ(convert_media(encode_chunks({kAggregate, 1, 500, tags})),
             convert_media(test::create_rtmp_media(10)));
 }
@@ -230,6 +234,58 @@ TEST(RtmpTranslatorTest, AcceptsOrRefusesMutatedInput) {
     std::ignore = connection.translator.finish_input();
   }
   EXPECT_THAT(refusal_count, testing::AllOf(testing::Gt(0), testing::Lt(20'000)));
+}
+
+TEST(RtmpTranslatorTest, RefusesInputWhoseObjectCountExceedsALimit) {
+  const std::string handshake = '\3' + std::string(2 * kHandshakeSize, 'x');
+  const std::string amf3_array = "\x11\x09\xff\x7f" + std::string(8192, '\1');
+  const std::string amf3_traits = "\x11\x0a\x8f\xff\x73" + std::string(60'000, '\1');
+  for (const std::string& body : {amf3_array, amf3_traits, std::string(60'000, '\5')}) {
+    expect_refusal(handshake + encode_chunks({.type = kCommand, .body = body}), "1024 AMF values");
+  }
+  std::string commands = handshake;
+  std::string adts_frames = "\xaf\1";
+  std::string tracks = "\x96\x11"s + "avc1";
+  for (int index = 0; index < 2000; ++index) {
+    commands += test::create_rtmp_command(nlohmann::json::array({"unknown"}));
+    adts_frames += "\xff\xf1\x50\x80\x01\x3f\xfcxy";
+    if (index < 200) tracks += "\0\0\0\3\0\0\0"s;
+  }
+  expect_refusal(commands, "128 RTMP messages");
+  const std::string opening = test::create_rtmp_opening();
+  expect_refusal(opening + encode_chunks({kAudio, 1, 0, adts_frames}), "1024 AAC frames");
+  expect_refusal(opening + encode_chunks({kVideo, 1, 0, tracks}), "repeats track_id=0");
+}
+
+TEST(RtmpTranslatorTest, ReturnsBeforeItHasReadManyTagsWithoutAFrame) {
+  Connection connection;
+  connection.receive_bytes(test::create_rtmp_opening() + test::create_rtmp_media(3));
+  std::string tags;
+  for (int index = 0; index < 1000; ++index) {
+    tags += encode_chunks({kVideo, 1, 0, "\x27\1\0\0\0\0\0\1\x09\xf0"s});
+  }
+  std::string_view input = tags;
+  EXPECT_FALSE(connection.translator.parse_message(input, connection.output));
+  EXPECT_GT(input.size(), tags.size() / 2);
+}
+
+TEST(RtmpTranslatorTest, ConvertsAnAggregateIncrementallyAndAcknowledgesItOnlyAsAWhole) {
+  Connection connection;
+  connection.receive_bytes(test::create_rtmp_opening() +
+                           encode_chunks({.type = kWindowSize, .body = "\0\1\0\0"s}) +
+                           test::create_rtmp_media(3));
+  std::string tags;
+  for (std::uint32_t index = 3; index < 10'000; ++index) {
+    tags += encode_tag({kVideo, 1, 23 * index, "\x27\1\0\0\x2e"s + test::create_picture(false)});
+  }
+  const std::string bytes = encode_chunks({kAggregate, 1, 23 * 3, tags});
+  std::string_view input = bytes;
+  connection.output.clear();
+  ASSERT_TRUE(connection.translator.parse_message(input, connection.output));
+  connection.translator.encode_message(ingest::kAck, ingest::encode_frame_index(4),
+                                       connection.output);
+  EXPECT_EQ(connection.output, "");
+  EXPECT_LT(connection.translator.finish_input().size(), 10);
 }
 
 }  // namespace

@@ -19,21 +19,6 @@ void check_range(std::string_view name, std::uint64_t value, std::uint64_t minim
               minimum, maximum);
 }
 
-void check_video_config(const pb::VideoConfig& video) {
-  const std::string& record = video.avc_decoder_configuration();
-  check_range("avc_decoder_configuration_size", record.size(), 7, 1024);
-  check_range("avc_configuration_version", static_cast<std::uint8_t>(record[0]), 1, 1);
-  check_range("nal_length_size", (static_cast<std::uint8_t>(record[4]) & 3U) + 1, 4, 4);
-  check_range("width", video.width(), 1, kMaxPictureSize);
-  check_range("height", video.height(), 1, kMaxPictureSize);
-  check_range("pixel_count", std::uint64_t{video.width()} * video.height(), 1, kMaxPixelCount);
-  const pb::Display& display = video.display();
-  check_range("quarter_turn_count", display.quarter_turn_count(), 0, 3);
-  if (display.sample_aspect_width() == 0 && display.sample_aspect_height() == 0) return;
-  check_range("sample_aspect_width", display.sample_aspect_width(), 1, kMaxAspectTerm);
-  check_range("sample_aspect_height", display.sample_aspect_height(), 1, kMaxAspectTerm);
-}
-
 void check_audio_config(const pb::AudioConfig& audio) {
   check_range("audio_specific_config_size", audio.audio_specific_config().size(), 2, 64);
   check_range("sample_rate", audio.sample_rate(), 7350, 96000);
@@ -48,6 +33,21 @@ unsigned get_audio_object_type(const std::string& config) {
 }
 
 }  // namespace
+
+void check_video_config(const pb::VideoConfig& video) {
+  const std::string& record = video.avc_decoder_configuration();
+  check_range("avc_decoder_configuration_size", record.size(), 7, 1024);
+  check_range("avc_configuration_version", static_cast<std::uint8_t>(record[0]), 1, 1);
+  check_range("nal_length_size", (static_cast<std::uint8_t>(record[4]) & 3U) + 1, 4, 4);
+  check_range("width", video.width(), 1, kMaxPictureSize);
+  check_range("height", video.height(), 1, kMaxPictureSize);
+  check_range("pixel_count", std::uint64_t{video.width()} * video.height(), 1, kMaxPixelCount);
+  const pb::Display& display = video.display();
+  check_range("quarter_turn_count", display.quarter_turn_count(), 0, 3);
+  if (display.sample_aspect_width() == 0 && display.sample_aspect_height() == 0) return;
+  check_range("sample_aspect_width", display.sample_aspect_width(), 1, kMaxAspectTerm);
+  check_range("sample_aspect_height", display.sample_aspect_height(), 1, kMaxAspectTerm);
+}
 
 void check_media_config(const pb::MediaConfig& config) {
   if (!config.has_video() && !config.has_audio()) {

@@ -24,6 +24,7 @@ inline constexpr double kRateBufferSeconds = 0.5;
 
 // Throws Error("bad_message") unless `config` has a track, and each track is within the limits.
 void check_media_config(const pb::MediaConfig& config);
+void check_video_config(const pb::VideoConfig& video);
 
 // A recovery point in the first frame of a session is its keyframe, as nothing precedes it.
 inline void promote_recovery_point(pb::MediaFrame& first_frame) {

@@ -17,6 +17,7 @@ constexpr std::uint32_t kSbrObjectType = 5;
 constexpr std::uint32_t kParametricStereoObjectType = 29;
 constexpr std::size_t kMaxConfigSize = 64;
 constexpr std::size_t kMaxFrameSize = 8192;
+constexpr std::size_t kMaxFrameCount = 1024;  // In one packet.
 constexpr int kMaxSkippedCount = 100;
 constexpr std::size_t kAdtsHeaderSize = 7;
 constexpr std::size_t kLoasHeaderSize = 3;
@@ -90,6 +91,11 @@ std::uint32_t read_latm_value(BitReader& reader) {
 void check_latm_field(std::string_view name, std::uint32_t value) {
   if (value == 0) return;
   throw Error("unsupported_codec", "the LATM audio has {}={}, expected 0", name, value);
+}
+
+void check_frame_count(std::size_t frame_count) {
+  if (frame_count <= kMaxFrameCount) return;
+  throw Error("bad_message", "an audio packet has more than {} AAC frames", kMaxFrameCount);
 }
 
 // Removes one frame from the front of `input`, and returns its AudioMuxElement.
@@ -190,8 +196,10 @@ void AacReader::set_configuration(std::string_view audio_specific_config) {
 std::vector<AacFrame> AacReader::read_frames(std::string_view bytes) {
   std::vector<AacFrame> frames;
   if (bytes.empty()) return frames;
-  while (std::optional<AacFrame> frame = parse_adts_frame(bytes))
+  while (std::optional<AacFrame> frame = parse_adts_frame(bytes)) {
     frames.push_back(std::move(*frame));
+    check_frame_count(frames.size());
+  }
   if (frames.empty() && raw_format_) {
     if (bytes.size() > kMaxFrameSize) {
       throw Error("bad_message", "an AAC frame has {} bytes, expected at most {}", bytes.size(),
@@ -199,8 +207,10 @@ std::vector<AacFrame> AacReader::read_frames(std::string_view bytes) {
     }
     frames.push_back({*raw_format_, std::string(std::exchange(bytes, {}))});
   }
+  std::size_t element_count = 0;
   while (const std::optional<std::string_view> element = parse_loas_frame(bytes)) {
     std::ranges::move(latm_reader_.read_element(*element), std::back_inserter(frames));
+    check_frame_count(std::max(++element_count, frames.size()));
   }
   skipped_count_ = frames.empty() ? skipped_count_ + 1 : 0;
   if (skipped_count_ > kMaxSkippedCount) {

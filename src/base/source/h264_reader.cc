@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "codec/media_config.h"
 #include "core/big_endian.h"
 
 namespace vmesh::source {
@@ -24,6 +25,7 @@ constexpr std::size_t kMaxParameterSetSize = 2048;
 constexpr std::size_t kMaxPpsCount = 64;
 constexpr std::size_t kMaxUnitCount = 4096;
 constexpr std::size_t kMaxPrefixSize = 65536;
+constexpr std::size_t kMaxPrefixCount = 256;
 
 using Units = std::vector<std::string_view>;
 
@@ -123,8 +125,7 @@ void H264Reader::set_configuration(std::string_view bytes) {
 }
 
 std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
-  const std::string prefix = std::exchange(prefix_, {});
-  Units units = split_units(prefix, 4);
+  Units units;
   for (const std::string_view unit : split_units(bytes, length_size_)) {
     if (get_type(unit) == kDelimiter || get_type(unit) == kFiller) continue;
     if (!is_parameter_set(unit) || store_parameter_set(unit)) units.push_back(unit);
@@ -132,13 +133,12 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
   Units slices;
   std::ranges::copy_if(units, std::back_inserter(slices), is_slice);
   if (slices.empty()) {
-    std::erase_if(units,
-                  [](auto unit) { return get_type(unit) != kSei && !is_parameter_set(unit); });
-    if (prefix.size() + bytes.size() <= kMaxPrefixSize && units.size() <= kMaxUnitCount) {
-      prefix_ = join_units(units);
-    }
+    extend_prefix(units);
     return std::nullopt;
   }
+  const std::vector<std::string> prefix = std::exchange(prefix_, {});
+  prefix_size_ = 0;
+  units.insert(units.begin(), prefix.begin(), prefix.end());
   SupplementalInformation information;
   for (const std::string_view unit : units) {
     if (get_type(unit) == kSei) parse_sei(unit, information);
@@ -154,6 +154,7 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
     if (is_idr || is_recovery_point) {
       picture.config = create_config(sets);
       picture.is_keyframe = std::exchange(active_sps_, sets.front()) != sets.front() || is_idr;
+      if (picture.is_keyframe) codec::check_video_config(*picture.config);
       std::erase_if(units, is_parameter_set);
       if (!picture.is_keyframe) units.insert(units.begin(), sets.begin(), sets.end());
     }
@@ -162,6 +163,14 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
   picture.orientation = orientation_;
   picture.data = join_units(units);
   return picture;
+}
+
+void H264Reader::extend_prefix(const Units& units) {
+  for (const std::string_view unit : units) {
+    if (get_type(unit) != kSei && !is_parameter_set(unit)) continue;
+    if (prefix_.size() == kMaxPrefixCount || prefix_size_ + unit.size() > kMaxPrefixSize) continue;
+    prefix_size_ += prefix_.emplace_back(unit).size();
+  }
 }
 
 // Skips a recovery point that precedes the end of the previous one's recovery.

@@ -44,6 +44,7 @@ class H264Reader {
 
   // Returns true if `unit` differs from the stored set with its id.
   bool store_parameter_set(std::string_view unit);
+  void extend_prefix(const std::vector<std::string_view>& units);
   // Returns the SPS of `slice`, then its PPSs. Empty if they are unknown.
   [[nodiscard]] std::vector<std::string_view> list_parameter_sets(std::string_view slice) const;
   [[nodiscard]] bool accept_recovery_point(std::optional<std::uint32_t> recovery_frame_count);
@@ -51,8 +52,9 @@ class H264Reader {
   std::size_t length_size_ = 0;  // 0 without an avcC record.
   std::map<std::uint32_t, std::string> sps_by_id_;
   std::map<std::uint32_t, ParameterSet> pps_by_id_;
-  std::string active_sps_;  // Of the last keyframe.
-  std::string prefix_;      // The units of packets without a slice.
+  std::string active_sps_;           // Of the last keyframe.
+  std::vector<std::string> prefix_;  // The units of packets without a slice.
+  std::size_t prefix_size_ = 0;
   std::uint32_t remaining_recovery_count_ = 0;
   std::optional<pb::Display> orientation_;
 };

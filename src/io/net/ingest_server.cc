@@ -1,6 +1,8 @@
 #include "net/ingest_server.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
+#include <deque>
 #include <map>
 #include <set>
 #include <utility>
@@ -19,10 +21,12 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
-// With max_opening_count, bounds the work for unauthenticated clients between two heartbeats.
 constexpr std::size_t kOpeningReadSize = 4096;
-// Connections above max_connection_count that receive an ERROR. Further ones are only closed.
-constexpr std::size_t kMaxRefusedCount = 64;
+// Closing connections above max_connection_count. One more displaces the oldest of them.
+constexpr std::size_t kMaxClosingCount = 64;
+// After these times, a connection yields to the next one, and a queue to the thread's other work.
+constexpr Duration kConnectionTimeSlice = 1ms;
+constexpr Duration kQueueTimeSlice = 2ms;
 
 struct Connection {
   Connection(ConnectionId connection_id, tcp::socket accepted_socket)
@@ -33,12 +37,15 @@ struct Connection {
   asio::steady_timer timer;
   std::optional<MonotonicTime> deadline;  // For the first message, or for closing.
   std::unique_ptr<IngestTranslator> translator;
-  std::string unparsed_input;  // The rest of the read during which the connection was paused.
+  std::string unparsed_input;      // The rest of the last read.
+  bool has_pending_input = false;  // In unparsed_input, or inside the translator.
+  std::deque<Input> final_inputs;  // What the end of the connection implies, not yet delivered.
   std::string output;
   bool announced = false;  // The input handler knows the connection, and expects IngestClosed.
   bool paused = false;
   bool closing = false;  // Sends `output` and a FIN, and discards input until the client's FIN.
   bool finished = false;
+  bool queued = false;
   bool awaiting_read = false;
   bool awaiting_write = false;
 };
@@ -82,7 +89,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   void set_frozen(bool frozen) {
     frozen_ = frozen;
     listener_->set_accepting(!frozen);
-    for (const auto& [id, connection] : connections_) schedule_service(connection);
+    for (auto& [id, connection] : connections_) schedule_service(connection);
   }
 
   [[nodiscard]] std::uint16_t get_port() const { return listener_->get_port(); }
@@ -95,7 +102,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     return entry->second.closing || entry->second.finished ? nullptr : &entry->second;
   }
 
-  // Returns a completion handler that clears `wait_flag`, if any, and services the connection.
+  // Returns a completion handler that clears `wait_flag`, if any, and queues the connection.
   std::function<void(error_code)> create_handler(ConnectionId id,
                                                  bool Connection::*wait_flag = nullptr) {
     return [weak_self = weak_from_this(), id, wait_flag](error_code) {
@@ -104,12 +111,38 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
       const auto entry = self->connections_.find(id);
       if (entry == self->connections_.end()) return;
       if (wait_flag != nullptr) entry->second.*wait_flag = false;
-      self->service_connection(entry->second);
+      self->schedule_service(entry->second);
     };
   }
 
-  void schedule_service(const Connection& connection) {
-    asio::post(io_context_, [handler = create_handler(connection.id)] { handler({}); });
+  void schedule_service(Connection& connection) {
+    if (!std::exchange(connection.queued, true)) {
+      (connection.announced ? announced_queue_ : unannounced_queue_).push_back(connection.id);
+    }
+    schedule_queues();
+  }
+
+  void schedule_queues() {
+    if (std::exchange(is_scheduled_, true)) return;
+    asio::post(io_context_, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->service_queues();
+    });
+  }
+
+  // Separate queues keep clients that have sent no message from delaying the broadcasters.
+  void service_queues() {
+    for (std::deque<ConnectionId>* queue : {&announced_queue_, &unannounced_queue_}) {
+      const MonotonicTime end_time = MonotonicClock::now() + kQueueTimeSlice;
+      while (!queue->empty() && MonotonicClock::now() < end_time) {
+        const auto entry = connections_.find(queue->front());
+        queue->pop_front();
+        if (entry == connections_.end()) continue;
+        entry->second.queued = false;
+        service_connection(entry->second);
+      }
+    }
+    is_scheduled_ = false;
+    if (!announced_queue_.empty() || !unannounced_queue_.empty()) schedule_queues();
   }
 
   void wait_for_socket(Connection& connection, tcp::socket::wait_type wait_type,
@@ -127,11 +160,19 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   void add_connection(tcp::socket socket) {
     error_code error;
     socket.non_blocking(true, error);
-    if (error || connections_.size() >= options_.max_connection_count + kMaxRefusedCount) return;
+    if (error) return;
+    if (opening_ids_.size() >= options_.max_opening_count || (is_full() && !opening_ids_.empty())) {
+      displace_oldest_opening();
+    }
+    if (connections_.size() >= options_.max_connection_count + kMaxClosingCount &&
+        !displace_oldest_closing()) {
+      return;
+    }
+    const bool is_refused = is_full();
     const ConnectionId id = next_connection_id_++;
     Connection& connection = connections_.try_emplace(id, id, std::move(socket)).first->second;
     connection.translator = options_.create_translator();
-    if (connections_.size() > options_.max_connection_count) {
+    if (is_refused) {
       const Error refusal("overloaded", "node has reached its limit of {} ingest connections",
                           options_.max_connection_count);
       reject_connection(connection, refusal, /*retryable=*/true);
@@ -140,7 +181,29 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (opening_ids_.size() >= options_.max_opening_count) displace_oldest_opening();
     opening_ids_.insert(id);
     set_deadline(connection, options_.hello_timeout);
-    service_connection(connection);
+    schedule_service(connection);
+  }
+
+  [[nodiscard]] bool is_full() const {
+    return connections_.size() - closing_ids_.size() >= options_.max_connection_count;
+  }
+
+  // Returns false if each closing connection still has input for the handler.
+  bool displace_oldest_closing() {
+    const auto oldest = std::ranges::find_if(closing_ids_, [this](ConnectionId id) {
+      const Connection& connection = connections_.at(id);
+      return !connection.announced && connection.final_inputs.empty();
+    });
+    if (oldest == closing_ids_.end()) return false;
+    write_output(connections_.at(*oldest));
+    erase_connection(*oldest);
+    return true;
+  }
+
+  void erase_connection(ConnectionId id) {
+    opening_ids_.erase(id);
+    closing_ids_.erase(id);
+    connections_.erase(id);
   }
 
   // Idle connections thus cannot keep a broadcaster out.
@@ -156,25 +219,28 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   // Runs only from completion handlers, because it calls input_handler_ and erases connections.
   void service_connection(Connection& connection) {
     if (frozen_) return;
+    yield_time_ = MonotonicClock::now() + kConnectionTimeSlice;
     write_output(connection);
     read_input(connection);
     if (connection.deadline && MonotonicClock::now() >= *connection.deadline) {
       handle_timeout(connection);
     }
     const ConnectionId id = connection.id;
-    const bool notify =
-        (connection.closing || connection.finished) && std::exchange(connection.announced, false);
-    std::vector<FramedMessage> messages;
-    if (notify) messages = connection.translator->finish_input();
-    if (connection.finished) {
-      opening_ids_.erase(id);
-      connections_.erase(id);
+    std::deque<Input>& inputs = connection.final_inputs;
+    if ((connection.closing || connection.finished) && std::exchange(connection.announced, false)) {
+      for (FramedMessage& message : connection.translator->finish_input()) {
+        inputs.emplace_back(IngestMessage{id, message.type, std::move(message.body)});
+      }
+      inputs.emplace_back(IngestClosed{id});
     }
-    for (FramedMessage& message : messages) {
-      input_handler_(IngestMessage{id, message.type, std::move(message.body)});
+    for (; !inputs.empty(); inputs.pop_front()) {
+      if (must_yield()) return schedule_service(connection);
+      input_handler_(std::move(inputs.front()));
     }
-    if (notify) input_handler_(IngestClosed{id});
+    if (connection.finished) erase_connection(id);
   }
+
+  [[nodiscard]] bool must_yield() const { return MonotonicClock::now() >= yield_time_; }
 
   void handle_timeout(Connection& connection) {
     if (connection.closing) {
@@ -193,8 +259,16 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
 
   // Reads once, so that one broadcaster cannot monopolize the thread.
   void read_input(Connection& connection) {
-    deliver_messages(connection, std::exchange(connection.unparsed_input, {}));
+    const auto is_parsing = [&] { return connection.has_pending_input && !connection.closing; };
+    if (is_parsing()) deliver_messages(connection, std::exchange(connection.unparsed_input, {}));
+    if (can_read(connection) && !is_parsing()) read_socket(connection);
+    if (!connection.output.empty()) write_output(connection);
     if (!can_read(connection)) return;
+    if (is_parsing()) return schedule_service(connection);
+    wait_for_socket(connection, tcp::socket::wait_read, &Connection::awaiting_read);
+  }
+
+  void read_socket(Connection& connection) {
     read_buffer_.resize(kReadSize);
     const std::size_t capacity = connection.announced ? kReadSize : kOpeningReadSize;
     error_code error;
@@ -205,21 +279,20 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
       return;
     }
     deliver_messages(connection, {read_buffer_.data(), size});
-    if (!connection.output.empty()) write_output(connection);
-    if (can_read(connection)) {
-      wait_for_socket(connection, tcp::socket::wait_read, &Connection::awaiting_read);
-    }
   }
 
   void deliver_messages(Connection& connection, std::string_view input) {
-    while (!connection.closing && can_read(connection)) {
+    connection.has_pending_input = true;
+    while (connection.has_pending_input && !connection.closing && can_read(connection) &&
+           !must_yield()) {
       std::optional<FramedMessage> message;
       try {
         message = connection.translator->parse_message(input, connection.output);
       } catch (const Error& error) {
         reject_connection(connection, error, /*retryable=*/false);
       }
-      if (!message) break;
+      connection.has_pending_input = message || connection.translator->has_yielded();
+      if (!message) continue;
       if (!std::exchange(connection.announced, true)) opening_ids_.erase(connection.id);
       connection.deadline.reset();
       input_handler_(IngestMessage{connection.id, message->type, std::move(message->body)});
@@ -233,7 +306,8 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (!connection.output.empty()) {
       if (options_.defers_replies && connection.announced && !connection.closing &&
           connection.output.size() <= options_.max_write_queue_size &&
-          connection.socket.available(error) > 0) {
+          ((connection.has_pending_input && !connection.paused) ||
+           connection.socket.available(error) > 0)) {
         return;
       }
       connection.output.erase(0,
@@ -262,6 +336,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   void start_closing(Connection& connection) {
     connection.closing = true;
     opening_ids_.erase(connection.id);
+    closing_ids_.insert(connection.id);
     set_deadline(connection, options_.close_timeout);
     schedule_service(connection);
   }
@@ -277,6 +352,11 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   std::shared_ptr<TcpListener> listener_;
   std::map<ConnectionId, Connection> connections_;
   std::set<ConnectionId> opening_ids_;  // Neither announced nor closing.
+  std::set<ConnectionId> closing_ids_;
+  std::deque<ConnectionId> announced_queue_;  // Of connections that await service_connection.
+  std::deque<ConnectionId> unannounced_queue_;
+  bool is_scheduled_ = false;  // service_queues is posted or running.
+  MonotonicTime yield_time_;   // Of the connection in service_connection.
   std::vector<char> read_buffer_;
   ConnectionId next_connection_id_ = options_.first_connection_id;
   bool frozen_ = false;

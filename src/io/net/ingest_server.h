@@ -15,9 +15,9 @@
 namespace vmesh::net {
 
 struct IngestServerOptions {
-  std::string host;        // An IP address.
-  std::uint16_t port = 0;  // 0 selects a free port.
-  std::size_t max_connection_count = 1024;
+  std::string host;                         // An IP address.
+  std::uint16_t port = 0;                   // 0 selects a free port.
+  std::size_t max_connection_count = 1024;  // Closing connections do not count.
   // Connections that have not yet sent a message. One more displaces the oldest of them.
   std::size_t max_opening_count = 256;
   std::size_t max_write_queue_size = std::size_t{64} << 10;  // Bytes. More closes the connection.
@@ -36,6 +36,7 @@ struct IngestServerOptions {
 
 // Carries an ingest protocol over TCP. Runs on the caller's io_context, which has one
 // thread. Not thread-safe. The destructor closes every connection without IngestClosed.
+// Connections are served round-robin, and the thread's other handlers run every few milliseconds.
 class IngestServer {
  public:
   // Receives IngestMessage, and IngestClosed once for a connection that delivered a message and

@@ -16,10 +16,13 @@ class IngestTranslator {
  public:
   virtual ~IngestTranslator() = default;
 
-  // Removes bytes from the front of `input` until a message is complete or `input` is empty. Throws
-  // Error, after which it is not called again.
+  // Removes bytes from the front of `input` until a message is complete, `input` is empty, or the
+  // call yields. Throws Error, after which it is not called again.
   [[nodiscard]] virtual std::optional<FramedMessage> parse_message(std::string_view& input,
                                                                    std::string& output) = 0;
+  // True if the last parse_message returned nothing only to bound its work. The next call then
+  // continues, even if `input` is empty.
+  [[nodiscard]] virtual bool has_yielded() const { return false; }
   virtual void encode_message(std::uint8_t type, std::string_view body, std::string& output) = 0;
   // Returns the messages that the end of the connection implies.
   [[nodiscard]] virtual std::vector<FramedMessage> finish_input() { return {}; }

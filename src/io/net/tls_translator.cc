@@ -29,7 +29,7 @@ std::optional<FramedMessage> TlsTranslator::parse_message(std::string_view& inpu
   do {
     message = inner_->parse_message(unparsed_plaintext_, reply_);
     flush_reply(output);
-  } while (!message && decrypt_record(output));
+  } while (!message && !has_yielded() && decrypt_record(output));
   return message;
 }
 

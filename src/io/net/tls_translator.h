@@ -20,6 +20,7 @@ class TlsTranslator : public IngestTranslator {
 
   // Also throws Error("tls_failed").
   std::optional<FramedMessage> parse_message(std::string_view& input, std::string& output) override;
+  [[nodiscard]] bool has_yielded() const override { return inner_->has_yielded(); }
   // Discards the message unless the handshake has completed.
   void encode_message(std::uint8_t type, std::string_view body, std::string& output) override;
   std::vector<FramedMessage> finish_input() override { return inner_->finish_input(); }

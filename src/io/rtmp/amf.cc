@@ -44,6 +44,7 @@ json read_properties(ByteReader& reader, Amf3Reader& amf3, int depth) {
 }
 
 json read_value(ByteReader& reader, Amf3Reader& amf3, int depth) {
+  amf3.count_value();
   if (depth > kMaxAmfDepth)
     throw Error("bad_message", "AMF0 nesting exceeds {} levels", kMaxAmfDepth);
   switch (const std::uint32_t marker = reader.read_integer(1)) {

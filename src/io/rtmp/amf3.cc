@@ -22,6 +22,7 @@ enum Marker : std::uint8_t {
 };
 
 constexpr std::size_t kMaxTextSize = std::size_t{256} << 10;
+constexpr std::size_t kMaxValueCount = 1024;
 
 template <typename Entry>
 const Entry& resolve_reference(const std::vector<Entry>& table, std::size_t index) {
@@ -37,7 +38,13 @@ double read_amf_number(ByteReader& reader) {
   return std::bit_cast<double>(high << 32U | reader.read_integer(4));
 }
 
+void Amf3Reader::count_value() {
+  if (++value_count_ <= kMaxValueCount) return;
+  throw Error("bad_message", "an RTMP command has more than {} AMF values", kMaxValueCount);
+}
+
 json Amf3Reader::read_value(int depth) {
+  count_value();
   if (depth > kMaxAmfDepth)
     throw Error("bad_message", "AMF3 nesting exceeds {} levels", kMaxAmfDepth);
   const std::uint32_t marker = reader_.read_integer(1);
@@ -99,8 +106,10 @@ json Amf3Reader::read_object(std::uint32_t header, int depth) {
     index = traits_.size();
     Traits& traits = traits_.emplace_back(Traits{.is_dynamic = (header & 8U) != 0});
     read_string();  // The class name.
-    for (std::uint32_t count = header >> 4U; count > 0; --count)
+    for (std::uint32_t count = header >> 4U; count > 0; --count) {
+      count_value();
       traits.member_names.push_back(read_string());
+    }
   }
   const Traits traits = resolve_reference(traits_, index);  // A nested object may move the table.
   json object = json::object();

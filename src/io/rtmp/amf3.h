@@ -18,6 +18,8 @@ class Amf3Reader {
 
   // `depth` is the value's level of nesting, from 1.
   nlohmann::json read_value(int depth);
+  // Counts one AMF0 or AMF3 value, or one member name, towards the limit of the message.
+  void count_value();
 
  private:
   struct Traits {
@@ -36,6 +38,7 @@ class Amf3Reader {
   std::vector<std::string_view> strings_;
   std::vector<Traits> traits_;
   std::size_t text_size_ = 0;
+  std::size_t value_count_ = 0;
 };
 
 [[nodiscard]] double read_amf_number(ByteReader& reader);

@@ -39,21 +39,18 @@ std::string encode_chunks(const Message& message) {
 }
 
 // The body is FLV tags, whose first timestamp stands for that of the aggregate.
-std::vector<Message> split_aggregate(const Message& aggregate) {
-  std::vector<Message> messages;
-  std::uint32_t offset = 0;
-  for (ByteReader reader(aggregate.body, "an RTMP aggregate message");
-       !reader.get_rest().empty();) {
-    const auto type = static_cast<std::uint8_t>(reader.read_integer(1));
-    const std::uint32_t size = reader.read_integer(3);
-    const std::uint32_t timestamp = std::rotr(reader.read_integer(4), 8);
-    reader.read_bytes(3);  // The stream id.
-    if (messages.empty()) offset = aggregate.timestamp - timestamp;
-    messages.push_back(
-        {type, aggregate.stream_id, timestamp + offset, std::string(reader.read_bytes(size))});
-    if (!reader.get_rest().empty()) reader.read_bytes(4);  // The tag's size.
-  }
-  return messages;
+Message AggregateReader::read_message() {
+  ByteReader reader(std::string_view(aggregate_.body).substr(position_),
+                    "an RTMP aggregate message");
+  const auto type = static_cast<std::uint8_t>(reader.read_integer(1));
+  const std::uint32_t size = reader.read_integer(3);
+  const std::uint32_t timestamp = std::rotr(reader.read_integer(4), 8);
+  reader.read_bytes(3);  // The stream id.
+  if (position_ == 0) time_offset_ = aggregate_.timestamp - timestamp;
+  const std::string_view body = reader.read_bytes(size);
+  if (!reader.get_rest().empty()) reader.read_bytes(4);  // The tag's size.
+  position_ = aggregate_.body.size() - reader.get_rest().size();
+  return {type, aggregate_.stream_id, timestamp + time_offset_, std::string(body)};
 }
 
 void ChunkReader::accept_media() { max_message_size_ = ingest::kMaxFramePayloadSize; }

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
+#include <utility>
 
 namespace vmesh::rtmp {
 
@@ -38,8 +38,20 @@ struct Message {
 // Returns `message` in chunks of the default size.
 [[nodiscard]] std::string encode_chunks(const Message& message);
 
-// Returns the messages in an aggregate message. Throws Error("bad_message").
-[[nodiscard]] std::vector<Message> split_aggregate(const Message& aggregate);
+// Reads the messages in an aggregate message, one at a time.
+class AggregateReader {
+ public:
+  explicit AggregateReader(Message aggregate = {}) : aggregate_(std::move(aggregate)) {}
+
+  [[nodiscard]] bool has_message() const { return position_ < aggregate_.body.size(); }
+  // Requires has_message(). Throws Error("bad_message").
+  [[nodiscard]] Message read_message();
+
+ private:
+  Message aggregate_;
+  std::size_t position_ = 0;
+  std::uint32_t time_offset_ = 0;
+};
 
 // The server's side of a connection. Memory grows with the bytes received, not with an announced
 // length.

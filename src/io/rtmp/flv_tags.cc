@@ -1,5 +1,6 @@
 #include "rtmp/flv_tags.h"
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -83,6 +84,12 @@ Packets read_enhanced_packets(ByteReader& reader, std::uint32_t type, bool is_vi
         multitrack_type == kOneTrack ? reader.get_rest().size() : reader.read_integer(3);
     packets.push_back({header & 15U, reader.read_bytes(size), codec, track_id});
     if (packets.size() > 256) throw Error("bad_message", "an FLV tag has more than 256 tracks");
+  }
+  // FlvReader thus uses at most one packet of a tag.
+  std::ranges::sort(packets, {}, &Packet::track_id);
+  if (const auto packet = std::ranges::adjacent_find(packets, {}, &Packet::track_id);
+      packet != packets.end()) {
+    throw Error("bad_message", "an FLV tag repeats track_id={}", packet->track_id.value_or(0));
   }
   return packets;
 }

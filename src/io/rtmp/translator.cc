@@ -11,6 +11,10 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxCommandSize = std::size_t{64} << 10;
+constexpr std::size_t kMaxOpeningMessageCount = 128;
+// parse_message yields after this many messages, or bytes of their bodies.
+constexpr std::size_t kYieldMessageCount = 16;
+constexpr std::size_t kYieldByteCount = std::size_t{16} << 10;
 constexpr std::size_t kMaxPendingCount = 1024;
 constexpr std::uint32_t kPublishStreamId = 1;
 
@@ -28,16 +32,30 @@ void send_command(const json& values, std::uint32_t stream_id, std::string& outp
 
 std::optional<net::FramedMessage> Translator::parse_message(std::string_view& input,
                                                             std::string& output) {
-  if (phase_ == Phase::kEnded) input = {};
+  if (phase_ == Phase::kEnded) {
+    input = {};
+    aggregate_ = AggregateReader();
+  }
+  has_yielded_ = false;
   try {
-    while (messages_.empty()) {
-      const std::optional<Message> message = reader_.read_message(input, output);
+    for (std::size_t count = 0, byte_count = 0; messages_.empty(); ++count) {
+      has_yielded_ = count == kYieldMessageCount || byte_count >= kYieldByteCount;
+      if (has_yielded_) return std::nullopt;
+      const bool is_part = aggregate_.has_message();
+      std::optional<Message> message =
+          is_part ? aggregate_.read_message() : reader_.read_message(input, output);
       if (!message) return std::nullopt;
-      if (message->type != kAggregate) {
-        handle_message(*message, output);
-      } else {
-        for (const Message& part : split_aggregate(*message)) handle_message(part, output);
+      if (phase_ < Phase::kStreaming && ++opening_message_count_ > kMaxOpeningMessageCount) {
+        throw Error("bad_message", "more than {} RTMP messages precede NetStream.Publish.Start",
+                    kMaxOpeningMessageCount);
       }
+      byte_count += message->body.size();
+      if (message->type == kAggregate && !is_part) {
+        aggregate_ = AggregateReader(std::move(*message));
+      } else {
+        handle_message(*message, output);
+      }
+      if (!aggregate_.has_message()) handled_byte_count_ = reader_.get_complete_byte_count();
       queue_frames();
     }
   } catch (const Error& error) {
@@ -131,7 +149,7 @@ void Translator::queue_frames() {
     frame->AppendToString(&messages_.back().body);
   }
   if (frame_count_ == previous_count) return;
-  pending_acknowledgements_.emplace_back(frame_count_, reader_.get_complete_byte_count());
+  pending_acknowledgements_.emplace_back(frame_count_, handled_byte_count_);
   // A backup's frames are not committed while it waits.
   if (pending_acknowledgements_.size() > kMaxPendingCount) pending_acknowledgements_.pop_front();
 }

@@ -19,6 +19,7 @@ class Translator : public net::IngestTranslator {
 
   std::optional<net::FramedMessage> parse_message(std::string_view& input,
                                                   std::string& output) override;
+  [[nodiscard]] bool has_yielded() const override { return has_yielded_; }
   void encode_message(std::uint8_t type, std::string_view body, std::string& output) override;
   std::vector<net::FramedMessage> finish_input() override;
   [[nodiscard]] std::string_view get_opening_name() const override { return "publish command"; }
@@ -38,7 +39,10 @@ class Translator : public net::IngestTranslator {
 
   std::uint64_t session_id_;
   Phase phase_ = Phase::kConnecting;
+  bool has_yielded_ = false;
+  std::size_t opening_message_count_ = 0;
   ChunkReader reader_;
+  AggregateReader aggregate_;
   FlvReader flv_reader_;
   source::Normalizer normalizer_{source::kRtmpWrapPeriod};
   std::string application_;
@@ -48,6 +52,7 @@ class Translator : public net::IngestTranslator {
 
   // Pairs of a frame count and the byte count that may be acknowledged once it is committed.
   std::deque<std::pair<std::uint64_t, std::uint64_t>> pending_acknowledgements_;
+  std::uint64_t handled_byte_count_ = 0;  // Excludes an aggregate until its last message.
   std::uint64_t acknowledged_byte_count_ = 0;
   std::uint32_t window_size_ = 2'500'000;
 };

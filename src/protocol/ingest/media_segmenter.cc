@@ -1,5 +1,8 @@
 #include "ingest/media_segmenter.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstdlib>
@@ -39,6 +42,31 @@ constexpr std::uint64_t kMaxGopByteCount = 48 << 20;
 // Checkpoints list the samples of the segment in progress.
 constexpr std::uint32_t kMaxSegmentSampleCount = 1024;
 constexpr std::uint32_t kMaxAudioSampleCount = 8192;
+// Of a frame and its nested messages. An audio packet has four.
+constexpr int kMaxFieldCount = 8192;
+
+// Adds the fields of a serialized `type` to `field_count`, because parsing allocates an object for
+// each. Returns false if the message is malformed.
+bool count_fields(google::protobuf::io::CodedInputStream& input,
+                  const google::protobuf::Descriptor& type, int& field_count) {
+  using Format = google::protobuf::internal::WireFormatLite;
+  while (const std::uint32_t tag = input.ReadTag()) {
+    if (++field_count > kMaxFieldCount) {
+      throw Error("bad_message", "the frame has more than {} protobuf fields", kMaxFieldCount);
+    }
+    const auto* field = type.FindFieldByNumber(Format::GetTagFieldNumber(tag));
+    const Format::WireType wire_type = Format::GetTagWireType(tag);
+    if (field != nullptr && field->message_type() != nullptr &&
+        wire_type == Format::WIRETYPE_LENGTH_DELIMITED) {
+      const auto limit = input.ReadLengthAndPushLimit();
+      if (!count_fields(input, *field->message_type(), field_count)) return false;
+      input.PopLimit(limit);
+    } else if (wire_type == Format::WIRETYPE_START_GROUP || !Format::SkipField(&input, tag)) {
+      return false;
+    }
+  }
+  return input.ConsumedEntireMessage();
+}
 
 void check_video(const pb::VideoPacket& packet) {
   std::string_view data = packet.data();
@@ -368,7 +396,12 @@ class FrameStep {
 
 pb::MediaFrame parse_media_frame(std::string_view payload) {
   pb::MediaFrame frame;
-  if (!frame.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+  const int size = static_cast<int>(payload.size());
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const std::uint8_t*>(payload.data()), size);
+  int field_count = 0;
+  if (!count_fields(input, *pb::MediaFrame::descriptor(), field_count) ||
+      !frame.ParseFromArray(payload.data(), size)) {
     throw Error("bad_message", "the payload is not a MediaFrame");
   }
   frame.DiscardUnknownFields();
