@@ -281,7 +281,9 @@ TEST(RtmpTranslatorTest, ConvertsAnAggregateIncrementallyAndAcknowledgesItOnlyAs
   const std::string bytes = encode_chunks({kAggregate, 1, 23 * 3, tags});
   std::string_view input = bytes;
   connection.output.clear();
-  ASSERT_TRUE(connection.translator.parse_message(input, connection.output));
+  while (!connection.translator.parse_message(input, connection.output)) {
+    ASSERT_TRUE(connection.translator.has_yielded());
+  }
   connection.translator.encode_message(ingest::kAck, ingest::encode_frame_index(4),
                                        connection.output);
   EXPECT_EQ(connection.output, "");

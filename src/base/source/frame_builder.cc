@@ -124,6 +124,7 @@ void FrameBuilder::enter_mode(Mode mode, Ticks time) {
     origin_ -= std::max<Ticks>(frame_time_ + frame_duration_ - time, 0);
   }
   mode_ = mode;
+  retimer_ = {};
   frame_time_ = time - kTicksPerMillisecond;
   config_.clear_video();
 }
@@ -140,14 +141,19 @@ void FrameBuilder::emit_video_frame(Video video) {
   if (picture.config && picture.is_keyframe) *config_.mutable_video() = *picture.config;
   config_.mutable_video()->clear_display();
   if (video.display.ByteSizeLong() > 0) *config_.mutable_video()->mutable_display() = video.display;
-  frame_time_ = std::max(video.time, frame_time_ + kTicksPerMillisecond);
+  const PictureTime input{video.time, video.composition_offset};
+  if (is_holding_) {
+    retimer_.continue_at(std::max(video.time, frame_time_ + kTicksPerMillisecond), input, false);
+  }
+  const PictureTime output = retimer_.map_picture(input, picture.is_keyframe);
+  frame_time_ = output.time;
   is_holding_ = false;
   pb::MediaFrame& frame = emit_frame(video.duration, kEndOfTime);
   if (picture.config || changes_display) *frame.mutable_config() = config_;
   pb::VideoPacket& packet = *frame.mutable_video();
   packet.set_data(std::move(picture.data));
   packet.set_dts(frame_time_ - origin_);
-  packet.set_composition_offset(static_cast<std::int32_t>(video.composition_offset));
+  packet.set_composition_offset(static_cast<std::int32_t>(output.composition_offset));
   packet.set_keyframe(picture.is_keyframe);
   packet.set_recovery_point(picture.config && !picture.is_keyframe);
 }

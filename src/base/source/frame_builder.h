@@ -68,6 +68,7 @@ class FrameBuilder {
   Ticks frame_time_ = 0;  // Of the last frame.
   Ticks frame_duration_ = 0;
   bool is_holding_ = false;
+  PictureRetimer retimer_;  // For pictures that arrive after the hold frames of their time.
   pb::MediaConfig config_;
   std::optional<AacFormat> audio_format_;  // As in config_.
   std::optional<std::int64_t> next_audio_pts_;

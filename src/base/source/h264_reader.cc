@@ -58,14 +58,26 @@ Units split_at_start_codes(std::string_view bytes) {
   return units;
 }
 
-// Some encoders declare NAL lengths, and then send start codes.
+// `unit` has a start code at `offset`. That is an unescaped payload in an SEI unit that continues.
+bool has_embedded_units(std::string_view unit, std::size_t offset) {
+  return get_type(unit) != kSei || remove_trailing_zeros(unit.substr(0, offset)).ends_with('\x80');
+}
+
+// Some encoders declare NAL lengths, and then send start codes, or replace only the first one.
 Units split_units(std::string_view bytes, std::size_t length_size) {
   if (length_size == 0) return split_at_start_codes(bytes);
   try {
     Units units;
     ByteReader reader(bytes, "an H.264 NAL unit");
     while (!reader.get_rest().empty()) {
-      add_unit(units, reader.read_bytes(reader.read_integer(length_size)));
+      const std::string_view unit = reader.read_bytes(reader.read_integer(length_size));
+      const std::size_t end = unit.find(kStartCode);
+      if (end == std::string_view::npos || !has_embedded_units(unit, end)) {
+        add_unit(units, unit);
+        continue;
+      }
+      add_unit(units, remove_trailing_zeros(unit.substr(0, end)));
+      for (const std::string_view next : split_at_start_codes(unit)) add_unit(units, next);
     }
     return units;
   } catch (const Error&) {
@@ -109,9 +121,25 @@ pb::VideoConfig create_config(const Units& parameter_sets) {
 
 }  // namespace
 
+bool has_predicted_slice(std::string_view data) {
+  return std::ranges::any_of(split_units(data, 4), [](std::string_view unit) {
+    return is_slice(unit) &&
+           !find_slice_header(unit).value_or(SliceHeader{.is_intra = true}).is_intra;
+  });
+}
+
+void H264Reader::mark_loss() {
+  follows_loss_ = true;
+  remaining_recovery_count_ = 0;
+  last_slice_macroblock_.reset();
+}
+
 void H264Reader::set_configuration(std::string_view bytes) {
+  const auto add_parameter_set = [this](std::string_view unit) {
+    if (store_parameter_set(unit)) extend_prefix({unit});
+  };
   if (!bytes.starts_with('\1')) {
-    for (const std::string_view unit : split_at_start_codes(bytes)) store_parameter_set(unit);
+    for (const std::string_view unit : split_at_start_codes(bytes)) add_parameter_set(unit);
     return;
   }
   ByteReader reader(bytes, "the avcC record");
@@ -119,7 +147,7 @@ void H264Reader::set_configuration(std::string_view bytes) {
   length_size_ = (reader.read_integer(1) & 3U) + 1;
   for (const std::uint32_t count_mask : {31U, 255U}) {  // The SPS list, then the PPS list.
     for (std::uint32_t count = reader.read_integer(1) & count_mask; count > 0; --count) {
-      store_parameter_set(reader.read_bytes(reader.read_integer(2)));
+      add_parameter_set(reader.read_bytes(reader.read_integer(2)));
     }
   }
 }
@@ -139,6 +167,15 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
   const std::vector<std::string> prefix = std::exchange(prefix_, {});
   prefix_size_ = 0;
   units.insert(units.begin(), prefix.begin(), prefix.end());
+  const bool changes_sets = !active_sps_.empty() && std::ranges::any_of(units, is_parameter_set);
+  const auto find_macroblock = [](std::string_view slice) {
+    return find_slice_header(slice).value_or(SliceHeader()).first_macroblock;
+  };
+  if (const auto previous = std::exchange(last_slice_macroblock_, find_macroblock(slices.back()));
+      previous && find_macroblock(slices.front()) > *previous) {
+    has_changed_sets_ |= changes_sets;
+    return Picture{.data = join_units(units), .is_continuation = true};
+  }
   SupplementalInformation information;
   for (const std::string_view unit : units) {
     if (get_type(unit) == kSei) parse_sei(unit, information);
@@ -154,11 +191,15 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
     if (is_idr || is_recovery_point) {
       picture.config = create_config(sets);
       picture.is_keyframe = std::exchange(active_sps_, sets.front()) != sets.front() || is_idr;
+      picture.is_keyframe |= std::exchange(follows_loss_, false);
       if (picture.is_keyframe) codec::check_video_config(*picture.config);
       std::erase_if(units, is_parameter_set);
-      if (!picture.is_keyframe) units.insert(units.begin(), sets.begin(), sets.end());
+      // A decoder does not return from in-band sets to those of an unchanged configuration.
+      if (!picture.is_keyframe || has_changed_sets_)
+        units.insert(units.begin(), sets.begin(), sets.end());
     }
   }
+  has_changed_sets_ = !picture.is_keyframe && (has_changed_sets_ || changes_sets);
   if (picture.is_keyframe || information.orientation) orientation_ = information.orientation;
   picture.orientation = orientation_;
   picture.data = join_units(units);
@@ -199,9 +240,9 @@ bool H264Reader::store_parameter_set(std::string_view unit) {
 }
 
 Units H264Reader::list_parameter_sets(std::string_view slice) const {
-  const std::optional<std::uint32_t> pps_id = find_slice_pps_id(slice);
-  if (!pps_id || !pps_by_id_.contains(*pps_id)) return {};
-  const auto sps = sps_by_id_.find(pps_by_id_.at(*pps_id).sps_id);
+  const std::optional<SliceHeader> header = find_slice_header(slice);
+  if (!header || !pps_by_id_.contains(header->pps_id)) return {};
+  const auto sps = sps_by_id_.find(pps_by_id_.at(header->pps_id).sps_id);
   if (sps == sps_by_id_.end()) return {};
   Units sets = {sps->second};
   for (const auto& [id, pps] : pps_by_id_) {

@@ -19,10 +19,14 @@ struct Picture {
   // known.
   std::optional<pb::VideoConfig> config;
   bool is_idr = false;
-  bool is_keyframe = false;    // It has `config`, and is an IDR picture or has a new SPS.
-  std::optional<Field> field;  // Set if `data` is a single field.
+  bool is_keyframe = false;      // It has `config`, and is an IDR picture or has a new SPS.
+  bool is_continuation = false;  // Only `data` is set: further slices of the previous picture.
+  std::optional<Field> field;    // Set if `data` is a single field.
   std::optional<pb::Display> orientation;  // From an SEI message since the last keyframe.
 };
+
+// True if `data`, NAL units with valid 4-byte lengths, has a slice that refers to another picture.
+[[nodiscard]] bool has_predicted_slice(std::string_view data);
 
 // Converts H.264 access units to one form, and tracks their parameter sets. Methods throw Error
 // "bad_message" or "unsupported_codec".
@@ -33,8 +37,11 @@ class H264Reader {
 
   // `bytes` has NAL lengths of the configured size, or start codes. Delimiters and filler are
   // removed, and so are parameter sets unless they change inside a GOP. A recovery point gets all
-  // its parameter sets. Returns nothing if there is no slice, and keeps the units for the next one.
+  // its parameter sets, as does the keyframe after such a change. Returns nothing if there is no
+  // slice, and keeps the units for the next one.
   [[nodiscard]] std::optional<Picture> read_picture(std::string_view bytes);
+  // Makes the next recovery point a keyframe.
+  void mark_loss();
 
  private:
   struct ParameterSet {
@@ -55,6 +62,9 @@ class H264Reader {
   std::string active_sps_;           // Of the last keyframe.
   std::vector<std::string> prefix_;  // The units of packets without a slice.
   std::size_t prefix_size_ = 0;
+  bool has_changed_sets_ = false;  // Since the last keyframe.
+  bool follows_loss_ = false;
+  std::optional<std::uint32_t> last_slice_macroblock_;  // first_mb_in_slice of the last slice.
   std::uint32_t remaining_recovery_count_ = 0;
   std::optional<pb::Display> orientation_;
 };

@@ -1,5 +1,6 @@
 #include "source/normalizer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "codec/display.h"
@@ -7,44 +8,112 @@
 namespace vmesh::source {
 namespace {
 
-constexpr Ticks kMinCompositionOffset = -5 * kTicksPerSecond;
+constexpr std::size_t kMaxHeldByteCount = std::size_t{16} << 20;
+constexpr std::uint64_t kMaxSlicelessPacketCount = 300;
 
 }  // namespace
 
 void Normalizer::add_video(std::string_view bytes, std::optional<Ticks> dts,
                            Ticks composition_offset) {
   std::optional<Picture> picture = h264_.read_picture(bytes);
+  sliceless_packet_count_ = picture ? 0 : sliceless_packet_count_ + 1;
+  if (!has_keyframe_ && sliceless_packet_count_ > kMaxSlicelessPacketCount) {
+    throw Error("bad_message", "{} consecutive H.264 packets have no slice",
+                kMaxSlicelessPacketCount);
+  }
+  splits_access_units_ |= !picture;
   if (!picture) return;
-  if (const std::optional<Field> first = first_field_ ? first_field_->picture.field : std::nullopt;
-      first && picture->field == Field{first->frame_number, !first->is_bottom}) {
-    first_field_->picture.data += picture->data;
-    return flush_field();
-  }
-  flush_field();
-  if (composition_offset < kMinCompositionOffset ||
-      composition_offset > codec::kMaxCompositionOffset) {
-    composition_offset = 0;
-  }
-  const Ticks time = timeline_.map_video(dts);
+  if (extend_open_picture(*picture)) return release_packets(false);
   pb::Display display = display_;
   if (picture->orientation && codec::is_upright(display)) display.MergeFrom(*picture->orientation);
-  FrameBuilder::Video video{std::move(*picture), std::move(display), time, composition_offset,
-                            timeline_.get_frame_duration()};
-  if (!video.picture.field) return builder_.add_video(std::move(video));
-  first_field_ = std::move(video);
+  // Waiting for further slices delays a picture. Keyframes show whether the sender needs that.
+  const bool is_keyframe = picture->is_keyframe;
+  const bool is_open = picture->field || splits_pictures_ ||
+                       (is_keyframe && (!has_keyframe_ || splits_access_units_));
+  has_keyframe_ |= is_keyframe;
+  const std::size_t byte_count = picture->data.size();
+  hold_packet({FrameBuilder::Video{std::move(*picture), std::move(display)}, input_position_,
+               byte_count, is_open},
+              {.is_video = true,
+               .timestamp = dts,
+               .composition_offset = composition_offset,
+               .is_keyframe = is_keyframe});
 }
 
-void Normalizer::flush_field() {
-  if (auto video = std::exchange(first_field_, std::nullopt)) builder_.add_video(std::move(*video));
+bool Normalizer::extend_open_picture(const Picture& picture) {
+  splits_pictures_ |= picture.is_continuation;
+  const auto packet = std::ranges::find(held_packets_, true, &HeldPacket::is_open);
+  if (packet == held_packets_.end()) return picture.is_continuation;
+  Picture& open = std::get<FrameBuilder::Video>(packet->media).picture;
+  const bool is_second_field =
+      !picture.is_continuation && open.field &&
+      picture.field == Field{open.field->frame_number, !open.field->is_bottom};
+  if (!picture.is_continuation && !is_second_field) {
+    packet->is_open = false;
+    return false;
+  }
+  if (is_second_field) open.field.reset();
+  packet->is_open = splits_pictures_;
+  open.data += picture.data;
+  packet->byte_count += picture.data.size();
+  held_byte_count_ += picture.data.size();
+  return true;
 }
 
 void Normalizer::add_audio(std::string_view bytes, std::optional<Ticks> pts) {
   for (auto& [format, data] : aac_.read_frames(bytes)) {
-    if (const auto time = timeline_.map_audio(std::exchange(pts, std::nullopt),
-                                              format.frame_sample_count, format.sample_rate)) {
-      builder_.add_audio({std::move(format), std::move(data), *time});
+    const Timeline::Packet timestamps{.timestamp = std::exchange(pts, std::nullopt),
+                                      .sample_count = format.frame_sample_count,
+                                      .sample_rate = format.sample_rate};
+    const std::size_t byte_count = data.size();
+    hold_packet(
+        {FrameBuilder::Audio{std::move(format), std::move(data)}, input_position_, byte_count},
+        timestamps);
+  }
+}
+
+void Normalizer::hold_packet(HeldPacket packet, const Timeline::Packet& timestamps) {
+  held_byte_count_ += packet.byte_count;
+  held_packets_.push_back(std::move(packet));
+  timeline_.add_packet(timestamps);
+  release_packets(false);
+}
+
+void Normalizer::release_packets(bool is_finished) {
+  while (!held_packets_.empty()) {
+    const bool may_wait =
+        !is_finished && held_byte_count_ < kMaxHeldByteCount && !timeline_.is_lookahead_full();
+    if (may_wait && held_packets_.front().is_open) return;
+    const std::optional<Timeline::Timing> timing = timeline_.pop_timing(may_wait);
+    if (!timing) return;
+    HeldPacket packet = std::move(held_packets_.front());
+    held_packets_.pop_front();
+    held_byte_count_ -= packet.byte_count;
+    if (auto* video = std::get_if<FrameBuilder::Video>(&packet.media)) {
+      video->time = timing->time;
+      video->composition_offset = timing->composition_offset;
+      video->duration = timeline_.get_frame_duration();
+      builder_.add_video(std::move(*video));
+    } else if (!timing->is_dropped) {
+      auto& audio = std::get<FrameBuilder::Audio>(packet.media);
+      audio.time = timing->time;
+      builder_.add_audio(std::move(audio));
     }
   }
+}
+
+void Normalizer::finish() {
+  try {
+    release_packets(true);
+  } catch (const Error&) {
+    // gop_too_long: the remaining pictures have no keyframe, and the session ends anyway.
+  }
+  builder_.finish();
+}
+
+std::optional<std::uint64_t> Normalizer::find_held_position() const {
+  if (held_packets_.empty()) return std::nullopt;
+  return held_packets_.front().input_position;
 }
 
 Error create_codec_error(std::string_view track, std::string_view codec_name) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string_view>
+#include <variant>
 
 #include "core/error.h"
 #include "source/frame_builder.h"
@@ -20,25 +22,48 @@ class Normalizer {
   void set_video_configuration(std::string_view bytes) { h264_.set_configuration(bytes); }
   // What the container says. Its values take precedence over the bitstream's.
   void set_display(pb::Display display) { display_ = std::move(display); }
-  // The two fields of a frame become one picture.
+  // The slices of a picture, and the two fields of a frame, become one packet.
   void add_video(std::string_view bytes, std::optional<Ticks> dts, Ticks composition_offset);
+  // Pictures were lost. The next recovery point becomes a keyframe.
+  void mark_video_loss() { h264_.mark_loss(); }
 
   // See AacReader for the accepted forms.
   void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
   void add_audio(std::string_view bytes, std::optional<Ticks> pts);
 
   // Call at the end of the input.
-  void finish() { builder_.finish(); }
+  void finish();
+
+  // Labels the following packets, for find_held_position.
+  void set_input_position(std::uint64_t position) { input_position_ = position; }
+  // Returns the label of the oldest packet that waits for later ones.
+  [[nodiscard]] std::optional<std::uint64_t> find_held_position() const;
 
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
 
  private:
-  void flush_field();
+  struct HeldPacket {
+    std::variant<FrameBuilder::Video, FrameBuilder::Audio> media;
+    std::uint64_t input_position = 0;
+    std::size_t byte_count = 0;
+    bool is_open = false;  // A further slice or field may belong to it.
+  };
+
+  // Returns false if `picture` starts a new frame.
+  [[nodiscard]] bool extend_open_picture(const Picture& picture);
+  void hold_packet(HeldPacket packet, const Timeline::Packet& timestamps);
+  void release_packets(bool is_finished);
 
   H264Reader h264_;
   AacReader aac_;
   pb::Display display_;
-  std::optional<FrameBuilder::Video> first_field_;  // Waits for the second field.
+  std::deque<HeldPacket> held_packets_;  // One for each packet in timeline_.
+  std::size_t held_byte_count_ = 0;
+  std::uint64_t input_position_ = 0;
+  bool has_keyframe_ = false;
+  std::uint64_t sliceless_packet_count_ = 0;
+  bool splits_access_units_ = false;  // The sender has sent a packet without a slice.
+  bool splits_pictures_ = false;      // The sender has spread a picture over several packets.
   Timeline timeline_;
   FrameBuilder builder_;
 };

@@ -19,6 +19,8 @@ constexpr std::array<std::uint32_t, 17> kSampleAspectWidths = {0,  1,  12, 10, 1
                                                                80, 18, 15, 64, 160, 4,  3,  2};
 constexpr std::array<std::uint32_t, 17> kSampleAspectHeights = {0,  1,  11, 11, 11, 33, 11, 11, 11,
                                                                 33, 11, 11, 33, 99, 3,  2,  1};
+constexpr std::uint32_t kBaselineProfile = 66;
+constexpr std::uint32_t kMaxEstimatedReorderDepth = 5;  // That of a hierarchy of 31 B-frames.
 constexpr std::uint32_t kRecoveryPointType = 6;
 constexpr std::uint32_t kDisplayOrientationType = 47;
 
@@ -65,15 +67,17 @@ void read_format_fields(BitReader& reader, SequenceParameters& sps) {
   }
 }
 
-void skip_picture_order(BitReader& reader) {
+// Returns pic_order_cnt_type.
+std::uint32_t skip_picture_order(BitReader& reader) {
   const std::uint32_t type = read_code(reader, "pic_order_cnt_type", 2);
   if (type == 0) read_code(reader, "log2_max_pic_order_cnt_lsb_minus4");
-  if (type != 1) return;
+  if (type != 1) return type;
   reader.read_flag();  // delta_pic_order_always_zero_flag
   read_code(reader, "offset_for_non_ref_pic");
   read_code(reader, "offset_for_top_to_bottom_field");
   const std::uint32_t count = read_code(reader, "num_ref_frames_in_pic_order_cnt_cycle", 255);
   for (std::uint32_t index = 0; index < count; ++index) read_code(reader, "offset_for_ref_frame");
+  return type;
 }
 
 // Returns `size` without two crop offsets, which count units of `unit_size` pixels.
@@ -99,7 +103,7 @@ void read_size(BitReader& reader, SequenceParameters& sps) {
 }
 
 void read_aspect_ratio(BitReader& reader, SequenceParameters& sps) {
-  if (!reader.read_flag() || !reader.read_flag()) return;  // The VUI, and its aspect ratio.
+  if (!reader.read_flag()) return;
   const std::uint32_t index = reader.read_bits(8);
   if (index == kExtendedAspectRatio) {
     sps.sample_aspect_width = reader.read_bits(16);
@@ -108,6 +112,40 @@ void read_aspect_ratio(BitReader& reader, SequenceParameters& sps) {
     sps.sample_aspect_width = kSampleAspectWidths.at(index);
     sps.sample_aspect_height = kSampleAspectHeights.at(index);
   }
+}
+
+// Returns false if the parameters are absent.
+bool skip_hrd_parameters(BitReader& reader) {
+  if (!reader.read_flag()) return false;
+  const std::uint32_t count = read_code(reader, "cpb_cnt_minus1", 31) + 1;
+  reader.read_bits(8);  // Two scales.
+  for (std::uint32_t index = 0; index < count; ++index) {
+    read_code(reader, "bit_rate_value_minus1");
+    read_code(reader, "cpb_size_value_minus1");
+    reader.read_flag();  // cbr_flag
+  }
+  reader.read_bits(20);  // Four lengths.
+  return true;
+}
+
+// Reads the VUI after its aspect ratio.
+std::optional<std::uint32_t> read_reorder_depth(BitReader& reader) {
+  if (reader.read_flag()) reader.read_flag();                                       // Overscan.
+  if (reader.read_flag() && (reader.read_bits(5) & 1U) != 0) reader.read_bits(24);  // Colours.
+  if (reader.read_flag()) {
+    read_code(reader, "chroma_sample_loc_type_top_field");
+    read_code(reader, "chroma_sample_loc_type_bottom_field");
+  }
+  if (reader.read_flag()) {  // Timing.
+    for (const unsigned bit_count : {32, 32, 1}) reader.read_bits(bit_count);
+  }
+  const bool has_nal_parameters = skip_hrd_parameters(reader);
+  if (skip_hrd_parameters(reader) || has_nal_parameters) reader.read_flag();  // low_delay_hrd_flag
+  reader.read_flag();                            // pic_struct_present_flag
+  if (!reader.read_flag()) return std::nullopt;  // bitstream_restriction_flag
+  reader.read_flag();                            // motion_vectors_over_pic_boundaries_flag
+  for (int count = 0; count < 4; ++count) read_code(reader, "bitstream_restriction");
+  return read_code(reader, "max_num_reorder_frames", 16);
 }
 
 // Returns the result of `parse`, or nothing if its input is damaged.
@@ -121,10 +159,10 @@ auto try_parse(Parse parse) -> decltype(parse()) {
   }
 }
 
-std::uint32_t read_slice_pps_id(BitReader& reader) {
-  read_code(reader, "first_mb_in_slice");
-  read_code(reader, "slice_type");
-  return read_code(reader, "pic_parameter_set_id");
+SliceHeader read_slice_header(BitReader& reader) {
+  return {.first_macroblock = read_code(reader, "first_mb_in_slice"),
+          .is_intra = read_code(reader, "slice_type") % 5 == 2,
+          .pps_id = read_code(reader, "pic_parameter_set_id")};
 }
 
 // Reads the type or the size of an SEI message.
@@ -155,11 +193,16 @@ SequenceParameters parse_sps(std::string_view unit) {
       .has_format_fields = std::ranges::count(kProfilesWithFormatFields, profile) != 0};
   if (sps.has_format_fields) read_format_fields(reader, sps);
   sps.frame_number_bit_count = read_code(reader, "log2_max_frame_num_minus4", 12) + 4;
-  skip_picture_order(reader);
-  read_code(reader, "max_num_ref_frames");
+  const bool may_reorder = skip_picture_order(reader) != 2 && profile != kBaselineProfile;
+  const std::uint32_t reference_count = read_code(reader, "max_num_ref_frames");
+  if (may_reorder) sps.reorder_depth = std::min(reference_count, kMaxEstimatedReorderDepth);
   reader.read_flag();  // gaps_in_frame_num_value_allowed_flag
   read_size(reader, sps);
+  if (!reader.read_flag()) return sps;  // vui_parameters_present_flag
   read_aspect_ratio(reader, sps);
+  // Some encoders truncate the VUI.
+  sps.reorder_depth =
+      try_parse([&] { return read_reorder_depth(reader); }).value_or(sps.reorder_depth);
   return sps;
 }
 
@@ -180,10 +223,10 @@ ParameterSetIds parse_pps(std::string_view unit) {
           read_code(reader, "seq_parameter_set_id", 31)};
 }
 
-std::optional<std::uint32_t> find_slice_pps_id(std::string_view unit) {
+std::optional<SliceHeader> find_slice_header(std::string_view unit) {
   const std::string payload = unescape_payload(unit.substr(0, kMaxSliceHeaderSize));
   BitReader reader(payload, "an H.264 slice");
-  return try_parse([&] { return std::optional(read_slice_pps_id(reader)); });
+  return try_parse([&] { return std::optional(read_slice_header(reader)); });
 }
 
 std::optional<Field> find_slice_field(std::string_view unit, const SequenceParameters& sps) {
@@ -191,7 +234,7 @@ std::optional<Field> find_slice_field(std::string_view unit, const SequenceParam
   const std::string payload = unescape_payload(unit.substr(0, kMaxSliceHeaderSize));
   BitReader reader(payload, "an H.264 slice");
   return try_parse([&]() -> std::optional<Field> {
-    read_slice_pps_id(reader);
+    read_slice_header(reader);
     if (sps.has_separate_planes) reader.read_bits(2);  // colour_plane_id
     const std::uint32_t frame_number = reader.read_bits(sps.frame_number_bit_count);
     if (!reader.read_flag()) return std::nullopt;  // field_pic_flag

@@ -24,6 +24,8 @@ struct SequenceParameters {
   bool is_interlaced = false;             // Pictures may be fields, or have field macroblocks.
   std::uint32_t sample_aspect_width = 0;  // 0 if unspecified.
   std::uint32_t sample_aspect_height = 0;
+  // max_num_reorder_frames. If the SPS omits it, an estimate from the number of reference frames.
+  std::uint32_t reorder_depth = 0;
 };
 
 struct ParameterSetIds {
@@ -38,6 +40,12 @@ struct Field {
   bool operator==(const Field&) const = default;
 };
 
+struct SliceHeader {
+  std::uint32_t first_macroblock = 0;
+  bool is_intra = false;
+  std::uint32_t pps_id = 0;
+};
+
 struct SupplementalInformation {
   std::optional<std::uint32_t> recovery_frame_count;  // Set by a recovery point.
   std::optional<pb::Display> orientation;
@@ -48,7 +56,7 @@ struct SupplementalInformation {
 [[nodiscard]] std::optional<SequenceParameters> find_sps(const pb::VideoConfig& video);
 [[nodiscard]] ParameterSetIds parse_pps(std::string_view unit);
 // These two return nothing for a damaged slice, which the decoder conceals.
-[[nodiscard]] std::optional<std::uint32_t> find_slice_pps_id(std::string_view unit);
+[[nodiscard]] std::optional<SliceHeader> find_slice_header(std::string_view unit);
 [[nodiscard]] std::optional<Field> find_slice_field(std::string_view unit,
                                                     const SequenceParameters& sps);
 // Adds the messages of `unit` to `information`, up to the first damaged one. Throws

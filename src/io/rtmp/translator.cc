@@ -77,6 +77,7 @@ void Translator::handle_message(const Message& message, std::string& output) {
     if (phase_ != Phase::kStreaming) {
       throw Error("bad_message", "RTMP media arrived before NetStream.Publish.Start");
     }
+    normalizer_.set_input_position(handled_byte_count_);
     flv_reader_.read_tag(message, normalizer_);
   } else if (message.type == kCommand || message.type == kAmf3Command) {
     if (message.body.empty() || message.body.size() > kMaxCommandSize) {
@@ -149,7 +150,8 @@ void Translator::queue_frames() {
     frame->AppendToString(&messages_.back().body);
   }
   if (frame_count_ == previous_count) return;
-  pending_acknowledgements_.emplace_back(frame_count_, handled_byte_count_);
+  pending_acknowledgements_.emplace_back(
+      frame_count_, normalizer_.find_held_position().value_or(handled_byte_count_));
   // A backup's frames are not committed while it waits.
   if (pending_acknowledgements_.size() > kMaxPendingCount) pending_acknowledgements_.pop_front();
 }
