@@ -13,16 +13,20 @@ extern "C" {
 #include <cstring>
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <thread>
 
 #include "codec/display.h"
 #include "core/error_json.h"
 #include "core/time.h"
 #include "encoding/confinement.h"
+#include "media/aac_validator.h"
 #include "media/edit_filter.h"
 #include "media/libav.h"
+#include "media/mp4_interleaver.h"
 #include "media/stream_input.h"
 #include "media/stream_selection.h"
+#include "media/timestamp_generator.h"
 #include "net/ingest_framing.h"
 #include "source/normalizer.h"
 #include "system/file_descriptor.h"
@@ -34,6 +38,8 @@ using source::Ticks;
 
 // Packets to skip while a program of the association table has no map table.
 constexpr std::uint64_t kMaxTableWaitCount = 200;
+// An AAC encoder's padding makes the audio this much longer than the video of the same duration.
+constexpr Ticks kMaxAudioPadding = 100 * source::kTicksPerMillisecond;
 
 struct InputDeleter {
   void operator()(AVFormatContext* context) const { avformat_close_input(&context); }
@@ -52,10 +58,6 @@ void write_message(ingest::MessageType type, std::string_view body) {
       std::fflush(stdout) != 0) {
     std::_Exit(0);  // The parent process has exited.
   }
-}
-
-std::string_view to_view(const std::uint8_t* data, std::size_t size) {
-  return {reinterpret_cast<const char*>(data), size};
 }
 
 pb::Display read_display(const AVStream& stream) {
@@ -97,22 +99,36 @@ class Demuxer {
         throw Error("bad_input", "the input has no H.264 keyframe and no AAC audio{}",
                     options_.is_srt ? " in MPEG-TS" : "");
       }
-      loop_offset_ += end_time_ - first_time_;
+      loop_offset_ += get_loop_duration();
     } while (options_.loops);
   }
 
  private:
+  struct TimeRange {
+    std::optional<Ticks> start_time;
+    Ticks duration = 0;
+  };
+
   // With `input`, reads that instead of the path.
   [[nodiscard]] Container open_container(const StreamInput* input, const char* format) const {
     const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
     AVDictionary* settings = nullptr;
     av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
     AVFormatContext* opened = avformat_alloc_context();
+    // While libavformat probes a stream's codec, it withholds the packets of all streams.
+    if (input != nullptr) opened->max_probe_packets = 1;
     if (input != nullptr) opened->pb = input->get_context();
     const int status =
         avformat_open_input(&opened, url.c_str(), av_find_input_format(format), &settings);
     av_dict_free(&settings);
     check_status(status, "open", options_.path);
+    // One packet of an unknown stream type could pass for audio.
+    for (AVStream* stream : std::span(opened->streams, opened->nb_streams)) {
+      if (stream->codecpar->codec_type == AVMEDIA_TYPE_UNKNOWN &&
+          av_find_program_from_stream(opened, nullptr, stream->index) != nullptr) {
+        stream->discard = AVDISCARD_ALL;
+      }
+    }
     return Container(opened);
   }
 
@@ -146,13 +162,20 @@ class Demuxer {
 
   void read_container(const Container& context, StreamInput* input) {
     EditFilter edit_filter;
+    std::optional<Mp4Interleaver> interleaver;
+    if (context->iformat == av_find_input_format("mp4")) interleaver.emplace(*context, input);
+    const auto drain_interleaver = [&](bool is_finished) {
+      while (Packet packet = interleaver ? interleaver->pop_packet(is_finished) : nullptr) {
+        repair_packet(*context, std::move(packet));
+      }
+    };
     stream_indexes_ = {-1, -1};
     for (std::uint64_t packet_count = 0;; ++packet_count) {
       Packet packet = take_ownership(av_packet_alloc());
       const int status = av_read_frame(context.get(), packet.get());
       if (input != nullptr && input->has_reached_loss()) return;
       if (status == AVERROR_EOF && input != nullptr && input->resume_reading()) continue;
-      if (status == AVERROR_EOF) return;
+      if (status == AVERROR_EOF) break;
       if (status == AVERROR(EAGAIN)) continue;
       check_status(status, "read", options_.path);
       const AVStream& stream = *context->streams[packet->stream_index];
@@ -161,12 +184,37 @@ class Demuxer {
         continue;
       }
       const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
-      update_configuration(stream, *packet, is_video);
-      for (const Packet& visible : edit_filter.filter_packet(std::move(packet), is_video)) {
-        add_packet(stream, *visible, is_video);
+      if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
+        throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
       }
-      write_frames();
+      for (Packet& visible : edit_filter.filter_packet(std::move(packet), is_video)) {
+        convert_times(stream, *visible);
+        interleaver ? interleaver->add_packet(std::move(visible))
+                    : repair_packet(*context, std::move(visible));
+      }
+      drain_interleaver(false);
     }
+    drain_interleaver(true);
+    if (const auto generator = std::exchange(timestamp_generator_, nullptr)) {
+      for (const Packet& packet : generator->flush_packets()) add_packet(*context, *packet);
+    }
+  }
+
+  // MPEG-TS has both timestamps, but loses data. Other containers may lack a timestamp.
+  void repair_packet(const AVFormatContext& context, Packet packet) {
+    const AVCodecParameters& codec = *context.streams[packet->stream_index]->codecpar;
+    const bool is_video = codec.codec_type == AVMEDIA_TYPE_VIDEO;
+    if (std::string_view(context.iformat->name) == "mpegts") {
+      if (is_video || !aac_validator_.is_damaged(codec.codec_id, *packet))
+        add_packet(context, *packet);
+      return;
+    }
+    if (!is_video) return add_packet(context, *packet);
+    if (packet->size == 0) return;
+    if (!timestamp_generator_)
+      timestamp_generator_ = std::make_unique<TimestampGenerator>(*context.iformat, codec);
+    for (const Packet& timed : timestamp_generator_->add_packet(std::move(packet)))
+      add_packet(context, *timed);
   }
 
   void update_configuration(const AVStream& stream, const AVPacket& packet, bool is_video) {
@@ -181,23 +229,31 @@ class Demuxer {
     if (const auto* data = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size)) {
       set_configuration(is_video, to_view(data, size));
     }
-    if (av_packet_get_side_data(&packet, AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
-      throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
-    }
   }
 
-  void add_packet(const AVStream& stream, const AVPacket& packet, bool is_video) {
+  void add_packet(const AVFormatContext& context, const AVPacket& packet) {
+    const AVStream& stream = *context.streams[packet.stream_index];
+    const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
+    update_configuration(stream, packet, is_video);
     if (is_video && awaits_keyframe_) {
       if ((packet.flags & AV_PKT_FLAG_KEY) == 0) return;
       awaits_keyframe_ = false;
+      normalizer_.mark_video_loss();
     }
-    const std::optional<Ticks> pts = convert_time(stream, packet.pts);
-    std::optional<Ticks> dts = convert_time(stream, packet.dts);
-    if (pts && !dts && is_video && is_paced_) dts = estimate_initial_dts(stream, packet, *pts);
-    if (dts && loop_offset_ == 0) extend_time_range(stream, packet, *dts);
+    const std::optional<Ticks> pts = add_loop_offset(packet.pts);
+    const std::optional<Ticks> dts = add_loop_offset(packet.dts);
+    if (dts && loop_offset_ == 0) {
+      TimeRange& range = is_video ? video_range_ : audio_range_;
+      range.start_time = range.start_time.value_or(*dts);
+      range.duration = *dts + packet.duration - *range.start_time;
+    }
     const std::string_view bytes = to_view(packet.data, packet.size);
-    if (!is_video) return normalizer_.add_audio(bytes, pts);
-    normalizer_.add_video(bytes, dts ? dts : pts, pts && dts ? *pts - *dts : 0);
+    if (is_video) {
+      normalizer_.add_video(bytes, dts ? dts : pts, pts && dts ? *pts - *dts : 0);
+    } else {
+      normalizer_.add_audio(bytes, pts);
+    }
+    write_frames();
   }
 
   void set_configuration(bool is_video, std::string_view bytes) {
@@ -211,25 +267,21 @@ class Demuxer {
                       kLimit);
   }
 
-  [[nodiscard]] std::optional<Ticks> convert_time(const AVStream& stream, std::int64_t time) const {
+  static void convert_times(const AVStream& stream, AVPacket& packet) {
+    for (std::int64_t* time : {&packet.pts, &packet.dts, &packet.duration}) {
+      if (*time != AV_NOPTS_VALUE) *time = to_ticks(stream, *time);
+    }
+  }
+
+  [[nodiscard]] std::optional<Ticks> add_loop_offset(std::int64_t time) const {
     if (time == AV_NOPTS_VALUE) return std::nullopt;
-    return to_ticks(stream, time) + loop_offset_;
+    return time + loop_offset_;
   }
 
-  // Matroska stores no DTS, and libavformat derives none for the first reordered pictures.
-  Ticks estimate_initial_dts(const AVStream& stream, const AVPacket& packet, Ticks pts) {
-    const Ticks duration = std::min(to_ticks(stream, packet.duration), source::kMaxSkew);
-    estimated_dts_ = (packet.flags & AV_PKT_FLAG_KEY) != 0
-                         ? pts - stream.codecpar->video_delay * duration
-                         : estimated_dts_ + duration;
-    return estimated_dts_;
-  }
-
-  // A loop lasts as long as the video, or as the audio if there is no video.
-  void extend_time_range(const AVStream& stream, const AVPacket& packet, Ticks dts) {
-    if (stream_indexes_[0] >= 0 && stream.index != stream_indexes_[0]) return;
-    if (std::exchange(range_stream_index_, stream.index) != stream.index) first_time_ = dts;
-    end_time_ = dts + to_ticks(stream, packet.duration);
+  [[nodiscard]] Ticks get_loop_duration() const {
+    const bool is_audio_longer = !video_range_.start_time ||
+                                 audio_range_.duration > video_range_.duration + kMaxAudioPadding;
+    return (is_audio_longer ? audio_range_ : video_range_).duration;
   }
 
   void write_frames() {
@@ -257,10 +309,11 @@ class Demuxer {
   std::array<int, 2> stream_indexes_{};      // Of video and audio, or -1.
   std::optional<MonotonicTime> start_time_;  // Of the first frame.
   bool awaits_keyframe_ = false;             // Pictures before it would refer to missing ones.
-  Ticks estimated_dts_ = 0;
-  int range_stream_index_ = -1;
-  Ticks first_time_ = 0;
-  Ticks end_time_ = 0;
+  AacValidator aac_validator_;
+  std::unique_ptr<TimestampGenerator>
+      timestamp_generator_;  // Null before a container's first picture.
+  TimeRange video_range_;    // Of the first loop.
+  TimeRange audio_range_;
   Ticks loop_offset_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <new>
 #include <string>
+#include <string_view>
 
 extern "C" {
 #include <libavcodec/avcodec.h>
@@ -14,6 +15,7 @@ namespace vmesh::media {
 
 struct LibavDeleter {
   void operator()(AVCodecContext* context) const { avcodec_free_context(&context); }
+  void operator()(AVCodecParserContext* parser) const { av_parser_close(parser); }
   void operator()(AVFrame* frame) const { av_frame_free(&frame); }
   void operator()(AVPacket* packet) const { av_packet_free(&packet); }
 };
@@ -27,6 +29,10 @@ template <typename Object>
 [[nodiscard]] std::unique_ptr<Object, LibavDeleter> take_ownership(Object* object) {
   if (object == nullptr) throw std::bad_alloc();
   return std::unique_ptr<Object, LibavDeleter>(object);
+}
+
+[[nodiscard]] inline std::string_view to_view(const std::uint8_t* data, std::size_t size) {
+  return {reinterpret_cast<const char*>(data), size};
 }
 
 // `status` is a negative AVERROR value.

@@ -61,6 +61,10 @@ bool StreamInput::resume_reading() {
   return std::exchange(is_paused_, false);
 }
 
+bool StreamInput::wait_for_data() const {
+  return context_->buf_ptr < context_->buf_end || !ready_.empty() || !is_idle(descriptor_);
+}
+
 std::optional<std::string> StreamInput::take_remainder() {
   if (has_reached_table_) return std::move(received_);
   return has_reached_loss_ ? std::optional(std::string()) : std::nullopt;

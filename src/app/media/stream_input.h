@@ -36,6 +36,8 @@ class StreamInput {
   [[nodiscard]] std::optional<std::string> take_remainder();
   // Call after AVERROR_EOF. Returns true if that was only a pause.
   [[nodiscard]] bool resume_reading();
+  // Returns false if no unread data exists or arrives within 100 ms.
+  [[nodiscard]] bool wait_for_data() const;
 
  private:
   int read_data(std::span<std::uint8_t> output);

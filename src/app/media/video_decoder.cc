@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <ctime>
 #include <system_error>
 
 #include "codec/media_config.h"
+#include "source/sps.h"
 
 namespace vmesh::media {
 namespace {
@@ -48,6 +50,11 @@ VideoDecoder::VideoDecoder(std::string configuration, int thread_count, bool is_
   context_->max_pixels = 2 * codec::kMaxPixelCount;  // libavcodec counts row padding too.
   context_->flags |= AV_CODEC_FLAG_UNALIGNED;        // Otherwise it crops less on the left.
   if (is_replay) context_->flags |= AV_CODEC_FLAG_OUTPUT_CORRUPT;
+  // If the SPS omits the depth, libavcodec would learn it by dropping a picture.
+  pb::VideoConfig video;
+  video.set_avc_decoder_configuration(configuration_);
+  if (const auto sps = source::find_sps(video))
+    context_->has_b_frames = static_cast<int>(sps->reorder_depth);
   context_->thread_count = thread_count;
   context_->thread_type = FF_THREAD_FRAME;
   record_error("open the decoder", avcodec_open2(context_.get(), nullptr, nullptr));
@@ -58,20 +65,28 @@ void VideoDecoder::decode(const pb::VideoPacket& packet, bool references_only, P
   if (packet.keyframe() && avcodec_is_open(context_.get()) != 0)
     avcodec_flush_buffers(context_.get());
   context_->skip_frame = references_only ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
-  send_packet(packet.data(), packet.dts() + packet.composition_offset(), pictures);
+  send_packet(packet.data(), packet.dts() + packet.composition_offset(), packet.keyframe(),
+              pictures);
 }
 
 void VideoDecoder::advance_output(Pictures& pictures) {
   context_->skip_frame = AVDISCARD_DEFAULT;  // It would skip this unit too.
-  send_packet(kEndOfSequence, AV_NOPTS_VALUE, pictures);
+  send_packet(kEndOfSequence, AV_NOPTS_VALUE, /*is_keyframe=*/false, pictures);
 }
 
-void VideoDecoder::send_packet(std::string_view data, std::int64_t time, Pictures& pictures) {
+void VideoDecoder::send_packet(std::string_view data, std::int64_t time, bool is_keyframe,
+                               Pictures& pictures) {
   if (avcodec_is_open(context_.get()) == 0) return;
   const Packet packet = take_ownership(av_packet_alloc());
   if (av_new_packet(packet.get(), static_cast<int>(data.size())) < 0) throw std::bad_alloc();
   std::memcpy(packet->data, data.data(), data.size());
   packet->pts = time;
+  if (is_keyframe) {  // The previous GOP may have redefined a parameter set.
+    std::uint8_t* record =
+        av_packet_new_side_data(packet.get(), AV_PKT_DATA_NEW_EXTRADATA, configuration_.size());
+    if (record == nullptr) throw std::bad_alloc();
+    std::ranges::copy(configuration_, record);
+  }
   const CpuTimeLimit limit = thread_count_ == 1
                                  ? CpuTimeLimit(CLOCK_THREAD_CPUTIME_ID, 1)
                                  : CpuTimeLimit(CLOCK_PROCESS_CPUTIME_ID, rendition_count_);

@@ -38,7 +38,7 @@ class VideoDecoder {
   [[nodiscard]] std::string take_error() { return std::exchange(error_, {}); }
 
  private:
-  void send_packet(std::string_view data, std::int64_t time, Pictures& pictures);
+  void send_packet(std::string_view data, std::int64_t time, bool is_keyframe, Pictures& pictures);
   void record_error(std::string_view operation, int status);
 
   std::string configuration_;

@@ -13,6 +13,8 @@ namespace {
 constexpr std::int64_t kEndOfTime = std::numeric_limits<std::int64_t>::max();
 // A segment may start this long before its first picture. Players bridge such a hole.
 constexpr std::int64_t kMaxHoleDuration = codec::kTicksPerSecond / 4;
+// A decoded picture that is further ahead of the decoding time waits, as its time may be wrong.
+constexpr std::int64_t kMaxOutputLead = codec::kTicksPerSecond / 2;
 constexpr unsigned kMaxDecoderThreadCount = 8;
 // H.264 reorders at most 16 pictures, and each decoder thread holds one more.
 constexpr int kMaxDelayedCount = 16 + kMaxDecoderThreadCount;
@@ -80,7 +82,7 @@ void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
   if (request_.replay()) return;
   while (state_.pending_times_size() > kMaxDelayedCount ||
          (!state_.pending_times().empty() && pictures_.contains(state_.pending_times(0)) &&
-          (!is_output_early_ || state_.pending_times(0) <= packet.dts()))) {
+          state_.pending_times(0) <= packet.dts() + (is_output_early_ ? 0 : kMaxOutputLead))) {
     encode_next_picture();
   }
 }
@@ -108,8 +110,11 @@ void VideoTranscoder::encode_due_pictures() {
                 (request_.ends_segment() ||
                  request_.due_time() - request_.segment_start_time() > kMaxHoleDuration);
   if (!needs_picture) return;
-  if (!state_.has_picture_time() && !state_.pending_times().empty()) {
-    return flush_pictures(state_.pending_times(0) + 1);  // The session's first picture.
+  // No later packet can precede the session's first picture, or the successor of the last one.
+  if (!state_.pending_times().empty() &&
+      (!state_.has_picture_time() || state_.pending_times(0) - state_.picture_time() <
+                                         std::int64_t{request_.frame_duration()} * 3 / 2)) {
+    return flush_pictures(state_.pending_times(0) + 1);
   }
   if (state_.has_picture_time() && canvas_time_ != state_.picture_time()) {  // After a takeover.
     force_output(state_.picture_time());
@@ -149,7 +154,11 @@ void VideoTranscoder::encode_next_picture() {
   state_.mutable_pending_times()->erase(state_.pending_times().begin());
   if (!pictures_.contains(time)) draw_picture(state_.picture_time());  // After a takeover.
   const std::shared_ptr<SharedPicture> picture = draw_picture(time);
-  encode_canvas(time, picture ? get_captions(picture->get_frame()) : std::string_view());
+  // A wrong time after the next keyframe's would delay every picture up to that time.
+  const pb::VideoPacket& packet = request_.packet();
+  const std::int64_t keyframe_time = packet.dts() + packet.composition_offset();
+  encode_canvas(packet.keyframe() && time > keyframe_time ? state_.last_time() : time,
+                picture ? get_captions(picture->get_frame()) : std::string_view());
 }
 
 void VideoTranscoder::encode_canvas(std::int64_t time, std::string_view captions) {

@@ -2,7 +2,7 @@
 """P26, ING-11: `vmesh publish` reads B-frames as Matroska from a pipe, as a raw .h264 file, and as
 AVI.
 
-A refusal keeps the promise. --control encodes without B-frames.
+--control encodes without B-frames.
 """
 
 import subprocess
@@ -60,6 +60,7 @@ def check_order(cluster, is_control):
         else:
             status = subprocess.run([*command, path], capture_output=True, timeout=60).returncode
         if status != 0:
+            holds = False
             results.append(f"{name}: refused")
             continue
         renditions = {
@@ -68,7 +69,7 @@ def check_order(cluster, is_control):
         }
         holds &= all(numbers == list(range(FRAME_COUNT)) for numbers in renditions.values())
         results.append(f"{name} 180p: {harness.format_runs(renditions['180p'], 9)}")
-    return holds, f"expected frames 0-{FRAME_COUNT - 1} in order or a refusal, got " + "; ".join(
+    return holds, f"expected frames 0-{FRAME_COUNT - 1} in order, got " + "; ".join(
         results
     )
 

@@ -1,0 +1,59 @@
+#pragma once
+
+extern "C" {
+#include <libavformat/avformat.h>
+}
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "media/libav.h"
+#include "source/h264_reader.h"
+
+namespace vmesh::media {
+
+// Derives the timestamps that the container of an H.264 stream does not store. Presentation times,
+// which raw H.264 and AVI lack, follow from the picture order counts. Decoding times, which
+// Matroska lacks, are the sorted presentation times. All times are 90 kHz ticks.
+class TimestampGenerator {
+ public:
+  TimestampGenerator(const AVInputFormat& format, const AVCodecParameters& codec);
+
+  // Returns the packets whose times are now known, in decoding order. Throws H264Reader's errors.
+  [[nodiscard]] std::vector<Packet> add_packet(Packet packet);
+  // Returns the remaining packets.
+  [[nodiscard]] std::vector<Packet> flush_packets() { return release_packets(0); }
+
+ private:
+  // Returns true for an IDR picture.
+  bool read_keyframe(const AVPacket& packet);
+  void read_picture_order(AVPacket& packet, bool is_idr);
+  [[nodiscard]] std::vector<Packet> release_packets(std::size_t max_unordered_count);
+  void derive_dts(AVPacket& packet);
+
+  bool lacks_pts_ = false;
+  bool lacks_dts_;
+  bool is_raw_;
+  source::H264Reader reader_;
+  CodecContext context_;
+  std::unique_ptr<AVCodecParserContext, LibavDeleter> parser_;
+  std::size_t reorder_depth_ = 0;  // In packets.
+  std::size_t frame_reorder_depth_ = 0;
+  std::deque<Packet> packets_;
+
+  using Order =
+      std::pair<std::uint64_t, int>;  // The number of resets, and the picture order count.
+  std::multimap<Order, AVPacket*> unordered_packets_;  // Those of packets_ without a time.
+  Order last_order_{};                                 // Of the last picture that got a time.
+  std::uint64_t order_reset_count_ = 1;
+  std::deque<std::int64_t> unassigned_times_;
+  std::int64_t next_time_ = 0;
+
+  std::multiset<std::int64_t> future_dts_;
+  std::optional<std::int64_t> last_dts_;
+};
+
+}  // namespace vmesh::media
