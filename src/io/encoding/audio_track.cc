@@ -12,6 +12,8 @@ namespace {
 
 // MPEG-TS multiplexers deliver audio up to 0.7 s after the video of the same time.
 constexpr std::int64_t kMaxAudioLag = kTicksPerSecond;
+// Players skip a shorter hole at a discontinuity.
+constexpr std::int64_t kMinHoleDuration = kTicksPerSecond / 10;
 // Checkpoints list the samples of the segment in progress. A longer gap is a timestamp jump.
 constexpr std::int64_t kMaxSampleCount = 2048;
 
@@ -51,8 +53,11 @@ void AudioTrack::add_frame(const pb::MediaFrame& frame) {
 }
 
 void AudioTrack::finish_fragment() {
-  if (!media_.config().has_audio()) {
-    add_silence(to_samples(media_.end_time() + media_.reorder_delay()));
+  const std::int64_t video_end_time = to_samples(media_.end_time() + media_.reorder_delay());
+  if (!media_.config().has_audio() ||
+      (media_.ends_audio() &&
+       video_end_time - find_end_time().value_or(0) > to_samples(kMinHoleDuration))) {
+    add_silence(video_end_time);
   } else if (media_.frame_time() - state_.audio_arrival_time() > kMaxAudioLag) {
     add_silence(to_samples(media_.end_time() - kMaxAudioLag));
   }

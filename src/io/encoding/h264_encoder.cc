@@ -6,6 +6,7 @@
 #include "codec/fmp4.h"
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
+#include "core/big_endian.h"
 #include "core/error.h"
 #include "core/parts.h"
 #include "encoding/audio_track.h"
@@ -43,6 +44,19 @@ void remove_reorder_delay(pb::VideoPacket& packet) {
   packet.set_composition_offset(0);
 }
 
+// Returns the one SPS and the one PPS of x264's avcC record, with 4-byte lengths.
+std::string extract_parameter_sets(std::string_view record) {
+  ByteReader reader(record, "the encoder's avcC record");
+  std::string units;
+  for (const std::size_t header_size : {6, 1}) {
+    reader.read_bytes(header_size);
+    const std::uint32_t size = reader.read_integer(2);
+    append_big_endian(units, size, 4);
+    units += reader.read_bytes(size);
+  }
+  return units;
+}
+
 bool starts_with_keyframe(const pb::SampleTable& video) {
   return !video.keyframe_indexes().empty() && video.keyframe_indexes(0) == 0;
 }
@@ -56,6 +70,11 @@ class H264Encoder final : public Encoder {
       throw Error("bad_encoder_state", "version={}, expected {}", state_.version(), kStateVersion);
     }
     state_.set_version(kStateVersion);
+    // Since release 0.3.0, each frame sets one of these fields.
+    if (!parameters.state.empty() && state_.frame_duration() == 0 &&
+        state_.audio_arrival_time() == 0) {
+      state_.set_omits_placeholder_tracks(true);
+    }
   }
 
   EncoderOutput encode(const EncoderJob& job) override {
@@ -95,6 +114,8 @@ class H264Encoder final : public Encoder {
     if (job.frame->discontinuity_sequence != state_.discontinuity_sequence()) {
       state_.set_discontinuity_sequence(job.frame->discontinuity_sequence);
       if (frame.video().keyframe()) state_.mutable_transcode()->clear_format();
+      state_.clear_omits_placeholder_tracks();
+      state_.clear_avc_decoder_configuration();
       state_.set_follows_discontinuity(true);
       state_.clear_audio_end_time();
       state_.set_audio_arrival_time(job.media.frame_time());
@@ -174,9 +195,23 @@ class H264Encoder final : public Encoder {
     needs_replay_ = response.needs_replay();
     state_.mutable_transcode()->Swap(response.mutable_state());
     if (!response.avc_decoder_configuration().empty()) {
-      state_.set_avc_decoder_configuration(response.avc_decoder_configuration());
+      set_output_configuration(response.avc_decoder_configuration());
     }
-    for (const pb::VideoPacket& packet : response.packets()) add_video(packet, output);
+    for (pb::VideoPacket& packet : *response.mutable_packets()) {
+      if (packet.keyframe()) packet.mutable_data()->insert(0, state_.parameter_sets());
+      add_video(packet, output);
+    }
+  }
+
+  // The initialization segment is constant between two discontinuities. Once a successor's x264
+  // has had other parameter sets, each keyframe carries its own.
+  void set_output_configuration(const std::string& record) {
+    if (state_.avc_decoder_configuration().empty()) {
+      state_.set_avc_decoder_configuration(record);
+      state_.clear_parameter_sets();
+    } else if (record != state_.avc_decoder_configuration() || !state_.parameter_sets().empty()) {
+      state_.set_parameter_sets(extract_parameter_sets(record));
+    }
   }
 
   pb::TranscodeResponse call_worker(const pb::TranscodeRequest& request) {
@@ -221,16 +256,20 @@ class H264Encoder final : public Encoder {
   void finish_fragment(const EncoderJob& job, EncoderOutput& output) {
     pb::SegmentMedia& media = output.segment_media.emplace();
     AudioTrack audio(job.media, state_, output.trailing_payload);
-    audio.finish_fragment();
-    *media.mutable_config()->mutable_audio() = audio.get_config();
-    if (!job.media.config().has_video()) add_placeholder_pictures(job.media, output);
-    describe_video(job.media.config(), media);
+    if (job.media.config().has_audio() || !state_.omits_placeholder_tracks()) {
+      audio.finish_fragment();
+      *media.mutable_config()->mutable_audio() = audio.get_config();
+    }
+    if (job.media.config().has_video() || !state_.omits_placeholder_tracks()) {
+      if (!job.media.config().has_video()) add_placeholder_pictures(job.media, output);
+      describe_video(job.media.config(), media);
+    }
     pb::SampleTable& video = *state_.mutable_video();
     media.set_unix_time_ms(job.media.unix_time_offset_ms() +
                            job.media.segment_start_time() * 1000 / kTicksPerSecond);
     media.set_video_frame_count(video.sizes_size());
     media.set_audio_byte_count(get_total_size(state_.audio()));
-    media.set_independent(starts_with_keyframe(video));
+    media.set_independent(!media.config().has_video() || starts_with_keyframe(video));
     if (!video.sizes().empty()) {
       // A transcoded picture's time is its presentation time, which is not before frame_time.
       const std::int64_t last_time = std::min(video.last_time(), job.media.frame_time());

@@ -13,6 +13,7 @@
 #include "ingest/pacer.h"
 #include "ingest/stream_position.h"
 #include "log/sessions.h"
+#include "source/h264_reader.h"
 
 namespace vmesh::ingest {
 namespace {
@@ -26,6 +27,7 @@ constexpr std::int64_t kMinAlignedDuration = 1500 * kTicksPerMillisecond;
 constexpr std::int64_t kMaxSegmentDuration = 2450 * kTicksPerMillisecond;  // Rounds to 2 s.
 // Covers the 2.002 s GOPs of NTSC frame rates, and timestamps in milliseconds.
 constexpr std::int64_t kAlignmentTolerance = 10 * kTicksPerMillisecond;
+constexpr std::int64_t kMaxJitter = 50 * kTicksPerMillisecond;
 // Leaves time for audio and pictures that precede the first decoding time.
 constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
 // Covers timestamps in milliseconds, and is less than a frame at 240 fps.
@@ -129,6 +131,7 @@ class FrameStep {
 
   FrameStates apply(std::int64_t unix_time_ms) {
     const bool begins_session = state_.next_frame_index() == 0;
+    media_.clear_ends_audio();
     if (begins_session) codec::promote_recovery_point(frame_);
     const bool changes_config = check_config(begins_session);
     const pb::MediaConfig config = changes_config ? frame_.config() : media_.config();
@@ -144,7 +147,7 @@ class FrameStep {
     if (changes_config && (frame_.video().keyframe() || !config.has_video())) {
       if (!begins_session) begin_discontinuity();
       *media_.mutable_config() = config;
-      restart_timeline(begins_session ? std::optional(unix_time_ms) : std::nullopt);
+      restart_timeline(begins_session, unix_time_ms);
     } else {
       continue_timeline(unix_time_ms);
       if (changes_config) {
@@ -197,18 +200,20 @@ class FrameStep {
   }
 
   // The timeline never runs backwards, so a player that ignores discontinuities still plays.
-  void restart_timeline(std::optional<std::int64_t> unix_time_ms) {
+  void restart_timeline(bool begins_session, std::int64_t unix_time_ms) {
     const std::int64_t composition_offset = frame_.video().composition_offset();
     const std::int64_t min_time = std::max({kTimelineStart, media_.end_time(),
                                             media_.max_presentation_time() + media_.end_time() -
                                                 media_.frame_time() - composition_offset});
-    if (unix_time_ms || time_ + media_.time_offset() + duration_ / 2 < min_time) {
+    if (begins_session || time_ + media_.time_offset() + duration_ / 2 < min_time) {
       media_.set_time_offset(min_time - time_);
     }
     time_ += media_.time_offset();
-    if (unix_time_ms) {  // RFC 8216, section 6.2.1: no two segments have the same date.
+    if (begins_session) {  // RFC 8216, section 6.2.1: no two segments have the same date.
       media_.set_unix_time_offset_ms(
-          std::max(media_.unix_time_offset_ms(), *unix_time_ms - time_ / kTicksPerMillisecond));
+          std::max(media_.unix_time_offset_ms(), unix_time_ms - time_ / kTicksPerMillisecond));
+    } else {
+      shorten_gap(unix_time_ms);
     }
     media_.set_end_time(time_);
     media_.set_keyframe_time(time_);
@@ -234,23 +239,28 @@ class FrameStep {
         (state_.segment_frame_count() == 0 && gap > codec::kMaxFrameDuration)) {
       // No segment can cover this gap. It does not count towards the GOP's duration.
       begin_discontinuity();
-      const std::int64_t excess =
-          std::max<std::int64_t>(time_ - media_.end_time() - kMaxGapDuration, 0);
-      media_.set_time_offset(media_.time_offset() - excess);
-      time_ -= excess;
-      const std::int64_t date_ms =
-          std::max(media_.unix_time_offset_ms() + media_.end_time() / kTicksPerMillisecond,
-                   unix_time_ms + kMaxGapLeadMs);
-      media_.set_unix_time_offset_ms(
-          std::min(media_.unix_time_offset_ms(), date_ms - time_ / kTicksPerMillisecond));
+      shorten_gap(unix_time_ms);
       media_.set_keyframe_time(media_.keyframe_time() + time_ - media_.end_time());
       media_.set_end_time(time_);
     }
   }
 
+  // Limits how far the gap before the frame advances the timeline and the dates.
+  void shorten_gap(std::int64_t unix_time_ms) {
+    const std::int64_t excess =
+        std::max<std::int64_t>(time_ - media_.end_time() - kMaxGapDuration, 0);
+    media_.set_time_offset(media_.time_offset() - excess);
+    time_ -= excess;
+    const std::int64_t date_ms =
+        std::max(media_.unix_time_offset_ms() + media_.end_time() / kTicksPerMillisecond,
+                 unix_time_ms + kMaxGapLeadMs);
+    media_.set_unix_time_offset_ms(
+        std::min(media_.unix_time_offset_ms(), date_ms - time_ / kTicksPerMillisecond));
+  }
+
   // True if the frame's picture is shown before that of an earlier frame.
   [[nodiscard]] bool is_reordered() const {
-    return frame_.has_video() &&
+    return frame_.has_video() && !frame_.video().keyframe() &&
            time_ + frame_.video().composition_offset() < media_.max_presentation_time();
   }
 
@@ -259,12 +269,29 @@ class FrameStep {
     return frame_.has_video() && duration_ >= codec::kMaxFrameDuration;
   }
 
+  // A segment that starts with a keyframe should end before the next one. A gap at its start
+  // delays that keyframe, and jitter moves it either way.
+  [[nodiscard]] std::int64_t get_keyframe_tolerance() const {
+    if (!media_.segment_starts_with_keyframe() || !frame_.has_video()) return 0;
+    std::int64_t error = std::abs(time_ - media_.end_time());
+    if (error <= std::min(kReorderTolerance, duration_ / 4) || has_open_duration()) error = 0;
+    if (state_.segment_frame_count() == 0) return error + std::min(error, kMaxJitter);
+    return std::max<std::int64_t>(media_.keyframe_tolerance(), error <= kMaxJitter ? 2 * error : 0);
+  }
+
   [[nodiscard]] bool ends_segment_before() const {
     const std::int64_t elapsed = time_ - media_.segment_start_time();
     const std::int64_t last_interval = has_open_duration() ? time_ - media_.frame_time() : 0;
     if (elapsed + std::max(duration_, last_interval) > kMaxSegmentDuration) return true;
-    if (elapsed >= kSegmentDuration - kAlignmentTolerance && !is_reordered()) return true;
-    if (!frame_.video().keyframe()) return false;
+    const std::int64_t tolerance = get_keyframe_tolerance();
+    if (!frame_.video().keyframe()) {
+      return elapsed + std::min(kAlignmentTolerance, duration_ / 2) >=
+                 kSegmentDuration + tolerance &&
+             !is_reordered();
+    }
+    if (elapsed + kAlignmentTolerance + std::min(tolerance, 2 * kMaxJitter) >= kSegmentDuration &&
+        !is_reordered())
+      return true;
     const std::int64_t gop_duration = time_ - media_.keyframe_time();
     if (gop_duration > kSegmentDuration + kAlignmentTolerance) return false;
     // One short segment restores the alignment of a regular source.
@@ -287,6 +314,8 @@ class FrameStep {
 
   void begin_discontinuity() {
     end_segment_before();
+    if (before_ && media_.segment_audio_packet_count() == 0)
+      before_->mutable_media()->set_ends_audio(true);
     state_.set_discontinuity_sequence(state_.discontinuity_sequence() + 1);
   }
 
@@ -297,12 +326,17 @@ class FrameStep {
                                       ? media_.gop_frame_count() > 0 &&
                                             video.composition_offset() > codec::kMaxFrameDuration
                                       : video.recovery_point());
+    media_.set_starts_refresh(!video.keyframe() && video.recovery_point() &&
+                              source::has_predicted_slice(video.data()));
     if (video.keyframe() || video.recovery_point()) {
       media_.set_gop_frame_count(0);
       media_.set_gop_byte_count(0);
       media_.set_keyframe_time(time_);
     }
-    if (video.keyframe()) media_.set_reorder_end_time(time_);
+    if (video.keyframe()) {
+      media_.set_reorder_end_time(time_);
+      media_.clear_max_presentation_time();  // Only a wrong one exceeds the keyframe's.
+    }
     media_.set_gop_frame_count(media_.gop_frame_count() + 1);
     media_.set_gop_byte_count(media_.gop_byte_count() + byte_count_);
     if (frame_.has_hold_time()) {  // It needs no decoding.
@@ -332,6 +366,7 @@ class FrameStep {
       media_.set_segment_starts_with_keyframe(frame_.video().keyframe());
       media_.set_segment_audio_packet_count(0);
     }
+    media_.set_keyframe_tolerance(get_keyframe_tolerance());
     media_.set_frame_time(time_);
     set_end_time(time_ + duration_);
     state_.set_fps(
@@ -342,9 +377,10 @@ class FrameStep {
     media_.set_awaits_picture(frame_.has_hold_time() || awaits_reordered_frame());
   }
 
-  // If this picture is the session's last, its remaining audio follows in another frame.
+  // If this picture is the session's last, its remaining audio or silence follows.
   void complete_segment() {
-    if (media_.config().has_video() && media_.segment_audio_packet_count() > 0 &&
+    if (media_.config().has_video() &&
+        (!frame_.audio().empty() || state_.stream_position().audio_sample_count() > 0) &&
         !is_segment_full()) {
       media_.set_is_segment_complete(true);
     } else {
@@ -379,7 +415,7 @@ class FrameStep {
     const std::int64_t elapsed = media_.end_time() - media_.segment_start_time();
     const std::int64_t reorder_duration =
         frame_.has_video() ? media_.end_time() - media_.reorder_end_time() : 0;
-    return elapsed + duration_ / 2 >= kSegmentDuration ||
+    return elapsed + duration_ / 2 >= kSegmentDuration + media_.keyframe_tolerance() ||
            (elapsed >= kMinAlignedDuration && elapsed + reorder_duration > kMaxSegmentDuration);
   }
 

@@ -34,11 +34,16 @@ template <typename RecordOrSummary>
 }
 
 // Notes the keyframe or recovery point at `index`. The pictures that follow a recovery point may
-// refer to earlier ones, so a decoder must start at the one before it.
+// refer to earlier ones, so a decoder must start at the one before it. One intra refresh can
+// leave errors in the picture, so there it starts at the one before that.
 inline void add_random_access_point(pb::Checkpoint& checkpoint, LogIndex index,
                                     const pb::MediaState& media) {
   const LogIndex previous_index =
-      std::max(checkpoint.keyframe_index(), checkpoint.recovery_point_index());
+      std::max(checkpoint.keyframe_index(), media.starts_refresh()
+                                                ? checkpoint.previous_recovery_point_index()
+                                                : checkpoint.recovery_point_index());
+  checkpoint.set_previous_recovery_point_index(
+      media.starts_refresh() ? checkpoint.recovery_point_index() : 0);
   checkpoint.set_keyframe_index(media.needs_previous_gop() ? previous_index : index);
   checkpoint.set_recovery_point_index(index);
 }

@@ -1,0 +1,282 @@
+// Inputs whose packets lack timestamps, are damaged, or are not one picture each.
+
+#include <algorithm>
+#include <functional>
+
+#include "core/big_endian.h"
+#include "net/ingest_framing.h"
+#include "source/normalizer.h"
+#include "video/pipeline_fixture.h"
+
+namespace vmesh::test {
+namespace {
+
+using namespace std::string_literals;
+using Frames = std::vector<pb::MediaFrame>;
+using Units = std::vector<std::string>;
+
+constexpr std::size_t kPacketSize = 188;
+
+Units split_units(std::string_view data) {
+  Units units;
+  for (ByteReader reader(data, "a picture"); !reader.get_rest().empty();) {
+    units.emplace_back(reader.read_bytes(reader.read_integer(4)));
+  }
+  return units;
+}
+
+std::string join_units(const Units& units) {
+  std::string data;
+  for (const std::string& unit : units) {
+    append_big_endian(data, unit.size(), 4);
+    data += unit;
+  }
+  return data;
+}
+
+// Returns the SPS and the PPS.
+Units read_parameter_sets(const pb::MediaConfig& config) {
+  ByteReader reader(config.video().avc_decoder_configuration(), "avcC");
+  reader.read_bytes(6);
+  const std::string sps(reader.read_bytes(reader.read_integer(2)));
+  reader.read_bytes(1);
+  return {sps, std::string(reader.read_bytes(reader.read_integer(2)))};
+}
+
+// `create_packets` returns the packets that replace the picture with the given index.
+Frames repacketize_video(
+    const Frames& frames,
+    const std::function<Units(std::size_t, source::Normalizer&)>& create_packets) {
+  source::Normalizer normalizer(source::kRtmpWrapPeriod);
+  normalizer.set_video_configuration(frames.at(0).config().video().avc_decoder_configuration());
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const pb::VideoPacket& video = frames[index].video();
+    for (const std::string& packet : create_packets(index, normalizer)) {
+      normalizer.add_video(packet, video.dts(), video.composition_offset());
+    }
+  }
+  normalizer.finish();
+  Frames result;
+  while (auto frame = normalizer.pop_frame()) result.push_back(std::move(*frame));
+  return result;
+}
+
+// Returns the offset of the first transport packet from `offset` on that starts with `header`.
+std::size_t find_packet(std::string_view stream, std::string_view header, std::size_t offset) {
+  offset -= offset % kPacketSize;
+  while (!stream.substr(offset).starts_with(header)) offset += kPacketSize;
+  return offset;
+}
+
+class IrregularInputTest : public PipelineTest {
+ protected:
+  // Publishes `frames` on a new channel, and compares its renditions with the file `name`.
+  void expect_video(const Frames& frames, const std::string& name) const {
+    Pipeline channel;
+    channel.publish_session(frames);
+    expect_pictures(decode_pictures(write_segments(channel.encode_rendition(kSource))),
+                    decode_pictures(name), 0, 100);
+    expect_pictures(decode_pictures(write_segments(channel.encode_rendition(kTranscoded, 37))),
+                    decode_pictures(name, kFit));
+  }
+};
+
+TEST_F(IrregularInputTest, BFramesKeepTheirOrderInContainersThatLackATimestamp) {
+  for (const char* parameters : {"b-adapt=0", "b-adapt=0:open-gop=1:b-pyramid=none", "bframes=0"}) {
+    encode_input(create_video_input(3) + "-g 20 -x264-params scenecut=0:" + parameters);
+    for (const std::string name : {"in.mkv", "in.h264", "in.avi"}) {
+      SCOPED_TRACE(name + " " + parameters);
+      run_ffmpeg("-i in.ts -c copy " + name);
+      EXPECT_NO_THROW(expect_video(demux_file(name), "in.ts"));
+    }
+  }
+}
+
+TEST_F(IrregularInputTest, FragmentedMp4KeepsAllItsAudio) {
+  encode_input(create_video_input(8) + create_audio_input(8) + "-g 60 -sc_threshold 0", "in.flv");
+  for (const std::string flags : {"", "+separate_moof"}) {
+    run_ffmpeg("-i in.flv -c copy -movflags frag_keyframe+empty_moov" + flags + " in.mp4");
+    Pipeline channel;
+    channel.publish_session(demux_file("in.mp4"));
+    expect_sound(write_segments(channel.encode_rendition(kSource)), "in.mp4");
+  }
+}
+
+TEST_F(IrregularInputTest, LoopLastsAsLongAsItsLongerTrack) {
+  encode_input(create_video_input(0.4) + create_audio_input(0.8), "in.mp4");
+  const auto program =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path() / "vmesh-media";
+  const std::string output = run_command(fmt::format(
+      "'{}' demux --loop in.mp4 | head -c $((3 * $(wc -c <in.mp4)))", program.string()));
+  std::vector<double> keyframe_times;
+  net::IngestParser parser;
+  for (std::string_view rest = output; const auto message = parser.parse_message(rest);) {
+    pb::MediaFrame frame;
+    ASSERT_TRUE(frame.ParseFromString(message->body));
+    if (frame.video().keyframe()) keyframe_times.push_back(frame.video().dts() / 90'000.0);
+  }
+  EXPECT_NEAR(keyframe_times.at(2), 1.64, 0.05);
+}
+
+// A table repeats until the demultiplexer has written half of the input, or 2,000 times.
+TEST_F(IrregularInputTest, PrivateDataStreamDelaysNoPicture) {
+  encode_input(create_video_input(6), "video.ts");
+  write_input("data", "scoreboard home=2 away=1");
+  run_ffmpeg("-i video.ts -f data -i data -map 0 -map 1 -c copy in.ts");
+  const Frames frames = demux_output(
+      "cat in.ts; echo stalled >result; for i in $(seq 2000); do "
+      "if [ $(wc -c <stdout) -gt $(($(wc -c <in.ts) / 2)) ]; then echo live >result; break; fi; "
+      "head -c 188 in.ts; sleep 0.01; done",
+      "");
+  EXPECT_EQ(run_command("cat result"), "live\n");
+  EXPECT_EQ(frames.size(), 90);
+}
+
+TEST_F(IrregularInputTest, PpsThatChangesInsideAGopAppliesUntilItChangesBack) {
+  encode_input(create_video_input(3) + "-g 15 -sc_threshold 0", "in.flv");
+  run_ffmpeg("-i in.flv -c copy -bsf:v h264_redundant_pps other.flv");
+  const Frames frames = demux_file("in.flv");
+  const Frames other_frames = demux_file("other.flv");
+  for (const bool is_in_band : {true, false}) {
+    const auto create_packets = [&](std::size_t index, source::Normalizer& normalizer) -> Units {
+      const Frames& input = frames[index].video().keyframe() ? frames : other_frames;
+      const std::string& data = input.at(index).video().data();
+      if (is_in_band) return {join_units(read_parameter_sets(input[0].config())) + data};
+      normalizer.set_video_configuration(input[0].config().video().avc_decoder_configuration());
+      return {data};
+    };
+    EXPECT_NO_THROW(expect_video(repacketize_video(frames, create_packets), "in.flv"));
+  }
+}
+
+TEST_F(IrregularInputTest, SlicesInSeparatePacketsBecomeOnePicture) {
+  encode_input(create_video_input(3) + "-g 30 -slices 3", "in.flv");
+  const Frames frames = demux_file("in.flv");
+  const auto create_packets = [&](std::size_t index, source::Normalizer&) {
+    Units units = split_units(frames[index].video().data());
+    for (std::string& unit : units) unit = join_units({unit});
+    return units;
+  };
+  expect_video(repacketize_video(frames, create_packets), "in.flv");
+}
+
+TEST_F(IrregularInputTest, StartCodesInsideALengthPrefixedUnitSeparateUnits) {
+  encode_input(create_video_input(1), "in.flv");
+  const Frames frames = demux_file("in.flv");
+  const auto create_packets = [&](std::size_t index, source::Normalizer&) -> Units {
+    std::string data = "\6\5\x11" + std::string(17, 'A') + '\x80';
+    for (const std::string& unit : split_units(frames[index].video().data()))
+      data += "\0\0\0\1"s + unit;
+    return {join_units({data})};
+  };
+  expect_video(repacketize_video(frames, create_packets), "in.flv");
+}
+
+// Returns x264's SPS of a progressive picture without cropping, with no VUI.
+std::string remove_vui(const std::string& sps) {
+  BitReader reader(sps, "the SPS");
+  reader.read_bits(32);
+  for (const char field : std::string_view("eeeeffeeeefeefff")) {  // Exp-Golomb codes and flags.
+    unsigned zero_count = 0;
+    while (!reader.read_flag() && field == 'e') ++zero_count;
+    reader.read_bits(zero_count);
+  }
+  const std::size_t bit_count = 8 * sps.size() - reader.get_remaining_bit_count();
+  std::string result = sps.substr(0, bit_count / 8);
+  const unsigned kept_bits = static_cast<std::uint8_t>(sps[bit_count / 8]) >> (8 - bit_count % 8);
+  append_big_endian(result, (kept_bits << 2U | 1U) << (14 - bit_count % 8), 2);
+  return result;
+}
+
+TEST_F(IrregularInputTest, SpsWithoutAReorderDepthLosesNoPicture) {
+  encode_input(create_video_input(4) + "-g 30 -sc_threshold 0 -b_strategy 0", "in.flv");
+  const Frames frames = demux_file("in.flv");
+  const std::string sps = remove_vui(read_parameter_sets(frames.at(0).config())[0]);
+  publish_session(repacketize_video(frames, [&](std::size_t index, source::Normalizer&) {
+    return Units{join_units({sps}) + frames[index].video().data()};
+  }));
+  for (const bool has_parts : {false, true}) {
+    expect_pictures(decode_pictures(write_segments(encode_rendition(kTranscoded, 23, has_parts))),
+                    decode_pictures("in.flv", kFit));
+  }
+}
+
+TEST_F(IrregularInputTest, LostTransportPacketLeavesOnlyDecodableAudio) {
+  encode_input(create_video_input(3) + "-f lavfi -i anoisesrc=d=3:seed=1 -ac 2");
+  const std::string stream = run_command("cat in.ts");
+  const std::size_t offset = find_packet(stream, "\x47\x41\x01", stream.size() / 2);
+  for (std::size_t index = 0; index < 12; index += 2) {
+    write_input("damaged.ts", std::string(stream).erase(offset + index * kPacketSize, kPacketSize));
+    Pipeline channel;
+    channel.publish_session(demux_file("damaged.ts"));
+    EXPECT_NEAR(decode_sound(write_segments(channel.encode_rendition(kSource))).size(),
+                3 * kSampleRate, 4 * 1024);
+  }
+}
+
+TEST_F(IrregularInputTest, OpenGopResumesWithoutCorruptPicturesAfterAnSrtLoss) {
+  encode_input(create_video_input(6) + "-g 15 -x264-params open-gop=1:b-adapt=0:scenecut=0");
+  const std::string stream = run_command("cat in.ts");
+  const Pictures expected = decode_pictures("in.ts", kFit);
+  for (const int lost_picture_index : {19, 36, 55}) {
+    std::string payloads;
+    int picture_index = -1;
+    for (std::size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
+      if (stream.compare(offset, 3, "\x47\x41\0"s) == 0) ++picture_index;
+      const std::uint16_t size = picture_index == lost_picture_index ? 0 : kPacketSize;
+      payloads.append(reinterpret_cast<const char*>(&size), sizeof(size));
+      payloads.append(stream, offset, size);
+      if (size == 0) ++picture_index;
+    }
+    write_input("payloads", payloads);
+    Pipeline channel;
+    channel.publish_session(demux_output("cat payloads", "--srt"));
+    const Pictures actual = decode_pictures(write_segments(channel.encode_rendition(kTranscoded)));
+    EXPECT_GE(actual.size(), expected.size() - 15);
+    for (std::size_t index = 1; index < actual.size(); ++index) {
+      const Picture& picture = actual[index];
+      const int number = static_cast<int>(std::lround(15 * picture.time_s));
+      const bool may_repeat = number / 15 == lost_picture_index / 15;
+      EXPECT_GE(std::max(compute_psnr(picture, expected.at(number)),
+                         may_repeat ? compute_psnr(picture, actual[index - 1]) : 0),
+                kMinPsnr)
+          << number;
+    }
+  }
+}
+
+TEST_F(IrregularInputTest, SilenceFillsTheAudioUpToTheEndOfASession) {
+  for (const double seconds : {2.6, 4.0}) {
+    encode_input(create_video_input(seconds) + create_audio_input(1.8) + "-g 30 -sc_threshold 0",
+                 "in.flv");
+    Pipeline channel;
+    channel.publish_session(demux_file("in.flv"));
+    for (const bool has_parts : {false, true}) {
+      const Segments segments = channel.encode_rendition(kSource, 0, has_parts);
+      EXPECT_NEAR(decode_sound(write_segments(segments)).size(), seconds * kSampleRate, 1024);
+    }
+  }
+}
+
+TEST_F(IrregularInputTest, PartsRepeatNoPictureAtFiveFramesPerSecondWithBFrames) {
+  publish_input(create_video_input(6, "5") + "-g 10 -sc_threshold 0 -b_strategy 0", "in.flv");
+  for (const std::size_t takeover_interval : {0, 7}) {
+    const Segments parts = encode_rendition(kTranscoded, takeover_interval, /*has_parts=*/true);
+    expect_pictures(decode_pictures(write_segments(parts)), decode_pictures("in.flv", kFit));
+  }
+}
+
+// Only a native client can send this.
+TEST_F(IrregularInputTest, PictureWithAFutureTimeDelaysNoLaterGop) {
+  encode_input(create_video_input(2) + "-g 15 -sc_threshold 0 -bf 0", "in.flv");
+  Frames frames = demux_file("in.flv");
+  frames.at(10).mutable_video()->set_composition_offset(30 * 90'000);
+  publish_session(frames);
+  const Pictures actual = decode_pictures(write_segments(encode_rendition(kTranscoded)));
+  ASSERT_EQ(actual.size(), 30);
+  for (int index = 15; index < 30; ++index)
+    EXPECT_NEAR(actual[index].time_s, index / 15.0, kTimeTolerance);
+}
+
+}  // namespace
+}  // namespace vmesh::test
