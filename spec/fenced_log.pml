@@ -130,12 +130,15 @@ byte outranked_replicas;  /* Those that have returned to it and not reconciled s
 /* MERGE: the reports of replicas 0 and 1, and the controller's decision. */
 byte reported_tail[2];
 byte reported_promise[2];
+byte reported_commit_index; /* The highest that a record of either carries. */
 byte merged_tail;
 byte first_renamed_index; /* Lower records keep their name. */
 
 /* History, which only the assertions read. */
 int committed_log;
 byte committed_length;
+byte listed_length; /* MERGE: viewers may have seen these records under the old name. */
+bool has_lost_seal; /* A survivor was rolled back after its report, and may have voted again. */
 byte held_epochs;
 bool has_lost_suffix; /* A survivor of the merge was rolled back, so only one disk was intact. */
 
@@ -155,6 +158,11 @@ inline record_commit(new_log, new_length) {
   :: else -> assert(PREFIX(new_log, new_length) == PREFIX(committed_log, new_length))
   fi
 }
+
+/* Two intact disks prove the commit of every listed record. */
+#define ASSERT_LISTED_NAMES \
+  assert(controller_membership != FINAL || has_lost_suffix || has_lost_seal || \
+         listed_length < first_renamed_index)
 
 inline discard_vote(w, r) {
   writer[w].voters = writer[w].voters & ~BIT(r);
@@ -245,8 +253,16 @@ inline restart_reconciliation(r) {
 #define HAS_STARTED (!MERGE || w < WRITERS - 1 || replica[r].membership == FINAL)
 #define CAN_REQUEST \
   (offset == 1 && !writer[w].is_holder && IS_VOTER(r) && HAS_STARTED && CAN_GRANT(w, r))
+/* MERGE: each record after an epoch's first is a commit record, which follows its predecessor's
+   commit. A record is listed once a commit record after it is committed. */
+#define HAS_SENT (!MERGE || offset <= writer[w].commit_count + 1)
+#ifdef WITHOUT_COMMIT_RECORD
+#define LISTED_INDEX RECORD_INDEX
+#else
+#define LISTED_INDEX (offset > 1 -> RECORD_INDEX - 1 : 0)
+#endif
 #define CAN_APPEND \
-  (writer[w].is_holder && IS_VOTER(r) && IS_UNFENCED(w, r) && \
+  (writer[w].is_holder && HAS_SENT && IS_VOTER(r) && IS_UNFENCED(w, r) && \
    HAS_PREDECESSOR(w, r, RECORD_INDEX))
 
 inline append_record() {
@@ -285,6 +301,10 @@ end:
                           RECORD_INDEX >= first_renamed_index -> first_renamed_index - 1
                                                                : RECORD_INDEX);
           record_commit(writer[w].log, stored_index);
+#if MERGE
+          RAISE(listed_length, (writer[w].membership == FINAL -> 0 : LISTED_INDEX));
+          ASSERT_LISTED_NAMES;
+#endif
           writer[w].commit_count = offset;
           discard_votes(w);
           writer[w].membership = INITIAL
@@ -451,6 +471,8 @@ inline roll_back_disk(remaining_length, keeps_evidence) {
   is_proven = keeps_evidence && HAS_SAME_RECORDS(remaining_length) && HAS_SAME_PROMISE &&
               replica[r].membership == INITIAL;
   damaged_replicas = damaged_replicas | BIT(r);
+  has_lost_seal = has_lost_seal || (MERGE && r < 2 && replica[r].membership != INITIAL &&
+                                    replica[1 - r].membership == INITIAL);
   replica[r].length = remaining_length;
   replica[r].log = PREFIX(replica[r].log, replica[r].length);
   replica[r].promised_epoch = EPOCH_AT(replica[r].log, replica[r].length);
@@ -561,6 +583,10 @@ end:
 inline read_report(r) {
   reported_tail[r] = REPLICA_TAIL(r);
   reported_promise[r] = replica[r].promised_epoch;
+  for (i : 2 .. replica[r].length) {
+    RAISE(reported_commit_index,
+          (EPOCH_AT(replica[r].log, i) == EPOCH_AT(replica[r].log, i - 1) -> i - 1 : 0))
+  }
   has_lost_suffix = has_lost_suffix || (damaged_replicas & BIT(r))
 }
 
@@ -580,7 +606,9 @@ end_second:
     first_renamed_index = (REPORTED_EPOCH(0) == REPORTED_EPOCH(1) && HAS_ACCEPTED(0) &&
                            HAS_ACCEPTED(1) -> LOWER_REPORT % 16 + 1 : 1);
 #endif
-    controller_membership = FINAL
+    RAISE(first_renamed_index, reported_commit_index + 1);
+    controller_membership = FINAL;
+    ASSERT_LISTED_NAMES
   }
 }
 #endif

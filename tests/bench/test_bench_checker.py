@@ -142,6 +142,8 @@ DAMAGES = {
         "bad_input", mode="future_segment", node="n1", request="x", outcome="200", is_refused=False
     ),
     "P3 early expiry": add_failure("segment", 410),
+    "P3 listed segment renamed": add_failure("segment", 503, code="rendition_shed"),
+    "P3 listed part renamed": add_failure("part", 503, code="rendition_shed"),
     "P3 expiry before a later number": expire_segment_that_no_playlist_showed,
     "P3 unavailable for 4 s": add_record("unavailable", sequence=1, status=503, **STREAM),
     "P4 missing number": remove_segment("720p", 5),

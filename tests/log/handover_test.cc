@@ -152,6 +152,10 @@ TEST_F(HandoverTest, ExcludedReplicaThatWasReplacedSuppliesItsSegmentsAndThenDel
   drop_filter = nullptr;
   start_node("c");
   advance_time(10s);
+  EXPECT_EQ(nodes["c"].core->create_report().replicas(0).excluding_merge_number(), 1);
+  config.mutable_merges(0)->set_outcome(pb::MERGE_OUTCOME_COMPLETE);
+  publish_config();
+  advance_time(10s);
   EXPECT_EQ(nodes["a"].segments.size(), kSegmentCount);
   EXPECT_TRUE(nodes["c"].segments.empty());
 }
@@ -196,6 +200,23 @@ TEST_F(HandoverTest, ReplicaWithFailedDiskAcquiresNoLeaseOffAir) {
   const Epoch epoch = get_log_status("b", kFrameLog).tail().epoch();
   advance_time(30s);
   EXPECT_EQ(get_log_status("b", kFrameLog).tail().epoch(), epoch);
+}
+
+// `channel recover` and the quorum metric read these flags.
+TEST_F(HandoverTest, ReplicaWhoseDiskStaysFailedIsReportedAsLost) {
+  const auto is_usable = [&] {
+    const pb::ReplicaReport report = nodes["a"].core->create_report().replicas(0);
+    return report.active() || report.intact();
+  };
+  nodes["a"].fails_syncs = true;
+  send_hello("y", create_hello(2, 1));
+  advance_time(5s);
+  EXPECT_TRUE(is_usable());
+  advance_time(6s);
+  EXPECT_FALSE(is_usable());
+  nodes["a"].fails_syncs = false;
+  advance_time(2s);
+  EXPECT_TRUE(is_usable());
 }
 
 }  // namespace

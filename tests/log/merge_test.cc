@@ -48,6 +48,12 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     ASSERT_EQ(run_controller_step(), "tails_merged");
   }
 
+  void return_excluded_replica(std::string_view expected_step) {
+    start_node("c");
+    advance_time(1s);
+    EXPECT_EQ(run_controller_step(5s), expected_step);
+  }
+
   // Replicas a and c commit `frame_count` frames that b lacks, and then a is rolled back.
   // Returns the process of c.
   std::unique_ptr<node::NodeCore> roll_back_frames(int frame_count) {
@@ -101,11 +107,10 @@ TEST_F(MergeTest, SkipsTheNameOfABroadcastThatOnlyTheLostReplicaMayKnow) {
   EXPECT_THAT(fetch_playlist("source.4"), testing::EndsWith("2.seg\n"));
 }
 
-TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
+TEST_F(MergeTest, EndsSessionAndKeepsThePartialSegment) {
   send_frames(25);
   fail_replicas();
   merge_tails();
-  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
   EXPECT_THAT(fetch_playlist("source.2"), testing::EndsWith("#EXTINF:0.500,\n1.seg\n"));
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 503);
@@ -282,42 +287,74 @@ TEST_F(MergeTest, SegmentThatOnlyBothLogsHoldKeepsItsName) {
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 200);
 }
 
-TEST_F(MergeTest, SegmentWithoutProofOfItsCommitIsRenamed) {
+TEST_F(MergeTest, ListedSegmentThatOneSurvivorHoldsOnlyAsRecordsKeepsItsName) {
   send_frames(19);
   isolated_nodes = {"b"};
   nodes["a"].fails_segment_writes = true;
-  send_frames(2);
+  send_frames(1);
+  ASSERT_EQ(nodes["c"].segments.size(), 1);
   fail_replicas();
   ASSERT_EQ(run_controller_step(), "membership_sealed");
   isolated_nodes.clear();
   ASSERT_EQ(run_controller_step(), "tails_merged");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 0).body,
+            nodes["c"].segments.begin()->second->body());
+}
+
+TEST_F(PartMergeTest, ListedPartKeepsItsUrlIfItsOnlySurvivorLosesPower) {
+  send_frames(20);
+  isolated_nodes = {"b"};
+  send_frames(3);
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  isolated_nodes.clear();
+  ASSERT_EQ(run_controller_step(), "tails_merged");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
+}
+
+// Every disk is intact, but the survivors cannot tell this from a rollback of b.
+TEST_F(MergeTest, SegmentWhoseCommitOnlyTheLostReplicaCanProveIsNeverListedAndIsRenamed) {
+  send_frames(19);
+  isolated_nodes = {"b"};
+  drop_filter = [has_segment = false](const NodeId&, const SendMessage& send) mutable {
+    if (send.destination != "a") return false;
+    const bool drops = has_segment;
+    for (const pb::Record& record : send.message.log().append_request().records()) {
+      has_segment |= record.chunk().ends_segment();
+    }
+    return drops;
+  };
+  send_frames(1);
+  ASSERT_EQ(get_log_status("a", kSourceLog).tail().state().checkpoint().next_sequence(), 1);
+  EXPECT_EQ(get_log_status("c", kSourceLog).live_edge().next_sequence(), 0);
+  EXPECT_TRUE(nodes["c"].segments.empty());
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  isolated_nodes.clear();
+  drop_filter = nullptr;
+  ASSERT_EQ(run_controller_step(), "tails_merged");
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 503);
   EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
   EXPECT_THAT(fetch_playlist("source.2"), HasSubstr("#EXTINF:2.000,\n0.seg\n"));
-}
-
-// Every disk is intact, but the survivors cannot tell this from a rollback of a.
-TEST_F(MergeTest, SegmentThatOnlyTheLostReplicaKnewAsCommittedIsRenamed) {
-  send_frames(19);
-  advance_time(100ms);
-  drop_filter = [](const NodeId&, const SendMessage& send) {
-    const pb::AppendRequest& request = send.message.log().append_request();
-    if (send.destination == "c" || !send.message.has_log()) return false;
-    return send.message.log_number() == kSourceLog &&
-           (send.message.log().has_append_reply() || send.destination == "a" ||
-            (send.destination == "b" && request.records().empty()));
-  };
-  send_ingest(ingest::kFrame, ingest::encode_frame_index(19) + "19,");
-  for (int count = 0; count < 100 && nodes["c"].segments.empty(); ++count) advance_time(1ms);
-  ASSERT_EQ(nodes["c"].segments.size(), 1);
-  nodes["x"].core.reset();
-  fail_replicas();
-  drop_filter = nullptr;
-  start_node("x");
-  merge_tails();
-  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 503);
   EXPECT_THAT(*fetch(ViewerRequest::Kind::kSegment, "source.2", 0).body,
               testing::EndsWith("18,19,"));
+}
+
+TEST_F(MergeTest, SuccessorListsTheLastSegmentOfAPrimaryThatFailedBeforeItsCommitRecord) {
+  send_frames(5);
+  drop_filter = [has_segment = false](const NodeId&, const SendMessage& send) mutable {
+    const auto& records = send.message.log().append_request().records();
+    if (send.message.log_number() != kSourceLog || records.empty()) return false;
+    has_segment |= records[0].chunk().ends_segment();
+    return has_segment && !records[0].chunk().ends_segment();
+  };
+  send_ingest(ingest::kEnd);
+  advance_time(300ms);
+  ASSERT_TRUE(nodes["a"].segments.empty());
+  drop_filter = nullptr;
+  start_node("x");
+  advance_time(3s);
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n"));
 }
 
 TEST_F(MergeTest, ReturnOfThirdReplicaBeforeTheMergeKeepsTheNames) {
@@ -348,24 +385,48 @@ TEST_F(MergeTest, NodeOfExcludedReplicaVotesOnlyAfterItHasCopiedEverything) {
   advance_time(1s);
   EXPECT_EQ(count_events("c", "replica_excluded"), 1);
   EXPECT_FALSE(get_status("c").intact());
+  EXPECT_EQ(run_controller_step(), "merge_verified");
   EXPECT_EQ(run_controller_step(), "replica_readmitted");
   EXPECT_TRUE(get_status("c").active());
 }
 
-TEST_F(MergeTest, ExcludedReplicaReportsUnmergedFramesAndKeepsThemUntilExpiry) {
+TEST_F(MergeTest, ExcludedReplicaKeepsUnmergedDataUntilExpiryWhileItsNodeVotesAgain) {
   send_frames(25);
   roll_back_frames(20);
+  const std::string body = nodes["c"].segments.at({{kChannelId, kSourceLog}, 1})->body();
+  const auto count_copies = [&] {
+    return std::ranges::count_if(nodes["c"].segments,
+                                 [&](const auto& entry) { return entry.second->body() == body; });
+  };
   merge_tails();
   for (int count = 0; count < 2; ++count) {
     restart_process("c");
     advance_time(kDefaultRetention - 1s);
-    EXPECT_THAT(get_status("c").stop_reason(),
-                testing::MatchesRegex(".*next_frame_index=25;.*next_frame_index=45"));
-    EXPECT_EQ(nodes["c"].segments.size(), 2);
+    EXPECT_EQ(count_copies(), 1);
   }
+  ASSERT_EQ(count_events("c", "unmerged_frames_found"), 1);
+  EXPECT_THAT(std::ranges::find(nodes["c"].events, "unmerged_frames_found", &Event::name)->detail,
+              testing::MatchesRegex(".*next_frame_index=25;.*next_frame_index=45"));
+  EXPECT_EQ(run_controller_step(), "unmerged_data_archived");
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  EXPECT_TRUE(get_status("c").active());
+}
+
+// The broadcaster may send those frames again, so the old name must not list them.
+TEST_F(MergeTest, UnacknowledgedFramesOfTheExcludedReplicaGetNoArchive) {
+  send_frames(25);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log_number() == kFrameLog && send.destination != "c" &&
+           send.message.log().has_append_request();
+  };
+  send_frames(2);
+  nodes["y"].core.reset();
+  fail_replicas();
+  drop_filter = nullptr;
+  merge_tails();
+  return_excluded_replica("merge_verified");
   EXPECT_EQ(count_events("c", "unmerged_frames_found"), 1);
-  EXPECT_EQ(run_controller_step(), "none");
-  EXPECT_EQ(get_status("c").stop_reason(), "");
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
 }
 
 TEST_F(MergeTest, RenditionThatIsAheadOfTheMergedFramesIsNotMerged) {

@@ -4,6 +4,7 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/merge_archive.h"
 #include "core/overloaded.h"
 #include "runtime/context.h"
 
@@ -43,8 +44,10 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
             if (event.name == "lease_acquired") observe_lease(node, event);
           },
           [&](const StartEncoder& start) {
-            encoder_logs_[{node.get_address(), start.encoder_id}] =
-                get_log_id({start.parameters.channel, start.parameters.rendition});
+            const std::string& name = start.parameters.channel;
+            encoder_logs_[{node.get_address(), start.encoder_id}] = {
+                channel_ids_[name],
+                get_log_id({name.substr(0, name.find('@')), start.parameters.rendition}).number};
           },
           [&](const RunEncoder& run) {
             const LogAudit& log = logs_[encoder_logs_.at({node.get_address(), run.encoder_id})];
@@ -56,6 +59,7 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
 }
 
 void Auditor::observe_lease(NodeHost& node, const Event& event) {
+  channel_ids_[event.channel] = event.log_id.channel_id;
   const NodeHost* previous_holder = find_holder(event.log_id);
   LogAudit& log = logs_[event.log_id];
   require(log.holders.try_emplace(event.epoch, &node).second, "P11",
@@ -102,14 +106,19 @@ void Auditor::observe_stored_segment(const StoreSegment& store) {
 
 void Auditor::observe_deletion(NodeHost& node, SegmentKey key) const {
   const pb::ChannelConfig* config = find_channel(key.log_id.channel_id);
-  // After a replacement, a node may rightly act on a membership that excludes it.
-  if (config == nullptr || config->membership().number() > 1 ||
-      !node.get_disk().has_valid_segment(key)) {
-    return;
-  }
+  if (config == nullptr || !node.get_disk().has_valid_segment(key)) return;
   const pb::SegmentInfo& info = node.get_disk().get_image().segments.at(key)->info();
   const std::string name =
       format_rendition_name(get_rendition(*config, key.log_id.number).name(), info.generation());
+  // A replaced replica hands its segments over. A merge after a rollback moves some to its archive.
+  const auto has_copy = [&](NodeHost* other) {
+    return other != &node && other->get_disk().get_image().segments.contains(key);
+  };
+  if (config->membership().number() > 1 &&
+      (std::ranges::any_of(cluster_->get_nodes(), has_copy) ||
+       history_->get_renditions().at({config->name(), name}).has_lost_suffix)) {
+    return;
+  }
   const Duration remaining =
       history_->find_segment({config->name(), name}, key.sequence)->retention_deadline -
       cluster_->get_environment().get_time();
@@ -134,17 +143,19 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
   const auto add_copy = [&](Copies& copies, const std::string& payload) {
     copies[{record.epoch(), record.index(), payload}].insert(node.get_info().cabinet());
   };
+  const pb::ChannelConfig* config = find_channel(log_id.channel_id);
+  const LogId viewer_log_id{config == nullptr ? log_id.channel_id : config->id(), log_id.number};
   if (record.has_frame()) {
     const pb::FrameState& state = record.state().frames();
     add_copy(frames_[{state.session_id(), state.next_frame_index() - 1}], record.frame().payload());
   } else if (record.chunk().ends_segment()) {
-    add_copy(last_chunks_[{log_id, record.state().checkpoint().next_sequence() - 1}],
+    add_copy(last_chunks_[{viewer_log_id, record.state().checkpoint().next_sequence() - 1}],
              record.chunk().payload() + record.chunk().part_end().segment_suffix());
   } else if (record.chunk().has_part_end()) {
     const pb::Checkpoint& checkpoint = record.state().checkpoint();
-    add_copy(
-        last_part_chunks_[{log_id, {checkpoint.next_sequence(), checkpoint.parts().count() - 1}}],
-        record.chunk().payload());
+    add_copy(last_part_chunks_[{viewer_log_id,
+                                {checkpoint.next_sequence(), checkpoint.parts().count() - 1}}],
+             record.chunk().payload());
   }
 }
 
@@ -205,6 +216,9 @@ LogId Auditor::get_log_id(const RenditionKey& key) const {
 const pb::ChannelConfig* Auditor::find_channel(ChannelId channel_id) const {
   for (const auto& [name, config] : cluster_->get_channels()) {
     if (config.id() == channel_id) return &config;
+    for (const pb::Merge& merge : config.merges()) {
+      if (get_merge_archive_id(config, merge) == channel_id) return &config;
+    }
   }
   return nullptr;
 }

@@ -62,6 +62,7 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
 
   const Cluster* cluster_ = nullptr;
+  std::map<std::string, ChannelId> channel_ids_;  // By name. Includes the archives of merges.
   History* history_ = nullptr;
   std::map<LogId, LogAudit> logs_;
   std::map<SegmentKey, Copies> last_chunks_;

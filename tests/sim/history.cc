@@ -112,6 +112,19 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
                               Sequence listed_sequence, const ViewerResponse& response) {
   require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
   const RenditionKey key{request.channel, request.rendition};
+  if (request.kind == ViewerRequest::Kind::kSegment && response.status == 503 &&
+      renditions_.contains(key)) {
+    const RenditionHistory& rendition = renditions_.at(key);
+    const SegmentHistory* segment = find_segment(key, request.sequence.value_or(0));
+    const bool was_listed =
+        request.part_index ? rendition.parts.was_listed(
+                                 {request.sequence.value_or(0), *request.part_index}, request_time)
+                           : segment != nullptr && segment->listing_time;
+    require(!was_listed || rendition.has_lost_suffix ||
+                response.body->find("rendition_shed") == std::string::npos,
+            "P3", "{} or its part was listed, but is refused as shed",
+            format_segment(key, request.sequence.value_or(0)));
+  }
   if (request.kind == ViewerRequest::Kind::kSegment && request.part_index) {
     record_part_response(request, request_time, response);
   } else if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {

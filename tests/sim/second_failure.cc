@@ -64,12 +64,7 @@ bool SecondFailure::run() {
   }
   environment_.run_for(random_.draw_duration(0s, 8s));
   faults_.heal_all();
-  // A replica with unmerged frames keeps them, and its node is the only spare of a small cluster.
   environment_.run_for(kCatchUpTimeout);
-  if (cluster_.get_context().event_counts.contains("unmerged_frames_found") &&
-      cluster_.get_cabinets().size() == 3) {
-    environment_.run_for(cluster_.get_scenario().retention);
-  }
   return true;
 }
 

@@ -261,16 +261,28 @@ void Workload::fetch_interrupted_parts() {
   if (!ends.empty()) environment_.run_for(LivenessLimits().rewind_delay + kCheckInterval);
 }
 
-// A listed part whose commit the survivors could not prove is refused as shed, and counted.
+void Workload::check_merged_playlists() {
+  bool has_requests = false;
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    if (cluster_.get_channels().at(key.channel).merges().empty()) continue;
+    client_.send_request(cluster_.select_random_node(),
+                         {.kind = ViewerRequest::Kind::kPlaylist,
+                          .channel = key.channel,
+                          .rendition = key.rendition},
+                         {});
+    has_requests = true;
+  }
+  if (has_requests) environment_.run_for(LivenessLimits().rewind_delay);
+}
+
 void Workload::fetch_part(const RenditionKey& key, MediaId part, bool is_listed) {
   const auto is_pending = std::make_shared<bool>(is_listed);
   client_.send_hedged_request(
       cluster_.select_random_node(), create_part_request(ViewerRequest::Kind::kSegment, key, part),
       kHedgeInterval, [this, is_pending](NodeHost&, const ViewerResponse& response) {
         if (!*is_pending) return true;
-        if (response.status != 200 && response.status != 410 && !is_shed(response)) return false;
-        ++cluster_.get_context()
-              .event_counts[is_shed(response) ? "merged_part_refused" : "merged_part_served"];
+        if (response.status != 200 && response.status != 410) return false;
+        ++cluster_.get_context().event_counts["merged_part_served"];
         *is_pending = false;
         return true;
       });

@@ -52,6 +52,8 @@ class Workload {
   void finish_sessions();
   // Checks that every segment within its retention can be fetched, each at one running node.
   void fetch_retained_segments();
+  // Reloads the playlists of merged channels. An archive must hold every acknowledged frame.
+  void check_merged_playlists();
   // Requests the parts of each segment that a merge interrupted, under the old name.
   void fetch_interrupted_parts();
 

@@ -91,10 +91,14 @@ TEST_F(TranscodeTest, StandbyStopsFetchingAfterOutage) {
   EXPECT_EQ(reply_count, 0);
 }
 
-TEST_F(TranscodeTest, SegmentIsSavedIfWritersGetNoAcknowledgement) {
+TEST_F(TranscodeTest, SegmentIsSavedIfWritersGetNoAcknowledgementOfFramesOrCommitRecords) {
   start_stream();
-  drop_filter = [](const NodeId&, const SendMessage& send) {
-    return send.message.log().has_append_reply();
+  drop_filter = [log_numbers = std::set<LogNumber>{kFrameLog}](const NodeId&,
+                                                               const SendMessage& send) mutable {
+    for (const pb::Record& record : send.message.log().append_request().records()) {
+      if (!record.has_chunk()) log_numbers.insert(send.message.log_number());
+    }
+    return send.message.log().has_append_reply() && log_numbers.contains(send.message.log_number());
   };
   send_frames(10);
   expect_complete_first_segment();

@@ -14,7 +14,9 @@ class SyntheticEncoder final : public Encoder {
   explicit SyntheticEncoder(const EncoderParameters& parameters)
       : bitrate_bps_(parameters.bitrate_bps), salt_(parameters.salt) {
     if (parameters.state.empty()) {
-      state_ = create_initial_state(parameters.channel, parameters.rendition);
+      // Viewers know the archive "final@merge1" as the channel "final".
+      state_ = create_initial_state(parameters.channel.substr(0, parameters.channel.find('@')),
+                                    parameters.rendition);
       header_.initial_state = state_;
     } else {
       restore_state(parameters.state);

@@ -123,6 +123,7 @@ std::optional<RepairStep> leave_sealed_phase(pb::ChannelConfig& config,
   merge->set_number(get_last_merge(config).number() + 1);
   merge->set_generation_offset(get_last_merge(config).generation_offset() + config.end_count());
   merge->set_membership_number(membership.number());
+  *merge->mutable_survivors() = membership.survivors();
   for (const NodeId& node_id : membership.replicas()) {
     if (!contains_node(survivors, node_id)) merge->set_excluded_replica(node_id);
   }
@@ -130,6 +131,28 @@ std::optional<RepairStep> leave_sealed_phase(pb::ChannelConfig& config,
   if (config.merges_size() == kMaxMergeCount) config.mutable_merges()->DeleteSubrange(0, 1);
   *config.add_merges() = *std::move(merge);
   return step;
+}
+
+// Records what the excluded replica of a merge has found on its return.
+std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
+                                               const ChannelReports& reports) {
+  for (pb::Merge& merge : *config.mutable_merges()) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), merge.excluded_replica());
+    if (merge.outcome() != pb::MERGE_OUTCOME_UNKNOWN ||
+        report.excluding_merge_number() != merge.number())
+      continue;
+    const bool needs_archive = report.has_unmerged_commits();
+    merge.set_outcome(needs_archive ? pb::MERGE_OUTCOME_ARCHIVED : pb::MERGE_OUTCOME_COMPLETE);
+    // A lower tail may lack a record that the survivors have listed.
+    for (int number = 0; needs_archive && number < merge.logs_size(); ++number) {
+      merge.mutable_logs(number)->set_is_archived(
+          std::ranges::count(report.current_log_numbers(), static_cast<LogNumber>(number)) > 0);
+    }
+    return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified",
+                      fmt::format("merge_number={}, excluded_replica={}", merge.number(),
+                                  merge.excluded_replica())};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -149,6 +172,7 @@ std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelR
                                        const std::function<bool(const NodeId&)>& is_lost) {
   pb::Membership& membership = *config.mutable_membership();
   if (membership.sealed()) return leave_sealed_phase(config, reports);
+  if (std::optional<RepairStep> step = record_merge_outcome(config, reports)) return step;
   const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
     return reports.get_replica(config.id(), node_id);
   };

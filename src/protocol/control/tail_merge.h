@@ -19,7 +19,8 @@ namespace vmesh::control {
                                           const ChannelReports& reports);
 
 // Seals the membership of a channel that waits for a replica for which `is_lost` holds, merges the
-// tails of a sealed one, or admits the node of the excluded replica again with an empty disk.
+// tails of a sealed one, records the outcome of a merge, or admits the node of the excluded replica
+// again with empty logs.
 [[nodiscard]] std::optional<RepairStep> update_merge(
     pb::ChannelConfig& config, const ChannelReports& reports,
     const std::function<bool(const NodeId&)>& is_lost);

@@ -7,7 +7,9 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "core/merge_archive.h"
 #include "core/merges.h"
+#include "log/commit_record.h"
 #include "log/disk_usage.h"
 #include "log/link_delay.h"
 #include "log/sessions.h"
@@ -45,7 +47,7 @@ bool is_near_segment_end(const pb::LogState& state, Duration margin) {
 std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
   std::uint32_t end_count = std::numeric_limits<std::uint32_t>::max();
   for (const auto& log : logs) {
-    const pb::LogState& state = log->get_records().get_state(log->get_records().get_commit_index());
+    const pb::LogState& state = log->get_records().get_state(log->get_applied_index());
     if (state.checkpoint().paused()) continue;
     end_count = std::min(end_count, (state.has_frames() ? state.frames().broadcast()
                                                         : state.checkpoint().broadcast())
@@ -282,7 +284,7 @@ void ChannelReplica::handle_tick() {
 }
 
 bool ChannelReplica::is_recovering() const {
-  if (lifecycle_.is_stopped() || !config_.initialized() ||
+  if (lifecycle_.is_stopped() || !config_.initialized() || is_merge_archive(config_) ||
       !contains_node(config_.membership().replicas(), context_.get_node_id())) {
     return false;
   }
@@ -320,7 +322,8 @@ std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
   for (LogIndex index = std::min<LogIndex>(records.get_commit_index() + 1, tail.index);
        index <= tail.index; ++index) {
     is_awaited |=
-        is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration);
+        is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration) ||
+        (index > records.get_base_index() && is_commit_record(records.get_record(index)));
   }
   if (!is_awaited) return {};
   std::vector<NodeId> learners;
@@ -494,6 +497,19 @@ StoredChannel ChannelReplica::release_data() {
 RenditionStore* ChannelReplica::find_store(LogNumber number) {
   if (lifecycle_.is_stopped()) return nullptr;
   return number >= kSourceLog && number < logs_.size() ? &logs_[number]->get_store() : nullptr;
+}
+
+std::deque<SegmentKey> ChannelReplica::list_renamed_segments(const pb::Merge& merge) const {
+  std::deque<SegmentKey> keys;
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    const SegmentArchive& archive = logs_[number]->get_store().get_archive();
+    Sequence lower_bound = merge.logs(static_cast<int>(number)).first_renamed_sequence();
+    while (const std::optional<Sequence> sequence = archive.find_first_from(lower_bound)) {
+      keys.push_back({logs_[number]->get_id(), *sequence});
+      lower_bound = *sequence + 1;
+    }
+  }
+  return keys;
 }
 
 pb::ReplicaReport ChannelReplica::create_report() const {

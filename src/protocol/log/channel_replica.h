@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -60,6 +61,7 @@ class ChannelReplica {
   [[nodiscard]] const ReplicaLifecycle& get_lifecycle() const { return lifecycle_; }
   // Returns null if the replica is stopped, or unless `number` is a rendition log of the channel.
   [[nodiscard]] RenditionStore* find_store(LogNumber number);
+  [[nodiscard]] std::deque<SegmentKey> list_renamed_segments(const pb::Merge& merge) const;
   [[nodiscard]] std::optional<OrphanedFrameLog> find_orphaned_frame_log() const;
   [[nodiscard]] pb::ReplicaReport create_report() const;
   [[nodiscard]] std::size_t get_byte_count() const;

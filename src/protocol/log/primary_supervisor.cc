@@ -42,7 +42,7 @@ bool PrimarySupervisor::needs_primary(const pb::ChannelConfig& config) const {
   // The first record after a merge ends the old playlist.
   return frames_.get_state(last_input_index).frames().open() ||
          checkpoint.input_index() < last_input_index || checkpoint.paused() ||
-         records.get_commit_index() < tail.index || tail.epoch < get_last_merge(config).epoch();
+         log_.get_applied_index() < tail.index || tail.epoch < get_last_merge(config).epoch();
 }
 
 void PrimarySupervisor::check_progress() {

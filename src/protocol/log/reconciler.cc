@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/channel.h"
+#include "core/merge_archive.h"
 #include "log/incarnations.h"
 #include "log/link_delay.h"
 
@@ -90,6 +91,13 @@ void Reconciler::send_request(const NodeId& peer) {
   context_.send(peer, std::move(message));
 }
 
+// The archive of a merge starts from the disk of its first replica alone.
+bool Reconciler::has_intact_archive_source() const {
+  if (!is_merge_archive(config_)) return false;
+  const NodeId& source = config_.membership().replicas(0);
+  return source == context_.get_node_id() ? intact_ : replies_.at(source).intact;
+}
+
 std::vector<NodeId> Reconciler::select_sources_after_restart() const {
   const NodeId& self = context_.get_node_id();
   const bool unused =
@@ -105,7 +113,7 @@ std::vector<NodeId> Reconciler::select_sources_after_restart() const {
       intact_count += reply->second.intact ? 1 : 0;
     }
     // A majority of empty disks may have been the only holders of a committed record.
-    if (2 * intact_count <= set->size() && !unused) return {};
+    if (2 * intact_count <= set->size() && !unused && !has_intact_archive_source()) return {};
   }
   std::vector<NodeId> sources;
   for (const auto& [peer, reply] : replies_) sources.push_back(peer);

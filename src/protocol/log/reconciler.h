@@ -50,6 +50,7 @@ class Reconciler {
   [[nodiscard]] std::vector<NodeId> select_sources_after_restart() const;
   [[nodiscard]] std::vector<NodeId> select_sources_for_joining() const;
   [[nodiscard]] bool copy_missing_records(const std::vector<NodeId>& sources);
+  [[nodiscard]] bool has_intact_archive_source() const;
   void send_request(const NodeId& peer);
 
   ReplicaEnvironment& environment_;

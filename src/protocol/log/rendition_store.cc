@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/digest.h"
+#include "log/commit_record.h"
 
 namespace vmesh::log {
 namespace {
@@ -30,7 +31,10 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
     publish_live_edge(listener, nullptr);
   }
   const LogIndex old_applied_index = assembler_.get_applied_index();
+  observe_listed_index(get_durable_commit_index(records_, records_.get_commit_index()));
   while (assembler_.get_applied_index() < records_.get_commit_index()) {
+    const LogIndex index = assembler_.get_applied_index() + 1;
+    if (index > proven_index_ && needs_commit_record(records_.get_record(index))) break;
     const SegmentAssembler::Step step = assembler_.apply_next(records_);
     if (step.segment && !step.segment->info().has_part_index()) {
       archive_.add(step.segment);
@@ -83,9 +87,9 @@ void RenditionStore::complete_confirmations() {
 }
 
 // Checkpoint.parts also counts the parts without bytes, which get no index.
-MediaId RenditionStore::compute_tail_part() const {
+MediaId RenditionStore::compute_next_part(LogIndex last_index) const {
   SegmentAssembler assembler = assembler_;
-  while (assembler.get_applied_index() < records_.get_tail().index) assembler.apply_next(records_);
+  while (assembler.get_applied_index() < last_index) assembler.apply_next(records_);
   return get_next_part(assembler.get_live_edge());
 }
 

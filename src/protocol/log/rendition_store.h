@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -21,6 +22,8 @@ class RenditionStore {
 
   // Call after each change of the log. Calls the functions of `listener` that are set.
   void apply_committed(const SavedSegments::Listener& listener);
+  // A peer has listed the records up to `index`, so they need no commit record here.
+  void observe_listed_index(LogIndex index) { proven_index_ = std::max(proven_index_, index); }
   // See SavedSegments::confirm_live_edge.
   void confirm_live_edge(ConfirmCallback callback);
   void handle_tick(Duration retention);
@@ -29,8 +32,10 @@ class RenditionStore {
   [[nodiscard]] bool is_archived() const;
 
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return assembler_.get_live_edge(); }
-  // Returns the first part that the live edge would not list if every record were committed.
-  [[nodiscard]] MediaId compute_tail_part() const;
+  // The live edge includes the records up to this one. It can be below the commit index.
+  [[nodiscard]] LogIndex get_applied_index() const { return assembler_.get_applied_index(); }
+  // Returns the first part that the live edge would not list after the record at `last_index`.
+  [[nodiscard]] MediaId compute_next_part(LogIndex last_index) const;
   [[nodiscard]] SegmentPointer find_open_part(MediaId media_id) const {
     return assembler_.find_part(media_id);
   }
@@ -56,6 +61,7 @@ class RenditionStore {
   RecordLog& records_;
   SegmentAssembler assembler_;
   SegmentArchive archive_;
+  LogIndex proven_index_ = 0;        // Two replicas have synced a proof that it is committed.
   std::deque<Boundary> boundaries_;  // Possible bases that wait for their segments to be durable.
   std::deque<Confirmation> confirmations_;
 };

@@ -7,6 +7,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/merges.h"
+#include "log/commit_record.h"
 #include "log/incarnations.h"
 
 namespace vmesh::log {
@@ -23,13 +24,17 @@ pb::SealedLog create_sealed_log(const ReplicaLog& log, bool has_parts) {
   sealed.mutable_input()->set_epoch(checkpoint.input_epoch());
   sealed.mutable_input()->set_index(checkpoint.input_index());
   sealed.set_next_sequence(checkpoint.next_sequence());
-  // A restart forgets the commit index, but not the segments that were stored because of it.
+  if (log.get_id().number == kFrameLog) return sealed;
+  // A restart forgets the commit index, but not the commit records or the stored segments.
+  const RecordLog& records = log.get_records();
+  const LogIndex tail_index = records.get_tail().index;
+  const MediaId saved_end = log.get_store().compute_next_part(
+      std::max(records.get_commit_index(), get_durable_commit_index(records, tail_index)));
   const auto& stored = status.stored_segments();
   sealed.set_saved_end(
-      std::max(status.live_edge().next_sequence(), stored.empty() ? 0 : stored.rbegin()->end()));
-  if (!has_parts || log.get_id().number == kFrameLog) return sealed;
-  sealed.set_next_part_index(log.get_store().compute_tail_part().part_index);
-  const MediaId saved_end = get_next_part(log.get_store().get_live_edge());
+      std::max<Sequence>(saved_end.sequence, stored.empty() ? 0 : stored.rbegin()->end()));
+  if (!has_parts) return sealed;
+  sealed.set_next_part_index(log.get_store().compute_next_part(tail_index).part_index);
   if (saved_end.sequence == sealed.saved_end()) sealed.set_saved_part_count(saved_end.part_index);
   return sealed;
 }
@@ -61,12 +66,8 @@ ReplicaLifecycle::ReplicaLifecycle(ReplicaEnvironment& environment, ReplicaLogs&
 
 bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   const NodeId& self = context_.get_node_id();
-  for (const pb::Merge& merge : config.merges()) {
-    if (!is_stopped() && config_.has_membership() && merge.excluded_replica() == self &&
-        config_.membership().number() < merge.membership_number()) {
-      exclude(merge);
-    }
-  }
+  const pb::Merge* merge = find_excluding_merge(config);
+  if (merge != nullptr && !is_stopped()) exclude(*merge);
   if (is_stopped()) return false;
   const bool is_unchanged =
       state_entry_number_ != 0 && config.membership().number() == config_.membership().number();
@@ -94,6 +95,23 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   return true;
 }
 
+const pb::Merge* ReplicaLifecycle::find_excluding_merge(const pb::ChannelConfig& config) const {
+  for (const pb::Merge& merge : config.merges()) {
+    if (config_.has_membership() && merge.excluded_replica() == context_.get_node_id() &&
+        config_.membership().number() < merge.membership_number()) {
+      return &merge;
+    }
+  }
+  return nullptr;
+}
+
+const pb::Merge* ReplicaLifecycle::find_unverified_merge() const {
+  const auto merge =
+      std::ranges::find(config_.merges(), excluding_merge_number_, &pb::Merge::number);
+  return merge != config_.merges().end() && merge->outcome() == pb::MERGE_OUTCOME_UNKNOWN ? &*merge
+                                                                                          : nullptr;
+}
+
 // The logs may continue a history that the survivors have replaced.
 void ReplicaLifecycle::exclude(const pb::Merge& merge) {
   const RecordLog& frames = logs_[kFrameLog]->get_records();
@@ -110,10 +128,8 @@ void ReplicaLifecycle::exclude(const pb::Merge& merge) {
                    .name = has_unmerged_frames ? "unmerged_frames_found" : "replica_excluded",
                    .log_id = log_id_,
                    .detail = environment_.stop_reason});
-  excluding_merge_number_ = merge.number();
+  excluding_merge_number_ = intact_ ? merge.number() : 0;
   enter_state(State::kInactive);
-  expiry_time_ =
-      context_.get_time() + (has_unmerged_frames ? get_retention(config_) : Duration::zero());
 }
 
 void ReplicaLifecycle::enter_state(State state) {
@@ -151,7 +167,7 @@ void ReplicaLifecycle::handle_peer_status(const pb::ReplicaStatus& status) {
 }
 
 void ReplicaLifecycle::handle_copy_confirmation(const NodeId& source) {
-  if (!is_former()) return;
+  if (!is_former() || find_unverified_merge() != nullptr) return;
   confirming_members_.insert(source);
   if (has_quorum(config_.membership(),
                  [&](const NodeId& id) { return confirming_members_.contains(id); })) {
@@ -219,7 +235,10 @@ void ReplicaLifecycle::fill_report(pb::ReplicaReport& report) const {
   report.set_reconciling(state_ == State::kReconciling);
   report.set_stopped(is_stopped());
   report.set_reconciled_membership_number(reconciled_membership_number_);
-  if (state_ != State::kSealed || !environment_.wal.is_synced(state_entry_number_)) return;
+  if (!environment_.wal.is_synced(state_entry_number_)) return;
+  if (find_unverified_merge() != nullptr)
+    report.set_excluding_merge_number(excluding_merge_number_);
+  if (state_ != State::kSealed) return;
   report.set_sealed_membership_number(config_.membership().number());
   for (const auto& log : logs_) {
     *report.add_sealed_logs() = create_sealed_log(*log, config_.low_latency());

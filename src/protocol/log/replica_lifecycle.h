@@ -36,8 +36,10 @@ class ReplicaLifecycle {
   [[nodiscard]] bool is_intact() const { return intact_; }
   // A stopped replica never votes or serves again. It only keeps its data, until it has expired.
   [[nodiscard]] bool is_stopped() const { return !environment_.stop_reason.empty(); }
-  // Returns 0 unless a merge has stopped the replica.
-  [[nodiscard]] std::uint32_t get_excluding_merge_number() const { return excluding_merge_number_; }
+  // Returns the merge of `config` that has continued without this replica's logs, or null.
+  [[nodiscard]] const pb::Merge* find_excluding_merge(const pb::ChannelConfig& config) const;
+  // Returns the merge that excluded this node's previous replica, until it has an outcome.
+  [[nodiscard]] const pb::Merge* find_unverified_merge() const;
   // A former replica is neither a member nor retiring. It offers its segments to the members, and
   // expires once a quorum of them holds its data, or else after the retention period.
   [[nodiscard]] bool is_former() const { return !is_stopped() && expiry_time_.has_value(); }

@@ -260,6 +260,7 @@ void ReplicaLog::handle_copy_reply(const NodeId& source, const pb::CopyReply& re
 }
 
 bool ReplicaLog::adopt_base(const pb::LogBase& base) {
+  if (store_) store_->observe_listed_index(base.summary().index());
   for (const pb::EpochEnd& end : base.epoch_ends()) advance_commit(get_position(end));
   advance_commit(get_position(base.summary()));
   if (base.summary().index() <= records_.get_commit_index()) return true;
@@ -351,8 +352,9 @@ pb::LogStatus ReplicaLog::create_status() const {
   pb::LogStatus status;
   *status.mutable_fence() = lease_.get_fence();
   *status.mutable_tail() = records_.summarize(records_.get_tail().index);
-  status.set_commit_epoch(records_.get_commit().epoch);
-  status.set_commit_index(records_.get_commit_index());
+  // Peers expect stored_segments to include every segment up to this record.
+  status.set_commit_epoch(records_.get_epoch(get_applied_index()));
+  status.set_commit_index(get_applied_index());
   status.set_lease_live(environment_.active && lease_.is_live());
   if (store_) {
     store_->get_archive().fill_status(status);

@@ -78,6 +78,10 @@ class ReplicaLog {
   // Requires a rendition log.
   [[nodiscard]] RenditionStore& get_store() { return store_.value(); }
   [[nodiscard]] const RenditionStore& get_store() const { return store_.value(); }
+  // The commit index, or that of the last record before one that waits for its commit record.
+  [[nodiscard]] LogIndex get_applied_index() const {
+    return store_ ? store_->get_applied_index() : records_.get_commit_index();
+  }
   // When the tail last changed.
   [[nodiscard]] MonotonicTime get_append_time() const { return append_time_; }
 

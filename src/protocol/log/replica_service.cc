@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/merge_archive.h"
 
 namespace vmesh::log {
 namespace {
 
 constexpr Duration kRecoveryInterval = 1s;
+// A write-ahead log that no recovery has repaired for this long counts as lost at the controllers.
+constexpr Duration kDiskFailureTimeout = 10s;
 constexpr Duration kShareInterval = 250ms;
 constexpr Duration kIdleTickInterval = 1s;
 // A playlist's window, after which a replica's demand reflects a new bitrate.
@@ -34,7 +37,9 @@ ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered
       start_time_(context.get_time()),
       snapshot_time_(start_time_ + kSnapshotDelay) {
   for (auto& [channel_id, stored] : replay_wal(recovered.wal_entries, recovered.segment_sizes)) {
-    if (stored.header) context_.get_directory().update_channel(stored.header->config());
+    if (stored.header && !stored.header->config().name().empty()) {
+      context_.get_directory().update_channel(stored.header->config());
+    }
     unclaimed_[channel_id] = {std::move(stored), start_time_};
   }
 }
@@ -67,6 +72,7 @@ void ReplicaService::start_replica(const pb::ChannelConfig& config, StoredChanne
 }
 
 StoredChannel ReplicaService::release_data(ChannelId channel_id) {
+  copiers_.erase(channel_id);
   if (const auto replica = replicas_.extract(channel_id)) return replica.mapped()->release_data();
   if (auto unclaimed = unclaimed_.extract(channel_id)) return std::move(unclaimed.mapped().stored);
   return {};
@@ -91,18 +97,42 @@ StoredChannel ReplicaService::delete_data(ChannelId channel_id, const StoredChan
   return kept;
 }
 
-void ReplicaService::expire_replica(ChannelId channel_id) {
+void ReplicaService::advance_exclusion(ChannelId channel_id) {
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(channel_id);
-  const auto merge = std::ranges::find(
-      config.merges(), find_replica(channel_id)->get_lifecycle().get_excluding_merge_number(),
-      &pb::Merge::number);
+  const ChannelReplica& replica = *find_replica(channel_id);
+  const pb::Merge* merge = replica.get_lifecycle().find_excluding_merge(config);
+  if (merge == nullptr || !wal_.is_healthy()) return;
+  SegmentCopier& copier =
+      copiers_
+          .try_emplace(channel_id, context_, replica.list_renamed_segments(*merge),
+                       get_merge_archive_id(config, *merge))
+          .first->second;
+  copier.handle_tick();
+  if (!copier.is_finished()) return;
   const StoredChannel stored = release_data(channel_id);
-  if (merge != config.merges().end()) {
-    // The survivors may not have backfilled the segments before the merge.
-    return start_replica(config, delete_data(channel_id, stored, &*merge));
+  stage_archive(config, *merge, stored);
+  // The survivors may not have backfilled the segments before the merge.
+  StoredChannel kept = delete_data(channel_id, stored, merge);
+  kept.header.emplace().set_excluding_merge_number(
+      stored.header.value_or(pb::ChannelHeader()).excluding_merge_number());
+  start_replica(config, std::move(kept));
+}
+
+// The data stays unclaimed unless a controller decides that the merge needs its archive.
+void ReplicaService::stage_archive(const pb::ChannelConfig& config, const pb::Merge& merge,
+                                   StoredChannel stored) {
+  const ChannelId archive_id = get_merge_archive_id(config, merge);
+  if (replicas_.contains(archive_id)) return;
+  pb::ChannelHeader& header = stored.header.emplace();
+  header.set_intact(true);
+  header.mutable_config()->set_retention_ms(config.retention_ms());
+  for (auto& [number, log] : stored.logs) {
+    const Sequence first_sequence = merge.logs(static_cast<int>(number)).first_renamed_sequence();
+    log.segment_sizes.erase(log.segment_sizes.begin(),
+                            log.segment_sizes.lower_bound(first_sequence));
   }
-  delete_data(channel_id, stored);
-  handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
+  write_stored_channel(archive_id, stored);
+  unclaimed_[archive_id] = {std::move(stored), context_.get_time()};
 }
 
 void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
@@ -129,12 +159,14 @@ void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartb
 }
 
 void ReplicaService::handle_segment_stored(const SegmentStored& stored) {
+  for (auto& [channel_id, copier] : copiers_) copier.handle_stored(stored);
   if (RenditionStore* store = find_store(stored.key.log_id)) {
     store->get_archive().handle_stored(stored);
   }
 }
 
 void ReplicaService::handle_segment_loaded(const SegmentLoaded& loaded) {
+  for (auto& [channel_id, copier] : copiers_) copier.handle_loaded(loaded);
   if (ChannelReplica* replica = find_replica(loaded.key.log_id.channel_id)) {
     replica->handle_segment_loaded(loaded);
   }
@@ -146,13 +178,23 @@ bool ReplicaService::is_busy() const {
 
 void ReplicaService::handle_tick() {
   std::vector<ChannelId> expired_channels;
+  std::vector<ChannelId> stopped_channels;
   const bool includes_idle = idle_throttle_.try_acquire(context_.get_time(), kIdleTickInterval);
   for (const auto& [channel_id, replica] : replicas_) {
     if (replica->is_idle() && !includes_idle) continue;
     replica->handle_tick();
-    if (replica->get_lifecycle().has_expired()) expired_channels.push_back(channel_id);
+    if (replica->get_lifecycle().has_expired()) {
+      expired_channels.push_back(channel_id);
+    } else if (replica->get_lifecycle().is_stopped()) {
+      stopped_channels.push_back(channel_id);
+    }
   }
-  for (const ChannelId channel_id : expired_channels) expire_replica(channel_id);
+  for (const ChannelId channel_id : expired_channels) {
+    delete_data(channel_id, release_data(channel_id));
+    handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
+  }
+  for (const ChannelId channel_id : stopped_channels) advance_exclusion(channel_id);
+  if (wal_.is_healthy() || disk_budget_.is_full()) wal_usable_time_ = context_.get_time();
   maintain_wal();
   scrubber_.handle_tick();
   expire_unclaimed();
@@ -289,7 +331,20 @@ void ReplicaService::select_replica_to_move(pb::NodeReport& report) const {
 
 void ReplicaService::fill_report(pb::NodeReport& report) const {
   for (const auto& [channel_id, replica] : replicas_) {
-    *report.add_replicas() = replica->create_report();
+    pb::ReplicaReport& entry = *report.add_replicas() = replica->create_report();
+    if (context_.get_time() - wal_usable_time_ >= kDiskFailureTimeout && !wal_.is_healthy()) {
+      entry.clear_active();
+      entry.clear_intact();
+    }
+    const ReplicaLifecycle& lifecycle = replica->get_lifecycle();
+    const pb::Merge* merge = lifecycle.find_unverified_merge();
+    if (merge == nullptr) continue;
+    const auto archive = unclaimed_.find(get_merge_archive_id(lifecycle.get_config(), *merge));
+    if (archive == unclaimed_.end()) {
+      entry.clear_excluding_merge_number();
+    } else {
+      fill_merge_report(archive->second.stored, *merge, entry);
+    }
   }
   select_replica_to_move(report);
   report.set_disk_free_bytes(disk_budget_.get_free_bytes());

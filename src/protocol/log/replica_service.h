@@ -7,6 +7,7 @@
 
 #include "log/channel_replica.h"
 #include "log/scrubber.h"
+#include "log/unmerged_data.h"
 
 namespace vmesh::log {
 
@@ -59,7 +60,10 @@ class ReplicaService : public SavedSegments {
   // may be null, has not renamed.
   StoredChannel delete_data(ChannelId channel_id, const StoredChannel& stored,
                             const pb::Merge* merge = nullptr);
-  void expire_replica(ChannelId channel_id);
+  // Moves the logs and the renamed segments of a stopped replica to the archive of the merge that
+  // has excluded it, if any, and then starts a new replica with the other segments.
+  void advance_exclusion(ChannelId channel_id);
+  void stage_archive(const pb::ChannelConfig& config, const pb::Merge& merge, StoredChannel stored);
   void expire_unclaimed();
   [[nodiscard]] std::vector<DiskUsage> list_disk_usages() const;
   void assign_disk_shares(const std::vector<DiskUsage>& usages);
@@ -77,8 +81,10 @@ class ReplicaService : public SavedSegments {
   std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
   // The data of channels that the directory does not list, or does not assign to this node.
   std::map<ChannelId, UnclaimedChannel> unclaimed_;
+  std::map<ChannelId, SegmentCopier> copiers_;  // Of excluded replicas.
   MonotonicTime start_time_;
-  std::optional<MonotonicTime> snapshot_time_;  // Set while older write-ahead log files exist.
+  MonotonicTime wal_usable_time_ = start_time_;  // When it was last healthy, or only lacked space.
+  std::optional<MonotonicTime> snapshot_time_;   // Set while older write-ahead log files exist.
   MonotonicTime sufficient_space_time_ = start_time_;  // When all demands last fitted the disk.
   Throttle recovery_throttle_;
   Throttle share_throttle_;

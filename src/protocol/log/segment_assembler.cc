@@ -89,6 +89,7 @@ void SegmentAssembler::add_ended_playlist() {
   pb::LiveEdge& ended = *live_edge_.add_ended();
   ended.set_generation(live_edge_.generation());
   ended.set_next_sequence(live_edge_.next_sequence());
+  if (live_edge_.broadcast().ended()) ended.mutable_broadcast()->set_ended(true);
   *ended.mutable_window() = live_edge_.window();
   *ended.mutable_history() = live_edge_.history();
 }

@@ -7,6 +7,7 @@
 #include "core/cause.h"
 #include "core/channel.h"
 #include "core/defects.h"
+#include "log/commit_record.h"
 #include "log/link_delay.h"
 #include "runtime/busy_tick.h"
 
@@ -116,6 +117,7 @@ void Writer::send_batch() {
     tail_ = {epoch_, tail_.index + 1};
     record.set_epoch(tail_.epoch);
     record.set_index(tail_.index);
+    record.set_commit_index(commit_index_);
   }
   for (const auto& [node_id, replica] : replicas_) {
     pb::Message message = create_append(replica);
@@ -161,16 +163,24 @@ LogIndex Writer::get_synced_index(const NodeId& replica) const {
 }
 
 void Writer::advance_commit() {
+  bool appends_commit_record = false;
   while (!uncommitted_.empty() &&
          get_position(uncommitted_.front()) <= commit_tracker_.get_commit()) {
     pb::Record& record = uncommitted_.front();
     progress_time_ = context_.get_time();
     commit_index_ = record.index();
+    // The previous primary may have failed before its last commit record.
+    appends_commit_record |=
+        needs_commit_record(record) || (record.has_epoch_start() && log_id_.number != kFrameLog);
     uncommitted_bytes_ -= get_record_size(record);
     committed_state_ = std::move(*record.mutable_state());
     uncommitted_.pop_front();
     append_times_.pop_front();
   }
+  if (!appends_commit_record || has_ended()) return;
+  pb::Record commit_record;
+  *commit_record.mutable_state() = state_;
+  append(std::move(commit_record));
 }
 
 void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,

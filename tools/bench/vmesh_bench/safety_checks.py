@@ -150,6 +150,12 @@ def check_failed_requests(history: History) -> Violations:
         if status == MALFORMED_STATUS:
             promise = "P6" if is_media else "P20"
             yield Violation(promise, time_s, f"{message}: malformed response")
+        # A probe requests only the parts that its playlist lists.
+        was_listed = list_times.get(key, time_s) < time_s or (
+            failure["request"] == "part" and failure.get("client") == "probe"
+        )
+        if is_media and was_listed and failure["code"] == "rendition_shed":
+            yield Violation("P3", time_s, f"{message}: rendition_shed after it was listed")
         if status not in (404, 410):
             continue
         if is_media:

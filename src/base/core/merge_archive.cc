@@ -1,0 +1,78 @@
+#include "core/merge_archive.h"
+
+#include <fmt/core.h>
+
+#include "core/channel.h"
+#include "core/merges.h"
+
+namespace vmesh {
+namespace {
+
+// Returns the first merge after `generation`, or null.
+const pb::Merge* find_next_merge(const pb::ChannelConfig& config, LogNumber number,
+                                 std::uint32_t generation) {
+  for (const pb::Merge& merge : config.merges()) {
+    if (generation < get_generation_offset(config, number, merge.number())) return &merge;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+ChannelId get_merge_archive_id(const pb::ChannelConfig& config, const pb::Merge& merge) {
+  return config.id() + merge.epoch();
+}
+
+pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
+                                              const pb::Merge& merge) {
+  pb::ChannelConfig archive = config;
+  archive.set_id(get_merge_archive_id(config, merge));
+  archive.set_name(fmt::format("{}@merge{}", config.name(), merge.number()));
+  archive.clear_stream_key_hash();
+  archive.clear_srt_passphrase();
+  archive.clear_srt_token_hash();
+  archive.clear_archives();
+  archive.set_end_count(config.end_count() + 1);
+  archive.clear_merges();
+  for (const pb::Merge& earlier : config.merges()) {
+    if (earlier.number() < merge.number()) *archive.add_merges() = earlier;
+  }
+  archive.clear_membership();
+  pb::Membership& membership = *archive.mutable_membership();
+  membership.set_number(merge.membership_number());
+  membership.add_replicas(merge.excluded_replica());
+  membership.mutable_replicas()->MergeFrom(merge.survivors());
+  int number = kFrameLog;
+  for (pb::RenditionConfig& rendition : *archive.mutable_renditions()) {
+    rendition.clear_handover();
+    rendition.clear_candidates();
+    if (merge.logs(++number).is_archived()) *rendition.mutable_candidates() = membership.replicas();
+  }
+  return archive;
+}
+
+bool is_merge_archive(const pb::ChannelConfig& config) {
+  return config.name().find("@merge") != std::string::npos;
+}
+
+std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config, LogNumber number,
+                                               std::uint32_t generation,
+                                               std::optional<MediaId> media_id) {
+  const pb::Merge* merge = find_next_merge(config, number, generation);
+  if (merge == nullptr || merge->outcome() != pb::MERGE_OUTCOME_ARCHIVED) return std::nullopt;
+  const pb::MergedLog& log = merge->logs(static_cast<int>(number));
+  if (!log.is_archived() ||
+      (media_id && *media_id < MediaId(log.first_renamed_sequence(), log.saved_part_count()))) {
+    return std::nullopt;
+  }
+  return get_merge_archive_id(config, *merge);
+}
+
+bool is_end_proven(const pb::ChannelConfig& config, LogNumber number, const pb::LiveEdge& ended) {
+  const pb::Merge* merge = find_next_merge(config, number, ended.generation());
+  return merge == nullptr || merge->outcome() == pb::MERGE_OUTCOME_COMPLETE ||
+         ended.broadcast().ended() ||
+         ended.next_sequence() < merge->logs(static_cast<int>(number)).first_renamed_sequence();
+}
+
+}  // namespace vmesh

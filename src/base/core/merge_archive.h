@@ -1,0 +1,34 @@
+#pragma once
+
+// The archive of a merge is a channel of its own. It continues the logs of the excluded replica
+// under the old names, if that replica has commits that the merge lacks, and then ends them.
+
+#include <cstdint>
+#include <optional>
+
+#include "core/ids.h"
+#include "core/parts.h"
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+[[nodiscard]] ChannelId get_merge_archive_id(const pb::ChannelConfig& config,
+                                             const pb::Merge& merge);
+
+// Its first replica is the excluded one. It has no stream key.
+[[nodiscard]] pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
+                                                            const pb::Merge& merge);
+
+[[nodiscard]] bool is_merge_archive(const pb::ChannelConfig& config);
+
+// Returns the archive that has `media_id` of `generation`, or its playlist if `media_id` is unset.
+[[nodiscard]] std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config,
+                                                             LogNumber number,
+                                                             std::uint32_t generation,
+                                                             std::optional<MediaId> media_id);
+
+// False if a merge has ended the playlist `ended`, and its excluded replica may have listed more.
+[[nodiscard]] bool is_end_proven(const pb::ChannelConfig& config, LogNumber number,
+                                 const pb::LiveEdge& ended);
+
+}  // namespace vmesh

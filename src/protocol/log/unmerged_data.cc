@@ -1,0 +1,68 @@
+#include "log/unmerged_data.h"
+
+#include "core/channel.h"
+#include "log/commit_record.h"
+
+namespace vmesh::log {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+// True if `state`, which follows the merged tail of log `number`, may have further media.
+bool has_unmerged_media(const pb::LogState& state, const pb::Merge& merge, LogNumber number) {
+  if (number == kFrameLog) {
+    return state.frames().next_frame_index() >
+           (state.frames().session_id() == merge.session().session_id()
+                ? merge.session().next_frame_index()
+                : 0);
+  }
+  return state.checkpoint().parts().count() > 0 ||
+         state.checkpoint().next_sequence() >
+             merge.logs(static_cast<int>(number)).first_renamed_sequence();
+}
+
+}  // namespace
+
+void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
+                       pb::ReplicaReport& report) {
+  for (const auto& [number, log] : stored.logs) {
+    if (!log.header) continue;
+    RecordLog records(log.header->base());
+    for (const auto& [index, record] : log.records) records.append(record);
+    const Position merged_tail = get_position(merge.logs(static_cast<int>(number)).tail());
+    if (records.get_tail() >= merged_tail) report.add_current_log_numbers(number);
+    const LogIndex commit_index = get_durable_commit_index(records, records.get_tail().index);
+    if (Position{records.get_epoch(commit_index), commit_index} > merged_tail &&
+        has_unmerged_media(records.get_state(commit_index), merge, number)) {
+      report.set_has_unmerged_commits(true);
+    }
+  }
+}
+
+SegmentKey SegmentCopier::get_target_key() const {
+  return {{target_id_, keys_.front().log_id.number}, keys_.front().sequence};
+}
+
+void SegmentCopier::handle_tick() {
+  if (is_finished() || !attempt_time_ || context_.get_time() < *attempt_time_) return;
+  attempt_time_.reset();
+  context_.emit(LoadSegment{keys_.front()});
+}
+
+void SegmentCopier::handle_loaded(const SegmentLoaded& loaded) {
+  if (attempt_time_ || loaded.key != keys_.front()) return;
+  if (!loaded.segment) return finish_attempt(loaded.may_be_intact);
+  context_.emit(StoreSegment{get_target_key(), loaded.segment});
+}
+
+void SegmentCopier::handle_stored(const SegmentStored& stored) {
+  if (!attempt_time_ && stored.key == get_target_key()) finish_attempt(!stored.error.empty());
+}
+
+void SegmentCopier::finish_attempt(bool needs_retry) {
+  if (!needs_retry) keys_.pop_front();
+  attempt_time_ = needs_retry ? context_.get_time() + kRetryDelay : kDistantPast;
+  handle_tick();
+}
+
+}  // namespace vmesh::log
