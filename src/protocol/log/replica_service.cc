@@ -399,6 +399,11 @@ void ReplicaService::confirm_live_edge(LogId log_id,
   }
 }
 
+Sequence ReplicaService::get_listing_floor(LogId log_id) const {
+  const RenditionStore* store = find_store(log_id);
+  return store == nullptr ? Sequence{} : store->get_archive().get_listing_floor();
+}
+
 pb::Incarnations ReplicaService::get_incarnations(ChannelId channel_id) const {
   const ChannelReplica* replica = find_replica(channel_id);
   return replica == nullptr ? pb::Incarnations() : replica->get_incarnations();

@@ -40,6 +40,7 @@ class ReplicaService : public SavedSegments {
   [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
   [[nodiscard]] SegmentPointer find_open_part(LogId log_id, MediaId media_id) const override;
   void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
+  [[nodiscard]] Sequence get_listing_floor(LogId log_id) const override;
   [[nodiscard]] pb::Incarnations get_incarnations(ChannelId channel_id) const override;
   void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) override;
 

@@ -49,6 +49,9 @@ class SavedSegments {
   virtual void confirm_live_edge(LogId log_id,
                                  std::function<void(const pb::LiveEdge&)> callback) = 0;
 
+  // Every lower segment is past its retention period, and is deleted within kRetentionMargin.
+  [[nodiscard]] virtual Sequence get_listing_floor(LogId /*log_id*/) const { return 0; }
+
   // Returns none if this node has no replica of the channel.
   [[nodiscard]] virtual pb::Incarnations get_incarnations(ChannelId channel_id) const = 0;
 

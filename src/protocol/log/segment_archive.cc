@@ -97,6 +97,10 @@ void SegmentArchive::handle_tick(Duration retention) {
       context_.emit(StoreSegment{{log_id_, sequence}, unsynced.segment});
     }
   }
+  for (const Expiry& expiry : expiries_) {
+    if (now < expiry.start_time + retention) break;
+    listing_floor_ = expiry.floor;
+  }
   const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;
   for (; !expiries_.empty() && now >= expiries_.front().start_time + delay; expiries_.pop_front()) {
     expire_below(expiries_.front().floor);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -43,6 +44,9 @@ class SegmentArchive {
   [[nodiscard]] std::map<Sequence, std::uint64_t> release_segments();
 
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
+  [[nodiscard]] Sequence get_listing_floor() const {
+    return std::max(listing_floor_, retention_floor_);
+  }
   [[nodiscard]] bool contains(Sequence sequence) const { return sizes_.contains(sequence); }
   [[nodiscard]] bool is_readable(Sequence sequence) const {
     return contains(sequence) && !unreadable_.contains(sequence);
@@ -81,6 +85,7 @@ class SegmentArchive {
   Context& context_;
   LogId log_id_;
   Sequence retention_floor_ = 0;
+  Sequence listing_floor_ = 0;               // See SavedSegments::get_listing_floor.
   std::map<Sequence, std::uint64_t> sizes_;  // Includes the keys of unsynced_.
   std::uint64_t byte_count_ = 0;             // The sum of sizes_.
   std::set<Sequence> unreadable_;            // Those of sizes_ whose last load had an I/O error.
