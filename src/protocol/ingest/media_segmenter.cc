@@ -10,6 +10,7 @@
 #include "codec/media_config.h"
 #include "core/error.h"
 #include "core/ingest_protocol.h"
+#include "ingest/frame_rate.h"
 #include "ingest/pacer.h"
 #include "ingest/stream_position.h"
 #include "log/sessions.h"
@@ -367,10 +368,9 @@ class FrameStep {
       media_.set_segment_audio_packet_count(0);
     }
     media_.set_keyframe_tolerance(get_keyframe_tolerance());
+    update_frame_rate(state_, time_ - media_.frame_time(), duration_);
     media_.set_frame_time(time_);
     set_end_time(time_ + duration_);
-    state_.set_fps(
-        std::clamp<std::int64_t>((kTicksPerSecond + duration_ / 2) / duration_, 1, kMaxFps));
     count_frame();
     if (ends_segment_after()) complete_segment();
     if (!awaits_reordered_frame()) media_.set_reorder_end_time(media_.end_time());
