@@ -11,7 +11,8 @@ void TranscodeService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
   while (entry != transcoders_.end() && entry->first.channel_id == channel_id) {
-    if (config == nullptr) {
+    // The archive of a recovered channel has no replicas, so no lease of it would ever expire.
+    if (config == nullptr || config->membership().replicas().empty()) {
       entry->second.release(pb::CAUSE_CHANNEL_DELETED);
       unlisted_log_ids_.erase(entry->first);
       entry = transcoders_.erase(entry);
