@@ -50,6 +50,29 @@ TEST_F(StoreMirrorTest, DetectsLostOwnWriteWhoseRevisionAnotherControllerRepeate
   EXPECT_TRUE(mirror.has_diverged());
 }
 
+TEST_F(StoreMirrorTest, DetectsLostWriteThatItHadReadByItsNextConflict) {
+  read_store();
+  const MemoryStore old_store = store;
+  ASSERT_TRUE(write_channel("first"));
+  read_store();
+  store = old_store;
+  ASSERT_NE(store.execute(StoreWrite{.key = "other", .value = "1"}).revision, 0);
+  ASSERT_FALSE(write_channel("second"));
+  read_store();
+  EXPECT_TRUE(mirror.has_diverged());
+}
+
+TEST_F(StoreMirrorTest, PausesAllWritesAfterRefusal) {
+  read_store();
+  mirror.write_era(1);
+  const RequestId request_id = std::get<StoreWrite>(context.take_effects().at(0)).request_id;
+  mirror.handle_write_result({.request_id = request_id, .refusal = "database space exceeded"});
+  EXPECT_FALSE(mirror.can_write_channel("final"));
+  EXPECT_EQ(mirror.find_refusal(context.get_time()), "database space exceeded");
+  context.set_time(context.get_time() + 2s);
+  EXPECT_TRUE(mirror.can_write_channel("final"));
+}
+
 TEST_F(StoreMirrorTest, WritesNothingToStoreThatStartedEraAfterItsLastRead) {
   read_store();
   ASSERT_NE(store.execute(StoreWrite{.key = std::string(kEraKey), .value = "1"}).revision, 0);

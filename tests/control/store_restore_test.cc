@@ -267,6 +267,21 @@ TEST_P(SecondStoreTest, StartsFinitelyManyErasWhenStoresHaveOneId) {
   expect_key_at_every_node(cluster, "final", "third");
 }
 
+TEST_P(SecondStoreTest, KeepsFenceWhenControllersRestart) {
+  ASSERT_NO_FATAL_FAILURE(start_two_stores(kOriginalId, kOriginalId));
+  run_with_node_restarts();
+  const auto is_fenced = [&](const NodeId& id) -> bool {
+    return cluster.wait_for_reply(cluster.start_request(id, {.kind = Kind::kGetCluster}))
+        .body["store_fenced"];
+  };
+  const NodeId fenced_id = is_fenced("c1-controller") ? "c1-controller" : "c4-controller";
+  ASSERT_TRUE(is_fenced(fenced_id));
+  cluster.restart_controllers();
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_fenced(fenced_id));
+  expect_no_further_era();
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SecondStoreTest, testing::Range(0, 6));
 
 TEST(StoreVerifierTest, KeepsStoreWhenNodeReportsToAnotherThatIsBehind) {
@@ -333,9 +348,9 @@ TEST_F(BackupTest, GivesKeysAndGenerationsToRebuiltCluster) {
   for (const auto& [id, node] : rebuilt.get_nodes())
     rebuilt.get_node(id).lost_channels = {config.id()};
   rebuilt.run_for(5s);
-  EXPECT_EQ(
-      send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).body["generation"],
-      1);
+  ASSERT_EQ(send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).status, 200);
+  // The backup's absent nodes may know later generations, so a whole range is skipped.
+  EXPECT_GE(rebuilt.get_stored_config("kept").generation(), 2000);
   EXPECT_EQ(rebuilt.get_stored_config("kept").stream_key_hash(), config.stream_key_hash());
 }
 

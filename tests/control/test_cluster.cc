@@ -6,6 +6,7 @@
 
 #include "core/channel.h"
 #include "core/overloaded.h"
+#include "net/peer_authorization.h"
 
 namespace vmesh::control {
 
@@ -152,17 +153,23 @@ void TestCluster::execute_node_effects(Node& node) {
     const pb::ChannelConfig* config = directory.find_channel(channel_id);
     if (config != nullptr && is_member(config->membership(), node_id)) node.agent->request_report();
   }
+  std::optional<DirectorySaved> saved;
   for (Effect& effect : node.context->take_effects()) {
     if (auto* send = std::get_if<SendMessage>(&effect)) send_message(node_id, std::move(*send));
-    if (auto* save = std::get_if<SaveDirectory>(&effect)) {
+    if (auto* save = std::get_if<SaveDirectory>(&effect); save != nullptr && node.syncs_directory) {
       node.snapshot = std::move(save->snapshot);
       ++node.save_count;
+      saved = DirectorySaved{save->save_number};
     }
   }
+  if (!saved) return;
+  node.agent->handle_directory_saved(*saved);
+  execute_node_effects(node);
 }
 
 void TestCluster::send_message(const NodeId& source, SendMessage send) {
   if (isolated_ids_.contains(source) || isolated_ids_.contains(send.destination)) return;
+  if (nodes_.contains(source) && !net::is_authorized(security::Role::kNode, send.message)) return;
   if (cut_links_.contains({get_cabinet(source), get_cabinet(send.destination)})) return;
   if (send.message.control().has_upload_request() && !nodes_.at(source).uploads) return;
   if (muted_ids_.contains(source) && send.message.control().has_fleet_summary()) return;
@@ -217,6 +224,7 @@ RequestId TestCluster::start_request(const NodeId& controller_id, ControlRequest
   const RequestId request_id = replies_.size() + 1;
   replies_[request_id] = {};
   request.request_id = request_id;
+  request.unix_time_ms = 1'800'000'000'000 + (now_.time_since_epoch() + clock_offset_) / 1ms;
   if (request.stream_key.empty()) request.stream_key = fmt::format("secret-{}", request_id);
   inputs_.emplace_back(controller_id, std::move(request));
   return request_id;

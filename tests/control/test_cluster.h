@@ -30,6 +30,7 @@ class TestCluster {
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
     bool uploads = true;
+    bool syncs_directory = true;
     bool disk_unavailable = false;
     bool lacks_space = false;
     std::int64_t disk_offer_bytes = 0;
@@ -64,6 +65,7 @@ class TestCluster {
   // Gives these controllers a new, empty store. All others use the first store.
   void start_second_store(StoreId id, std::set<NodeId> controller_ids);
   void restart_controllers();
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }  // Of the wall clock.
   void fail_store_writes(const NodeId& controller_id) { read_only_ids_.insert(controller_id); }
   // Writes commit, but their results report an error.
   void set_write_results_lost(bool lost) { are_write_results_lost_ = lost; }
@@ -99,6 +101,7 @@ class TestCluster {
   [[nodiscard]] pb::NodeReport create_report(const Node& node);
 
   MonotonicTime now_;
+  Duration clock_offset_{};
   std::uint64_t next_seed_ = 1;
   MemoryStore store_;
   MemoryStore second_store_;

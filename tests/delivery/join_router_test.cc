@@ -91,9 +91,11 @@ TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
 
 TEST(JoinOrderTest, OmitsTranscodedRenditionsAboveAPausedOne) {
   TestNetwork network(4, 3);
-  // The ladder of an existing channel cannot change.
+  // The ladder of a known id cannot change.
+  network.config.set_id(kLogId.channel_id + 2);
   network.config.set_deleted(true);
   network.update_config();
+  network.config.set_id(kLogId.channel_id);
   network.config.set_deleted(false);
   for (const char* name : {"240p", "144p"}) network.config.add_renditions()->set_name(name);
   network.update_config();

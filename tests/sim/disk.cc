@@ -145,7 +145,9 @@ void Disk::complete_file_operation() {
           },
           [&](const DeleteSegment& deletion) { image_.segments.erase(deletion.key); },
           [&](SaveDirectory& save) {
-            if (!is_failing) image_.directory = std::move(save.snapshot);
+            if (is_failing) return;
+            image_.directory = std::move(save.snapshot);
+            callbacks_.complete(DirectorySaved{save.save_number});
           }},
       operation);
 }

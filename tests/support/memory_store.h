@@ -31,7 +31,7 @@ class MemoryStore {
     if (get_key_revision(write.key) != write.expected_revision ||
         get_key_revision(std::string(kEraKey)) != write.era_revision ||
         get_key_revision(write.newest_key) < write.newest_revision) {
-      return {.request_id = write.request_id};
+      return {.request_id = write.request_id, .is_conflict = true};
     }
     entries_[write.key] = {write.key, write.value, ++revision_};
     return {write.request_id, revision_};

@@ -21,6 +21,7 @@ void set_stream_key(pb::ChannelConfig& config, std::string_view stream_key) {
 
 void copy_stream_key(const pb::ChannelConfig& source, pb::ChannelConfig& destination) {
   destination.set_stream_key_hash(source.stream_key_hash());
+  destination.set_stream_key_salt(source.stream_key_salt());
   destination.set_srt_passphrase(source.srt_passphrase());
   destination.set_srt_token_hash(source.srt_token_hash());
 }

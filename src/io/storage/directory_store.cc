@@ -39,7 +39,7 @@ std::string DirectoryStore::load_snapshot() const {
 void DirectoryStore::execute(SaveDirectory effect) {
   {
     const std::lock_guard lock(mutex_);
-    pending_snapshot_ = std::move(effect.snapshot);
+    pending_snapshot_ = std::move(effect);
   }
   state_changed_.notify_one();
 }
@@ -48,11 +48,12 @@ void DirectoryStore::run_writer() {
   std::unique_lock lock(mutex_);
   while (true) {
     state_changed_.wait(lock, [this] { return stopping_ || pending_snapshot_.has_value(); });
-    std::optional<std::string> snapshot = std::exchange(pending_snapshot_, std::nullopt);
+    std::optional<SaveDirectory> snapshot = std::exchange(pending_snapshot_, std::nullopt);
     if (!snapshot) return;
     const bool is_last_attempt = stopping_;
     lock.unlock();
-    const bool is_written = try_write_snapshot(*snapshot);
+    const bool is_written = try_write_snapshot(snapshot->snapshot);
+    if (is_written) handlers_.on_input(DirectorySaved{snapshot->save_number});
     lock.lock();
     if (is_written || is_last_attempt) continue;
     if (!pending_snapshot_) pending_snapshot_ = std::move(snapshot);

@@ -24,7 +24,7 @@ class DirectoryStore {
   // it has an unsupported version or cannot be read.
   [[nodiscard]] std::string load_snapshot() const;
 
-  // Does not wait for the disk.
+  // Does not wait for the disk. Reports DirectorySaved once the snapshot is durable.
   void execute(SaveDirectory effect);
 
  private:
@@ -37,7 +37,7 @@ class DirectoryStore {
   const std::filesystem::path path_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
-  std::optional<std::string> pending_snapshot_;
+  std::optional<SaveDirectory> pending_snapshot_;
   bool stopping_ = false;
   std::thread thread_;
 };

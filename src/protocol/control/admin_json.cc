@@ -101,8 +101,12 @@ std::string format_channel_list(const StoreMirror& mirror) {
 std::string format_cluster(const ClusterState& state) {
   const FleetMonitor& monitor = state.get_monitor();
   Json nodes = Json::array();
+  Json removed_ids = Json::array();
   for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
-    if (entry.record.info().lifecycle() == pb::LIFECYCLE_REMOVED) continue;
+    if (entry.record.info().lifecycle() == pb::LIFECYCLE_REMOVED) {
+      removed_ids.push_back(id);
+      continue;
+    }
     nodes.push_back(convert_node(entry.record.info(), monitor));
   }
   Json controllers = Json::array();
@@ -111,6 +115,7 @@ std::string format_cluster(const ClusterState& state) {
     controllers.push_back(convert_process(entry.record, monitor.is_controller_up(id)));
   }
   return dump_json({{"nodes", std::move(nodes)},
+                    {"removed_nodes", std::move(removed_ids)},
                     {"controllers", std::move(controllers)},
                     {"store_available", state.get_mirror().is_fresh()},
                     {"store_verified", state.get_mirror().is_verified()},

@@ -24,6 +24,8 @@ constexpr std::size_t kMaxOperationCount = 2048;
 constexpr Duration kOperationTimeout = 19s;
 constexpr Duration kBarrierTimeout = 5s;
 constexpr Duration kStatusBarrierTimeout = 300ms;
+// A controller that has never read etcd knows no node, so it waits longer before it says so.
+constexpr Duration kFirstReadTimeout = 2s;
 // Nodes that started with this controller need this long to report.
 constexpr Duration kCabinetWaitTimeout = 3s;
 constexpr Duration kActivationTimeout = 5s;
@@ -46,24 +48,13 @@ bool is_established(const pb::ChannelRecord* record) {
          (record->config().initialized() || record->recovering());
 }
 
-const std::string& get_first_key_hash(const pb::ChannelRecord& record) {
-  return record.first_stream_key_hash().empty() ? record.config().stream_key_hash()
-                                                : record.first_stream_key_hash();
-}
-
 bool is_same_channel(const pb::ChannelRecord* stored, const pb::ChannelRecord& target) {
   return stored != nullptr && !stored->config().deleted() &&
          get_first_key_hash(*stored) == get_first_key_hash(target);
 }
 
-// A generation that was never initialized issued no epoch and no segment number.
-std::uint32_t get_next_generation(const pb::ChannelRecord* stored) {
-  if (stored == nullptr) return 0;
-  return stored->config().generation() + (stored->config().initialized() ? 1 : 0);
-}
-
 void set_next_generation(pb::ChannelConfig& config, const pb::ChannelRecord* stored) {
-  config.set_generation(get_next_generation(stored));
+  config.set_generation(stored == nullptr ? 0 : get_unused_generation(stored->config()));
   config.set_names_include_generation(true);
 }
 
@@ -164,7 +155,7 @@ void AdminService::resume_recovery(const std::string& name) {
 
 void AdminService::advance_operations() {
   for (auto operation = operations_.begin(); operation != operations_.end();) {
-    std::optional<Reply> reply = advance_operation(*operation);
+    std::optional<Reply> reply = advance_until_synced(*operation);
     if (reply && operation->request.request_id != 0) {
       context_.emit(
           AdminResponse{operation->request.request_id, reply->status, std::move(reply->json)});
@@ -173,13 +164,89 @@ void AdminService::advance_operations() {
   }
 }
 
-void AdminService::abort_operations() {
+void AdminService::handle_sync_response(const NodeId& source, const pb::DirectorySync& response) {
+  for (Operation& operation : operations_) {
+    if (operation.sync) operation.sync->handle_response(source, response);
+  }
+}
+
+void AdminService::abort_operations(AdminService& successor) {
   const std::string json = format_error(
       Error("unavailable", "etcd was restored or emptied; the request may still take effect"));
-  for (const Operation& operation : std::exchange(operations_, {})) {
-    const RequestId request_id = operation.request.request_id;
-    if (request_id != 0) context_.emit(AdminResponse{request_id, 503, json});
+  for (Operation& operation : std::exchange(operations_, {})) {
+    if (operation.restoration || operation.request.kind == Kind::kGetCluster) {
+      operation.barrier = successor.state_.get_mirror().request_barrier();
+      successor.operations_.push_back(std::move(operation));
+    } else if (operation.request.request_id != 0) {
+      context_.emit(AdminResponse{operation.request.request_id, 503, json});
+    }
   }
+}
+
+std::optional<pb::DirectoryEntries> AdminService::find_changed_entries(
+    const Operation& operation) const {
+  const StoreMirror& mirror = state_.get_mirror();
+  if (const pb::ChannelRecord* record = mirror.find_channel(operation.request.channel)) {
+    return state_.create_entries(record->config());
+  }
+  if (operation.request.kind != Kind::kSetLifecycle) return std::nullopt;
+  pb::DirectoryEntries entries;
+  for (const NodeId& node_id : operation.lifecycle_change.node_ids) {
+    *entries.add_nodes() = mirror.find_node(node_id)->record.info();
+  }
+  return entries;
+}
+
+std::optional<AdminService::Reply> AdminService::advance_until_synced(Operation& operation) {
+  if (!operation.sync) {
+    std::optional<Reply> reply = advance_operation(operation);
+    const std::string_view refusal = state_.get_mirror().find_refusal(operation.start_time);
+    if (!reply && !refusal.empty() &&
+        context_.get_time() - operation.start_time >= kBarrierTimeout) {
+      return Reply{503,
+                   format_error(Error("unavailable",
+                                      "etcd refuses writes: {}; the request may still take effect",
+                                      refusal))};
+    }
+    if (!reply || reply->status != 200) return reply;
+    std::optional<pb::DirectoryEntries> entries = find_changed_entries(operation);
+    if (!entries) return reply;
+    operation.synced_reply = *std::move(reply);
+    operation.sync.emplace(context_, state_, *std::move(entries));
+  }
+  if (operation.sync->advance_requests()) return operation.synced_reply;
+  if (context_.get_time() - operation.start_time < kOperationTimeout) return std::nullopt;
+  return Reply{
+      503, format_error(
+               Error("unavailable",
+                     "etcd has the change, but nodes in two cabinets did not save it within {} s",
+                     to_seconds(kOperationTimeout)))};
+}
+
+// Without most cabinets no controller declares a failure, so the operator's decision does.
+std::optional<AdminService::Reply> AdminService::advance_acceptance(const Operation& operation) {
+  const StoreMirror& mirror = state_.get_mirror();
+  const FleetMonitor& monitor = state_.get_monitor();
+  const Duration node_timeout = context_.get_settings().node_timeout;
+  const Reply reply{200, R"({"store_verified":true})"};
+  if (!monitor.is_degraded()) return reply;
+  // This controller may have just started, or may itself be cut off.
+  const bool has_observed_nodes = context_.get_time() - operation.start_time >= node_timeout;
+  if (has_observed_nodes && monitor.get_up_cabinet_count() == 0) {
+    return Reply{503, format_error(Error("unavailable", "this controller hears no node"))};
+  }
+  bool is_complete = true;
+  for (const auto& [node_id, node] : mirror.get_nodes()) {
+    if (node.record.down() || monitor.get_report_age(node_id) < node_timeout) continue;
+    is_complete = false;
+    if (!has_observed_nodes || !mirror.can_write_node(node_id)) continue;
+    pb::NodeRecord record = node.record;
+    record.set_suspected(false);
+    record.set_down(true);
+    record.mutable_info()->set_suppressed(true);
+    state_.write_node(std::move(record), {"node_down", "node=" + node_id + ", cause=accept-store"});
+  }
+  return is_complete ? std::optional(reply) : std::nullopt;
 }
 
 std::optional<AdminService::Reply> AdminService::advance_operation(Operation& operation) {
@@ -187,8 +254,9 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   const ControlRequest& request = operation.request;
   const Duration age = context_.get_time() - operation.start_time;
   const bool is_current = mirror.has_passed(operation.barrier);
-  if (request.kind == Kind::kGetCluster && mirror.get_revision() != 0 &&
-      (is_current || age >= kStatusBarrierTimeout)) {
+  if (request.kind == Kind::kGetCluster) {
+    const Duration timeout = mirror.get_revision() == 0 ? kFirstReadTimeout : kStatusBarrierTimeout;
+    if (!is_current && age < timeout) return std::nullopt;
     return Reply{200, format_cluster(state_)};
   }
   if (request.kind == Kind::kListPrimaries) {
@@ -207,15 +275,24 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",
                                          to_seconds(kBarrierTimeout)))};
   }
+  if (request.kind == Kind::kAcceptStore) verifier_.accept_store();
   if (!mirror.is_verified()) {
-    if (request.kind == Kind::kAcceptStore) verifier_.waive_majority();
-    if (age < kBarrierTimeout) return std::nullopt;
-    return Reply{503, format_error(Error("unavailable",
-                                         "etcd is not yet verified against the nodes' state, which "
-                                         "needs most cabinets; if they are lost for good, run "
-                                         "`vmesh cluster accept-store`"))};
+    if (age < (operation.restoration ? kOperationTimeout : kBarrierTimeout)) return std::nullopt;
+    return Reply{503,
+                 format_error(Error("unavailable",
+                                    "etcd is not yet verified against the nodes' state, which "
+                                    "needs most cabinets and nodes; if they are lost for good, run "
+                                    "`vmesh cluster accept-store`"))};
   }
-  if (request.kind == Kind::kAcceptStore) return Reply{200, R"({"store_verified":true})"};
+  if (verifier_.is_bootstrapping() && !operation.restoration) {
+    if (age < kBarrierTimeout) return std::nullopt;
+    return Reply{503, format_error(Error(
+                          "unavailable",
+                          "etcd has no channel, and may have lost its data: nodes in {} cabinets "
+                          "must report first; "
+                          "if the cluster is new, start them or run `vmesh cluster accept-store`",
+                          kReplicaCount))};
+  }
   if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror)};
   if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
   if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
@@ -226,6 +303,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
                                     "the request may still take effect",
                                     to_seconds(kOperationTimeout)))};
   }
+  if (request.kind == Kind::kAcceptStore) return advance_acceptance(operation);
   if (operation.restoration) return advance_restoration(*operation.restoration);
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
@@ -287,7 +365,6 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
   if (generation < operation.target->config().generation()) {
     // A concurrent request may have rotated the key.
     operation.target->set_first_stream_key_hash(stored->first_stream_key_hash());
-    operation.target->set_stream_key_salt(stored->stream_key_salt());
     copy_stream_key(stored->config(), *operation.target->mutable_config());
     return write_placement(operation, *operation.target);
   }
@@ -463,7 +540,7 @@ std::optional<AdminService::Reply> AdminService::advance_lifecycle_change(
 
 std::optional<AdminService::Reply> AdminService::advance_restoration(Restoration& restoration) {
   try {
-    std::optional<std::string> json = restoration.advance_writes(state_);
+    std::optional<std::string> json = restoration.advance_writes(state_, verifier_);
     if (!json) return std::nullopt;
     return Reply{200, *std::move(json)};
   } catch (const Error& error) {
@@ -530,6 +607,8 @@ std::optional<AdminService::Reply> AdminService::write_placement(Operation& oper
   const MonotonicTime now = context_.get_time();
   // A new id, so that no replica of an earlier attempt counts for this one.
   record.mutable_config()->set_id(context_.generate_token());
+  record.mutable_config()->set_generation(
+      std::max(record.config().generation(), state_.get_min_new_generation()));
   const std::size_t cabinet_count = state_.get_monitor().get_up_cabinet_count();
   if (cabinet_count >= kReplicaCount &&
       place_channel(state_.get_load_model(), record, operation.avoided_nodes)) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control/backup.h"
+#include "control/change_sync.h"
 #include "control/cluster_state.h"
 #include "control/key_request.h"
 #include "control/lifecycle.h"
@@ -27,11 +28,17 @@ class AdminService {
   void resume_recovery(const std::string& name);
   // Runs the next step of every request that can proceed.
   void advance_operations();
-  // Answers every request with 503, because the mirror is being discarded.
-  void abort_operations();
+  void handle_sync_response(const NodeId& source, const pb::DirectorySync& response);
+  // Answers every request with 503, because the mirror is being discarded. A restore, which starts
+  // an era itself, and kGetCluster continue at `successor`.
+  void abort_operations(AdminService& successor);
   [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
 
  private:
+  struct Reply {
+    int status = 0;
+    std::string json;
+  };
   struct Operation {
     ControlRequest request;  // request_id is 0 if no client waits.
     std::uint64_t barrier = 0;
@@ -54,13 +61,17 @@ class AdminService {
     LifecycleChange lifecycle_change;
     KeyRequest key;
     std::optional<Restoration> restoration;
-  };
-  struct Reply {
-    int status = 0;
-    std::string json;
+    std::optional<ChangeSync> sync;  // Set once the store has the change.
+    Reply synced_reply;              // Sent when `sync` completes.
   };
 
+  // Returns the records that a successful `operation` has changed, and that nodes must sync.
+  [[nodiscard]] std::optional<pb::DirectoryEntries> find_changed_entries(
+      const Operation& operation) const;
+
   // Each returns nothing while the operation is unfinished.
+  std::optional<Reply> advance_until_synced(Operation& operation);
+  std::optional<Reply> advance_acceptance(const Operation& operation);
   std::optional<Reply> advance_operation(Operation& operation);
   std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);

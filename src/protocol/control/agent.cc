@@ -6,6 +6,8 @@
 #include <limits>
 #include <utility>
 
+#include "core/write_stamp.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -31,6 +33,23 @@ constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
 constexpr std::size_t kMaxPendingSyncCount = 4096;
+// Bounds the uploads of a node whose change the store does not accept.
+constexpr Duration kConflictUploadInterval = 5s;
+
+// True if `directory` has every change in `entries`.
+bool has_changes(const Directory& directory, const pb::DirectoryEntries& entries) {
+  const auto has_entry = [](const auto& table, const std::string& key, const auto& entry) {
+    const auto known = table.find(key);
+    return known != table.end() && !has_later_change(entry, known->second.get_message());
+  };
+  return std::ranges::all_of(entries.nodes(),
+                             [&](const pb::NodeInfo& node) {
+                               return has_entry(directory.get_nodes(), node.id(), node);
+                             }) &&
+         std::ranges::all_of(entries.channels(), [&](const pb::ChannelConfig& config) {
+           return has_entry(directory.get_channels(), config.name(), config);
+         });
+}
 
 }  // namespace
 
@@ -78,8 +97,13 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
 }
 
 void Agent::handle_sync_request(const NodeId& source, const pb::DirectorySync& request) {
-  if (request.store_era() != era_ || pending_syncs_.size() >= kMaxPendingSyncCount) return;
+  // The pages of a running upload would lack the entries, and may be for another store.
+  if (request.store_era() != era_ || uploader_.is_running() ||
+      pending_syncs_.size() >= kMaxPendingSyncCount) {
+    return;
+  }
   apply_entries(request.entries());
+  if (!has_changes(context_.get_directory(), request.entries())) return;
   const bool is_saved = sum_versions() == saved_version_sum_;
   pending_syncs_.push_back({source, request.token(), save_number_ + (is_saved ? 0 : 1)});
   advance_syncs();
@@ -163,6 +187,7 @@ pb::Message Agent::create_report_message(Revision revision) const {
   request->mutable_report()->set_highest_version(
       std::max(context_.get_directory().get_highest_version(), create_version(era_, revision_)));
   *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
+  request->mutable_report()->set_registered(is_registered());
   request->set_revision(revision);
   return message;
 }
@@ -196,7 +221,7 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
     controllers_.select_if_preferred(source);
   }
   if (!controllers_.is_selected(source)) return;
-  if (response.store_era() > era_) uploader_.continue_upload(response.store_era());
+  if (needs_upload(response)) uploader_.continue_upload(response.store_era());
   unanswered_since_.reset();
   slow_controllers_.clear();
   if (std::exchange(failover_count_, 0) != 0) request_report();  // For the omitted changes.
@@ -206,6 +231,15 @@ void Agent::handle_report_response(const NodeId& source, const pb::ReportRespons
   } else if (response.degraded()) {
     leave_degraded_controller();
   }
+}
+
+bool Agent::needs_upload(const pb::ReportResponse& response) {
+  if (response.store_era() != era_ || response.store_id() == 0) return response.store_era() > era_;
+  if (uploader_.is_running()) return true;
+  const MonotonicTime now = context_.get_time();
+  if (now < next_conflict_upload_time_ || !context_.get_directory().take_conflict()) return false;
+  next_conflict_upload_time_ = now + kConflictUploadInterval;
+  return true;
 }
 
 void Agent::leave_degraded_controller() {

@@ -58,6 +58,8 @@ class Agent : public ChannelResolver {
   // Returns a value that rises whenever an entry of the snapshot changes, from any source.
   [[nodiscard]] std::uint64_t sum_versions() const;
   [[nodiscard]] Duration get_response_timeout() const;
+  // True if the store of `response` may lack a change that the directory has.
+  [[nodiscard]] bool needs_upload(const pb::ReportResponse& response);
   void leave_degraded_controller();
   void apply_entries(const pb::DirectoryEntries& entries);
   void send_report();
@@ -84,6 +86,7 @@ class Agent : public ChannelResolver {
   // The controllers that have accepted a connection since the last response, and not answered.
   std::set<NodeId> slow_controllers_;
   Throttle probe_throttle_;
+  MonotonicTime next_conflict_upload_time_ = kDistantPast;
 
   std::uint64_t saved_version_sum_ = 0;
   MonotonicTime next_save_time_ = kDistantPast;

@@ -7,13 +7,14 @@
 #include <string>
 
 #include "control/cluster_state.h"
+#include "control/store_verifier.h"
 
 namespace vmesh::control {
 
 [[nodiscard]] std::string format_backup(const StoreMirror& mirror);
 
-// Adds the nodes and channels that a backup has and the store lacks. A verified store is as new as
-// the fleet, so no record is replaced, and an old backup undoes nothing.
+// Adds the nodes, channels and changes that a backup has and the store lacks. An old backup undoes
+// nothing.
 class Restoration {
  public:
   // Throws Error("bad_backup").
@@ -21,11 +22,13 @@ class Restoration {
 
   // Starts the next writes. Returns the response's body once none is left. Throws
   // Error("bad_backup").
-  [[nodiscard]] std::optional<std::string> advance_writes(ClusterState& state);
+  [[nodiscard]] std::optional<std::string> advance_writes(ClusterState& state,
+                                                          StoreVerifier& verifier);
 
  private:
-  [[nodiscard]] bool restore_nodes(ClusterState& state);
-  [[nodiscard]] bool restore_channels(ClusterState& state);
+  void check_channels(const StoreMirror& mirror) const;
+  [[nodiscard]] bool restore_nodes(ClusterState& state, StoreVerifier& verifier);
+  [[nodiscard]] bool restore_channels(ClusterState& state, StoreVerifier& verifier);
 
   pb::Backup backup_;
   std::set<NodeId> restored_nodes_;

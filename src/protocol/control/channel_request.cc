@@ -24,6 +24,8 @@ constexpr std::uint64_t kMinBitrateBps = 1000;
 constexpr std::uint64_t kMaxBitrateBps = 100'000'000;
 constexpr std::uint64_t kMaxCpuUsPerFrame = 1'000'000;
 constexpr double kMaxRetentionSeconds = 7 * 24 * 3600;
+// A node's default `retention` may exceed that. Sums of times stay far from an overflow.
+constexpr std::uint64_t kMaxStoredRetentionMs = Duration::max() / 4 / 1ms;
 constexpr std::size_t kMaxQuotedLength = 80;
 constexpr std::string_view kDefaultLadder = R"([
     {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
@@ -70,6 +72,10 @@ std::uint64_t get_integer(const Json& entry, std::size_t index, const char* key,
   return value.get<std::uint64_t>();
 }
 
+bool is_valid_picture_size(std::uint32_t size) {
+  return size >= kMinPictureSize && size <= kMaxPictureSize && size % 2 == 0;
+}
+
 // The name of an H.264 rendition starts with its size: "720p" (16:9) or "720x1280".
 void set_picture_size(pb::RenditionConfig& rendition) {
   static const std::regex pattern("(?:([0-9]{1,4})x([0-9]{1,4})|([0-9]{1,4})p)(?:[_-].*)?");
@@ -79,7 +85,7 @@ void set_picture_size(pb::RenditionConfig& rendition) {
     rendition.set_width(match[1].matched ? std::stoi(match[1]) : (height * 8 + 4) / 9 * 2);
   }
   for (const std::uint32_t size : {rendition.width(), rendition.height()}) {
-    if (size >= kMinPictureSize && size <= kMaxPictureSize && size % 2 == 0) continue;
+    if (is_valid_picture_size(size)) continue;
     throw Error("bad_ladder",
                 "name={} with codec=h264, expected HEIGHTp or WIDTHxHEIGHT with even sizes from {} "
                 "to {}",
@@ -169,6 +175,24 @@ bool parse_flag(const Json& request, const char* name) {
 }
 
 }  // namespace
+
+bool has_valid_settings(const pb::ChannelConfig& config) {
+  std::set<std::string> names;
+  const auto is_valid_rendition = [&](const pb::RenditionConfig& rendition) {
+    const bool is_source = names.empty();
+    const bool has_size = !is_source && config.codec() == pb::CODEC_H264;
+    return names.insert(rendition.name()).second &&
+           is_source == (rendition.name() == kSourceRenditionName) &&
+           (is_source || rendition.bitrate_bps() >= kMinBitrateBps) &&
+           rendition.bitrate_bps() <= kMaxBitrateBps &&
+           rendition.cpu_us_per_frame() <= kMaxCpuUsPerFrame &&
+           (!has_size || (is_valid_picture_size(rendition.width()) &&
+                          is_valid_picture_size(rendition.height())));
+  };
+  return pb::Codec_IsValid(config.codec()) && config.retention_ms() <= kMaxStoredRetentionMs &&
+         std::ranges::all_of(config.renditions(), is_valid_rendition) &&
+         names.size() <= kMaxLadderSize + 1;
+}
 
 void check_rotation_request(std::string_view body) {
   if (!body.empty()) parse_body(body, {"idempotency_key"});

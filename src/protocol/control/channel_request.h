@@ -13,4 +13,7 @@ namespace vmesh::control {
 // Throws Error("bad_request") unless `body` is valid for POST /v1/channels/NAME/rotate-key.
 void check_rotation_request(std::string_view body);
 
+// True if the renditions, codec and retention of `config` are within the limits of a request.
+[[nodiscard]] bool has_valid_settings(const pb::ChannelConfig& config);
+
 }  // namespace vmesh::control

@@ -127,6 +127,37 @@ void ClusterState::write_node(pb::NodeRecord record, RepairStep step) {
   mirror_.write_node(std::move(record), [this, event = std::move(event)] { context_.emit(event); });
 }
 
+void ClusterState::restore_node(const pb::NodeRecord& record) {
+  mirror_.import_node(record, [this, node_id = record.info().id()] {
+    context_.emit(Event{.name = "node_restored", .detail = "node=" + node_id});
+  });
+}
+
+void ClusterState::restore_channel(const pb::ChannelRecord& record) {
+  mirror_.import_channel(record, [this, name = record.config().name()] {
+    const pb::ChannelConfig& config = mirror_.find_channel(name)->config();
+    context_.emit(Event{.name = "channel_restored", .log_id = {config.id()}, .channel = name});
+    push_channel(config, get_role_nodes(config));
+  });
+}
+
+bool ClusterState::has_uploaded(const NodeId& node_id) const {
+  return monitor_.get_node_state(node_id).summary.store_era() == mirror_.get_era();
+}
+
+std::uint32_t ClusterState::get_min_new_generation() const {
+  constexpr std::uint32_t kGenerationsPerEra = 2000;
+  std::set<std::string_view> absent_cabinets;
+  for (const auto& [node_id, node] : mirror_.get_nodes()) {
+    if (node.record.info().lifecycle() == pb::LIFECYCLE_REMOVED || has_uploaded(node_id)) continue;
+    absent_cabinets.insert(node.record.info().cabinet());
+  }
+  if (absent_cabinets.size() < kSyncCabinetCount) return 0;
+  // The random part separates two eras with one count, of which neither knew the other.
+  const StoreEra era = mirror_.get_era();
+  return get_era_count(era) * kGenerationsPerEra + era % (kGenerationsPerEra / 2);
+}
+
 bool ClusterState::has_role(const NodeId& node_id) const {
   const LoadModel::Node* node = model_.find_node(node_id);
   if (node != nullptr && node->replica_count + node->standby_count + node->primary_load > 0) {

@@ -14,6 +14,9 @@
 
 namespace vmesh::control {
 
+// Nodes in this many cabinets sync an operator's change before it is confirmed.
+inline constexpr std::size_t kSyncCabinetCount = 2;
+
 // Returns the replicas, former replicas and candidates of `config`.
 [[nodiscard]] std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config);
 
@@ -46,6 +49,13 @@ class ClusterState {
   void write_channel(const pb::ChannelRecord& record, RepairStep step);
   // Requires can_write_node. Logs `step` once the write commits.
   void write_node(pb::NodeRecord record, RepairStep step);
+  // The same for a record of a backup, which keeps its stamps.
+  void restore_node(const pb::NodeRecord& record);
+  void restore_channel(const pb::ChannelRecord& record);
+  // True if the store has every change that the node knew when the store's era started.
+  [[nodiscard]] bool has_uploaded(const NodeId& node_id) const;
+  // Returns a generation above all that a lost store can have confirmed without this one knowing.
+  [[nodiscard]] std::uint32_t get_min_new_generation() const;
   [[nodiscard]] bool has_role(const NodeId& node_id) const;
   // True if the cabinet had nodes, and all of them are removed.
   [[nodiscard]] bool is_cabinet_removed(const std::string& cabinet) const;

@@ -20,6 +20,9 @@ class ControllerContext {
   [[nodiscard]] const NodeId& get_id() const { return settings_.self.id(); }
   [[nodiscard]] MonotonicTime get_time() const { return now_; }
   void set_time(MonotonicTime now) { now_ = now; }
+  // Of the last admin request.
+  [[nodiscard]] std::int64_t get_unix_time_ms() const { return unix_time_ms_; }
+  void set_unix_time_ms(std::int64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
 
   // Returns a non-zero random number.
   [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
@@ -38,6 +41,7 @@ class ControllerContext {
   ControllerSettings settings_;
   std::mt19937_64 random_;
   MonotonicTime now_;
+  std::int64_t unix_time_ms_ = 0;
   RequestId last_request_id_ = 0;
   std::vector<ControllerEffect> effects_;
 };

@@ -26,14 +26,14 @@ class ControllerCore::Services {
       : context_(context),
         state_(context_),
         verifier_(context_, state_),
-        nodes_(context_, state_),
+        nodes_(context_, state_, verifier_),
         admin_(context_, state_, verifier_),
         repair_(context_, state_, admin_) {}
 
   // Returns services with an empty mirror, which know what these did of the stores' history.
   std::unique_ptr<Services> create_successor() {
-    admin_.abort_operations();
     auto successor = std::make_unique<Services>(context_);
+    admin_.abort_operations(successor->admin_);
     successor->state_.get_monitor().inherit_history(state_.get_monitor());
     successor->verifier_.inherit_history(verifier_);
     return successor;
@@ -52,12 +52,16 @@ class ControllerCore::Services {
                      state_.get_mirror().handle_write_result(result);
                      handle_store_change();
                    },
-                   [&](ControlRequest& request) { admin_.handle_request(std::move(request)); },
+                   [&](ControlRequest& request) {
+                     context_.set_unix_time_ms(request.unix_time_ms);
+                     admin_.handle_request(std::move(request));
+                   },
                },
                input);
   }
 
   [[nodiscard]] const ClusterState& get_state() const { return state_; }
+  [[nodiscard]] const StoreVerifier& get_verifier() const { return verifier_; }
 
  private:
   void handle_tick() {
@@ -78,6 +82,9 @@ class ControllerCore::Services {
         return advance_creations();
       case pb::ControlMessage::kUploadRequest:
         return nodes_.handle_upload(source, message.upload_request());
+      case pb::ControlMessage::kSyncResponse:
+        admin_.handle_sync_response(source, message.sync_response());
+        return advance_creations();
       case pb::ControlMessage::kProbe:
         return nodes_.handle_probe(source, message.probe());
       case pb::ControlMessage::kLookupRequest:
@@ -143,7 +150,7 @@ std::vector<ControllerEffect> ControllerCore::handle(ControllerInput input, Mono
 }
 
 bool ControllerCore::is_ready() const {
-  return is_store_verified() &&
+  return is_store_verified() && !services_->get_verifier().is_bootstrapping() &&
          services_->get_state().get_monitor().get_up_cabinet_count() >= kReplicaCount;
 }
 

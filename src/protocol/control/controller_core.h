@@ -54,6 +54,7 @@ struct ControlRequest {
   std::string body;     // JSON. See docs/admin-api.md.
   // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
   std::string stream_key;
+  std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. See core/write_stamp.h.
 };
 
 // Each channel counts at its owner only, so that sums over the controllers are the fleet's.

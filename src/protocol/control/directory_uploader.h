@@ -8,7 +8,7 @@
 
 namespace vmesh::control {
 
-// Sends a node's directory, one page at a time, to a store that has started a new era.
+// Sends a node's directory, one page at a time, to a store that may lack its changes.
 class DirectoryUploader {
  public:
   DirectoryUploader(Context& context, ControllerSelector& controllers)
@@ -18,6 +18,7 @@ class DirectoryUploader {
   void continue_upload(StoreEra era);
   // Returns true if `response` completes the upload.
   [[nodiscard]] bool handle_response(const pb::DirectoryUpload& response);
+  [[nodiscard]] bool is_running() const { return !pages_.empty(); }
 
  private:
   void create_pages(StoreEra era);

@@ -19,6 +19,7 @@ struct EtcdMember {
   bool is_learner = false;
   bool is_healthy = false;  // It answered this controller, and has a leader.
   bool is_leader = false;
+  std::vector<std::string> alarms;  // Of the whole etcd cluster. A new member would not clear them.
 };
 
 // Returns CABINET for a name that starts with "CABINET-etcd", and an empty string otherwise.

@@ -17,6 +17,11 @@ constexpr std::size_t kKeyByteCount = 16;
 
 }  // namespace
 
+const std::string& get_first_key_hash(const pb::ChannelRecord& record) {
+  return record.first_stream_key_hash().empty() ? record.config().stream_key_hash()
+                                                : record.first_stream_key_hash();
+}
+
 KeyRequest::KeyRequest(std::string secret, const std::string& body) : key_(std::move(secret)) {
   if (body.empty()) return;
   const nlohmann::json request = nlohmann::json::parse(body);
@@ -37,17 +42,18 @@ std::string KeyRequest::derive_stream_key(const std::string& salt) const {
 }
 
 bool KeyRequest::adopt_key(const pb::ChannelRecord* stored) {
-  if (salt_.empty() || stored == nullptr || stored->stream_key_salt() == salt_) return false;
-  std::string key = derive_stream_key(stored->stream_key_salt());
+  if (salt_.empty() || stored == nullptr || stored->config().stream_key_salt() == salt_)
+    return false;
+  std::string key = derive_stream_key(stored->config().stream_key_salt());
   if (hash_stream_key(key) != stored->config().stream_key_hash()) return false;
-  salt_ = stored->stream_key_salt();
+  salt_ = stored->config().stream_key_salt();
   key_ = std::move(key);
   return true;
 }
 
 void KeyRequest::set_key(pb::ChannelRecord& record) const {
   set_stream_key(*record.mutable_config(), key_);
-  record.set_stream_key_salt(salt_);
+  record.mutable_config()->set_stream_key_salt(salt_);
 }
 
 bool KeyRequest::is_key_of(const pb::ChannelRecord& record) const {

@@ -6,8 +6,11 @@
 
 namespace vmesh::control {
 
+// Returns the hash of the key at creation, which identifies the channel across recoveries.
+[[nodiscard]] const std::string& get_first_key_hash(const pb::ChannelRecord& record);
+
 // The stream key that a creation or a rotation issues. With an idempotency key it is derived from
-// the request and a random salt. The store keeps the salt, so a repeated request derives the same
+// the request and a random salt. The channel keeps the salt, so a repeated request derives the same
 // key.
 class KeyRequest {
  public:

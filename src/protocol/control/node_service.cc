@@ -33,8 +33,11 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
     return;
   }
   if (!is_known) context_.emit(UpdatePeer{node});
+  const bool is_missing = !is_known && request.report().registered() &&
+                          request.report().store_era() == mirror.get_era();
+  if (is_missing) verifier_.report_missing_node(source);
   // A node that is ahead of the store may hold a newer record of itself.
-  const bool is_ahead = request.report().highest_version() > mirror.get_version();
+  const bool is_ahead = is_missing || request.report().highest_version() > mirror.get_version();
   if (!is_ahead) register_node(node);
   state_.get_monitor().handle_report(source, request.report());
   if (is_known) route_channel_reports(source, request.report());
@@ -57,7 +60,9 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
 
 void NodeService::handle_upload(const NodeId& source, const pb::DirectoryUpload& upload) {
   const StoreMirror& mirror = state_.get_mirror();
-  if (upload.store_era() == 0 || upload.store_era() != mirror.get_era()) return;
+  if (upload.store_era() != mirror.get_era() || (mirror.get_era() == 0 && !mirror.is_verified())) {
+    return;
+  }
   uploads_.erase(source);
   if (!advance_upload(source, upload)) uploads_[source] = upload;
 }
@@ -78,6 +83,9 @@ void NodeService::register_node(const pb::NodeInfo& node) {
   if (const auto* stored = mirror.find_node(node.id())) {
     info.set_suppressed(stored->record.info().suppressed());
     info.set_lifecycle(stored->record.info().lifecycle());
+    if (stored->record.info().has_lifecycle_stamp()) {
+      *info.mutable_lifecycle_stamp() = stored->record.info().lifecycle_stamp();
+    }
     info.set_version(stored->record.info().version());
     if (info.SerializeAsString() == stored->record.info().SerializeAsString() ||
         context_.get_time() - stored->update_time < kMinRegistrationInterval) {
@@ -160,7 +168,7 @@ void NodeService::handle_lookup(const NodeId& source, const pb::LookupRequest& r
 
 void NodeService::answer_lookups() {
   const StoreMirror& mirror = state_.get_mirror();
-  if (!mirror.is_verified()) return;
+  if (!mirror.is_verified() || verifier_.is_bootstrapping()) return;
   for (; !lookups_.empty() && mirror.has_passed(lookups_.front().barrier); lookups_.pop_front()) {
     const PendingLookup& lookup = lookups_.front();
     pb::ControlMessage message;

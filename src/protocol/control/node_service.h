@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/cluster_state.h"
+#include "control/store_verifier.h"
 
 namespace vmesh::control {
 
@@ -12,7 +13,8 @@ namespace vmesh::control {
 // what they report about a channel to its owner.
 class NodeService {
  public:
-  NodeService(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
+  NodeService(ControllerContext& context, ClusterState& state, StoreVerifier& verifier)
+      : context_(context), state_(state), verifier_(verifier) {}
 
   void handle_report(const NodeId& source, const pb::ReportRequest& request);
   void handle_upload(const NodeId& source, const pb::DirectoryUpload& upload);
@@ -41,6 +43,7 @@ class NodeService {
 
   ControllerContext& context_;
   ClusterState& state_;
+  StoreVerifier& verifier_;
   std::deque<PendingLookup> lookups_;
   std::map<NodeId, pb::DirectoryUpload> uploads_;           // The unanswered page of each node.
   std::map<NodeId, pb::ControlMessage> forwarded_reports_;  // By controller, until the next tick.

@@ -136,6 +136,11 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
     if (entry.record.recovering()) return admin_.resume_recovery(config.name());
     return state_.write_tombstone(config, {"channel_creation_abandoned"});
   }
+  // Only the replicas may know that a lost store replaced this membership, and a change of it would
+  // outrank that one.
+  const auto& replicas = config.membership().replicas();
+  const auto has_uploaded = [&](const NodeId& node_id) { return state_.has_uploaded(node_id); };
+  if (2 * std::ranges::count_if(replicas, has_uploaded) <= replicas.size()) return;
   pb::ChannelRecord record = entry.record;
   LoadModel& model = state_.get_load_model();
   const ChannelReports& reports = state_.get_reports();

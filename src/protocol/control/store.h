@@ -27,7 +27,14 @@ using StoreIds = google::protobuf::RepeatedField<StoreId>;
 inline constexpr int kRevisionBitCount = 36;
 // Its value is the era in decimal. A store without it is in era 0.
 inline constexpr std::string_view kEraKey = "era";
+// Exists in a store that another one has replaced. No controller uses that store again.
+inline constexpr std::string_view kFenceKey = "fence";
+// The low bits of an era are random, so that two restores of one copy start different eras. The
+// high bits count the eras.
+inline constexpr int kRandomEraBitCount = 16;
+inline constexpr StoreEra kMaxEraCount = (1U << (64 - kRevisionBitCount - kRandomEraBitCount)) - 1;
 
+[[nodiscard]] constexpr StoreEra get_era_count(StoreEra era) { return era >> kRandomEraBitCount; }
 [[nodiscard]] constexpr Version create_version(StoreEra era, Revision revision) {
   return (Version{era} << kRevisionBitCount) | revision;
 }
@@ -75,6 +82,8 @@ struct StoreWriteResult {
   // The write's revision. 0 after a conflict or an error: the write may then have committed, or
   // may still commit.
   Revision revision = 0;
+  bool is_conflict = false;  // The store answered that a condition failed.
+  std::string refusal;       // The store's message, if it lacks the resources for any write.
 };
 
 }  // namespace vmesh::control

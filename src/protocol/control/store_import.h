@@ -19,7 +19,15 @@ namespace vmesh::control {
 [[nodiscard]] pb::NodeRecord create_record(const pb::NodeInfo& node);
 [[nodiscard]] pb::ChannelRecord create_record(const pb::ChannelConfig& config);
 
-// Starts writing each valid entry that is newer than the stored one. Returns true if none is.
+// Each returns the stored record, if there is one, with the later changes of the entry and a new
+// version.
+[[nodiscard]] pb::NodeRecord create_merged_record(const pb::NodeInfo& node,
+                                                  const StoreMirror& mirror);
+[[nodiscard]] pb::ChannelRecord create_merged_record(const pb::ChannelConfig& config,
+                                                     const StoreMirror& mirror);
+
+// Starts a write for each valid entry that its holder would not replace with the stored one.
+// Returns true if there is none.
 [[nodiscard]] bool import_entries(const pb::DirectoryEntries& entries, StoreMirror& mirror);
 
 }  // namespace vmesh::control

@@ -7,12 +7,15 @@
 #include <limits>
 #include <utility>
 
+#include "control/record_merge.h"
+
 namespace vmesh::control {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kFreshnessTimeout = 3s;
 constexpr Duration kRequestTimeout = 8s;  // Applies only if the host loses a result.
+constexpr Duration kRefusalBackoff = 2s;
 constexpr std::size_t kMaxRunningWriteCount = 32;
 constexpr int kMaxDeltaEntryCount = 256;
 constexpr std::uint64_t kUnreachableBarrier = std::numeric_limits<std::uint64_t>::max();
@@ -97,6 +100,10 @@ void StoreMirror::handle_read_result(const StoreReadResult& result) {
   revision_ = result.revision;
   fresh_time_ = read_start_time_;
   passed_barrier_ = read_count_;
+  for (; !conflicts_.empty() && has_passed(conflicts_.front().barrier); conflicts_.pop_front()) {
+    const Conflict& conflict = conflicts_.front();
+    has_lost_write_ |= get_key_revision(conflict.key) == conflict.expected_revision;
+  }
   std::erase_if(busy_keys_, [&](const auto& entry) { return has_passed(entry.second); });
   if (!has_passed(requested_barrier_)) start_read();
 }
@@ -120,6 +127,7 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
   Revision& revision = revisions_by_key_[entry.key];
   if (entry.revision <= revision) return;
   const Revision previous_revision = std::exchange(revision, entry.revision);
+  if (entry.key == kFenceKey) return fence_store();
   if (entry.revision > newest_revision_ && !entry.key.starts_with(kControllerKeyPrefix)) {
     newest_key_ = entry.key;
     newest_revision_ = entry.revision;
@@ -142,7 +150,12 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
   };
   if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
     pb::ChannelRecord* record = update(channels_, *name, changes_.channels);
-    if (record != nullptr) complete_version(*record->mutable_config(), entry.revision);
+    if (record == nullptr) return;
+    complete_version(*record->mutable_config(), entry.revision);
+    if (!record->stream_key_salt().empty()) {
+      record->mutable_config()->set_stream_key_salt(record->stream_key_salt());
+      record->clear_stream_key_salt();
+    }
   } else if (const auto node_id = remove_prefix(entry.key, kNodeKeyPrefix)) {
     pb::NodeRecord* record = update(nodes_, *node_id, changes_.nodes);
     if (record != nullptr) complete_version(*record->mutable_info(), entry.revision);
@@ -163,7 +176,8 @@ const pb::ChannelRecord* StoreMirror::find_channel(const std::string& name) cons
 }
 
 bool StoreMirror::can_write(const std::string& key) const {
-  return is_fresh() && !busy_keys_.contains(key);
+  return is_fresh() && !busy_keys_.contains(key) &&
+         context_.get_time() - refusal_time_ >= kRefusalBackoff;
 }
 
 bool StoreMirror::can_write_node(const NodeId& node_id) const {
@@ -174,7 +188,18 @@ bool StoreMirror::can_write_channel(const std::string& name) const {
   return is_verified_ && can_write(create_key(kChannelKeyPrefix, name));
 }
 
+std::string_view StoreMirror::find_refusal(MonotonicTime start_time) const {
+  return refusal_time_ >= start_time ? refusal_ : std::string_view();
+}
+
+Stamp StoreMirror::create_stamp() const {
+  return {std::max<std::int64_t>(0, context_.get_unix_time_ms()), get_version()};
+}
+
 void StoreMirror::write_node(pb::NodeRecord record, std::function<void()> on_commit) {
+  const auto* previous = find_node(record.info().id());
+  stamp_changes(previous == nullptr ? nullptr : &previous->record.info(), *record.mutable_info(),
+                create_stamp());
   record.mutable_info()->set_version(create_version(era_, 0));
   enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString(),
                 std::move(on_commit));
@@ -183,8 +208,9 @@ void StoreMirror::write_node(pb::NodeRecord record, std::function<void()> on_com
 void StoreMirror::write_channel(pb::ChannelRecord record, std::function<void()> on_commit) {
   pb::ChannelConfig& config = *record.mutable_config();
   config.set_version(create_version(era_, 0));
-  // A lost write may have given the next number to other replicas.
   const pb::ChannelRecord* previous = find_channel(config.name());
+  stamp_changes(previous, config, create_stamp());
+  // A lost write may have given the next number to other replicas.
   const std::uint64_t number = config.membership().number();
   if (previous != nullptr && previous->config().id() == config.id() &&
       number > previous->config().membership().number()) {
@@ -194,12 +220,14 @@ void StoreMirror::write_channel(pb::ChannelRecord record, std::function<void()> 
                 std::move(on_commit));
 }
 
-void StoreMirror::import_node(const pb::NodeRecord& record) {
-  enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString());
+void StoreMirror::import_node(const pb::NodeRecord& record, std::function<void()> on_commit) {
+  enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString(),
+                std::move(on_commit));
 }
 
-void StoreMirror::import_channel(const pb::ChannelRecord& record) {
-  enqueue_write(create_key(kChannelKeyPrefix, record.config().name()), record.SerializeAsString());
+void StoreMirror::import_channel(const pb::ChannelRecord& record, std::function<void()> on_commit) {
+  enqueue_write(create_key(kChannelKeyPrefix, record.config().name()), record.SerializeAsString(),
+                std::move(on_commit));
 }
 
 void StoreMirror::write_controller(const pb::NodeInfo& controller) {
@@ -209,6 +237,8 @@ void StoreMirror::write_controller(const pb::NodeInfo& controller) {
 void StoreMirror::write_era(StoreEra era) {
   enqueue_write(std::string(kEraKey), std::to_string(era), [this] { has_later_era_ = true; });
 }
+
+void StoreMirror::write_fence() { enqueue_write(std::string(kFenceKey), "1"); }
 
 Revision StoreMirror::get_key_revision(std::string_view key) const {
   const auto revision = revisions_by_key_.find(key);
@@ -245,6 +275,13 @@ void StoreMirror::handle_write_result(const StoreWriteResult& result) {
   const auto running = running_writes_.extract(result.request_id);
   if (running.empty()) return;
   const PendingWrite& pending = running.mapped().first;
+  if (!result.refusal.empty()) {
+    refusal_ = result.refusal;
+    refusal_time_ = context_.get_time();
+  }
+  if (result.is_conflict) {
+    conflicts_.push_back({pending.write.key, pending.write.expected_revision, get_next_barrier()});
+  }
   if (result.revision == 0) {
     fail_write(pending.write.key);
   } else {

@@ -11,6 +11,7 @@
 
 #include "control/controller_context.h"
 #include "control/store.h"
+#include "core/write_stamp.h"
 
 namespace vmesh::control {
 
@@ -89,11 +90,14 @@ class StoreMirror {
   void write_node(pb::NodeRecord record, std::function<void()> on_commit);
   void write_channel(pb::ChannelRecord record, std::function<void()> on_commit);
   // These need no verification, and do nothing while the outcome of the key's last write is
-  // unknown. An imported record keeps its version.
-  void import_node(const pb::NodeRecord& record);
-  void import_channel(const pb::ChannelRecord& record);
+  // unknown. An imported record keeps its stamps, and its version unless that has only an era.
+  void import_node(const pb::NodeRecord& record, std::function<void()> on_commit = {});
+  void import_channel(const pb::ChannelRecord& record, std::function<void()> on_commit = {});
   void write_controller(const pb::NodeInfo& controller);
   void write_era(StoreEra era);
+  void write_fence();  // Fences the store at every controller, for good.
+  // Returns the store's message if it has refused a write since `start_time`, or an empty string.
+  [[nodiscard]] std::string_view find_refusal(MonotonicTime start_time) const;
 
   // Returns one page of the changes after `from_revision`.
   [[nodiscard]] pb::ReportResponse create_delta(Revision from_revision) const;
@@ -104,7 +108,15 @@ class StoreMirror {
     std::function<void()> on_commit;
   };
 
+  // A failed condition, which the read of `barrier` must explain by a change of `key`.
+  struct Conflict {
+    std::string key;
+    Revision expected_revision = 0;
+    std::uint64_t barrier = 0;
+  };
+
   [[nodiscard]] bool can_write(const std::string& key) const;
+  [[nodiscard]] Stamp create_stamp() const;
   void start_read();
   // True if `result` lacks the newest write that this controller had committed before the read.
   [[nodiscard]] bool lacks_own_write(const StoreReadResult& result) const;
@@ -146,6 +158,9 @@ class StoreMirror {
   std::map<RequestId, std::pair<PendingWrite, MonotonicTime>> running_writes_;
   // Keys that cannot be written until their barrier passes.
   std::map<std::string, std::uint64_t> busy_keys_;
+  std::deque<Conflict> conflicts_;
+  std::string refusal_;
+  MonotonicTime refusal_time_ = kDistantPast;
 };
 
 }  // namespace vmesh::control

@@ -2,16 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <set>
 #include <utility>
+
+#include "control/placement.h"
 
 namespace vmesh::control {
 namespace {
 
-// The low bits of an era are random, so that two restores of one copy start different eras.
-constexpr int kRandomEraBitCount = 16;
-constexpr StoreEra kMaxEra = get_version_era(~Version{0});
+// The pages of a backup have versions of several eras, which one new era should exceed.
+constexpr StoreEra kBackupEraMargin = 16;
 // A restore needs one era, and another whenever a node that is heard late knows a higher one.
 constexpr int kMaxStartedEraCount = 4;
+// After this long, `cluster accept-store` no longer waits for a node that reports but does not
+// upload.
+constexpr Duration kUploadTimeout = 20s;
 
 }  // namespace
 
@@ -22,40 +27,77 @@ void StoreVerifier::inherit_history(const StoreVerifier& predecessor) {
 
 void StoreVerifier::update_verification() {
   StoreMirror& mirror = state_.get_mirror();
-  if (mirror.is_fenced()) return;
+  if (mirror.is_fenced()) return fence_store("another etcd cluster keeps starting higher eras");
   if (state_.get_monitor().is_store_replaced()) {
     return fence_store("the nodes have replaced this etcd cluster with another");
   }
   if (!mirror.is_fresh() || (check_ && !mirror.has_passed(check_->barrier))) return;
-  if (check_ && check_->version > mirror.get_version()) return start_era(check_->version);
-  const Version fleet_version = state_.get_monitor().get_highest_version();
+  if (check_ && is_store_behind(*check_)) return start_era(check_->version);
+  check_ = {state_.get_monitor().get_highest_version(), std::exchange(missing_node_id_, {}),
+            mirror.get_next_barrier()};
+  if (is_store_behind(*check_)) return;
   check_.reset();
-  if (fleet_version > mirror.get_version()) {
-    check_ = {fleet_version, mirror.get_next_barrier()};
-  } else if (!mirror.is_verified() && has_heard_fleet()) {
+  if (!mirror.is_verified() && has_heard_fleet()) {
     mirror.set_verified(true);
     is_majority_waived_ = false;
     context_.emit(Event{
         .name = "store_verified",
         .detail = fmt::format("era={}, revision={}", mirror.get_era(), mirror.get_revision())});
   }
+  if (is_bootstrapping_) update_bootstrap();
+}
+
+bool StoreVerifier::is_store_behind(const Check& check) const {
+  const StoreMirror& mirror = state_.get_mirror();
+  return check.version > mirror.get_version() ||
+         (!check.node_id.empty() && mirror.find_node(check.node_id) == nullptr);
+}
+
+void StoreVerifier::update_bootstrap() {
+  const StoreMirror& mirror = state_.get_mirror();
+  const MonotonicTime now = context_.get_time();
+  if (!bootstrap_deadline_) {
+    std::set<std::string_view> cabinets;
+    for (const auto& [id, node] : mirror.get_nodes()) cabinets.insert(node.record.info().cabinet());
+    if (cabinets.size() >= kReplicaCount) {
+      bootstrap_deadline_ = now + context_.get_settings().node_timeout;
+    }
+  }
+  is_bootstrapping_ =
+      mirror.get_channels().empty() && (!bootstrap_deadline_ || now < *bootstrap_deadline_);
+}
+
+void StoreVerifier::accept_store() {
+  is_majority_waived_ = !state_.get_mirror().is_verified();
+  is_bootstrapping_ = false;
 }
 
 bool StoreVerifier::has_heard_fleet() const {
   const StoreMirror& mirror = state_.get_mirror();
   const FleetMonitor& monitor = state_.get_monitor();
   if (monitor.hears_verified_controller()) return true;
-  if (monitor.hears_other_era()) return false;
   const bool is_empty = mirror.get_nodes().empty();
+  const Duration age = context_.get_time() - start_time_;
+  if (monitor.hears_other_era()) return is_majority_waived_ && age >= kUploadTimeout;
   if (is_empty && !monitor.has_heard_node()) return false;
-  if (is_empty && mirror.get_era() == 0) return true;  // A new cluster.
-  if (is_empty || is_majority_waived_) {
-    return context_.get_time() - start_time_ >= context_.get_settings().node_timeout;
+  if (is_empty && mirror.get_era() == 0) return true;  // See is_bootstrapping.
+  if (is_empty || is_majority_waived_) return age >= context_.get_settings().node_timeout;
+  // One node does not speak for its cabinet: it may have been off during the last changes.
+  return monitor.hears_all_nodes() ||
+         (monitor.has_observed_majority() && (mirror.get_era() == 0 || hears_half_of_nodes()));
+}
+
+bool StoreVerifier::hears_half_of_nodes() const {
+  int up_count = 0;
+  int silent_count = 0;
+  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
+    if (!node.record.down()) ++(state_.get_monitor().is_up(node_id) ? up_count : silent_count);
   }
-  return monitor.hears_all_nodes() || monitor.has_observed_majority();
+  return up_count >= silent_count;
 }
 
 void StoreVerifier::fence_store(std::string_view cause) {
+  if (std::exchange(has_reported_fence_, true)) return;
   StoreMirror& mirror = state_.get_mirror();
   mirror.fence_store();
   context_.emit(Event{
@@ -67,10 +109,9 @@ void StoreVerifier::fence_store(std::string_view cause) {
 }
 
 void StoreVerifier::start_era(Version fleet_version) {
-  if (started_era_count_ >= kMaxStartedEraCount) {
-    return fence_store("another etcd cluster keeps starting higher eras");
-  }
   StoreMirror& mirror = state_.get_mirror();
+  mirror.set_verified(false);
+  if (started_era_count_ >= kMaxStartedEraCount) return mirror.write_fence();
   if (!std::exchange(has_found_rollback_, true)) {
     context_.emit(Event{.severity = Severity::kWarning,
                         .name = "store_rolled_back",
@@ -79,12 +120,21 @@ void StoreVerifier::start_era(Version fleet_version) {
                             mirror.get_era(), get_version_revision(mirror.get_version()),
                             get_version_era(fleet_version), get_version_revision(fleet_version))});
   }
-  mirror.set_verified(false);
-  const StoreEra era_count = (get_version_era(fleet_version) >> kRandomEraBitCount) + 1;
+  write_era(get_era_count(get_version_era(fleet_version)) + 1);
+}
+
+bool StoreVerifier::ensure_era_above(Version version) {
+  const StoreEra era_count = get_era_count(get_version_era(version));
+  if (get_era_count(state_.get_mirror().get_era()) > era_count) return true;
+  write_era(era_count + kBackupEraMargin);
+  return false;
+}
+
+void StoreVerifier::write_era(StoreEra era_count) {
+  if (era_count > kMaxEraCount) return fence_store("a process knows the last possible era");
   const auto random_bits =
       static_cast<StoreEra>(context_.generate_token() >> (64 - kRandomEraBitCount));
-  const StoreEra era = (era_count << kRandomEraBitCount) | random_bits;
-  if (era <= kMaxEra) mirror.write_era(era);
+  state_.get_mirror().write_era((era_count << kRandomEraBitCount) | random_bits);
 }
 
 }  // namespace vmesh::control

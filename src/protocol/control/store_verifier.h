@@ -13,7 +13,7 @@ namespace vmesh::control {
 //
 // A store that is behind a version that any process knows was restored or emptied. The verifier
 // then starts a new era. Each node uploads its directory when it learns of that era, and the store
-// keeps the highest version of each entry.
+// keeps the latest change of each field.
 //
 // Two stores that run at once would each find the other's era, without end. The verifier therefore
 // fences a store that the fleet has replaced, or whose eras are overtaken repeatedly. See
@@ -27,16 +27,29 @@ class StoreVerifier {
   void update_verification();
   // Continues the count of eras of the verifier of a discarded mirror.
   void inherit_history(const StoreVerifier& predecessor);
-  // Lets the next verification proceed without most cabinets, on an operator's decision.
-  void waive_majority() { is_majority_waived_ = true; }
+  // An operator's decision that the nodes which are not heard are lost, or do not exist.
+  void accept_store();
+  // `node_id` has read its own record in the store's era, and the mirror lacks that record.
+  void report_missing_node(const NodeId& node_id) { missing_node_id_ = node_id; }
+  // Returns true if the store's era is above that of `version`, which a backup has. Otherwise
+  // starts such an era, in which the nodes of the backup's cluster upload when they return.
+  [[nodiscard]] bool ensure_era_above(Version version);
+  // True while the store has no channel and may be an emptied one, which only nodes with new disks
+  // have verified. Nodes can register, but the absence of a channel proves nothing.
+  [[nodiscard]] bool is_bootstrapping() const { return is_bootstrapping_; }
 
  private:
-  // The store must have `version` once `barrier` has passed.
+  // The store must have `version`, and `node_id` unless it is empty, once `barrier` has passed.
   struct Check {
     Version version = 0;
+    NodeId node_id;
     std::uint64_t barrier = 0;
   };
 
+  [[nodiscard]] bool is_store_behind(const Check& check) const;
+  void update_bootstrap();
+  [[nodiscard]] bool hears_half_of_nodes() const;
+  void write_era(StoreEra era_count);
   [[nodiscard]] bool has_heard_fleet() const;
   void start_era(Version fleet_version);
   void fence_store(std::string_view cause);
@@ -48,6 +61,10 @@ class StoreVerifier {
   int started_era_count_ = 0;  // Since the store last lost a write.
   bool has_found_rollback_ = false;
   bool is_majority_waived_ = false;
+  bool has_reported_fence_ = false;
+  NodeId missing_node_id_;
+  bool is_bootstrapping_ = true;
+  std::optional<MonotonicTime> bootstrap_deadline_;
 };
 
 }  // namespace vmesh::control

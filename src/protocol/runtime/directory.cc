@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/write_stamp.h"
 
 namespace vmesh {
 namespace {
@@ -35,14 +36,34 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   return result;
 }
 
+// Returns "final" for the channel "final", and for its archive "final@0".
+std::string_view get_base_name(std::string_view name) { return name.substr(0, name.find('@')); }
+
 }  // namespace
+
+bool Directory::has_foreign_id(const pb::ChannelConfig& config) const {
+  const auto is_foreign = [&](ChannelId channel_id) {
+    const pb::ChannelConfig* owner = find_channel(channel_id);
+    return owner != nullptr && get_base_name(owner->name()) != get_base_name(config.name());
+  };
+  return is_foreign(config.id()) ||
+         std::ranges::any_of(config.archives(), is_foreign, &pb::ArchivedGeneration::id);
+}
 
 bool Directory::update_channel(const pb::ChannelConfig& config) {
   const pb::ChannelConfig* known = find_channel(config.id());
   if (known != nullptr && !config.deleted() && get_log_count(config) != get_log_count(*known)) {
     return false;
   }
-  if (!replace_channel(config)) return false;
+  if (const auto entry = channels_.find(config.name());
+      entry != channels_.end() && is_valid_name(config.name())) {
+    const pb::ChannelConfig& replaced = entry->second.get_message();
+    if (config.version() > replaced.version() && has_later_change(replaced, config)) {
+      has_conflict_ = true;
+      return false;
+    }
+  }
+  if (has_foreign_id(config) || !replace_channel(config)) return false;
   update_archives(config);
   return true;
 }
@@ -74,7 +95,11 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
   if (!inserted) {
     const pb::ChannelConfig& known = entry->second.get_message();
     if (config.version() <= known.version()) return false;
-    channels_by_id_.erase(known.id());
+    // The id may have passed between a channel and its archive.
+    const auto mapping = channels_by_id_.find(known.id());
+    if (mapping != channels_by_id_.end() && mapping->second == &entry->second) {
+      channels_by_id_.erase(mapping);
+    }
     changed_channels_.insert(known.id());
   }
   entry->second.set_message(config);
@@ -88,6 +113,10 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
 bool Directory::update_node(const pb::NodeInfo& node) {
   const pb::NodeInfo* known = find_node(node.id());
   if (known != nullptr && node.version() <= known->version()) return false;
+  if (known != nullptr && has_later_change(*known, node)) {
+    has_conflict_ = true;
+    return false;
+  }
   remove_node(node.id());
   nodes_[node.id()].set_message(node);
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "core/compact_message.h"
@@ -30,7 +31,8 @@ class Directory {
   // Each returns false, and changes nothing, unless the argument's version is the highest so far.
   // Each of config.archives becomes a channel of its own, whose name no URL can contain.
   // State machines are sized for a channel's logs, so a configuration that changes the number of
-  // renditions of a known id is refused too.
+  // renditions of a known id is refused too. So is one with an id of another channel, and an entry
+  // that would undo a change. See core/write_stamp.h.
   bool update_channel(const pb::ChannelConfig& config);
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
@@ -69,7 +71,12 @@ class Directory {
   [[nodiscard]] std::vector<ChannelId> take_changed_channels();
   [[nodiscard]] std::vector<NodeId> take_changed_nodes();
 
+  // True if an entry was refused since the last call because it would undo a change. The store then
+  // lacks that change.
+  [[nodiscard]] bool take_conflict() { return std::exchange(has_conflict_, false); }
+
  private:
+  [[nodiscard]] bool has_foreign_id(const pb::ChannelConfig& config) const;
   bool replace_channel(const pb::ChannelConfig& config);
   void update_archives(const pb::ChannelConfig& config);
 
@@ -81,6 +88,7 @@ class Directory {
   std::uint64_t node_change_count_ = 0;
   std::uint64_t channel_change_count_ = 0;
   std::uint64_t highest_version_ = 0;
+  bool has_conflict_ = false;
   std::set<ChannelId> changed_channels_;
   std::set<NodeId> changed_nodes_;
 };

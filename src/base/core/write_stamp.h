@@ -1,0 +1,34 @@
+#pragma once
+
+// Orders two copies of a record by the operators' changes in them. A record's version cannot: after
+// etcd was restored or emptied, any repair gives a stale record the highest version.
+
+#include <cstdint>
+#include <utility>
+
+#include "proto/directory.pb.h"
+
+namespace vmesh {
+
+// WriteStamp.time_ms and WriteStamp.version. The time is the wall clock's, but always exceeds that
+// of the stamp that it replaces. So clocks order only changes of which neither knew the other.
+using Stamp = std::pair<std::uint64_t, std::uint64_t>;
+
+// A record of release 0.3.0 has no stamps. Each is then time 0 and the record's version.
+[[nodiscard]] Stamp get_identity_stamp(const pb::ChannelConfig& config);
+[[nodiscard]] Stamp get_key_stamp(const pb::ChannelConfig& config);
+[[nodiscard]] Stamp get_lifecycle_stamp(const pb::NodeInfo& node);
+void set_stamp(pb::WriteStamp& destination, Stamp stamp);
+
+// Returns the lowest generation that the channel's name has not used.
+[[nodiscard]] std::uint32_t get_unused_generation(const pb::ChannelConfig& config);
+
+// True if the creation, recovery or deletion that gave `left` replaces that of `right`.
+[[nodiscard]] bool has_later_identity(const pb::ChannelConfig& left,
+                                      const pb::ChannelConfig& right);
+
+// True if replacing `left` with `right` would undo a change. It can hold in both directions.
+[[nodiscard]] bool has_later_change(const pb::ChannelConfig& left, const pb::ChannelConfig& right);
+[[nodiscard]] bool has_later_change(const pb::NodeInfo& left, const pb::NodeInfo& right);
+
+}  // namespace vmesh

@@ -1,0 +1,53 @@
+#include "control/change_sync.h"
+
+#include <algorithm>
+#include <random>
+#include <utility>
+#include <vector>
+
+namespace vmesh::control {
+namespace {
+
+constexpr Duration kRequestInterval = 250ms;
+// One more than needed, so that one slow disk or link delays nothing.
+constexpr std::size_t kAskedCabinetCount = kSyncCabinetCount + 1;
+
+}  // namespace
+
+ChangeSync::ChangeSync(ControllerContext& context, const ClusterState& state,
+                       pb::DirectoryEntries entries)
+    : context_(context), state_(state) {
+  pb::DirectorySync& request = *request_.mutable_sync_request();
+  request.set_store_era(state.get_mirror().get_era());
+  request.set_token(context.generate_token());
+  *request.mutable_entries() = std::move(entries);
+}
+
+bool ChangeSync::advance_requests() {
+  if (synced_cabinets_.size() >= kSyncCabinetCount) return true;
+  if (!request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) return false;
+  std::vector<const pb::NodeInfo*> nodes;
+  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
+    // The disk of a node that is being removed is about to leave the cluster.
+    if (state_.get_monitor().is_up(node_id) &&
+        node.record.info().lifecycle() < pb::LIFECYCLE_REMOVING) {
+      nodes.push_back(&node.record.info());
+    }
+  }
+  std::shuffle(nodes.begin(), nodes.end(), std::mt19937_64(context_.generate_token()));
+  std::set<std::string> cabinets = synced_cabinets_;
+  for (const pb::NodeInfo* node : nodes) {
+    if (cabinets.size() == kAskedCabinetCount) break;
+    if (cabinets.insert(node->cabinet()).second) context_.send(node->id(), request_);
+  }
+  return false;
+}
+
+void ChangeSync::handle_response(const NodeId& source, const pb::DirectorySync& response) {
+  if (response.token() != request_.sync_request().token()) return;
+  if (const auto* node = state_.get_mirror().find_node(source)) {
+    synced_cabinets_.insert(node->record.info().cabinet());
+  }
+}
+
+}  // namespace vmesh::control

@@ -1,0 +1,438 @@
+// An operator's confirmed change survives every loss of etcd, restore and returning node.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "control/test_cluster.h"
+#include "core/channel.h"
+
+namespace vmesh::control {
+namespace {
+
+using Kind = ControlRequest::Kind;
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class StoreOrderTest : public testing::Test {
+ protected:
+  explicit StoreOrderTest(int cabinet_count = 4, int cabinet_size = 2)
+      : cluster(cabinet_count, cabinet_size, 3) {}
+
+  TestCluster::Reply send_request(const ControlRequest& request,
+                                  const NodeId& controller_id = "c2-controller") {
+    return cluster.wait_for_reply(cluster.start_request(controller_id, request));
+  }
+  // Repeats the request after each 503, as a client does, and returns the body of a 200.
+  json execute_request(const ControlRequest& request) {
+    TestCluster::Reply reply = send_request(request);
+    for (int retry_count = 0; reply.status == 503 && retry_count < 5; ++retry_count) {
+      cluster.run_for(1s);
+      reply = send_request(request);
+    }
+    EXPECT_EQ(reply.status, 200) << reply.body;
+    return reply.body;
+  }
+  void create_channel(const std::string& name, const std::string& key = "first") {
+    execute_request(
+        {.kind = Kind::kCreateChannel, .body = json{{"channel", name}}.dump(), .stream_key = key});
+  }
+  void rotate_key(const std::string& name, const std::string& key) {
+    execute_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
+  }
+  void delete_channel(const std::string& name) {
+    execute_request({.kind = Kind::kDeleteChannel, .channel = name});
+  }
+  json restore_backup(const json& backup) {
+    return execute_request({.kind = Kind::kRestoreBackup, .body = backup.dump()});
+  }
+  // Isolates exactly the nodes whose id ends with `suffix`.
+  void isolate_nodes(std::string_view suffix) {
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      cluster.set_isolated(id, id.ends_with(suffix));
+    }
+  }
+  void reconnect_nodes() {
+    for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, false);
+    cluster.run_for(20s);
+  }
+  void replace_store() {
+    cluster.set_store(MemoryStore(++store_id));
+    cluster.restart_controllers();
+  }
+  void erase_node(const NodeId& node_id) {
+    cluster.get_node(node_id).snapshot.clear();
+    cluster.start_node(node_id);
+  }
+  // Loses etcd and the disk of every node but `survivor_id`.
+  void erase_cluster(const NodeId& survivor_id) {
+    const ChannelId channel_id = cluster.get_stored_config("final").id();
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      cluster.get_node(id).lost_channels.insert(channel_id);
+      if (id != survivor_id) erase_node(id);
+    }
+    replace_store();
+    cluster.run_for(15s);
+  }
+  // The nodes n2 miss every later change.
+  void create_stale_nodes() {
+    cluster.run_for(2s);
+    isolate_nodes("-n2");
+    cluster.run_for(10s);
+  }
+  void rebuild_store_from_stale_nodes() {
+    cluster.run_for(2s);
+    isolate_nodes("-n1");
+    replace_store();
+    cluster.run_for(10s);
+    execute_request({.kind = Kind::kAcceptStore});
+    cluster.run_for(60s);
+  }
+  void expect_key(const std::string& name, const std::string& key) {
+    const pb::ChannelConfig stored = cluster.get_stored_config(name);
+    EXPECT_EQ(stored.stream_key_hash(), hash_stream_key(key));
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      const pb::ChannelConfig* config = node.context->get_directory().find_channel(name);
+      ASSERT_NE(config, nullptr) << id;
+      EXPECT_EQ(config->SerializeAsString(), stored.SerializeAsString()) << id;
+    }
+  }
+  void expect_deleted(const std::string& name) {
+    EXPECT_TRUE(cluster.get_stored_config(name).deleted());
+    for (const auto& [id, node] : cluster.get_nodes()) {
+      EXPECT_EQ(node.context->get_directory().find_channel(name), nullptr) << id;
+    }
+  }
+
+  TestCluster cluster;
+  StoreId store_id = 1;
+};
+
+TEST_F(StoreOrderTest, RepairOfStaleRecordsUndoesNoChange) {
+  for (const char* name : {"rotated", "recreated", "deleted"}) create_channel(name);
+  create_stale_nodes();
+  rotate_key("rotated", "second");
+  delete_channel("deleted");
+  delete_channel("recreated");
+  create_channel("recreated", "second");
+  execute_request(
+      {.kind = Kind::kSetLifecycle, .body = R"({"nodes": ["c4-n1"], "lifecycle": "drained"})"});
+  const ChannelId recreated_id = cluster.get_stored_config("recreated").id();
+  rebuild_store_from_stale_nodes();
+  reconnect_nodes();
+
+  expect_key("rotated", "second");
+  expect_key("recreated", "second");
+  expect_deleted("deleted");
+  EXPECT_EQ(cluster.get_stored_config("recreated").id(), recreated_id);
+  EXPECT_EQ(cluster.get_stored_node("c4-n1").info().lifecycle(), pb::LIFECYCLE_DRAINED);
+}
+
+TEST_F(StoreOrderTest, MergesChangesOfBothStoresAlthoughClockWentBack) {
+  for (const char* name : {"rotated", "recreated", "deleted"}) create_channel(name);
+  create_stale_nodes();
+  for (const char* key : {"second", "third"}) rotate_key("rotated", key);
+  for (const char* name : {"recreated", "deleted"}) {
+    delete_channel(name);
+    create_channel(name, "second");
+  }
+  const ChannelId recreated_id = cluster.get_stored_config("recreated").id();
+  rebuild_store_from_stale_nodes();
+  cluster.set_clock_offset(-24h);
+  rotate_key("rotated", "last");
+  rotate_key("recreated", "last");
+  delete_channel("deleted");
+  reconnect_nodes();
+
+  expect_key("rotated", "last");
+  expect_key("recreated", "last");
+  EXPECT_EQ(cluster.get_stored_config("recreated").id(), recreated_id);
+  expect_deleted("deleted");
+  create_channel("deleted");
+  EXPECT_EQ(cluster.get_stored_config("deleted").generation(), 2);
+}
+
+TEST_F(StoreOrderTest, IssuesNoGenerationThatAbsentNodesMayHaveUsed) {
+  create_stale_nodes();
+  create_channel("final");
+  rebuild_store_from_stale_nodes();
+  create_channel("final", "second");
+  EXPECT_GT(cluster.get_stored_config("final").generation(), 0);
+  reconnect_nodes();
+  expect_key("final", "second");
+}
+
+TEST_F(StoreOrderTest, WaitsForMostNodesBeforeItUsesRebuiltStore) {
+  create_channel("final");
+  cluster.run_for(2s);
+  isolate_nodes("-n1");
+  cluster.set_isolated("c4-n2", true);
+  replace_store();
+  cluster.run_for(30s);
+  EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 503);
+  reconnect_nodes();
+  EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 200);
+}
+
+TEST_F(StoreOrderTest, NodeThatReturnsAfterRestoreUndoesNoChange) {
+  create_channel("final");
+  create_channel("deleted");
+  const json backup = execute_request({.kind = Kind::kGetBackup});
+  // The node's era exceeds the backup's.
+  replace_store();
+  rotate_key("final", "second");
+  cluster.run_for(2s);
+  isolate_nodes("c4-n2");
+  erase_cluster("c4-n2");
+  restore_backup(backup);
+  execute_request({.kind = Kind::kRecoverChannel, .channel = "final"});
+  rotate_key("final", "last");
+  delete_channel("deleted");
+  const ChannelId recovered_id = cluster.get_stored_config("final").id();
+  reconnect_nodes();
+
+  EXPECT_EQ(cluster.get_stored_config("final").id(), recovered_id);
+  expect_key("final", "last");
+  expect_deleted("deleted");
+}
+
+TEST_F(StoreOrderTest, NodeConvergesWithNewStoreThatHasPassedItsRevision) {
+  create_channel("final");
+  create_channel("kept");
+  cluster.run_for(2s);
+  const Revision revision = cluster.get_store().get_revision();
+  isolate_nodes("c4-n2");
+  erase_cluster("c4-n2");
+  create_channel("final", "second");
+  while (cluster.get_store().get_revision() <= revision) {
+    create_channel(std::to_string(cluster.get_store().get_revision()));
+  }
+  reconnect_nodes();
+  expect_key("final", "second");
+  expect_key("kept", "first");
+}
+
+TEST_F(StoreOrderTest, RestoreReplacesOlderRecords) {
+  create_channel("final");
+  create_channel("deleted");
+  cluster.run_for(2s);
+  isolate_nodes("c4-n2");
+  rotate_key("final", "second");
+  delete_channel("deleted");
+  const json backup = execute_request({.kind = Kind::kGetBackup});
+  cluster.set_isolated("c4-n2", false);
+  erase_cluster("c4-n2");
+
+  EXPECT_THAT(restore_backup(backup)["restored_channels"], ElementsAre("deleted", "final"));
+  cluster.run_for(3s);
+  expect_key("final", "second");
+  expect_deleted("deleted");
+  EXPECT_THAT(restore_backup(backup)["restored_channels"], IsEmpty());
+}
+
+TEST_F(StoreOrderTest, BackupOfAnotherClusterReplacesNoChannel) {
+  create_channel("final");
+  TestCluster other(4, 2, 2);
+  other.set_clock_offset(1h);
+  ASSERT_EQ(other.create_channel("final").status, 200);
+  const json backup =
+      other.wait_for_reply(other.start_request("c1-controller", {.kind = Kind::kGetBackup})).body;
+  EXPECT_THAT(restore_backup(backup)["restored_channels"], IsEmpty());
+  cluster.run_for(3s);
+  expect_key("final", "first");
+}
+
+TEST_F(StoreOrderTest, RefusesBackupThatNoControllerCanHaveWritten) {
+  create_channel("final");
+  create_channel("other");
+  json valid = execute_request({.kind = Kind::kGetBackup});
+  const json other_id = valid["channels"][1]["id"];
+  valid["channels"].erase(1);
+  valid["channels"][0].update({{"name", "restored"}, {"id", "7"}});
+  const json logs(valid["channels"][0]["renditions"].size() + 1, json::object());
+  json duplicate = valid["channels"][0];
+  duplicate["name"] = "duplicate";
+  for (const auto& [pointer, value, expected_text] :
+       std::vector<std::tuple<std::string, json, std::string>>{
+           {"/channels/0/merges/0", {{"number", 1}, {"logs", json::array()}}, "merges"},
+           {"/channels/0/merges/0", {{"number", 0}, {"logs", logs}}, "merges"},
+           {"/channels/0/id", other_id, "channel=other"},
+           {"/channels/1", duplicate, "twice"},
+           {"/channels/0/archives/0", {{"id", "7"}}, "archives"},
+           {"/channels/0/generation", 4'000'000'000U, "generation"},
+           {"/channels/0/codec", 9, "codec"},
+           {"/channels/0/renditions/1/name", "source", "renditions"},
+           {"/channels/0/membership/survivors", {"c9-n9"}, "survivors"}}) {
+    json backup = valid;
+    backup[json::json_pointer(pointer)] = value;
+    const TestCluster::Reply reply =
+        send_request({.kind = Kind::kRestoreBackup, .body = backup.dump()});
+    ASSERT_EQ(reply.status, 400) << pointer;
+    EXPECT_EQ(reply.body["code"], "bad_backup");
+    EXPECT_THAT(reply.body["message"], HasSubstr(expected_text));
+  }
+  EXPECT_THAT(restore_backup(valid)["restored_channels"], ElementsAre("restored"));
+  valid["channels"][0]["renditions"].erase(1);
+  EXPECT_EQ(send_request({.kind = Kind::kRestoreBackup, .body = valid.dump()}).status, 400);
+}
+
+TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
+  create_channel("final");
+  cluster.run_for(2s);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, id != "c1-n1");
+  erase_node("c1-n1");
+  replace_store();
+  cluster.run_for(30s);
+  EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 503);
+  EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 503);
+  std::optional<Resolution> resolution;
+  cluster.get_node("c1-n1").agent->resolve_channel("final",
+                                                   [&](Resolution value) { resolution = value; });
+  cluster.run_for(2s);
+  EXPECT_EQ(resolution, Resolution::kUnavailable);
+
+  // Three empty cabinets report 2 s before the intact nodes.
+  for (const char* node_id : {"c2-n1", "c3-n1"}) {
+    erase_node(node_id);
+    cluster.set_isolated(node_id, false);
+  }
+  const RequestId request_id = cluster.start_request("c2-controller", {.kind = Kind::kGetBackup});
+  cluster.run_for(2s);
+  reconnect_nodes();
+  const TestCluster::Reply reply = cluster.wait_for_reply(request_id);
+  EXPECT_TRUE(reply.status == 503 || reply.body.contains("channels")) << reply.body;
+  expect_key("final", "first");
+}
+
+TEST_F(StoreOrderTest, ConfirmedChangeSurvivesPowerLossThatAlsoTakesStore) {
+  const auto lose_power_and_store = [&] {
+    for (const auto& [id, node] : cluster.get_nodes()) cluster.start_node(id);
+    replace_store();
+    cluster.run_for(40s);
+  };
+  create_channel("final");
+  lose_power_and_store();
+  expect_key("final", "first");
+  delete_channel("final");
+  lose_power_and_store();
+  expect_deleted("final");
+}
+
+TEST_F(StoreOrderTest, ConfirmsNoChangeThatOnlyOneCabinetHasSynced) {
+  create_channel("final");
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.get_node(id).syncs_directory = get_cabinet(id) == "c1";
+  }
+  const TestCluster::Reply reply = send_request({.kind = Kind::kRotateKey, .channel = "final"});
+  ASSERT_EQ(reply.status, 503);
+  EXPECT_THAT(reply.body["message"], HasSubstr("two cabinets"));
+}
+
+TEST_F(StoreOrderTest, RebuiltStoreRepeatsKeyOfIdempotentRequest) {
+  const ControlRequest request{
+      .kind = Kind::kCreateChannel,
+      .body = json{{"channel", "final"}, {"idempotency_key", "0123456789abcdef"}}.dump()};
+  const json expected = execute_request(request);
+  cluster.run_for(2s);
+  replace_store();
+  EXPECT_EQ(execute_request(request), expected);
+}
+
+TEST_F(StoreOrderTest, AcceptsStoreAlthoughOneUploadNeverFinishes) {
+  create_channel("final");
+  cluster.get_node("c4-n2").uploads = false;
+  replace_store();
+  cluster.run_for(20s);
+  EXPECT_EQ(send_request({.kind = Kind::kAcceptStore}).status, 200);
+}
+
+TEST_F(StoreOrderTest, DescribesClusterAfterRestartWithoutStore) {
+  cluster.set_store_available(false);
+  cluster.restart_controllers();
+  const TestCluster::Reply reply = send_request({.kind = Kind::kGetCluster});
+  ASSERT_EQ(reply.status, 200);
+  EXPECT_EQ(reply.body["store_available"], false);
+}
+
+class SingleNodeCabinetTest : public StoreOrderTest {
+ protected:
+  SingleNodeCabinetTest() : StoreOrderTest(9, 1) {}
+};
+
+TEST_F(SingleNodeCabinetTest, RecoversChannelOnceOperatorAcceptsLossOfMostCabinets) {
+  create_channel("final");
+  const pb::Membership membership = cluster.get_stored_config("final").membership();
+  int survivor_count = 0;
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.set_isolated(id, is_member(membership, id) || ++survivor_count > 3);
+  }
+  cluster.run_for(10s);
+  execute_request({.kind = Kind::kAcceptStore});
+  execute_request({.kind = Kind::kRecoverChannel, .channel = "final"});
+  execute_request(
+      {.kind = Kind::kSetLifecycle,
+       .body = json{{"nodes", {membership.replicas(0)}}, {"lifecycle", "removing"}}.dump()});
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_stored_node(membership.replicas(0)).info().lifecycle(),
+            pb::LIFECYCLE_REMOVED);
+}
+
+TEST_F(SingleNodeCabinetTest, AbortsNoJointPhaseThatAbsentReplicasMayHaveCompleted) {
+  create_channel("final");
+  const auto get_membership = [&] { return cluster.get_stored_config("final").membership(); };
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.get_node(id).activates = is_member(get_membership(), id);
+  }
+  cluster.set_isolated(get_membership().replicas(0), true);
+  ASSERT_TRUE(cluster.wait_until([&] { return !get_membership().next_replicas().empty(); }, 60s));
+  cluster.run_for(2s);
+  const pb::Membership joint = get_membership();
+  // Only the new set learns that the joint phase has ended.
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.set_isolated(id, !contains_node(joint.next_replicas(), id));
+    cluster.get_node(id).activates = true;
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return get_membership().next_replicas().empty(); }, 3s));
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, is_member(joint, id));
+  replace_store();
+  cluster.run_for(60s);
+  reconnect_nodes();
+  EXPECT_THAT(get_membership().replicas(), testing::ElementsAreArray(joint.next_replicas()));
+}
+
+TEST(DirectoryIdTest, KeepsIdThatPassesFromArchiveToChannel) {
+  pb::ChannelConfig original;
+  original.set_name("final");
+  original.set_id(1);
+  original.set_version(3);
+  pb::ChannelConfig recovered = original;
+  recovered.set_id(3);
+  recovered.set_version(2);
+  recovered.add_archives()->set_id(original.id());
+  Directory directory;
+  ASSERT_TRUE(directory.update_channel(recovered));
+  ASSERT_TRUE(directory.update_channel(original));
+  ASSERT_NE(directory.find_channel(original.id()), nullptr);
+  EXPECT_EQ(directory.find_channel(original.id())->name(), "final");
+}
+
+TEST(DirectoryIdTest, RefusesIdOfAnotherChannel) {
+  pb::ChannelConfig config;
+  config.set_name("final");
+  config.set_id(1);
+  config.set_version(1);
+  Directory directory;
+  ASSERT_TRUE(directory.update_channel(config));
+  config.set_name("other");
+  EXPECT_FALSE(directory.update_channel(config));
+  config.set_id(3);
+  config.add_archives()->set_id(1);
+  EXPECT_FALSE(directory.update_channel(config));
+  EXPECT_EQ(directory.find_channel(ChannelId{1})->name(), "final");
+}
+
+}  // namespace
+}  // namespace vmesh::control
