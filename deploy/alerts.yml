@@ -100,6 +100,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd has {{ $value }} healthy voting members"
+      - alert: VmeshEtcdAlarm
+        expr: max(vmesh_etcd_alarms) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd refuses writes, so channel changes and repair have stopped"
       - alert: VmeshCredentialsExpiring
         expr: vmesh_credentials_expiry_time_seconds - time() < 30 * 86400
         labels: {severity: warning}

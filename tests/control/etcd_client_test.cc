@@ -89,6 +89,11 @@ class EtcdClientTest : public testing::Test {
     return wait_for_result<StoreWriteResult>(
         [&](auto callback) { client->write_entry(write, callback); });
   }
+  EtcdClient::Response call_method(std::string_view method, const nlohmann::json& body) {
+    return wait_for_result<EtcdClient::Response>([&](auto callback) {
+      client->call_method(endpoints.front(), method, body, kRecoveryTimeout, callback);
+    });
+  }
   StoreReadResult read_until_success() {
     const MonotonicTime deadline = MonotonicClock::now() + kRecoveryTimeout;
     while (true) {
@@ -137,6 +142,33 @@ TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
     ASSERT_EQ(actual.revision, expected.revision) << actual.error;
     EXPECT_EQ(actual.entries, expected.entries);
   }
+}
+
+TEST_F(EtcdClientTest, DistinguishesConflictFromRefusalForLackOfSpace) {
+  EXPECT_TRUE(execute(StoreWrite{.key = "key", .expected_revision = 7}).is_conflict);
+  ASSERT_EQ(call_method("maintenance/alarm",
+                        {{"action", "ACTIVATE"}, {"memberID", "1"}, {"alarm", "NOSPACE"}})
+                .error,
+            "");
+  const StoreWriteResult result = execute(StoreWrite{.key = "key"});
+  EXPECT_FALSE(result.is_conflict);
+  EXPECT_NE(result.refusal.find("space exceeded"), std::string::npos) << result.refusal;
+}
+
+TEST_F(EtcdClientTest, ReadsEntriesOfSeveralPages) {
+  constexpr std::size_t kEntryCount = 2500;
+  const std::string digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwx";
+  for (const char first : digits) {
+    nlohmann::json puts;
+    for (const char second : digits) {
+      // The base64 of "/vmesh/v1/ke" and three more bytes.
+      puts.push_back(
+          {{"request_put", {{"key", fmt::format("L3ZtZXNoL3YxL2tlQQ{}{}", first, second)}}}});
+    }
+    ASSERT_EQ(call_method("kv/txn", {{"success", puts}}).error, "");
+  }
+  EXPECT_EQ(execute(StoreRead{}).entries.size(), kEntryCount);
+  EXPECT_EQ(execute(StoreRead{.after_revision = 2}).entries.size(), kEntryCount - digits.size());
 }
 
 // A signal takes effect later, so this waits until the child has stopped.

@@ -6,6 +6,7 @@
 
 #include "core/overloaded.h"
 #include "core/session_end.h"
+#include "host/data_directory.h"
 #include "host/process_routes.h"
 #include "security/secret.h"
 #include "system/system.h"
@@ -23,7 +24,7 @@ constexpr Duration kStoreWarningInterval = 10s;
 ControllerServer::ControllerServer(ControllerConfig config)
     : config_(std::move(config)),
       credentials_(node::load_credentials(config_.process, security::Role::kController)),
-      process_(config_.process),
+      process_(node::check_data_directory(config_.process, {})),
       core_(config_.settings, generate_seed(), MonotonicClock::now()),
       transport_(
           process_.get_io_context(),
@@ -46,6 +47,8 @@ ControllerServer::ControllerServer(ControllerConfig config)
                                                          security::TrustDomain::kEtcd)),
       etcd_members_(config_, etcd_, generate_seed(),
                     [this](const Event& event) { process_.report_event(event); }) {
+  node::save_authorities(config_.process,
+                         [this](const Event& event) { process_.report_event(event); });
   add_routes();
   add_metrics();
 }
@@ -101,7 +104,7 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
           respond(std::move(reply));
         };
         handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
-                                    std::move(stream_key)});
+                                    std::move(stream_key), read_unix_time_ms()});
       });
 }
 
@@ -153,6 +156,8 @@ void ControllerServer::add_metrics() {
         }
         return values;
       });
+  metrics.add_gauge("vmesh_etcd_alarms", "Active alarms of etcd, each of which stops all writes.",
+                    [this] { return etcd_members_.list_alarms().size(); });
   metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
                     [this] { return etcd_members_.count_healthy_voters(); });
 }
@@ -175,7 +180,8 @@ void ControllerServer::execute_effect(ControllerEffect& effect) {
             });
           },
           [&](StoreWrite& write) {
-            etcd_.write_entry(write, [this](StoreWriteResult result) { handle_input(result); });
+            etcd_.write_entry(write,
+                              [this](StoreWriteResult result) { handle_input(std::move(result)); });
           },
           [&](AdminResponse& response) {
             responders_.at(response.request_id)({response.status, std::move(response.json)});

@@ -1,6 +1,6 @@
 #include "host/etcd_member_manager.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <memory>
@@ -18,6 +18,7 @@ using Json = nlohmann::json;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kFirstPollInterval = 100ms;
 constexpr Duration kRestartInterval = 2s;
+constexpr Duration kAlarmInterval = 60s;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kReconfigurationTimeout = 5s;
 constexpr std::string_view kEndpointsFileName = "etcd-endpoints";
@@ -44,6 +45,17 @@ std::vector<EtcdMember> parse_members(const Json& body) {
   }
   std::ranges::sort(members, {}, &EtcdMember::name);
   return members;
+}
+
+// `status` is a response of maintenance/status, whose errors also include a missing leader.
+std::vector<std::string> parse_alarms(const Json& status) {
+  std::vector<std::string> alarms;
+  if (!status.contains("errors")) return alarms;
+  for (const Json& error : status["errors"]) {
+    const auto* text = error.get_ptr<const std::string*>();
+    if (text != nullptr && text->find("alarm:") != std::string::npos) alarms.push_back(*text);
+  }
+  return alarms;
 }
 
 }  // namespace
@@ -120,6 +132,7 @@ void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
                           member.is_healthy =
                               response.error.empty() && (leader_id != 0 || !has_quorum);
                           member.is_leader = has_quorum && leader_id == member.id;
+                          member.alarms = parse_alarms(response.body);
                           finish_probe();
                         });
   }
@@ -127,6 +140,12 @@ void EtcdMemberManager::probe_members(std::vector<EtcdMember> members,
 
 void EtcdMemberManager::finish_poll(const net::HttpAddress& endpoint) {
   run_guarded([&] { save_endpoints(); });
+  if (const std::set<std::string> alarms = list_alarms();
+      !alarms.empty() && alarm_throttle_.try_acquire(MonotonicClock::now(), kAlarmInterval)) {
+    report_event_({.severity = Severity::kWarning,
+                   .name = "etcd_alarm",
+                   .detail = fmt::format("etcd refuses writes: {}", fmt::join(alarms, ", "))});
+  }
   if (!local_member_) return;
   run_guarded([&] {
     if (local_member_) local_member_->handle_members(members_);
@@ -203,6 +222,13 @@ void EtcdMemberManager::run_guarded(const std::function<void()>& action) {
 std::ptrdiff_t EtcdMemberManager::count_healthy_voters() const {
   return std::ranges::count_if(
       members_, [](const EtcdMember& member) { return member.is_healthy && !member.is_learner; });
+}
+
+std::set<std::string> EtcdMemberManager::list_alarms() const {
+  std::set<std::string> alarms;
+  for (const EtcdMember& member : members_)
+    alarms.insert(member.alarms.begin(), member.alarms.end());
+  return alarms;
 }
 
 Json EtcdMemberManager::format_members() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ class EtcdMemberManager {
   // True once a poll has succeeded.
   [[nodiscard]] bool has_members() const { return !members_.empty(); }
   [[nodiscard]] std::ptrdiff_t count_healthy_voters() const;
+  [[nodiscard]] std::set<std::string> list_alarms() const;
   // Returns the "etcd" array of GET /v1/cluster, as of the last poll.
   [[nodiscard]] nlohmann::json format_members() const;
 
@@ -53,6 +55,7 @@ class EtcdMemberManager {
   bool is_polling_ = false;
   bool can_declare_failures_ = false;
   Throttle poll_throttle_;
+  Throttle alarm_throttle_;
   Throttle restart_throttle_;
 };
 

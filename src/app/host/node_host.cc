@@ -9,6 +9,7 @@
 #include "core/overloaded.h"
 #include "delivery/overload_controller.h"
 #include "host/core_metrics.h"
+#include "host/data_directory.h"
 #include "host/process_routes.h"
 #include "system/system.h"
 
@@ -35,7 +36,7 @@ std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(po
 
 NodeHost::NodeHost(const NodeConfig& config)
     : credentials_(load_credentials(config.process, security::Role::kNode)),
-      process_(config.process),
+      process_(check_data_directory(config.process, config.settings.controllers)),
       disk_(config.process.data_directory, config.storage_limit_bytes),
       evidence_file_(config.process.data_directory),
       wal_(disk_, create_storage_handlers()),
@@ -83,6 +84,7 @@ NodeHost::NodeHost(const NodeConfig& config)
   for (const pb::NodeInfo& controller : config.settings.controllers) {
     transport_.update_peer(controller);
   }
+  save_authorities(config.process, [this](const Event& event) { process_.report_event(event); });
   add_admin_routes(config.process);
   add_metrics();
 }

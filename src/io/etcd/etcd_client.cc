@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <charconv>
@@ -19,6 +20,8 @@ constexpr Duration kProbeTimeout = 600ms;
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kRangeTimeout = 5s;
 constexpr Revision kCompactionInterval = 4096;
+constexpr int kMaxPageEntryCount = 2048;
+constexpr int kResourceExhaustedCode = 8;  // gRPC's status for the NOSPACE alarm.
 
 std::string encode_base64(std::string_view data) {
   std::string text((data.size() + 2) / 3 * 4, '\0');  // OpenSSL also writes the terminator.
@@ -136,7 +139,11 @@ void EtcdClient::read_revision_at(const net::HttpAddress& endpoint, Callback cal
 void EtcdClient::read_revision(Callback callback) {
   read_revision_at(selected_endpoint_,
                    [this, callback = std::move(callback)](const Response& response) {
-                     if (!response.error.empty()) select_endpoint();
+                     if (response.error.empty()) {
+                       store_id_ = get_header_field(response.body, "cluster_id");
+                     } else {
+                       select_endpoint();
+                     }
                      callback(response);
                    });
 }
@@ -145,11 +152,15 @@ void EtcdClient::select_endpoint() {
   if (probe_count_ != 0) return;
   is_selecting_ = true;
   probe_count_ = endpoints_.size();
+  const auto candidate = std::make_shared<net::HttpAddress>(selected_endpoint_);
   for (const net::HttpAddress& endpoint : endpoints_) {
-    read_revision_at(endpoint, [this](const Response& response) {
-      --probe_count_;
-      if (response.error.empty() && std::exchange(is_selecting_, false)) {
-        selected_endpoint_ = response.endpoint;
+    read_revision_at(endpoint, [this, candidate](const Response& response) {
+      if (response.error.empty()) *candidate = response.endpoint;
+      const bool is_same_store =
+          response.error.empty() &&
+          (store_id_ == 0 || store_id_ == get_header_field(response.body, "cluster_id"));
+      if ((--probe_count_ == 0 || is_same_store) && std::exchange(is_selecting_, false)) {
+        selected_endpoint_ = *candidate;
       }
     });
   }
@@ -165,17 +176,36 @@ void EtcdClient::read_entries(const StoreRead& read,
                   [&](const StoreEntry& entry) { return entry.revision > read.after_revision; });
     std::string range_end(kEtcdKeyPrefix);
     ++range_end.back();
-    call_method(probe.endpoint, "kv/range",
-                {{"key", encode_key("")},
-                 {"range_end", encode_base64(range_end)},
-                 {"min_mod_revision", std::to_string(read.after_revision + 1)}},
-                read.after_revision == 0 ? kRangeTimeout : kWriteTimeout,
-                [read, callback, entries = std::move(era.entries)](const Response& response) {
-                  StoreReadResult result = parse_range(read.request_id, response);
-                  result.entries.insert(result.entries.end(), entries.begin(), entries.end());
-                  callback(std::move(result));
-                });
+    Json request = {{"key", encode_key("")},
+                    {"range_end", encode_base64(range_end)},
+                    {"limit", kMaxPageEntryCount},
+                    {"revision", std::to_string(era.revision)}};
+    if (read.after_revision != 0)
+      request["min_mod_revision"] = std::to_string(read.after_revision + 1);
+    read_pages(probe.endpoint, request, std::move(era), callback);
   });
+}
+
+void EtcdClient::read_pages(const net::HttpAddress& endpoint, const Json& request,
+                            StoreReadResult result, std::function<void(StoreReadResult)> callback) {
+  call_method(endpoint, "kv/range", request,
+              request.contains("min_mod_revision") ? kWriteTimeout : kRangeTimeout,
+              [this, next_request = request, result = std::move(result),
+               callback = std::move(callback)](const Response& response) mutable {
+                StoreReadResult page = parse_range(result.request_id, response);
+                if (page.error.empty() && page.store_id != result.store_id) {
+                  page.error = "etcd's cluster_id changed during a read";
+                }
+                if (!page.error.empty()) return callback(std::move(page));
+                result.entries.insert(result.entries.end(), page.entries.begin(),
+                                      page.entries.end());
+                if (page.entries.empty() || response.body.value("more", Json(false)) != true) {
+                  std::ranges::sort(result.entries, {}, &StoreEntry::key);
+                  return callback(std::move(result));
+                }
+                next_request["key"] = encode_key(page.entries.back().key + '\0');
+                read_pages(response.endpoint, next_request, std::move(result), std::move(callback));
+              });
 }
 
 void EtcdClient::write_entry(const StoreWrite& write,
@@ -202,7 +232,12 @@ void EtcdClient::write_entry(const StoreWrite& write,
                               {{"revision", std::to_string(revision - kCompactionInterval)}},
                               kRangeTimeout, [](const Response&) {});
                 }
-                callback({request_id, revision});
+                const bool is_refused = response.body.contains("code") &&
+                                        response.body["code"] == kResourceExhaustedCode;
+                callback({.request_id = request_id,
+                          .revision = revision,
+                          .is_conflict = response.error.empty() && !succeeded,
+                          .refusal = is_refused ? response.error : ""});
               });
 }
 

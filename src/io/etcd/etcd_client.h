@@ -24,8 +24,9 @@ inline constexpr std::string_view kEtcdKeyPrefix = "/vmesh/v1/";
 [[nodiscard]] std::uint64_t get_etcd_integer(const nlohmann::json& object, const char* key);
 
 // Implements control/store.h on the JSON gateway of etcd 3.4. It sends every request to one
-// endpoint. After a failure it reads from all endpoints at once, and selects the first to answer.
-// Not thread-safe. Callbacks run on the io_context's thread, and never after destruction.
+// endpoint. After a failure it reads from all endpoints at once, and selects the first to answer
+// for the same etcd cluster, or else for any. Not thread-safe. Callbacks run on the io_context's
+// thread, and never after destruction.
 class EtcdClient {
  public:
   struct Response {
@@ -57,6 +58,9 @@ class EtcdClient {
  private:
   void read_revision_at(const net::HttpAddress& endpoint, Callback callback);
   void select_endpoint();
+  // Appends the entries of `request` and of its later pages to `result`.
+  void read_pages(const net::HttpAddress& endpoint, const nlohmann::json& request,
+                  StoreReadResult result, std::function<void(StoreReadResult)> callback);
 
   boost::asio::io_context& io_context_;
   const security::MutualTlsPointer credentials_;
@@ -65,6 +69,7 @@ class EtcdClient {
   net::HttpAddress selected_endpoint_;
   std::size_t probe_count_ = 0;  // Unanswered probes of select_endpoint.
   bool is_selecting_ = false;
+  StoreId store_id_ = 0;  // Of the last answer of selected_endpoint_.
   net::EmulatedFaults faults_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -1,0 +1,110 @@
+#include "host/data_directory.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "core/digest.h"
+#include "core/error.h"
+#include "proto/control.pb.h"
+#include "security/certificates.h"
+#include "storage/file.h"
+#include "storage/file_format.h"
+
+namespace vmesh::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kAuthoritiesFileName = "authorities";
+constexpr std::string_view kAuthoritiesMagic = "VMESHAUT";
+
+// Returns an empty string if the file is missing or corrupt.
+std::string read_payload(const fs::path& path, std::string_view magic) {
+  const std::optional<std::string> file = storage::read_optional_file(path);
+  try {
+    return file ? std::string(storage::decode_file_header(magic, *file).payload) : "";
+  } catch (const Error& error) {
+    if (error.get_code() == "corrupt_file") return "";
+    throw Error(error.get_code(), "{}: {}", path.string(), error.get_message());
+  }
+}
+
+// Returns one line for each trusted authority: the SHA-256 of its public key.
+std::vector<std::string> list_authorities(const ProcessConfig& config) {
+  const std::string pem = storage::read_file(
+      security::get_credential_files(config.credentials_directory, security::TrustDomain::kMesh)
+          .authority_file);
+  const security::OpenSslPointer<BIO> input(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  std::vector<std::string> lines;
+  while (const security::OpenSslPointer<X509> certificate{
+      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)}) {
+    const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate.get());
+    lines.push_back(encode_hex(compute_sha256(std::string(key->data, key->data + key->length))) +
+                    "\n");
+  }
+  ERR_clear_error();  // The end of the file.
+  return lines;
+}
+
+// Covers a directory of an earlier release, and two clusters with one authority.
+bool is_foreign_snapshot(const std::string& bytes, const NodeId& node_id,
+                         const std::vector<pb::NodeInfo>& controllers) {
+  pb::DirectorySnapshot snapshot;
+  if (!snapshot.ParseFromString(bytes) || snapshot.entries().controllers().empty()) return false;
+  const auto is_self = [&](const std::string& entry) {
+    pb::NodeInfo node;
+    return node.ParseFromString(entry) && node.id() == node_id;
+  };
+  const auto is_configured = [&](const pb::NodeInfo& known) {
+    return std::ranges::count(controllers, known.host(), &pb::NodeInfo::host) != 0;
+  };
+  return std::ranges::none_of(snapshot.entries().nodes(), is_self) &&
+         std::ranges::none_of(snapshot.entries().controllers(), is_configured);
+}
+
+}  // namespace
+
+const ProcessConfig& check_data_directory(const ProcessConfig& config,
+                                          const std::vector<pb::NodeInfo>& controllers) {
+  const fs::path path = config.data_directory / kAuthoritiesFileName;
+  const std::string saved = read_payload(path, kAuthoritiesMagic);
+  const auto is_saved = [&](const std::string& line) {
+    return saved.find(line) != std::string::npos;
+  };
+  if (!saved.empty() && std::ranges::none_of(list_authorities(config), is_saved)) {
+    throw Error("foreign_data_directory",
+                "data_directory={} belongs to a cluster with another certificate authority; empty "
+                "it, or delete {} if this cluster has replaced its authority",
+                config.data_directory.string(), path.string());
+  }
+  const std::string snapshot =
+      read_payload(config.data_directory / "directory", storage::kDirectoryMagic);
+  if (!controllers.empty() && is_foreign_snapshot(snapshot, config.self.id(), controllers)) {
+    throw Error("foreign_data_directory",
+                "data_directory={} belongs to a cluster that has neither id={} nor any of the "
+                "configured controllers; empty it",
+                config.data_directory.string(), config.self.id());
+  }
+  return config;
+}
+
+void save_authorities(const ProcessConfig& config,
+                      const std::function<void(const Event&)>& report_event) {
+  const fs::path path = config.data_directory / kAuthoritiesFileName;
+  try {
+    std::string lines;
+    for (const std::string& line : list_authorities(config)) lines += line;
+    if (lines == read_payload(path, kAuthoritiesMagic)) return;
+    security::replace_file(path, storage::encode_file_header(kAuthoritiesMagic, lines), {});
+  } catch (const Error& error) {
+    report_event(
+        {.severity = Severity::kWarning, .name = "authorities_not_saved", .detail = error.what()});
+  }
+}
+
+}  // namespace vmesh::node
