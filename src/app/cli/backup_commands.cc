@@ -67,8 +67,10 @@ void run_restore(const BackupOptions& options) {
           "unavailable",
           "no controller reaches etcd; start an empty etcd first, as docs/runbook.md describes");
     }
-    fmt::print(stderr, "No controller reaches etcd. Starting an empty one.\n");
-    cluster::replace_etcd(options.directory);
+    if (!cluster::restart_control_plane(options.directory)) {
+      fmt::print(stderr, "etcd has lost its quorum. Starting an empty one.\n");
+      cluster::replace_etcd(options.directory);
+    }
   }
   const Json result = admin.restore_backup(backup);
   if (options.prints_json) return print_json(result);

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "cluster/interrupt.h"
 #include "cluster/layout.h"
 #include "cluster/process_control.h"
 #include "cluster/readiness.h"
@@ -24,6 +25,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kGracePeriod = 10s;
+// For etcd members with their data to start and elect a leader.
+constexpr Duration kEtcdRestartTimeout = 30s;
+constexpr Duration kEtcdProbeInterval = 200ms;
+constexpr std::size_t kEtcdQuorumSize = 2;
 
 // Serializes the commands that start or stop the processes of one cluster.
 class DirectoryLock {
@@ -151,7 +156,20 @@ void start_processes(const fs::path& directory, Manifest& manifest, bool is_new,
   spawn_stopped_processes(directory, manifest, is_node, started);
   std::vector<Process> required = started;
   std::erase_if(required, [](const Process& process) { return process.role == kEtcdRole; });
-  wait_for_cluster(attach_admin_credentials(directory, manifest.processes), required, deadline);
+  const std::vector<Process> processes = attach_admin_credentials(directory, manifest.processes);
+  if (is_new) accept_new_store(processes, required, deadline);
+  wait_for_cluster(processes, required, deadline);
+}
+
+// A controller's directory holds the member that it runs as a replacement.
+std::vector<fs::path> list_etcd_data(const Process& process) {
+  std::vector<fs::path> paths;
+  if (process.role == kNodeRole || !fs::exists(process.data_directory)) return paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(process.data_directory)) {
+    const std::string name = entry.path().filename();
+    if (name == "member" || name.starts_with("etcd-member-")) paths.push_back(entry.path());
+  }
+  return paths;
 }
 
 }  // namespace
@@ -198,28 +216,49 @@ void restart_processes(const fs::path& directory, const std::vector<Process>& pr
   spawn_stopped_processes(directory, manifest, is_selected, started);
 }
 
+bool restart_control_plane(const fs::path& directory) {
+  const DirectoryLock lock(directory);
+  Manifest manifest = read_own_manifest(directory);
+  const bool starts_nodes = find_running(filter_by_role(manifest.processes, kNodeRole)).empty();
+  // Members without their data would form a second, empty etcd.
+  const auto is_selected = [&](const Process& process) {
+    if (process.role == kEtcdRole) return !list_etcd_data(process).empty();
+    return starts_nodes || process.role == kControllerRole;
+  };
+  for (const std::string_view role : {kEtcdRole, kControllerRole}) {
+    send_signal(filter_by_role(manifest.processes, role), SIGCONT);
+  }
+  std::vector<Process> started;
+  spawn_stopped_processes(directory, manifest, is_selected, started);
+  wait_for_admin_ports(started, MonotonicClock::now() + kDefaultStartTimeout);
+
+  std::size_t member_count = 0;
+  for (const Process& process : manifest.processes) member_count += list_etcd_data(process).size();
+  const MonotonicTime deadline = MonotonicClock::now() + kEtcdRestartTimeout;
+  while (!has_etcd_quorum(manifest.processes)) {
+    if (member_count < kEtcdQuorumSize || MonotonicClock::now() >= deadline) return false;
+    sleep_unless_interrupted(kEtcdProbeInterval);
+  }
+  return true;
+}
+
 void replace_etcd(const fs::path& directory) {
   const DirectoryLock lock(directory);
   Manifest manifest = read_own_manifest(directory);
+  const auto is_node = [](const Process& process) { return process.role == kNodeRole; };
   std::vector<Process> control_plane = manifest.processes;
-  std::erase_if(control_plane, [](const Process& process) { return process.role == kNodeRole; });
+  std::erase_if(control_plane, is_node);
   stop_processes(control_plane, 0s);
-  // A controller's directory holds the member that it runs as a replacement.
   for (const Process& process : control_plane) {
-    if (!fs::exists(process.data_directory)) continue;
-    for (const fs::path& path :
-         std::vector<fs::path>(fs::directory_iterator(process.data_directory), {})) {
-      const std::string name = path.filename();
-      if (name != "member" && !name.starts_with("etcd-member-")) continue;
+    for (const fs::path& path : list_etcd_data(process)) {
       fs::remove_all(process.get_directory() / "lost-etcd");
       fs::rename(path, process.get_directory() / "lost-etcd");
     }
   }
-  const bool starts_nodes = find_running(manifest.processes).empty();
+  configure_new_etcd(fs::canonical(directory), manifest);
   std::vector<Process> started;
-  spawn_stopped_processes(
-      directory, manifest,
-      [&](const Process& process) { return starts_nodes || process.role != kNodeRole; }, started);
+  spawn_stopped_processes(directory, manifest, std::not_fn(is_node), started);
+  wait_for_admin_ports(started, MonotonicClock::now() + kDefaultStartTimeout);
 }
 
 std::vector<std::string> add_nodes(const fs::path& directory, const std::string& cabinet,

@@ -27,8 +27,12 @@ Manifest start_cluster(const std::filesystem::path& directory,
 void restart_processes(const std::filesystem::path& directory,
                        const std::vector<Process>& processes);
 
+// Starts the controllers, the etcd members that have their data, and the nodes if none is running.
+// Returns true once etcd has a quorum, and false if it gets none. Changes no data.
+[[nodiscard]] bool restart_control_plane(const std::filesystem::path& directory);
+
 // Stops etcd and the controllers, renames each member's data to `lost-etcd` beside it, and starts
-// them with an empty store. Also starts the nodes if none is running. Does not wait for them.
+// them with a new, empty etcd. Returns once the controllers listen.
 void replace_etcd(const std::filesystem::path& directory);
 
 // Adds nodes to `cabinet` of a running cluster or, if it is empty, to a new cabinet with its own

@@ -12,6 +12,7 @@
 
 #include "core/error.h"
 #include "security/cluster_credentials.h"
+#include "security/secret.h"
 
 namespace vmesh::cluster {
 namespace {
@@ -119,6 +120,22 @@ void apply_option(toml::table& table, const std::string& option) {
   }
 }
 
+Process create_process(const fs::path& directory, const ClusterSpec& spec, std::string_view role,
+                       int cabinet, std::string_view name, int octet) {
+  const std::string id = fmt::format("c{}-{}", cabinet, name);
+  return {.id = id,
+          .role = std::string(role),
+          .cabinet = fmt::format("c{}", cabinet),
+          .host = fmt::format("{}.{}.{}", spec.subnet, cabinet, octet),
+          .data_directory = directory / id / "data"};
+}
+
+void write_config_file(const Process& process, const toml::table& table) {
+  std::ostringstream text;
+  text << table << '\n';
+  security::replace_file(get_config_path(process), text.str(), {.is_synced = false});
+}
+
 void write_process_config(const Process& process, toml::table table,
                           const std::vector<std::string>& options) {
   table.insert("id", process.id);
@@ -130,9 +147,7 @@ void write_process_config(const Process& process, toml::table table,
   table.insert("log_file", (process.get_directory() / "log.jsonl").string());
   table.insert("allow_fault_injection", true);
   for (const std::string& option : options) apply_option(table, option);
-  std::ostringstream text;
-  text << table << '\n';
-  security::replace_file(get_config_path(process), text.str(), {.is_synced = false});
+  write_config_file(process, table);
 }
 
 void create_authorities(const fs::path& directory) {
@@ -196,12 +211,7 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
   Manifest manifest{.spec = spec};
   const auto add_process = [&](std::string_view role, int cabinet, std::string_view name,
                                int octet) {
-    const std::string id = fmt::format("c{}-{}", cabinet, name);
-    manifest.processes.push_back({.id = id,
-                                  .role = std::string(role),
-                                  .cabinet = fmt::format("c{}", cabinet),
-                                  .host = fmt::format("{}.{}.{}", spec.subnet, cabinet, octet),
-                                  .data_directory = directory / id / "data"});
+    manifest.processes.push_back(create_process(directory, spec, role, cabinet, name, octet));
   };
   const int cabinet_count = static_cast<int>(spec.cabinet_sizes.size());
   for (int cabinet = 1; cabinet <= kEtcdMemberCount; ++cabinet) {
@@ -241,6 +251,34 @@ void write_configuration(const fs::path& directory, const Manifest& manifest) {
     } else if (process.role == kNodeRole) {
       write_node_files(process, https_authority, controllers, manifest.spec.node_options);
     }
+  }
+}
+
+void configure_new_etcd(const fs::path& directory, Manifest& manifest) {
+  std::vector<Process> members = filter_by_role(manifest.processes, kEtcdRole);
+  const std::vector<Process> controllers = filter_by_role(manifest.processes, kControllerRole);
+  for (const Process& controller : controllers) {
+    if (members.size() >= kEtcdMemberCount ||
+        std::ranges::count(members, controller.cabinet, &Process::cabinet) > 0) {
+      continue;
+    }
+    members.push_back(create_process(directory, manifest.spec, kEtcdRole,
+                                     std::stoi(controller.cabinet.substr(1)), kEtcdRole,
+                                     kEtcdOctet));
+    manifest.processes.push_back(members.back());
+  }
+  const std::string token = security::generate_secret();
+  for (Process& process : manifest.processes) {
+    if (process.role != kEtcdRole) continue;
+    process.argv = create_etcd_argv(process, members);
+    process.argv.push_back("--initial-cluster-token=" + token);
+  }
+  write_configuration(directory, manifest);
+  const toml::table controller_table = create_controller_table(manifest);
+  for (const Process& controller : controllers) {
+    toml::table table = toml::parse_file(get_config_path(controller).string());
+    table.insert_or_assign("etcd_endpoints", controller_table["etcd_endpoints"]);
+    write_config_file(controller, table);
   }
 }
 

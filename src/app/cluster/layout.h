@@ -24,4 +24,8 @@ inline constexpr std::uint16_t kEtcdClientPort = 2379;
 // "bad_option", or as storage::File does.
 void write_configuration(const std::filesystem::path& directory, const Manifest& manifest);
 
+// Gives `manifest` three etcd members with a new token, and the controllers their endpoints. Adds
+// members in place of those of removed cabinets.
+void configure_new_etcd(const std::filesystem::path& directory, Manifest& manifest);
+
 }  // namespace vmesh::cluster
