@@ -103,6 +103,7 @@ TEST_F(HandoverTest, UnknownChannelIdKeepsItsLogsThroughWalTrimAndRestart) {
   const std::uint64_t version = config.version();
   config = original;
   config.set_version(version + 1);
+  config.set_min_next_generation(2);  // As in the merge of both records.
   for (const auto& [node_id, node] : nodes) restart_process(node_id);
   advance_time(1s);
   EXPECT_TRUE(get_status("a").active());
