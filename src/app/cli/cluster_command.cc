@@ -123,12 +123,15 @@ void add_down_command(CLI::App& parent) {
 
 // Returns the controllers' view of one process, or "-" if they have none.
 std::string get_health(const Json& overview, const std::string& process_id) {
-  for (const char* group : {"nodes", "controllers", "etcd"}) {
+  for (const std::string group : {"nodes", "controllers", "etcd"}) {
     for (const Json& entry : overview.value(group, Json::array())) {
       if (entry.value("id", "") != process_id) continue;
       if (entry.value("leader", false)) return "leader";
       if (!entry.contains("up")) return "member";
-      if (entry["up"] != true) return "down";
+      if (entry["up"] != true) {
+        // The controller polls etcd's members itself.
+        return overview.value("hears_fleet", false) || group == "etcd" ? "down" : "unknown";
+      }
       if (entry.value("lifecycle", "active") != "active") return entry["lifecycle"];
       return entry.value("suppressed", false) ? "suppressed" : "up";
     }
@@ -184,6 +187,9 @@ void print_status(const Json& status) {
     fmt::print("etcd does not answer: live channels continue, but nothing can be changed.\n");
   } else if (status.at("store_verified") != true) {
     fmt::print("etcd is not yet verified against the nodes' state, which needs most cabinets.\n");
+  } else if (!status.value("hears_fleet", false)) {
+    fmt::print(
+        "No controller that answers hears most cabinets: those are down, or it is cut off.\n");
   }
 }
 

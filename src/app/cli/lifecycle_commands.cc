@@ -55,8 +55,15 @@ std::vector<std::string> change_lifecycle(const LifecycleOptions& options,
                                     format_value(node.at("id")), node.value("primary_count", 0),
                                     node.value("replica_count", 0)));
     }
-    if (pending.empty()) return node_ids;
+    const bool is_authoritative = client::is_authoritative(overview);
+    if (pending.empty() && is_authoritative) return node_ids;
     if (MonotonicClock::now() >= deadline) {
+      if (!is_authoritative) {
+        throw Error("timeout",
+                    "lifecycle={} stays in effect, but its progress is unknown: no controller that "
+                    "answers both reads etcd and hears most cabinets",
+                    lifecycle);
+      }
       throw Error("timeout", "lifecycle={} stays in effect, but is unfinished at {}", lifecycle,
                   fmt::join(pending, ", "));
     }
@@ -73,8 +80,8 @@ void print_result(const LifecycleOptions& options, const std::vector<std::string
 
 void run_drain(const LifecycleOptions& options) {
   const auto is_pending = [](const Json& node) {
-    return node.at("up") == true &&
-           (node.at("lifecycle") == "active" || node.at("drained") != true);
+    if (node.at("up") != true) return !node.value("marked_down", false);
+    return node.at("lifecycle") == "active" || node.at("drained") != true;
   };
   print_result(options, change_lifecycle(options, "drained", is_pending), "drained");
 }

@@ -17,6 +17,7 @@ using cluster::Process;
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kMutationTimeout = 30s;
 constexpr Duration kStoreReadTimeout = 7s;  // A controller reports an unavailable etcd after 5 s.
+constexpr Duration kRevocationListTimeout = 5s;
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::size_t kMaxQueriedNodeCount = 8;
@@ -29,6 +30,32 @@ bool is_transient(const Error& error) {
 }
 
 bool is_ok(const net::ClientResponse& response) { return response.status == 200; }
+
+constexpr int kMaxStoreRank = 3;
+constexpr int kMaxViewRank = 2 * kMaxStoreRank;
+
+// Orders controllers by their ability to execute a change.
+int get_store_rank(const Json& overview) {
+  if (overview.value("store_fenced", false)) return 0;
+  if (!overview.value("store_available", false)) return 1;
+  return overview.value("store_verified", false) ? kMaxStoreRank : 2;
+}
+
+// Orders controllers by their knowledge of the nodes.
+int get_view_rank(const Json& overview) {
+  const int store_rank = get_store_rank(overview);
+  return store_rank + (store_rank > 0 && overview.value("hears_fleet", false) ? kMaxStoreRank : 0);
+}
+
+Json parse_controller_response(const net::ClientResponse& response, std::string_view target) {
+  if (response.status == 0) throw Error("unavailable", "no controller answers: {}", response.error);
+  if (response.status == 404) {
+    throw Error("bad_address",
+                "address={} has no route {}, expected the admin_port of a controller",
+                net::format_http_address(response.address), target);
+  }
+  return parse_response(response);
+}
 
 void append_processes(const Json& entries, std::string_view role, std::vector<Process>& processes) {
   for (const Json& entry : entries) {
@@ -59,6 +86,8 @@ Json parse_response(const net::ClientResponse& response) {
   throw Error("bad_response", "{} answered status={} with an unexpected body: {:.200}",
               net::format_http_address(response.address), response.status, response.body);
 }
+
+bool is_authoritative(const Json& overview) { return get_view_rank(overview) == kMaxViewRank; }
 
 AdminClient::AdminClient(const std::filesystem::path& directory,
                          const std::filesystem::path& credentials_directory)
@@ -91,7 +120,8 @@ Json AdminClient::get_channel(const std::string& name,
                               const std::vector<net::HttpAddress>& nodes) const {
   std::vector<net::HttpAddress> addresses = nodes;
   for (net::HttpAddress& address : addresses) address.credentials = credentials_;
-  return parse_response(net::send_hedged_request(addresses, {.target = "/v1/channels/" + name}));
+  return parse_response(net::send_hedged_request(
+      addresses, restrict_servers({.target = "/v1/channels/" + name}, security::Role::kNode)));
 }
 
 Json AdminClient::list_channels() const {
@@ -110,22 +140,24 @@ void AdminClient::recover_channel(const std::string& name) const {
   send_mutation({.method = "POST", .target = "/v1/channels/" + name + "/recover"});
 }
 
-std::vector<net::HttpAddress> AdminClient::revoke_credentials(const std::string& id) const {
+std::vector<net::HttpAddress> AdminClient::list_controller_addresses() const {
   std::vector<net::HttpAddress> addresses = controllers_;
   for (const Process& process : filter_by_role(list_processes(), cluster::kControllerRole)) {
     const net::HttpAddress address = process.get_admin_address();
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
+  return addresses;
+}
+
+std::vector<net::HttpAddress> AdminClient::revoke_credentials(const std::string& id) const {
   std::vector<net::HttpAddress> stored_addresses;
-  const net::ClientResponse failure =
-      net::send_hedged_request(addresses,
-                               {.method = "PUT",
-                                .target = "/v1/revocations/" + id,
-                                .server_role = security::Role::kController},
-                               0s, [&](const net::ClientResponse& response) {
-                                 if (is_ok(response)) stored_addresses.push_back(response.address);
-                                 return false;  // Waits for the others too.
-                               });
+  const net::ClientResponse failure = net::send_hedged_request(
+      list_controller_addresses(),
+      restrict_servers({.method = "PUT", .target = "/v1/revocations/" + id}), 0s,
+      [&](const net::ClientResponse& response) {
+        if (is_ok(response)) stored_addresses.push_back(response.address);
+        return false;  // Waits for the others too.
+      });
   if (stored_addresses.empty()) parse_response(failure);
   return stored_addresses;
 }
@@ -137,14 +169,41 @@ Json AdminClient::rotate_stream_key(const std::string& name,
 }
 
 Json AdminClient::get_backup() const {
-  const auto fetch_state = [&](const char* target) {
-    return fetch_from_controllers({.target = target,
-                                   .timeout = kMutationTimeout,
-                                   .server_role = security::Role::kController});
-  };
-  Json backup = fetch_state("/v1/backup");
-  backup.update(fetch_state("/v1/revocations"));
+  const net::ClientRequest request =
+      restrict_servers({.target = "/v1/backup", .timeout = kMutationTimeout});
+  const net::ClientResponse response = net::send_hedged_request(controllers_, request);
+  Json backup = parse_controller_response(response, request.target);
+  backup["revoked_ids"] = collect_revoked_ids(response.server_id);
   return backup;
+}
+
+// One controller suffices to confirm a revocation, so any single list may lack it.
+IdSet AdminClient::collect_revoked_ids(const std::string& required_controller_id) const {
+  const std::vector<net::HttpAddress> controllers = list_controller_addresses();
+  const std::map<std::string, IdSet> lists = fetch_revocation_lists(
+      controllers, security::Role::kController, kRevocationListTimeout, controllers.size());
+  if (!lists.contains(required_controller_id)) {
+    throw Error("unavailable", "controller={} did not list its revocations",
+                required_controller_id);
+  }
+  const IdSet known_ids = revoked_ids_->get_ids(controllers_);
+  IdSet revoked_ids;
+  for (const auto& [controller_id, ids] : lists) {
+    if (!known_ids.contains(controller_id)) revoked_ids.insert(ids.begin(), ids.end());
+  }
+  if (lists.size() == controllers.size()) return revoked_ids;
+
+  // The nodes have what a silent controller passed on. A single node may lie.
+  const std::vector<net::HttpAddress> nodes = list_node_addresses();
+  IdSet reported_ids;
+  for (const auto& [node_id, ids] :
+       fetch_revocation_lists(nodes, security::Role::kNode, kRevocationListTimeout, nodes.size())) {
+    if (revoked_ids.contains(node_id)) continue;
+    for (const std::string& id : ids) {
+      if (!reported_ids.insert(id).second) revoked_ids.insert(id);
+    }
+  }
+  return revoked_ids;
 }
 
 Json AdminClient::restore_backup(const Json& backup) const {
@@ -175,7 +234,33 @@ void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
                  .body = Json{{"nodes", node_ids}, {"lifecycle", lifecycle}}.dump()});
 }
 
-Json AdminClient::get_overview() const { return fetch_from_controllers({.target = "/v1/cluster"}); }
+Json AdminClient::get_overview() const {
+  return parse_controller_response(find_best_overview(get_view_rank, kMaxViewRank), "/v1/cluster");
+}
+
+net::ClientResponse AdminClient::find_best_overview(int (*get_rank)(const Json& overview),
+                                                    int max_rank) const {
+  net::ClientResponse best_response;
+  int best_rank = -1;
+  const auto compare_response = [&](const net::ClientResponse& response) {
+    const int rank = is_ok(response) ? get_rank(parse_response(response)) : -1;
+    if (rank > best_rank) {
+      best_rank = rank;
+      best_response = response;
+    }
+    return rank == max_rank;
+  };
+  const net::ClientResponse last_response = net::send_hedged_request(
+      controllers_, restrict_servers({.target = "/v1/cluster"}), kHedgeDelay, compare_response);
+  return best_rank < 0 ? last_response : best_response;
+}
+
+net::ClientRequest AdminClient::restrict_servers(net::ClientRequest request,
+                                                 security::Role role) const {
+  request.server_role = role;
+  request.revoked_ids = revoked_ids_->get_ids(controllers_);
+  return request;
+}
 
 std::vector<Json> AdminClient::list_primaries(const Json& overview) const {
   std::vector<net::HttpAddress> addresses;
@@ -184,12 +269,12 @@ std::vector<Json> AdminClient::list_primaries(const Json& overview) const {
       addresses.push_back({controller.at("host"), controller.at("admin_port"), credentials_});
   }
   std::vector<Json> bodies;
-  std::ignore = net::send_hedged_request(addresses, {.target = "/v1/primaries", .timeout = 800ms},
-                                         0s, [&](const net::ClientResponse& response) {
-                                           if (is_ok(response))
-                                             bodies.push_back(parse_response(response));
-                                           return false;  // Waits for the others too.
-                                         });
+  std::ignore = net::send_hedged_request(
+      addresses, restrict_servers({.target = "/v1/primaries", .timeout = 800ms}), 0s,
+      [&](const net::ClientResponse& response) {
+        if (is_ok(response)) bodies.push_back(parse_response(response));
+        return false;  // Waits for the others too.
+      });
   return bodies;
 }
 
@@ -229,14 +314,8 @@ std::vector<net::HttpAddress> AdminClient::list_viewer_addresses(
 }
 
 Json AdminClient::fetch_from_controllers(const net::ClientRequest& request) const {
-  const net::ClientResponse response = net::send_hedged_request(controllers_, request);
-  if (response.status == 0) throw Error("unavailable", "no controller answers: {}", response.error);
-  if (response.status == 404) {
-    throw Error("bad_address",
-                "address={} has no route {}, expected the admin_port of a controller",
-                net::format_http_address(response.address), request.target);
-  }
-  return parse_response(response);
+  return parse_controller_response(
+      net::send_hedged_request(controllers_, restrict_servers(request)), request.target);
 }
 
 Json AdminClient::request_stream_key(const std::string& target, Json body,
@@ -268,16 +347,19 @@ Json AdminClient::send_idempotent_mutation(const net::ClientRequest& request) co
 
 // A mutation may not be idempotent, so only the search for a ready controller is hedged.
 net::HttpAddress AdminClient::find_ready_controller() const {
-  const net::ClientResponse probe =
-      net::send_hedged_request(controllers_, {.target = "/readyz"}, kHedgeDelay, is_ok);
+  const net::ClientResponse probe = net::send_hedged_request(
+      controllers_, restrict_servers({.target = "/readyz"}), kHedgeDelay, is_ok);
   if (probe.status == 0) throw Error("unavailable", "no controller answers: {}", probe.error);
-  return probe.address;
+  if (is_ok(probe)) return probe.address;
+  // With two cabinets up, no controller is ready, but most changes need only etcd.
+  const net::ClientResponse overview = find_best_overview(get_store_rank, kMaxStoreRank);
+  return is_ok(overview) ? overview.address : probe.address;
 }
 
 Json AdminClient::send_mutation(net::ClientRequest request) const {
   request.timeout = kMutationTimeout;
-  request.server_role = security::Role::kController;  // A stolen node must not answer in its place.
-  const net::ClientResponse response = net::send_request(find_ready_controller(), request);
+  const net::ClientResponse response =
+      net::send_request(find_ready_controller(), restrict_servers(request));
   if (response.status == 0) {
     throw Error("unknown_outcome", "{} {} may or may not have taken effect: {}", request.method,
                 request.target, response.error);

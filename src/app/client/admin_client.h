@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "client/revoked_ids.h"
 #include "cluster/manifest.h"
 #include "net/http_client.h"
 
@@ -15,6 +17,10 @@ using Json = nlohmann::json;
 // Returns the JSON body of a 2xx response. Otherwise throws Error with the server's code, or
 // "unavailable" if no server answered.
 Json parse_response(const net::ClientResponse& response);
+
+// True if the controller of `overview`, a body of GET /v1/cluster, hears most cabinets and reads
+// their etcd. Only then does a node's absence or silence say anything about that node.
+[[nodiscard]] bool is_authoritative(const Json& overview);
 
 // Calls the admin API of a cluster. Requests are hedged across cabinets, so a silent cabinet costs
 // 100 ms. Each method blocks, and throws Error. Process::get_admin_address of each listed process
@@ -59,7 +65,7 @@ class AdminClient {
     return credentials_->get_identity();
   }
 
-  // Returns the body of GET /v1/cluster.
+  // Returns the body of GET /v1/cluster, from an authoritative controller if one answers.
   [[nodiscard]] Json get_overview() const;
   // Returns the body of GET /v1/primaries from each controller of `overview` that answers in 800
   // ms.
@@ -73,6 +79,15 @@ class AdminClient {
       std::uint16_t cluster::Process::*port = &cluster::Process::http_port) const;
 
  private:
+  // Returns `request` for unrevoked servers with `role` only.
+  [[nodiscard]] net::ClientRequest restrict_servers(
+      net::ClientRequest request, security::Role role = security::Role::kController) const;
+  // Returns the answer to GET /v1/cluster with the highest rank, or the first with `max_rank`.
+  [[nodiscard]] net::ClientResponse find_best_overview(int (*get_rank)(const Json& overview),
+                                                       int max_rank) const;
+  // Also those that are not in `controllers_`.
+  [[nodiscard]] std::vector<net::HttpAddress> list_controller_addresses() const;
+  [[nodiscard]] IdSet collect_revoked_ids(const std::string& required_controller_id) const;
   [[nodiscard]] Json fetch_from_controllers(const net::ClientRequest& request) const;
   [[nodiscard]] net::HttpAddress find_ready_controller() const;
   Json send_mutation(net::ClientRequest request) const;
@@ -85,6 +100,7 @@ class AdminClient {
   std::vector<cluster::Process> local_processes_;  // Empty for a remote cluster.
   security::MutualTlsPointer credentials_;
   std::vector<net::HttpAddress> controllers_;
+  std::shared_ptr<RevokedIdCache> revoked_ids_ = std::make_shared<RevokedIdCache>();
 };
 
 }  // namespace vmesh::client

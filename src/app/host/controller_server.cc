@@ -93,6 +93,11 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
   admin_server_.add_route(
       std::move(method), std::move(path),
       [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
+        const NodeId& id = config_.process.self.id();
+        if (process_.get_revocations().get_list().contains(id)) {
+          return respond(net::create_error_reply(
+              503, "unavailable", fmt::format("controller={} is revoked; ask another one", id)));
+        }
         const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey;
         std::string stream_key = needs_key ? security::generate_secret() : std::string();
         responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {

@@ -83,6 +83,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.body() = request.body;
     request_.prepare_payload();
     server_role_ = request.server_role;
+    revoked_ids_ = request.revoked_ids;
 
     timer_.expires_after(request.timeout);
     timer_.async_wait([self = shared_from_this(), timeout = request.timeout](ErrorCode error) {
@@ -155,6 +156,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       return fail(
           fmt::format("the server has no certificate with role={}", format_role(*server_role_)));
     }
+    if (server != nullptr) server_id_ = server->id;
+    if (revoked_ids_.contains(server_id_)) {
+      return fail(fmt::format("the server's id={} is revoked", server_id_));
+    }
     parser_ = std::make_unique<http::response_parser<http::string_body>>();
     parser_->body_limit(kMaxResponseBytes);
     parser_->skip(request_.method() == http::verb::head);
@@ -195,6 +200,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void finish(ClientResponse response) {
     timer_.cancel();
     response.address = address_;
+    response.server_id = server_id_;
     const Callback callback = std::exchange(callback_, nullptr);
     if (!pool_->closed) callback(std::move(response));
   }
@@ -204,6 +210,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   std::string authority_;
   Callback callback_;  // Empty once the exchange has finished.
   std::optional<security::Role> server_role_;
+  std::set<std::string> revoked_ids_;
+  std::string server_id_;
   std::unique_ptr<HttpStream> stream_;
   tcp::resolver resolver_;
   asio::steady_timer timer_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,13 +45,15 @@ struct ClientRequest {
   std::string body;                           // Sent as application/json.
   Duration timeout = 5s;                      // For connecting, sending and receiving together.
   std::optional<security::Role> server_role;  // If set, a server with another role is sent nothing.
+  std::set<std::string> revoked_ids;          // Nor is one whose certificate has one of these ids.
 };
 
 struct ClientResponse {
   int status = 0;  // 0 if no response arrived. The server may still have executed the request.
   std::string body;
-  std::string error;    // Why status is 0. Names the address.
-  HttpAddress address;  // Where the request went.
+  std::string error;      // Why status is 0. Names the address.
+  HttpAddress address;    // Where the request went.
+  std::string server_id;  // Of the server's certificate, with mutual TLS.
 };
 
 // An HTTP/1.1 client with a pool of keep-alive connections. Not thread-safe: use it on the thread

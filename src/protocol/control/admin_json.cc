@@ -108,6 +108,7 @@ std::string format_cluster(const ClusterState& state) {
       continue;
     }
     nodes.push_back(convert_node(entry.record.info(), monitor));
+    nodes.back()["marked_down"] = entry.record.down();
   }
   Json controllers = Json::array();
   for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
@@ -117,6 +118,7 @@ std::string format_cluster(const ClusterState& state) {
   return dump_json({{"nodes", std::move(nodes)},
                     {"removed_nodes", std::move(removed_ids)},
                     {"controllers", std::move(controllers)},
+                    {"hears_fleet", monitor.hears_majority()},
                     {"store_available", state.get_mirror().is_fresh()},
                     {"store_verified", state.get_mirror().is_verified()},
                     {"store_fenced", state.get_mirror().is_fenced()},

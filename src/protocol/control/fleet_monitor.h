@@ -44,6 +44,7 @@ class FleetMonitor {
   [[nodiscard]] bool is_controller_up(const NodeId& controller_id) const;
   [[nodiscard]] std::size_t get_up_cabinet_count() const { return up_cabinet_count_; }
 
+  [[nodiscard]] bool hears_majority() const { return hears_majority_; }
   // True if this controller cannot reach the store or most cabinets.
   [[nodiscard]] bool is_degraded() const { return !mirror_.is_fresh() || !hears_majority_; }
   // True if this controller has heard most cabinets for node_timeout, without being paused.
