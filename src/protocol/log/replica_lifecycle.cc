@@ -76,7 +76,7 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   if (is_assigned(membership, self)) {
     expiry_time_.reset();
   } else if (!expiry_time_) {
-    expiry_time_ = context_.get_time() + get_retention(config_);
+    expiry_time_ = context_.get_time() + get_replica_retention(context_, config_);
   }
   if (is_unchanged) return false;
   confirming_members_.clear();
@@ -177,7 +177,7 @@ void ReplicaLifecycle::handle_copy_confirmation(const NodeId& source) {
 
 bool ReplicaLifecycle::try_activate() {
   if (is_stopped() && !expiry_time_) {
-    expiry_time_ = context_.get_time() + get_retention(config_);
+    expiry_time_ = context_.get_time() + get_replica_retention(context_, config_);
     enter_state(State::kInactive);
   }
   if (reconciler_ &&

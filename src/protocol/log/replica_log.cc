@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 #include <utility>
 
 #include "core/channel.h"
@@ -17,6 +18,11 @@ constexpr Duration kPeerAbsenceTimeout = 2s;  // Several status intervals.
 constexpr std::size_t kMaxEarlyRecords = 32;
 constexpr std::size_t kMaxFrameLogBytes = 128 << 20;
 constexpr std::size_t kMaxRenditionLogBytes = 512 << 20;  // Two segments of the largest size.
+// A header has this many retention timers, and is saved this often in a retention period. A restart
+// thus delays expiry by at most two such fractions of the period.
+constexpr int kHeaderTimerCount = 128;
+constexpr Duration kMinHeaderInterval = 3s;  // Exceeds a segment, whose expiry saves it anyway.
+constexpr std::size_t kStatusTimerCount = 4;
 
 pb::LogHeader get_header(const pb::ChannelConfig& config, LogNumber number,
                          const StoredLog& stored) {
@@ -50,6 +56,8 @@ ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig&
   for (const auto& [index, record] : stored.records) records_.append(record);
   if (number != kFrameLog) {
     store_.emplace(context_, log_id_, records_, stored.segment_sizes, persisted_retention_floor_);
+    store_->get_archive().get_timers().merge_samples(
+        get_header(config, number, stored).retention_timers(), context_.get_time());
   } else {
     environment_.budgeted_index = records_.get_tail().index;
   }
@@ -273,7 +281,9 @@ bool ReplicaLog::adopt_base(const pb::LogBase& base) {
 
 void ReplicaLog::handle_peer_status(const pb::LogStatus& status) {
   advance_commit({status.commit_epoch(), status.commit_index()});
-  if (store_) store_->get_archive().expire_below(status.retention_floor());
+  if (!store_) return;
+  store_->get_archive().expire_below(status.retention_floor());
+  store_->get_archive().get_timers().merge_samples(status.retention_timers(), context_.get_time());
 }
 
 void ReplicaLog::merge_fence(const pb::Fence& fence) {
@@ -288,7 +298,13 @@ void ReplicaLog::handle_tick() {
     copy_deadline_ = kDistantPast;
     request_copy(std::exchange(deferred_copy_source_, {}));
   }
-  if (store_->get_archive().get_retention_floor() != persisted_retention_floor_) write_header();
+  const SegmentArchive& archive = store_->get_archive();
+  const Duration interval =
+      std::max(kMinHeaderInterval, environment_.retention / kHeaderTimerCount);
+  if (archive.get_retention_floor() != persisted_retention_floor_ ||
+      (!archive.get_timers().is_empty() && context_.get_time() - header_time_ >= interval)) {
+    write_header();
+  }
 }
 
 void ReplicaLog::persist_fence_change() {
@@ -304,10 +320,15 @@ pb::LogHeader ReplicaLog::create_header() const {
   *header.mutable_fence() = lease_.get_fence();
   *header.mutable_base() = records_.get_base();
   header.set_retention_floor(persisted_retention_floor_);
+  if (store_) {
+    *header.mutable_retention_timers() = store_->get_archive().get_timers().create_samples(
+        kHeaderTimerCount, 0, context_.get_time());
+  }
   return header;
 }
 
 void ReplicaLog::write_header() {
+  header_time_ = context_.get_time();
   if (store_) persisted_retention_floor_ = store_->get_archive().get_retention_floor();
   pb::WalEntry entry;
   *entry.mutable_log_header() = create_header();
@@ -358,6 +379,9 @@ pb::LogStatus ReplicaLog::create_status() const {
   status.set_lease_live(environment_.active && lease_.is_live());
   if (store_) {
     store_->get_archive().fill_status(status);
+    const MonotonicTime now = context_.get_time();
+    *status.mutable_retention_timers() = store_->get_archive().get_timers().create_samples(
+        kStatusTimerCount, std::minstd_rand(now.time_since_epoch().count())(), now);
     *status.mutable_live_edge() = store_->get_live_edge();
     status.mutable_live_edge()->clear_window();
     status.mutable_live_edge()->clear_open_segment();

@@ -115,6 +115,7 @@ class ReplicaLog {
   NodeId deferred_copy_source_;                 // Set while adopt_base waits for the archive.
   LogIndex last_index_in_old_files_ = 0;
   Sequence persisted_retention_floor_ = 0;
+  MonotonicTime header_time_ = context_.get_time();  // When the retention timers were last saved.
   Throttle rejection_throttle_;
 };
 

@@ -210,7 +210,8 @@ void ReplicaService::expire_unclaimed() {
     const pb::ChannelConfig* config = stored.header
                                           ? &stored.header->config()
                                           : context_.get_directory().find_channel(channel_id);
-    const Duration retention = config == nullptr ? kDefaultRetention : get_retention(*config);
+    const Duration retention = get_replica_retention(
+        context_, config == nullptr ? pb::ChannelConfig::default_instance() : *config);
     if (context_.get_time() - start_time > retention)
       delete_data(channel_id, release_data(channel_id));
   }
@@ -349,7 +350,7 @@ void ReplicaService::fill_report(pb::NodeReport& report) const {
   select_replica_to_move(report);
   report.set_disk_free_bytes(disk_budget_.get_free_bytes());
   *report.mutable_disk_offer() = disk_budget_.get_offer();
-  report.set_disk_unavailable(!wal_.is_healthy() || disk_budget_.is_full());
+  report.set_disk_unavailable(!wal_.is_healthy() || wal_.is_stalled() || disk_budget_.is_full());
 }
 
 ChannelReplica* ReplicaService::find_replica(ChannelId channel_id) const {

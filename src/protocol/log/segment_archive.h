@@ -8,6 +8,8 @@
 #include <set>
 #include <vector>
 
+#include "core/channel.h"
+#include "log/retention_timers.h"
 #include "log/saved_segments.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
@@ -16,6 +18,16 @@ namespace vmesh::log {
 
 // A delivery node's playlist trails the replica's, and peers adopt the earliest expiry.
 inline constexpr Duration kRetentionMargin = 10s;
+
+// A channel from release 0.2.0 has no retention until a controller assigns one.
+[[nodiscard]] inline Duration get_replica_retention(const Context& context,
+                                                    const pb::ChannelConfig& config) {
+  if (config.retention_ms() != 0) return get_retention(config);
+  // Peers adopt the earliest expiry, so one low setting would delete all three copies.
+  return std::max<Duration>(
+      std::chrono::milliseconds(context.get_settings().self.default_retention_ms()),
+      kDefaultRetention);
+}
 
 // The saved segments of one rendition on one replica's disk, and their expiry. A segment is
 // immutable and carries its digest, so a copy from any source is the right one.
@@ -43,6 +55,8 @@ class SegmentArchive {
   // Answers pending reads, and returns the size of each segment. The files stay.
   [[nodiscard]] std::map<Sequence, std::uint64_t> release_segments();
 
+  [[nodiscard]] RetentionTimers& get_timers() { return timers_; }
+  [[nodiscard]] const RetentionTimers& get_timers() const { return timers_; }
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] Sequence get_listing_floor() const {
     return std::max(listing_floor_, retention_floor_);
@@ -92,6 +106,7 @@ class SegmentArchive {
   std::map<Sequence, UnsyncedSegment> unsynced_;
   std::map<Sequence, std::vector<ReadCallback>> pending_reads_;
   std::deque<Expiry> expiries_;
+  RetentionTimers timers_;
 };
 
 }  // namespace vmesh::log

@@ -1,5 +1,7 @@
 #include "log/wal_queue.h"
 
+#include <fmt/core.h>
+
 #include "core/defects.h"
 
 namespace vmesh::log {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
 constexpr std::size_t kMaxWaitingMessages = 16384;
+constexpr Duration kSyncTimeout = 10s;
 
 }  // namespace
 
@@ -16,6 +19,7 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   entry.set_log_number(log_id.number);
   *entry.mutable_stamp() = lineage_.create_stamp(last_entry_number_ + 1);
   std::string bytes = entry.SerializeAsString();
+  if (unsynced_sizes_.empty()) progress_time_ = context_.get_time();
   unsynced_sizes_.push_back(bytes.size());
   unsynced_byte_count_ += bytes.size();
   file_byte_count_ += bytes.size();
@@ -66,6 +70,7 @@ void WalQueue::end_recovery() { recovery_entry_number_ = last_entry_number_; }
 
 void WalQueue::handle_synced(const WalSynced& synced) {
   if (state_ == State::kFailed) return;
+  progress_time_ = context_.get_time();
   for (; synced_entry_number_ < synced.entry_number; ++synced_entry_number_) {
     unsynced_byte_count_ -= unsynced_sizes_.front();
     unsynced_sizes_.pop_front();
@@ -108,6 +113,15 @@ std::uint64_t WalQueue::get_byte_count(ChannelId channel_id) const {
   return entry == channel_bytes_.end() ? 0 : entry->second.total;
 }
 
-std::string WalQueue::describe_error() const { return is_healthy() ? "" : failure_reason_; }
+bool WalQueue::is_stalled() const {
+  return !unsynced_sizes_.empty() && context_.get_time() - progress_time_ >= kSyncTimeout;
+}
+
+std::string WalQueue::describe_error() const {
+  if (!is_healthy()) return failure_reason_;
+  if (!is_stalled()) return {};
+  return fmt::format("disk_stalled: no sync has completed for {} s, expected under {} s",
+                     (context_.get_time() - progress_time_) / 1s, kSyncTimeout / 1s);
+}
 
 }  // namespace vmesh::log

@@ -51,13 +51,15 @@ class WalQueue {
     return state_ == State::kHealthy && entry_number <= synced_entry_number_;
   }
   [[nodiscard]] bool is_healthy() const { return state_ == State::kHealthy; }
+  // True if entries have waited for a sync for many seconds. It ends with the next sync.
+  [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool needs_recovery() const { return state_ == State::kFailed; }
   // False while the disk has failed, or lags so far that more records would exhaust memory.
   [[nodiscard]] bool accepts_records() const;
   [[nodiscard]] std::uint64_t get_file_byte_count() const { return file_byte_count_; }
   // Of all files that this process has written and not trimmed.
   [[nodiscard]] std::uint64_t get_byte_count(ChannelId channel_id) const;
-  // Returns why the disk has failed, or an empty string.
+  // Returns why the disk has failed or stalled, or an empty string.
   [[nodiscard]] std::string describe_error() const;
 
  private:
@@ -78,6 +80,7 @@ class WalQueue {
   std::uint64_t file_entry_number_ = 1;     // The first one of the current file.
   std::deque<std::size_t> unsynced_sizes_;  // Of the entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
+  MonotonicTime progress_time_;  // Of the last sync, or when no entry last waited for one.
   std::uint64_t file_byte_count_ = 0;
   std::map<ChannelId, ChannelBytes> channel_bytes_;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
