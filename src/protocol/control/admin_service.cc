@@ -444,6 +444,7 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
   for (const NodeId& node_id : replicas) {
     const pb::ReplicaReport& report = get_report(node_id);
     if (report.has_last_session()) *archive.add_sessions() = report.last_session();
+    if (has_answered(node_id)) archive.mutable_membership()->add_survivors(node_id);
   }
   return std::nullopt;
 }

@@ -163,14 +163,21 @@ bool ClusterState::has_role(const NodeId& node_id) const {
   if (node != nullptr && node->replica_count + node->standby_count + node->primary_load > 0) {
     return true;
   }
+  const auto* stored = mirror_.find_node(node_id);
+  const bool is_lost =
+      stored != nullptr && stored->record.down() &&
+      get_down_duration(stored->record, context_.get_time() - stored->update_time) >=
+          context_.get_settings().replica_timeout;
+  // Nothing copies an archive, so a replica that survived the recovery is needed until it expires.
+  const auto holds_archive = [&](const pb::ArchivedGeneration& archive) {
+    const pb::Membership& holders = archive.membership();
+    return contains_node(is_lost ? holders.survivors() : holders.retiring_replicas(), node_id);
+  };
   // The model omits the nodes that only keep segments.
   return std::ranges::any_of(mirror_.get_channels(), [&](const auto& entry) {
     const pb::ChannelConfig& config = entry.second.record.config();
     return contains_node(config.membership().retiring_replicas(), node_id) ||
-           (monitor_.is_up(node_id) &&
-            std::ranges::any_of(config.archives(), [&](const pb::ArchivedGeneration& archive) {
-              return contains_node(archive.membership().retiring_replicas(), node_id);
-            }));
+           std::ranges::any_of(config.archives(), holds_archive);
   });
 }
 
