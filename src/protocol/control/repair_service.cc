@@ -160,9 +160,12 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step) step = assign_retention(*record.mutable_config(), model);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
-  if (!step && !config.archives().empty() &&
-      membership_age >=
-          std::max(settings.archive_retention, get_retention(config) + kArchiveMargin)) {
+  const Duration archive_retention =
+      std::max(settings.archive_retention, get_retention(config) + kArchiveMargin);
+  if (!step && context_.get_time() - entry.update_time >= archive_retention) {
+    step = expire_merge_archive(*record.mutable_config());
+  }
+  if (!step && !config.archives().empty() && membership_age >= archive_retention) {
     record.mutable_config()->clear_archives();
     step = RepairStep{"archives_expired"};
   }

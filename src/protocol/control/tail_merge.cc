@@ -196,4 +196,13 @@ std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelR
   return seal_membership(membership);
 }
 
+std::optional<RepairStep> expire_merge_archive(pb::ChannelConfig& config) {
+  for (pb::Merge& merge : *config.mutable_merges()) {
+    if (merge.outcome() != pb::MERGE_OUTCOME_ARCHIVED) continue;
+    merge.set_outcome(pb::MERGE_OUTCOME_EXPIRED);
+    return RepairStep{"archives_expired", fmt::format("merge_number={}", merge.number())};
+  }
+  return std::nullopt;
+}
+
 }  // namespace vmesh::control

@@ -25,4 +25,7 @@ namespace vmesh::control {
     pb::ChannelConfig& config, const ChannelReports& reports,
     const std::function<bool(const NodeId&)>& is_lost);
 
+// Ends the oldest archive of a merge, if there is one.
+[[nodiscard]] std::optional<RepairStep> expire_merge_archive(pb::ChannelConfig& config);
+
 }  // namespace vmesh::control

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/merge_archive.h"
 #include "core/write_stamp.h"
 
 namespace vmesh {
@@ -74,6 +75,11 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
     // An entry of this version may have arrived before the configuration that it replaces.
     const std::string name = config.name() + '@' + std::to_string(archive.generation());
     if (find_channel(name) != nullptr) channels_by_id_[archive.id()] = &channels_.at(name);
+  }
+  for (const pb::Merge& merge : config.merges()) {
+    if (merge.outcome() == pb::MERGE_OUTCOME_ARCHIVED && is_valid_name(config.name())) {
+      replace_channel(create_merge_archive_config(config, merge));
+    }
   }
   // An archive with a lower version is one that `config` no longer lists.
   const std::string prefix = config.name() + '@';
