@@ -143,6 +143,23 @@ TEST_F(PacerTest, NewSessionHasBacklogOnlyAfterFailedConnections) {
   EXPECT_EQ(send_burst(), Pacer::kMaxBacklog / 1s * kFps + kLeadFrameCount + 1);
 }
 
+TEST_F(PacerTest, RetriedSessionsShareOneBacklog) {
+  advance_time(1h);
+  connect(/*is_retry=*/true);
+  for (int count = 0; count < 100 * kFps; ++count) add_frame();
+  state.set_next_frame_index(0);
+  connect(/*is_retry=*/true);
+  EXPECT_EQ(send_burst(), 20 * kFps + kLeadFrameCount + 1);
+}
+
+TEST_F(PacerTest, LimitsTheRateOfTinyFramesAcrossConnections) {
+  EXPECT_LT(send_burst(30, 1ms), 1400);
+  connect();
+  EXPECT_EQ(send_burst(30, 1ms), 0);
+  advance_time(100ms);
+  EXPECT_NEAR(send_burst(30, 1ms), 200, 10);
+}
+
 TEST_F(PacerTest, SessionCatchesUpAtANodeWhoseClockIsBehind) {
   for (std::int64_t offset_ms = 0; offset_ms <= 30'000; offset_ms += 500) {
     state.set_next_frame_index(0);

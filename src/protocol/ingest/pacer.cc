@@ -15,6 +15,10 @@ using std::chrono::milliseconds;
 constexpr double kMaxClockRate = 1.002;
 // Exceeds what one frame adds to a lead of kMaxLead.
 constexpr Duration kMaxOvershoot = 2 * std::chrono::seconds(kSegmentSeconds);
+// Small frames and audio packets cost more than their bytes. Counting each as this many bytes at
+// least limits their rates to about 2,000 and 12,000 a second.
+constexpr std::size_t kMinFrameByteCount = 6 << 10;
+constexpr std::size_t kMinAudioPacketByteCount = 1 << 10;
 
 Duration get_initial_lead(const pb::FrameState& state, std::int64_t unix_time_ms, bool is_retry) {
   const bool resumes = state.next_frame_index() > 0;
@@ -24,8 +28,21 @@ Duration get_initial_lead(const pb::FrameState& state, std::int64_t unix_time_ms
   if (lead > Pacer::kMaxLead + kMaxOvershoot) return min_lead;
   // A lead never grows without frames, although this node's clock may be behind the writer's.
   lead = std::min(lead, milliseconds(state.lead_ms()));
-  if (resumes) return std::max<Duration>(lead, min_lead);
-  return min_lead + std::max(lead, 0ms);
+  return std::max<milliseconds>(lead, std::chrono::duration_cast<milliseconds>(min_lead));
+}
+
+double get_initial_byte_count(const pb::FrameState& state, std::int64_t unix_time_ms) {
+  const std::int64_t frame_time_ms = state.schedule_unix_time_ms() - state.lead_ms();
+  const double seconds = std::max(static_cast<double>(unix_time_ms - frame_time_ms) / 1000, 0.0);
+  return std::max(state.burst_byte_count() - seconds * Pacer::kMaxBytesPerSecond, 0.0);
+}
+
+std::size_t get_audio_packet_count(const pb::FrameState& previous, const pb::FrameState& state) {
+  const bool is_same_segment =
+      previous.segment_frame_count() > 0 &&
+      previous.media().segment_start_time() == state.media().segment_start_time();
+  return state.media().segment_audio_packet_count() -
+         (is_same_segment ? previous.media().segment_audio_packet_count() : 0);
 }
 
 // Returns how far the frame advances the channel's dates, with the gap before it.
@@ -45,15 +62,23 @@ Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState
 Pacer::Pacer(Context& context, const pb::FrameState& state, bool is_retry)
     : context_(context),
       unix_time_ms_(context.get_unix_time_ms()),
-      lead_(get_initial_lead(state, unix_time_ms_, is_retry)) {}
+      lead_(get_initial_lead(state, unix_time_ms_, is_retry)),
+      byte_count_(get_initial_byte_count(state, unix_time_ms_)) {}
 
 void Pacer::add_frame(const pb::FrameState& previous, pb::FrameState& state,
                       std::size_t byte_count) {
-  apply_elapsed_time();
-  lead_ += get_frame_duration(previous, state);
-  byte_count_ += static_cast<double>(byte_count);
+  add_input(get_frame_duration(previous, state), byte_count,
+            get_audio_packet_count(previous, state));
   state.set_schedule_unix_time_ms(unix_time_ms_ + lead_ / 1ms);
   state.set_lead_ms(lead_ / 1ms);
+  state.set_burst_byte_count(static_cast<std::uint32_t>(byte_count_));
+}
+
+void Pacer::add_input(Duration duration, std::size_t byte_count, std::size_t audio_packet_count) {
+  apply_elapsed_time();
+  lead_ += duration;
+  byte_count_ += static_cast<double>(
+      std::max(byte_count, kMinFrameByteCount + audio_packet_count * kMinAudioPacketByteCount));
 }
 
 bool Pacer::accepts_frame() {

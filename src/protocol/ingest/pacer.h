@@ -8,7 +8,7 @@
 namespace vmesh::ingest {
 
 // Limits one publisher to real time and to kMaxBytesPerSecond. A publisher that has fallen behind
-// is limited only in bytes until it has caught up. The frame log carries the publisher's lead, so a
+// is limited only in bytes until it has caught up. The frame log carries the pacer's state, so a
 // new connection or session grants no new burst. A wrong wall clock only changes the burst.
 class Pacer {
  public:
@@ -22,8 +22,10 @@ class Pacer {
   Pacer(Context& context, const pb::FrameState& state, bool is_retry);
 
   // Counts the frame of `byte_count` bytes that turns `previous` into `state`, and sets
-  // state.schedule_unix_time_ms and state.lead_ms.
+  // state.schedule_unix_time_ms, state.lead_ms and state.burst_byte_count.
   void add_frame(const pb::FrameState& previous, pb::FrameState& state, std::size_t byte_count);
+  // Counts a frame that is not in the log.
+  void add_input(Duration duration, std::size_t byte_count, std::size_t audio_packet_count);
 
   // False while the connection must not be read. Requests a tick for the end of that time.
   [[nodiscard]] bool accepts_frame();
@@ -34,7 +36,7 @@ class Pacer {
   Context& context_;
   std::int64_t unix_time_ms_;  // At which the two values below hold.
   Duration lead_;              // Negative for a backlog.
-  double byte_count_ = 0;      // Received ahead of kMaxBytesPerSecond.
+  double byte_count_;          // Received ahead of kMaxBytesPerSecond.
 };
 
 }  // namespace vmesh::ingest
