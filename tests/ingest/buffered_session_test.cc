@@ -26,6 +26,10 @@ struct Publisher {
   int delay = 0;        // In frames.
   int audio_delay = 0;  // Behind the video, in frames.
   std::uint64_t session_id = 1;
+  std::optional<int> start_picture;  // By default, the event's current one.
+  bool has_still_picture = false;    // Its pictures repeat after two GOPs.
+  bool has_audio = true;
+  std::string hello_fields;
 
   bool is_sending = true;  // Otherwise its frames wait, as in a socket.
   ConnectionId connection_id = 0;
@@ -53,10 +57,15 @@ const Duration kBatchDuration = Settings().frame_batch_duration;
 
 class PublisherCluster : public ScriptedCluster {
  public:
-  PublisherCluster() {
+  explicit PublisherCluster(bool is_transcoded = false) {
     for (auto& [node_id, node] : nodes) node.settings.frame_batch_duration = kBatchDuration;
     config.set_codec(pb::CODEC_H264);
     config.mutable_renditions(0)->add_candidates("x");
+    if (is_transcoded) {
+      *config.add_renditions() = config.renditions(0);
+      config.mutable_renditions(1)->set_name("720p");
+      config.mutable_renditions(1)->set_bitrate_bps(1000);
+    }
     drop_filter = [this](const NodeId& /*source*/, const SendMessage& send) {
       if (send.message.log_number() != kFrameLog) return false;
       for (const pb::Record& record : send.message.log().append_request().records()) {
@@ -71,15 +80,15 @@ class PublisherCluster : public ScriptedCluster {
   Publisher& connect(Publisher settings) {
     Publisher& publisher = publishers_.emplace_back(std::move(settings));
     publisher.connection_id = publishers_.size();
-    publisher.first_picture = picture_count;
+    publisher.first_picture = publisher.start_picture.value_or(picture_count);
     while (publisher.first_picture % kGopFrameCount != publisher.keyframe_phase)
       ++publisher.first_picture;
     publisher.next_picture = publisher.first_picture;
     publisher.next_packet = (publisher.first_picture * kFrameSampleCount + 1023) / 1024;
     send(publisher, ingest::kHello,
          fmt::format(R"({{"version":1,"channel":"live","stream_key":"key","codec":"h264",)"
-                     R"("attempt":{},"session_id":{}{}}})",
-                     publisher.connection_id, publisher.session_id,
+                     R"("attempt":{},"session_id":{}{}{}}})",
+                     publisher.connection_id, publisher.session_id, publisher.hello_fields,
                      publisher.role.empty() ? "" : R"(,"role":")" + publisher.role + '"'));
     return publisher;
   }
@@ -155,6 +164,18 @@ class PublisherCluster : public ScriptedCluster {
 
   int picture_count = 0;
 
+  bool is_paused(const Publisher& publisher) {
+    return nodes[publisher.node].paused_connections.contains(publisher.connection_id);
+  }
+
+  // Sends as much of `duration` as the node reads at once. Returns the number of frames.
+  int send_burst(Publisher& publisher, Duration duration) {
+    int count = 0;
+    for (; count < duration / kFrameInterval && !is_paused(publisher); ++count)
+      send_frame(publisher);
+    return count;
+  }
+
  private:
   void send_frame(Publisher& publisher) {
     const int picture = publisher.next_picture++;
@@ -162,11 +183,13 @@ class PublisherCluster : public ScriptedCluster {
     pb::MediaFrame frame =
         create_video_frame(index * kFrameTicks, kFrameTicks, index % kGopFrameCount == 0);
     frame.mutable_video()->set_data(
-        fmt::format("{0}{0}{0}\x08\x65{1}{2:06}", '\0', publisher.bitstream, picture));
+        fmt::format("{0}{0}{0}\x08\x65{1}{2:06}", '\0', publisher.bitstream,
+                    publisher.has_still_picture ? picture % (2 * kGopFrameCount) : picture));
     // A connection that starts later has its own rounding error.
     const std::int64_t origin =
         publisher.first_picture * kFrameSampleCount + publisher.first_picture % 7;
-    for (; publisher.next_packet * 1024 <= (picture - publisher.audio_delay) * kFrameSampleCount;
+    for (; publisher.has_audio &&
+           publisher.next_packet * 1024 <= (picture - publisher.audio_delay) * kFrameSampleCount;
          ++publisher.next_packet) {
       pb::AudioPacket& packet = *frame.add_audio();
       packet.set_data(std::to_string(publisher.next_packet));
@@ -182,6 +205,8 @@ class PublisherCluster : public ScriptedCluster {
 
 class BufferedSessionTest : public testing::Test, public PublisherCluster {
  protected:
+  explicit BufferedSessionTest(bool is_transcoded = false) : PublisherCluster(is_transcoded) {}
+
   void lose_node(Publisher& publisher) {
     isolated_nodes.insert(publisher.node);
     publisher.is_sending = false;
@@ -255,6 +280,7 @@ TEST_F(BufferedSessionTest, PausesTheClientWhenTheBufferIsFull) {
   for (int index = 0; index < 48; ++index) {
     ASSERT_TRUE(nodes["d"].paused_connections.empty());
     send(publisher, ingest::kFrame, ingest::encode_frame_index(index) + frame.SerializeAsString());
+    advance_time(100ms);  // Stays below the bitrate limit.
   }
   EXPECT_FALSE(nodes["d"].paused_connections.empty());
 }
@@ -425,6 +451,255 @@ TEST_F(BufferedSessionTest, DrainHandsTheSessionToTheBackup) {
   run_event(1240ms);
   EXPECT_THAT(get_last_reply(main).body, HasSubstr("draining"));
   expect_seamless_log();
+}
+
+TEST_F(BufferedSessionTest, TakeoverAfterSkippedFramesAcknowledgesNothing) {
+  Publisher& backup = connect({"y", "backup", 'b'});
+  run_event(2s);
+  const Publisher& main = connect({"d"});
+  run_event(3s);
+  lose_node(backup);
+  run_event(3s);
+  ASSERT_EQ(read_log().bitstreams, "bm");
+  EXPECT_EQ(get_last_reply(main).type, ingest::kReady);
+  send(main, ingest::kEnd);
+  advance_time(1s);
+  EXPECT_THAT(get_last_reply(main).body, HasSubstr("frames_skipped"));
+}
+
+TEST_F(BufferedSessionTest, BackupThatSkipsNoFrameIsAcknowledged) {
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(2s);
+  send(backup, ingest::kEnd);
+  advance_time(2s);
+  EXPECT_EQ(get_last_reply(backup).type, ingest::kEnd);
+  expect_seamless_log();
+}
+
+TEST_F(BufferedSessionTest, EndOfAWaitingPublisherIsNotEchoed) {
+  connect({"y", "backup", 'b'});
+  run_event(2s);
+  const Publisher& main = connect({"d"});
+  run_event(2s);
+  send(main, ingest::kEnd);
+  EXPECT_THAT(get_last_reply(main).body, HasSubstr("frames_skipped"));
+  EXPECT_THAT(show_channel(), testing::Not(HasSubstr("frames_skipped")));
+}
+
+TEST_F(BufferedSessionTest, WaitingPublisherIsPaced) {
+  Publisher& backup = connect({"y", "backup"});
+  EXPECT_LE(send_burst(backup, 60s), 11s / kFrameInterval);
+}
+
+// A slow start earns a backlog, which the publisher sends before it takes over.
+class BackloggedBackupTest : public BufferedSessionTest {
+ protected:
+  void SetUp() override {
+    Publisher& main = connect({"d"});
+    Publisher& backup = connect({"y", "backup", 'b'});
+    backup.is_sending = false;
+    for (int count = 0; count < 5; ++count) {
+      send_burst(backup, kFrameInterval);
+      run_event(8s);
+    }
+    lose_node(main);
+    advance_time(1s);
+    send_burst(backup, 40s);
+    advance_time(1s);
+    send_burst(backup, 1s);
+    advance_time(1s);
+    ASSERT_EQ(read_log().bitstreams, "mb");
+  }
+};
+
+TEST_F(BackloggedBackupTest, KeyRotationDiscardsTheBuffer) {
+  config.set_stream_key_hash(hash_stream_key("other"));
+  publish_config();
+  advance_time(500ms);
+  EXPECT_FALSE(read_log().state.open());
+}
+
+TEST_F(BackloggedBackupTest, ChannelEndDoesNotWaitForTheBuffer) {
+  config.set_end_count(1);
+  publish_config();
+  advance_time(3s);
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+}
+
+TEST_F(BufferedSessionTest, RevokedBackupDoesNotTakeOverAfterItsEnd) {
+  connect({.node = "d", .delay = 25});
+  const Publisher& backup = connect({"y", "backup"});
+  run_event(3s);
+  send(backup, ingest::kEnd);
+  config.set_stream_key_hash(hash_stream_key("other"));
+  publish_config();
+  advance_time(3s);
+  EXPECT_EQ(read_log().takeover_count, 0);
+}
+
+TEST_F(BufferedSessionTest, PacedPublisherStaysPacedInAnOutage) {
+  Publisher& main = connect({"d"});
+  send_burst(main, 60s);
+  isolated_nodes = {"d"};
+  advance_time(2s);
+  EXPECT_LE(send_burst(main, 60s), 3s / kFrameInterval);
+}
+
+TEST_F(BufferedSessionTest, ExcessBackupsAreRefusedAndTheMainIsNot) {
+  for (int count = 0; count < 8; ++count) ASSERT_FALSE(is_closed(connect({"y", "backup"})));
+  EXPECT_THAT(get_last_reply(connect({"y", "backup"})).body, HasSubstr("overloaded"));
+  EXPECT_EQ(get_last_reply(connect({"y"})).type, ingest::kReady);
+}
+
+TEST_F(BufferedSessionTest, BackupIsRefusedWhilePublishersWaitAt16OtherNodes) {
+  pb::Message request = create_message();
+  request.mutable_log()->mutable_tail_request()->set_is_waiting(true);
+  for (int index = 0; index < 16; ++index) {
+    for (const char* replica : {"a", "b", "c"})
+      deliver_input(replica, PeerMessage{fmt::format("n{}", index), request});
+  }
+  const Publisher& backup = connect({"y", "backup"});
+  advance_time(200ms);
+  EXPECT_THAT(get_last_reply(backup).body, HasSubstr("overloaded"));
+}
+
+TEST(BackupPublisherTest, StillPictureRepeatsNothing) {
+  // Without sound, only equal timestamps identify the picture.
+  for (const auto& [start_picture, has_audio] : {std::pair(0, true), {100, true}, {0, false}}) {
+    for (const int delay : {-110, -8, 8, 110}) {
+      SCOPED_TRACE(fmt::format("{}, {}, delay={}", start_picture, has_audio, delay));
+      PublisherCluster cluster;
+      Publisher settings{.node = "d", .has_still_picture = true, .has_audio = has_audio};
+      Publisher& main = cluster.connect(settings);
+      cluster.run_event(kFrameInterval);
+      main.delay = std::max(-delay, 0);
+      cluster.picture_count += main.delay;
+      settings.node = "y";
+      settings.role = "backup";
+      settings.delay = std::max(delay, 0);
+      settings.start_picture = start_picture;
+      cluster.connect(settings);
+      cluster.run_event(13s);
+      cluster.send(main, ingest::kEnd);
+      main.is_sending = false;
+      cluster.run_event(6s);
+      cluster.advance_time(kBatchDuration);
+      const Output output = cluster.read_log();
+      EXPECT_EQ(output.pictures.size(), cluster.picture_count - settings.delay);
+      EXPECT_EQ(output.packets, create_range(0, static_cast<int>(output.packets.size())));
+    }
+  }
+}
+
+TEST(BackupPublisherTest, LateBackupContinuesAMainThatHasEnded) {
+  for (const int delay : {24, 25, 26, 50, 225}) {
+    SCOPED_TRACE(fmt::format("delay={}", delay));
+    PublisherCluster cluster;
+    Publisher& main = cluster.connect({"d"});
+    cluster.connect({.node = "y", .role = "backup", .delay = delay});
+    cluster.run_event(10'400ms);
+    cluster.send(main, ingest::kEnd);
+    main.is_sending = false;
+    cluster.run_event(3s);
+    EXPECT_GE(cluster.read_log().state.next_sequence(), 6);  // The main's last frames are saved.
+    cluster.run_event(7s);
+    cluster.expect_seamless_log(delay);
+    EXPECT_EQ(cluster.get_last_reply(main).type, ingest::kEnd);
+  }
+}
+
+TEST_F(BufferedSessionTest, LateBackupThatConnectedRecentlyRepeatsNothing) {
+  Publisher& main = connect({"d"});
+  run_event(16s);
+  connect({.node = "y", .role = "backup", .delay = 150, .start_picture = 250});
+  run_event(3s);
+  main.is_sending = false;
+  run_event(8s);
+  expect_seamless_log(150);
+}
+
+TEST_F(BufferedSessionTest, EarlyBackupKeepsItsFramesThroughAnOutage) {
+  Publisher& main = connect({"d"});
+  run_event(1s);
+  connect({.node = "y", .role = "backup", .delay = -200, .start_picture = 250});
+  run_event(10s);
+  isolated_nodes = {"b", "c", "d"};
+  run_event(4s);
+  isolated_nodes.clear();
+  lose_node(main);
+  run_event(2s);
+  expect_seamless_log(-200);
+}
+
+TEST_F(BufferedSessionTest, EarlyBackupThatHasEndedSavesWhatALostMainMissed) {
+  Publisher& main = connect({"d"});
+  run_event(1s);
+  Publisher& backup = connect({.node = "y", .role = "backup", .delay = -125});
+  run_event(4s);
+  send(backup, ingest::kEnd);
+  backup.is_sending = false;
+  run_event(2s);
+  lose_node(main);
+  run_event(3s);
+  expect_seamless_log();
+}
+
+class TimedOutSessionTest : public BufferedSessionTest {
+ protected:
+  TimedOutSessionTest() : BufferedSessionTest(/*is_transcoded=*/true) {}
+
+  void SetUp() override {
+    Publisher& client = connect({.node = "d", .role = ""});
+    run_event(3s);
+    advance_time(kBatchDuration);
+    lose_node(client);
+    next_packet_ = client.next_packet;
+    advance_time(12s);
+    ASSERT_FALSE(read_log().state.open());
+  }
+
+  Publisher& continue_session() {
+    Publisher& client = connect({.node = "y",
+                                 .role = "",
+                                 .session_id = 2,
+                                 .start_picture = 0,
+                                 .hello_fields = R"(,"previous_session_id":1)"});
+    client.next_picture = picture_count;
+    client.next_packet = next_packet_;
+    return client;
+  }
+
+ private:
+  std::int64_t next_packet_ = 0;
+};
+
+TEST_F(TimedOutSessionTest, ClientContinuesAtTheNextFrame) {
+  EXPECT_NE(get_log_status("a", 2).tail().state().checkpoint().keyframe_index(), 0);
+  continue_session().is_sending = false;  // As if its READY were lost.
+  ASSERT_EQ(get_last_reply(continue_session()).body, ingest::encode_frame_index(75));
+  run_event(3s);
+  expect_seamless_log();
+}
+
+TEST_F(TimedOutSessionTest, ClientDoesNotReplaceANewerPublisher) {
+  const Publisher& newer = connect({.node = "z", .role = "", .bitstream = 'n', .session_id = 3});
+  run_event(2s);
+  EXPECT_THAT(get_last_reply(continue_session()).body, HasSubstr("session_closed"));
+  run_event(1s);
+  EXPECT_FALSE(is_closed(newer));
+}
+
+TEST_F(TimedOutSessionTest, ClientDoesNotContinueAfterChannelEnd) {
+  config.set_end_count(1);
+  publish_config();
+  advance_time(2s);
+  EXPECT_THAT(get_last_reply(continue_session()).body, HasSubstr("session_closed"));
+}
+
+TEST_F(TimedOutSessionTest, ReplicasIdleOnceTheSessionCannotBeContinued) {
+  advance_time(40s);
+  EXPECT_TRUE(get_status("a").idle());
+  EXPECT_THAT(get_last_reply(continue_session()).body, HasSubstr("session_closed"));
 }
 
 TEST(BackupPublisherTest, RandomOutagesLoseAndRepeatNoFrame) {

@@ -239,6 +239,19 @@ TEST_F(SessionTest, IdleConnectionIsClosedAfterSessionTimeout) {
   EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
 }
 
+TEST_F(SessionTest, ResumptionsWithoutFramesDoNotExtendSession) {
+  std::uint64_t session_id = 0;
+  for (const Duration interval : {500ms, 4900ms}) {
+    send_hello("d", create_hello(++session_id, 0));
+    send_frames(5);
+    for (int attempt = 1; attempt <= 15s / interval; ++attempt) {
+      send_hello("d", create_hello(session_id, attempt));
+      advance_time(interval);
+    }
+    EXPECT_FALSE(get_log_status("a", kFrameLog).tail().state().frames().open());
+  }
+}
+
 TEST_F(SessionTest, ReplicaFinalizesSessionOfCrashedIngestNode) {
   publish_frames(3);
   nodes["d"].core.reset();

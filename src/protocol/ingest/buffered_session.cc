@@ -8,8 +8,11 @@ namespace vmesh::ingest {
 namespace {
 
 constexpr Duration kStartTimeout = 3s;
-// A waiting publisher has this long to continue a session whose input has ended.
+// A waiting publisher has this long to continue a session whose input has ended. One with the same
+// bitstream, which may be late, has session_timeout.
 constexpr Duration kHandoverTimeout = 1s;
+// `channel end` waits this long for buffered frames that the pacer delays.
+constexpr Duration kEndTimeout = 2s;
 // A waiting publisher keeps its frames for this long even if it must then be paused.
 constexpr Duration kMinBufferDuration = 3s;
 
@@ -29,14 +32,26 @@ void BufferedSession::start_session(const pb::ChannelConfig& /*config*/) {
 }
 
 void BufferedSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
+  const std::int64_t previous_time = buffer_.get_position().frame_time();
   buffer_.add_frame(std::move(payload), get_context().get_time(), unix_time_ms);
+  const FrameBuffer::Frame& frame = buffer_.get_frame(buffer_.get_end_index() - 1);
+  const double step_s =
+      static_cast<double>(frame.position.frame_time() - previous_time) / codec::kTicksPerSecond;
+  // A timestamp jump must not delay a live stream.
+  input_pacer_.add_input(from_seconds(step_s > 0 && step_s <= kSegmentSeconds ? step_s : 0),
+                         frame.payload.size(), frame.audio_packet_count);
   if (takeover_) takeover_->handle_frame(get_context().get_time());
 }
 
 void BufferedSession::handle_message(const NodeId& source, const pb::Message& message) {
-  if (watcher_ && message.log().has_tail_reply() &&
-      watcher_->handle_reply(source, message.log().tail_reply()) && takeover_) {
-    takeover_->handle_progress(watcher_->get_tail().state().frames(), get_context().get_time());
+  if (message.log().has_tail_reply()) {
+    const pb::TailReply& reply = message.log().tail_reply();
+    if (!watcher_ || !watcher_->is_own_reply(reply)) return;
+    if (watcher_->handle_reply(source, reply) && takeover_) {
+      takeover_->handle_progress(watcher_->get_tail().state().frames(), get_context().get_time());
+    }
+    if (takeover_ && !reply.history().empty())
+      takeover_->handle_history(reply, get_context().get_time());
   }
   FrameLogOwner::handle_message(source, message);
 }
@@ -47,6 +62,7 @@ bool BufferedSession::has_input_ended() {
 
 void BufferedSession::update_state() {
   if (get_phase() == Phase::kStarting && !get_client().is_open() && !log_session_) return finish();
+  if (is_revoked() && !log_session_) return finish();
   if (get_channel_id() != 0) {
     if (find_writer() != nullptr) advance_writer(*find_writer());
     if (!is_finished() && find_writer() == nullptr) {
@@ -55,7 +71,8 @@ void BufferedSession::update_state() {
     }
     if (!is_finished()) check_timeouts();
   }
-  get_client().set_paused(buffer_.is_full() || (log_session_ && !get_pacer().accepts_frame()));
+  get_client().set_paused(buffer_.is_full() || !input_pacer_.accepts_frame() ||
+                          (log_session_ && !get_pacer().accepts_frame()));
   get_client().send_keepalive();
 }
 
@@ -73,7 +90,17 @@ void BufferedSession::check_timeouts() {
 }
 
 void BufferedSession::close_session() {
-  get_client().send_message(kEnd);
+  if (get_acknowledged_count() == buffer_.get_end_index()) {
+    get_client().send_message(kEnd);
+  } else {
+    // Every backup ends like this, so it is not the channel's last_refusal.
+    get_client().refuse(
+        Error("frames_skipped",
+              "only the first {} of {} frames are acknowledged, because this publisher waited as a "
+              "backup of channel {}",
+              get_acknowledged_count(), buffer_.get_end_index(), get_hello().channel),
+        get_channel_id());
+  }
   get_client().close();
   finish();
 }
@@ -91,6 +118,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
     watcher_.reset();
     return release();
   }
+  discard_unwanted_frames(writer.get_state().frames());
   append_frames(writer);
   const pb::FrameState* committed = find_committed_state();
   if (committed == nullptr) return;
@@ -99,7 +127,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   if (stop_ended_broadcast(*committed)) refuse(create_ended_error());
   const std::uint64_t next_index = log_session_.value().get_next_index(*committed);
   if (committed->next_frame_index() > log_session_.value().first_frame_index) {
-    acknowledge_frames(next_index);
+    if (!log_session_.value().follows_skipped_frames) acknowledge_frames(next_index);
     // If another publisher takes over, this one finds the next frame from the last picture.
     buffer_.discard_frames(next_index - 1);
   }
@@ -111,6 +139,15 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   }
   advance_drain(*committed);
   if (has_input_ended() && is_complete) end_or_hand_over();
+}
+
+void BufferedSession::discard_unwanted_frames(const pb::FrameState& state) {
+  const MonotonicTime now = get_context().get_time();
+  if (!end_deadline_ && log::must_end_broadcast(get_config(), state))
+    end_deadline_ = now + kEndTimeout;
+  if (is_revoked() || (end_deadline_ && now >= *end_deadline_)) {
+    invalid_frame_index_ = log_session_.value().get_next_index(state);
+  }
 }
 
 void BufferedSession::append_frames(const log::Writer& writer) {
@@ -143,21 +180,54 @@ std::string BufferedSession::create_payload(std::uint64_t index) const {
 
 // An ended session cannot be continued, so a waiting publisher gets the log while it is open.
 void BufferedSession::end_or_hand_over() {
-  if (handover_deadline_ ||
-      log::must_end_broadcast(get_config(), find_writer()->get_state().frames()))
+  log::Writer& writer = *find_writer();
+  if (!writer.get_state().frames().open() ||
+      log::must_end_broadcast(get_config(), writer.get_state().frames()))
     return append_end();
   if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
   if (!watcher_->has_quorum()) return;
-  handover_deadline_ = get_context().get_time() + kHandoverTimeout;
-  watcher_->has_waiting_publisher() ? release() : append_end();
+  if (!handover_start_time_) handover_start_time_ = get_context().get_time();
+  if (!awaits_handover(*watcher_)) return append_end();
+  if (must_end_segment(writer.get_state().frames())) {
+    pb::Record record;
+    *record.mutable_state() = writer.get_state();
+    log::end_segment(*record.mutable_state()->mutable_frames());
+    writer.append(std::move(record));
+    watcher_.reset();
+  }
+  if (writer.is_all_committed()) release();
+}
+
+bool BufferedSession::awaits_handover(const TailWatcher& watcher) const {
+  if (!handover_start_time_) return false;
+  const Duration elapsed = get_context().get_time() - *handover_start_time_;
+  if (elapsed < kHandoverTimeout) return watcher.has_waiting_publisher();
+  return elapsed < get_context().get_settings().session_timeout && watcher.has_same_bitstream();
+}
+
+// Acknowledged frames are listed without waiting for a late publisher.
+bool BufferedSession::must_end_segment(const pb::FrameState& state) const {
+  return state.segment_frame_count() > 0 && handover_start_time_ &&
+         get_context().get_time() - *handover_start_time_ >= kHandoverTimeout;
 }
 
 void BufferedSession::advance_watch(TailWatcher& watcher) {
-  watcher.poll_replicas(takeover_.has_value());
-  if (takeover_) {
-    buffer_.discard_old_frames(get_context().get_time(), kMinBufferDuration,
-                               get_context().get_settings().session_timeout);
+  const MonotonicTime now = get_context().get_time();
+  const pb::FrameState& state = watcher.get_tail().state().frames();
+  watcher.poll_replicas(takeover_.has_value(),
+                        takeover_ && takeover_->has_same_bitstream() &&
+                            (takeover_->is_late() || now - get_frame_time() < kHandoverTimeout ||
+                             takeover_->can_continue(state)));
+  if (takeover_ && watcher.has_quorum()) {
+    // Frames before the log's last picture may have audio that it lacks, or be uncommitted there.
+    const std::optional<std::uint64_t> picture = takeover_->find_last_picture(state);
+    const std::uint64_t end_index =
+        picture
+            ? buffer_.find_arrival(buffer_.get_frame(*picture).arrival_time - kMinBufferDuration)
+            : buffer_.get_end_index();
+    buffer_.discard_old_frames(now, kMinBufferDuration,
+                               get_context().get_settings().session_timeout, end_index);
   }
   if (const log::Candidate* candidate = find_candidate()) {
     if (candidate->get_session_end()) return abort_session(create_fenced_error());
@@ -170,15 +240,13 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
     release();
   }
   if (!watcher.has_quorum()) return;
-  const pb::FrameState& state = watcher.get_tail().state().frames();
   const std::uint32_t end_count = std::max(get_config().end_count(), state.broadcast().end_count());
   if (end_count_.value_or(end_count) < end_count) {
     abort_session(create_ended_error());
   } else if (is_own_session(state)) {
-    const bool awaits_handover = handover_deadline_ &&
-                                 get_context().get_time() < *handover_deadline_ &&
-                                 watcher.has_waiting_publisher();
-    if (!awaits_handover) claim_log(watcher.get_tail());
+    if (!state.open() || !awaits_handover(watcher) || must_end_segment(state))
+      return claim_log(watcher.get_tail());
+    contact_time_ = now;
   } else if (get_phase() == Phase::kStarting) {
     advance_start(watcher);
   } else if (get_hello().role == Role::kMain && get_main_session_id(state) != main_session_id_) {
@@ -220,13 +288,18 @@ void BufferedSession::advance_wait(const TailWatcher& watcher) {
   contact_time_ = now;
   log_session_.reset();
   if (!takeover_) {
-    takeover_.emplace(buffer_, now).handle_progress(state, now);
+    takeover_.emplace(buffer_, get_acknowledged_count(), now).handle_progress(state, now);
     get_context().report({.name = "publisher_waiting", .log_id = {get_channel_id(), kFrameLog}});
   }
   if (get_context().is_draining()) return abort_session(create_draining_error());
+  if (watcher.is_waiting_refused()) {
+    return abort_session(Error("overloaded",
+                               "publishers of channel {} already wait at too many nodes",
+                               get_hello().channel));
+  }
   // After END, the last frames are still saved if the log's publisher has failed.
-  const bool has_unsaved_frames = get_phase() == Phase::kEnded && takeover_->can_continue(state) &&
-                                  now - get_frame_time() < kHandoverTimeout;
+  const bool has_unsaved_frames =
+      get_phase() == Phase::kEnded && !is_revoked() && takeover_->can_continue(state);
   if (has_input_ended() && !has_unsaved_frames) return close_session();
   if (takeover_->should_take_over(state, watcher.is_lease_vacant())) claim_log(watcher.get_tail());
 }
@@ -245,6 +318,7 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
   const pb::FrameState& state = grant.tail.state().frames();
   pb::Cause cause = pb::CAUSE_TAIL_RECOVERY;
+  if (takeover_) takeover_->align_streams(get_context().get_time());
   if (is_own_session(state)) {
     cause = pb::CAUSE_PUBLISHER_RESUMED;
   } else if (!claimed_tail_ && !log::find_session_end(grant.tail, get_hello().session_id)) {
@@ -283,6 +357,7 @@ void BufferedSession::take_over(pb::Record& first_record, Entry entry) {
     log::begin_session(first_record, session.id, 1);
   }
   session.first_frame_index = state.next_frame_index();
+  session.follows_skipped_frames = session.entry.frame_index != get_acknowledged_count();
   state.mutable_takeover()->set_main_session_id(main_session_id);
   state.mutable_takeover()->set_first_frame_index(session.first_frame_index);
   state.mutable_takeover()->set_is_backup(get_hello().role == Role::kBackup);

@@ -13,7 +13,9 @@ class BufferedSession : public Session {
  public:
   BufferedSession(const ClientConnection& client, Context& context, RefusalReporter& refusals,
                   Hello hello)
-      : Session(client, context, refusals, std::move(hello)), contact_time_(context.get_time()) {}
+      : Session(client, context, refusals, std::move(hello)),
+        input_pacer_(context, {}, /*is_retry=*/false),
+        contact_time_(context.get_time()) {}
 
   void handle_message(const NodeId& source, const pb::Message& message) override;
 
@@ -25,6 +27,8 @@ class BufferedSession : public Session {
     std::uint64_t first_frame_index = 0;  // The log's index of entry.frame_index.
     // The audio of earlier frames that the log lacks, which travels with the first frame.
     google::protobuf::RepeatedPtrField<pb::AudioPacket> leading_audio;
+    // An acknowledgement would also cover earlier frames, which may be in no segment.
+    bool follows_skipped_frames = false;
 
     // Returns the publisher's index of the frame after `state`.
     [[nodiscard]] std::uint64_t get_next_index(const pb::FrameState& state) const {
@@ -40,7 +44,10 @@ class BufferedSession : public Session {
   void advance_writer(log::Writer& writer);
   void append_frames(const log::Writer& writer);
   [[nodiscard]] std::string create_payload(std::uint64_t index) const;
+  void discard_unwanted_frames(const pb::FrameState& state);
   void end_or_hand_over();
+  [[nodiscard]] bool awaits_handover(const TailWatcher& watcher) const;
+  [[nodiscard]] bool must_end_segment(const pb::FrameState& state) const;
 
   void advance_watch(TailWatcher& watcher);
   void advance_start(const TailWatcher& watcher);
@@ -58,6 +65,7 @@ class BufferedSession : public Session {
   void abort_session(const Error& error);
 
   FrameBuffer buffer_;
+  Pacer input_pacer_;  // Limits the frames that enter buffer_, with or without a writer.
   std::optional<LogSession> log_session_;      // Empty while another publisher has the log.
   std::optional<TailWatcher> watcher_;         // Set without a writer, and at the end of the input.
   std::optional<TakeoverPolicy> takeover_;     // Set while the publisher waits.
@@ -68,7 +76,8 @@ class BufferedSession : public Session {
       end_count_;  // The log's at the start. A higher one closes the session.
   std::optional<std::uint64_t> invalid_frame_index_;  // The input ends before it.
   MonotonicTime contact_time_;  // When a quorum last committed, or answered a waiting publisher.
-  std::optional<MonotonicTime> handover_deadline_;
+  std::optional<MonotonicTime> handover_start_time_;
+  std::optional<MonotonicTime> end_deadline_;  // For the buffered frames, after `channel end`.
 };
 
 }  // namespace vmesh::ingest

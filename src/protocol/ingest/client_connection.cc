@@ -44,7 +44,7 @@ void ClientConnection::refuse(const Error& error, ChannelId channel_id,
                          {"message", error.get_message()},
                          {"retryable", is_retryable(error)}};
   if (next_frame_index) body["next_frame_index"] = *next_frame_index;
-  send_message(kError, body.dump());
+  send_message(kError, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   close();
   context_.report(
       {.name = "ingest_refused", .log_id = {channel_id, kFrameLog}, .detail = error.what()});

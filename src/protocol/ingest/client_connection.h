@@ -19,6 +19,7 @@ class ClientConnection {
       : context_(context), id_(id), send_time_(context.get_time()) {}
 
   [[nodiscard]] bool is_open() const { return is_open_; }
+  [[nodiscard]] bool is_paused() const { return is_open_ && is_paused_; }
   void handle_disconnect() { is_open_ = false; }
 
   void send_message(MessageType type, std::string body = {});

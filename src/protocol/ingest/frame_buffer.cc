@@ -8,8 +8,14 @@
 namespace vmesh::ingest {
 namespace {
 
+constexpr std::size_t kIndexEntrySize = 64;
+
 std::size_t get_size(const FrameBuffer::Frame& frame) {
-  return sizeof(frame) + frame.payload.size();
+  return sizeof(frame) + frame.payload.size() + kIndexEntrySize * (1 + frame.audio_packet_count);
+}
+
+std::int64_t convert_to_ticks(std::int64_t sample_count, const pb::StreamPosition& position) {
+  return sample_count * codec::kTicksPerSecond / std::max(position.audio_sample_rate(), 1U);
 }
 
 }  // namespace
@@ -20,39 +26,73 @@ void FrameBuffer::add_frame(std::string payload, MonotonicTime now, std::int64_t
   const bool is_keyframe =
       frame.has_config() &&
       (frame.video().keyframe() || frame.video().recovery_point() || !frame.config().has_video());
-  frames_.push_back({std::move(payload), position_, is_keyframe, now, unix_time_ms});
+  if (is_keyframe) keyframe_indexes_.insert(get_end_index());
+  pictures_.emplace(position_.digest(), position_.picture_time(), get_end_index());
+  for (const pb::AudioPacket& packet : frame.audio()) {
+    audio_digests_.push_back({convert_to_ticks(packet.pts() + packet.sample_count(), position_),
+                              compute_audio_digest(packet)});
+  }
+  frames_.push_back({std::move(payload), position_, static_cast<std::size_t>(frame.audio_size()),
+                     now, unix_time_ms});
   byte_count_ += get_size(frames_.back());
 }
 
 void FrameBuffer::discard_frames(std::uint64_t end_index) {
   for (; begin_index_ < end_index; ++begin_index_) {
-    byte_count_ -= get_size(frames_.front());
+    const Frame& frame = frames_.front();
+    byte_count_ -= get_size(frame);
+    keyframe_indexes_.erase(begin_index_);
+    pictures_.erase({frame.position.digest(), frame.position.picture_time(), begin_index_});
+    for (std::size_t count = 0; count < frame.audio_packet_count; ++count)
+      audio_digests_.pop_front();
     frames_.pop_front();
   }
 }
 
-void FrameBuffer::discard_old_frames(MonotonicTime now, Duration min_age, Duration max_age) {
-  while (!frames_.empty() && now - frames_.front().arrival_time > (is_full() ? min_age : max_age)) {
+void FrameBuffer::discard_old_frames(MonotonicTime now, Duration min_age, Duration max_age,
+                                     std::uint64_t end_index) {
+  while (!frames_.empty() && (is_full() || begin_index_ < end_index) &&
+         now - frames_.front().arrival_time > (is_full() ? min_age : max_age)) {
     discard_frames(begin_index_ + 1);
   }
 }
 
 std::optional<std::uint64_t> FrameBuffer::find_picture(const pb::StreamPosition& position,
-                                                       MonotonicTime time) const {
-  const auto get_distance = [&](std::uint64_t index) {
-    const Frame& frame = get_frame(index);
-    return std::pair(frame.position.picture_time() != position.picture_time(),
-                     std::chrono::abs(frame.arrival_time - time));
-  };
-  std::optional<std::uint64_t> best;
-  for (std::uint64_t index = begin_index_; index < get_end_index(); ++index) {
-    const pb::StreamPosition& own = get_frame(index).position;
-    if (own.digest() == position.digest() && own.frame_time() == own.picture_time() &&
-        (!best || get_distance(index) < get_distance(*best))) {
-      best = index;
-    }
+                                                       std::int64_t time_shift) const {
+  const std::int64_t expected_time = position.picture_time() + time_shift;
+  const auto entry = pictures_.lower_bound({position.digest(), expected_time - kTimeTolerance, 0});
+  if (entry == pictures_.end()) return std::nullopt;
+  const auto [digest, time, index] = *entry;
+  const bool matches = digest == position.digest() && time <= expected_time + kTimeTolerance;
+  return matches ? std::optional(index) : std::nullopt;
+}
+
+std::optional<bool> FrameBuffer::compare_audio(const pb::StreamPosition& position,
+                                               std::int64_t time_shift) const {
+  const std::int64_t time = convert_to_ticks(position.audio_end_pts(), position) + time_shift;
+  const std::int64_t tolerance =
+      convert_to_ticks(position.audio_sample_count() / 2, position) + kTimeTolerance;
+  auto packet = std::ranges::partition_point(
+      audio_digests_, [&](const AudioDigest& entry) { return entry.end_time < time - tolerance; });
+  if (position.audio_digest() == 0 || packet == audio_digests_.end() ||
+      audio_digests_.front().end_time > time + tolerance) {
+    return std::nullopt;
   }
-  return best;
+  // Two packets can be within the tolerance.
+  if (packet->digest != position.audio_digest() && std::next(packet) != audio_digests_.end())
+    ++packet;
+  return packet->digest == position.audio_digest() && packet->end_time <= time + tolerance;
+}
+
+std::vector<std::int64_t> FrameBuffer::list_picture_times(std::uint64_t digest,
+                                                          std::size_t max_count) const {
+  std::vector<std::int64_t> times;
+  for (auto entry = std::reverse_iterator(pictures_.upper_bound({digest, INT64_MAX, 0}));
+       entry != pictures_.rend() && std::get<0>(*entry) == digest && times.size() < max_count;
+       ++entry) {
+    times.push_back(std::get<1>(*entry));
+  }
+  return times;
 }
 
 std::uint64_t FrameBuffer::find_arrival(MonotonicTime time) const {
@@ -61,17 +101,13 @@ std::uint64_t FrameBuffer::find_arrival(MonotonicTime time) const {
 }
 
 std::optional<std::uint64_t> FrameBuffer::find_next_keyframe(std::uint64_t index) const {
-  for (; index < get_end_index(); ++index) {
-    if (get_frame(index).is_keyframe) return index;
-  }
-  return std::nullopt;
+  const auto entry = keyframe_indexes_.lower_bound(index);
+  return entry == keyframe_indexes_.end() ? std::nullopt : std::optional(*entry);
 }
 
 std::optional<std::uint64_t> FrameBuffer::find_previous_keyframe(std::uint64_t index) const {
-  while (index-- > begin_index_) {
-    if (get_frame(index).is_keyframe) return index;
-  }
-  return std::nullopt;
+  const auto entry = keyframe_indexes_.lower_bound(index);
+  return entry == keyframe_indexes_.begin() ? std::nullopt : std::optional(*std::prev(entry));
 }
 
 }  // namespace vmesh::ingest

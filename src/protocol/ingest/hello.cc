@@ -86,6 +86,13 @@ Hello parse_hello(std::string_view body) {
               .resumable = get_resumable(json)};
   hello.role = get_role(json, hello.codec);
   if (hello.role != Role::kNone) hello.resumable = false;
+  if (json.contains("previous_session_id")) {
+    hello.previous_session_id = get_integer(json, "previous_session_id", 0, kMaxJsonInteger);
+    if (hello.previous_session_id == hello.session_id || hello.role != Role::kNone) {
+      throw Error("bad_message",
+                  "HELLO has previous_session_id, expected another session_id and no role");
+    }
+  }
   if (json.contains("srt_token")) {
     hello.srt_attestation = {get_string(json, "srt_token"), get_string(json, "gateway_secret")};
   }

@@ -1,5 +1,6 @@
 #include "ingest/ingest_service.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "core/channel.h"
@@ -8,6 +9,12 @@
 #include "ingest/native_session.h"
 
 namespace vmesh::ingest {
+namespace {
+
+// Of one channel and role. Each session polls the replicas, and gets every message of its channel.
+constexpr int kMaxSessionCount = 8;
+
+}  // namespace
 
 void IngestService::handle_client_message(IngestMessage message) {
   const auto entry = sessions_.find(message.connection_id);
@@ -40,8 +47,25 @@ void IngestService::open_session(const IngestMessage& message) {
   }
   resolve_channel(hello, [this, connection_id = message.connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
-    if (entry != sessions_.end()) entry->second->handle_resolution(resolution);
+    if (entry != sessions_.end()) start_session(*entry->second, resolution);
   });
+}
+
+void IngestService::start_session(Session& session, Resolution resolution) {
+  const Hello& hello = session.get_hello();
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(hello.channel);
+  const auto is_competitor = [&](const auto& entry) {
+    const Session& other = *entry.second;
+    return other.get_channel_id() == config->id() && other.get_hello().role == hello.role &&
+           !other.is_finished();
+  };
+  if (config != nullptr && !find_refusal(hello, resolution, config) &&
+      std::ranges::count_if(sessions_, is_competitor) >= kMaxSessionCount) {
+    return session.refuse(
+        Error("overloaded", "this node has its limit of {} publishers of channel {} with this role",
+              kMaxSessionCount, hello.channel));
+  }
+  session.handle_resolution(resolution);
 }
 
 void IngestService::handle_passphrase_request(const PassphraseRequest& request) {
@@ -49,13 +73,15 @@ void IngestService::handle_passphrase_request(const PassphraseRequest& request) 
     return context_.get_directory().find_channel(name);
   };
   const auto is_answered = std::make_shared<bool>(false);
-  const Hello hello{.channel = request.channel,
-                    .srt_attestation = {{.token = request.token}},
-                    .codec = pb::CODEC_H264};
+  Hello hello{
+      .channel = request.channel, .stream_key = request.stream_key, .codec = pb::CODEC_H264};
+  if (hello.stream_key.empty()) hello.srt_attestation = {{.token = request.token}};
   resolve_channel(hello, [=, this](Resolution resolution) {
     PassphraseResponse response{.request_id = request.request_id,
                                 .refusal = find_refusal(hello, resolution, find_channel())};
-    if (!response.refusal) response.passphrase = find_channel()->srt_passphrase();
+    response.accepts_key = !response.refusal && !hello.srt_attestation;
+    if (!response.refusal && hello.srt_attestation)
+      response.passphrase = find_channel()->srt_passphrase();
     context_.emit(std::move(response));
     *is_answered = true;
   });

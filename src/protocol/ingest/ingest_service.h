@@ -32,6 +32,7 @@ class IngestService {
 
  private:
   void open_session(const IngestMessage& message);
+  void start_session(Session& session, Resolution resolution);
   void resolve_channel(const Hello& hello, std::function<void(Resolution)> callback);
 
   template <typename Visitor>

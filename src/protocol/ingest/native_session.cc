@@ -6,6 +6,10 @@
 namespace vmesh::ingest {
 namespace {
 
+// A resumed session has this long for its next frame, even if its timeout has passed.
+constexpr Duration kResumeTimeout = 2s;
+constexpr std::uint32_t kMaxExtendedResumeCount = 2;  // Later resumptions get no such time.
+
 // Returns the last known next_frame_index of `session_id`, if `channel recover` ended that session.
 std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& config,
                                                        std::uint64_t session_id) {
@@ -22,9 +26,54 @@ std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& 
 void NativeSession::start_session(const pb::ChannelConfig& config) {
   if (const auto end = find_archived_session_end(config, get_hello().session_id))
     return refuse_closed(*end);
+  if (!get_hello().previous_session_id) return claim_log(nullptr);
+  start_time_ = get_context().get_time();
+  advance_continuation(watcher_.emplace(get_context(), get_channel_id()));
+}
+
+void NativeSession::handle_message(const NodeId& source, const pb::Message& message) {
+  if (message.log().has_tail_reply()) {
+    if (!watcher_ || !watcher_->is_own_reply(message.log().tail_reply())) return;
+    watcher_->handle_reply(source, message.log().tail_reply());
+  }
+  FrameLogOwner::handle_message(source, message);
+}
+
+// The claim of a new session would replace a publisher that has started since the timeout.
+void NativeSession::advance_continuation(TailWatcher& watcher) {
+  watcher.poll_replicas(/*is_waiting=*/false);
+  if (!watcher.has_quorum()) {
+    if (get_context().get_time() - start_time_ < kCommitTimeout) return;
+    return refuse(Error("unavailable", "this node has no quorum of replicas of channel {}",
+                        get_hello().channel));
+  }
+  const pb::FrameState& state = watcher.get_tail().state().frames();
+  if (state.session_id() == get_hello().session_id) {
+    claim_log(nullptr);  // An earlier attempt has begun the session.
+  } else if (log::can_continue_session(get_config(), state,
+                                       get_hello().previous_session_id.value())) {
+    claim_log(&watcher.get_tail());
+  } else {
+    refuse_continuation();
+  }
+  watcher_.reset();
+}
+
+void NativeSession::refuse_continuation() {
+  refuse(Error("session_closed",
+               "session_id={} cannot be continued: it was replaced or ended, or timed out more "
+               "than {:.0f} s ago",
+               get_hello().previous_session_id.value(), to_seconds(log::kContinuationTimeout)));
+}
+
+void NativeSession::claim_log(const pb::LogSummary* max_tail) {
   pb::SessionClaim claim;
   claim.set_session_id(get_hello().session_id);
   claim.set_attempt(get_hello().attempt);
+  if (max_tail != nullptr) {
+    claim.mutable_max_tail()->set_epoch(max_tail->epoch());
+    claim.mutable_max_tail()->set_index(max_tail->index());
+  }
   acquire(claim);
 }
 
@@ -36,7 +85,16 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
   if (state.open() && state.session_id() == get_hello().session_id) {
     // A BufferedSession that began the session lacks this client's frames, and must not resume it.
     record.mutable_state()->mutable_frames()->clear_takeover();
-  } else if (!session_end_) {
+    record.mutable_state()->mutable_frames()->set_resume_count(state.resume_count() + 1);
+    return record;
+  }
+  const std::optional<std::uint64_t> previous_id = get_hello().previous_session_id;
+  if (session_end_ ||
+      (previous_id && !log::can_continue_session(get_config(), state, *previous_id)))
+    return record;
+  if (previous_id && get_hello().codec == pb::CODEC_H264) {
+    log::continue_session(record, get_hello().session_id);
+  } else {
     log::begin_session(record, get_hello().session_id, std::max(get_hello().fps, 1U));
   }
   return record;
@@ -48,6 +106,8 @@ void NativeSession::handle_frame(std::string payload, std::int64_t unix_time_ms)
 }
 
 void NativeSession::update_state() {
+  if (get_client().is_open() && get_phase() == Phase::kStarting && watcher_)
+    advance_continuation(*watcher_);
   if (get_client().is_open() && find_candidate() != nullptr) advance_acquisition(*find_candidate());
   if (get_client().is_open() && find_writer() != nullptr) {
     if (const pb::FrameState* committed = find_committed_state()) advance_stream(*committed);
@@ -79,12 +139,24 @@ void NativeSession::advance_stream(const pb::FrameState& committed) {
   }
   get_client().set_paused(!find_writer()->has_capacity() || !get_pacer().accepts_frame());
   advance_drain(committed);
-  if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded || try_time_out())
+  if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded ||
+      try_time_out(poll_session_expiry(find_writer()->get_state().frames())))
     append_end();
+}
+
+bool NativeSession::poll_session_expiry(const pb::FrameState& state) {
+  if (state.resume_count() == 0 || (state.resume_count() <= kMaxExtendedResumeCount &&
+                                    get_context().get_time() - get_frame_time() < kResumeTimeout)) {
+    return false;
+  }
+  if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+  watcher_->poll_replicas(/*is_waiting=*/false);
+  return watcher_->is_silent_for(get_context().get_settings().session_timeout);
 }
 
 void NativeSession::begin_stream(const pb::FrameState& committed) {
   if (session_end_) return refuse_closed(*session_end_);
+  if (committed.session_id() != get_hello().session_id) return refuse_continuation();
   if (get_hello().codec == pb::CODEC_SYNTHETIC && committed.fps() != get_hello().fps) {
     return refuse(Error("bad_message", "HELLO field fps is {}, expected the session's fps={}",
                         get_hello().fps, committed.fps()));

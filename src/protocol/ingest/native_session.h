@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ingest/session.h"
+#include "ingest/tail_watcher.h"
 
 namespace vmesh::ingest {
 
@@ -12,11 +13,20 @@ class NativeSession : public Session {
                 Hello hello)
       : Session(client, context, refusals, std::move(hello)) {}
 
+  void handle_message(const NodeId& source, const pb::Message& message) override;
+
  private:
   void start_session(const pb::ChannelConfig& config) override;
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
   void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
   void update_state() override;
+  // With `max_tail`, the claim is conditional.
+  void claim_log(const pb::LogSummary* max_tail);
+  void advance_continuation(TailWatcher& watcher);
+  void refuse_continuation();
+  // True if the client has resumed its session without a frame, and the session's timeout has
+  // passed.
+  [[nodiscard]] bool poll_session_expiry(const pb::FrameState& state);
   void advance_acquisition(const log::Candidate& candidate);
   void advance_stream(const pb::FrameState& committed);
   void begin_stream(const pb::FrameState& committed);
@@ -26,6 +36,9 @@ class NativeSession : public Session {
 
   std::optional<std::uint64_t> session_end_;  // Set if the recovered log has ended this session.
   Duration frame_lag_{};                      // compute_input_lag at the last frame.
+  // Set before a continuation's claim, and while a resumed session has no new frame.
+  std::optional<TailWatcher> watcher_;
+  MonotonicTime start_time_;
 };
 
 }  // namespace vmesh::ingest

@@ -21,18 +21,22 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
   const pb::ChannelConfig& config = *get_context().get_directory().find_channel(get_channel_id());
   // Another tail means that the broadcaster has resumed since, or that this replica was behind.
-  const bool ends_session =
-      (orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail) ||
+  const bool is_expired = orphan_.session_expired && log::get_position(grant.tail) == orphan_.tail;
+  const bool is_merged =
       is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
+  const bool ends_session = is_expired || is_merged;
   if (log::must_end_broadcast(config, grant.tail.state().frames())) {
     log::end_broadcast(config, *record.mutable_state()->mutable_frames(),
                        get_context().get_unix_time_ms());
     record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_CHANNEL_ENDED));
     return record;
   }
-  if (ends_session) {
-    log::end_session(*record.mutable_state()->mutable_frames(), pb::SessionEnd::CAUSE_DISCONNECTED,
-                     get_context().get_unix_time_ms());
+  pb::FrameState& state = *record.mutable_state()->mutable_frames();
+  if (ends_session && state.open()) {
+    log::end_session(state, pb::SessionEnd::CAUSE_DISCONNECTED, get_context().get_unix_time_ms());
+    if (!is_merged && !state.has_takeover()) state.set_timeout_epoch(grant.epoch);
+  } else if (ends_session) {
+    state.clear_timeout_epoch();  // After log::kContinuationTimeout.
   }
   record.mutable_epoch_start()->set_cause(
       get_cause_name(ends_session ? pb::CAUSE_SESSION_TIMEOUT : pb::CAUSE_TAIL_RECOVERY));

@@ -75,7 +75,10 @@ void Session::handle_resolution(Resolution resolution) {
 }
 
 void Session::check_stream_key(const pb::ChannelConfig& config) {
-  if (const auto refusal = find_refusal(hello_, Resolution::kFound, &config)) refuse(*refusal);
+  if (const auto refusal = find_refusal(hello_, Resolution::kFound, &config)) {
+    is_revoked_ = true;
+    refuse(*refusal);
+  }
 }
 
 void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
@@ -83,6 +86,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   pb::Record record;
   pb::FrameState& state = *record.mutable_state()->mutable_frames() = writer.get_state().frames();
   log::begin_broadcast(state);
+  state.clear_resume_count();
   if (hello_.codec == pb::CODEC_SYNTHETIC) {
     add_synthetic_frame(state, payload.size());
   } else {
@@ -125,6 +129,8 @@ void Session::append_end() {
     log::end_broadcast(get_config(), state, get_context().get_unix_time_ms());
   } else {
     log::end_session(state, cause, get_context().get_unix_time_ms());
+    if (phase_ == Phase::kStopped && hello_.role == Role::kNone)
+      state.set_timeout_epoch(find_writer()->get_epoch());
   }
   find_writer()->append(std::move(record));
 }
@@ -149,10 +155,12 @@ void Session::acknowledge_frames(std::uint64_t next_frame_index) {
   client_.send_message(kAck, encode_frame_index(next_frame_index));
 }
 
-bool Session::try_time_out() {
-  const Duration silence = get_context().get_time() - frame_time_;
-  if (phase_ != Phase::kStreaming || silence < get_context().get_settings().session_timeout)
-    return false;
+bool Session::try_time_out(bool is_expired) {
+  const MonotonicTime now = get_context().get_time();
+  if (client_.is_paused()) pause_time_ = now;
+  is_expired |=
+      now - std::max(frame_time_, pause_time_) >= get_context().get_settings().session_timeout;
+  if (phase_ != Phase::kStreaming || !is_expired) return false;
   phase_ = Phase::kStopped;
   return true;
 }

@@ -44,11 +44,15 @@ class Session : public FrameLogOwner {
   [[nodiscard]] ClientConnection& get_client() { return client_; }
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] MonotonicTime get_frame_time() const { return frame_time_; }
+  [[nodiscard]] std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
+  // True once check_stream_key has failed, even if the connection was already closed.
+  [[nodiscard]] bool is_revoked() const { return is_revoked_; }
 
   void send_ready(std::uint64_t next_frame_index);
   void acknowledge_frames(std::uint64_t next_frame_index);
-  // Returns true once, when the client has sent no frame for session_timeout.
-  [[nodiscard]] bool try_time_out();
+  // Returns true once, when the client has sent no frame for session_timeout while it was not
+  // paused. `is_expired` means that it has been silent that long with its earlier connections.
+  [[nodiscard]] bool try_time_out(bool is_expired = false);
   // Enters kStopped, and returns true, if `channel end` applies to the frame log's `state`.
   [[nodiscard]] bool stop_ended_broadcast(const pb::FrameState& state);
   [[nodiscard]] const pb::ChannelConfig& get_config() const;
@@ -86,7 +90,9 @@ class Session : public FrameLogOwner {
   Phase phase_ = Phase::kStarting;
   std::uint64_t received_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
-  MonotonicTime frame_time_;  // Of the last frame, or of READY.
+  MonotonicTime frame_time_;                 // Of the last frame, or of READY.
+  MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
+  bool is_revoked_ = false;
   std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };

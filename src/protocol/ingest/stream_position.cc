@@ -18,6 +18,10 @@ std::string_view get_base_config(const std::string& audio_specific_config) {
 
 }  // namespace
 
+std::uint32_t compute_audio_digest(const pb::AudioPacket& packet) {
+  return static_cast<std::uint32_t>(compute_hash(packet.data(), 0));
+}
+
 void advance_position(pb::StreamPosition& position, const pb::MediaFrame& frame) {
   const pb::MediaConfig& config = frame.config();
   if (frame.has_config()) position.set_audio_sample_rate(config.audio().sample_rate());
@@ -25,6 +29,7 @@ void advance_position(pb::StreamPosition& position, const pb::MediaFrame& frame)
     const pb::AudioPacket& last = *frame.audio().rbegin();
     position.set_audio_end_pts(last.pts() + last.sample_count());
     position.set_audio_sample_count(last.sample_count());
+    position.set_audio_digest(compute_audio_digest(last));
   }
   if (frame.has_hold_time()) return position.set_frame_time(frame.hold_time());
 

@@ -9,6 +9,8 @@
 
 namespace vmesh::ingest {
 
+[[nodiscard]] std::uint32_t compute_audio_digest(const pb::AudioPacket& packet);
+
 // Moves `position` past `frame`, which parse_media_frame has returned.
 void advance_position(pb::StreamPosition& position, const pb::MediaFrame& frame);
 

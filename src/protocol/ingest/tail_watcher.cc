@@ -7,19 +7,26 @@
 
 namespace vmesh::ingest {
 
-void TailWatcher::poll_replicas(bool is_waiting) {
+void TailWatcher::poll_replicas(bool is_waiting, bool has_same_bitstream) {
   const Duration interval = context_.get_settings().heartbeat_interval;
   if (!poll_throttle_.try_acquire(context_.get_time(), interval)) return;
   context_.request_tick(context_.get_time() + interval);
   pb::LogMessage body;
   body.mutable_tail_request()->set_token(token_);
   body.mutable_tail_request()->set_is_waiting(is_waiting);
+  body.mutable_tail_request()->set_has_same_bitstream(has_same_bitstream);
+  body.mutable_tail_request()->set_needs_history(!vmesh::has_quorum(
+      get_membership(), [&](const NodeId& id) { return history_sources_.contains(id); }));
   log::send_to_replicas(context_, {channel_id_, kFrameLog}, body);
 }
 
 bool TailWatcher::handle_reply(const NodeId& source, const pb::TailReply& reply) {
-  if (reply.token() != token_) return false;
-  replies_[source] = {context_.get_time(), reply.lease_live(), reply.has_waiting_publisher()};
+  if (!is_own_reply(reply)) return false;
+  if (!reply.history().empty()) history_sources_.insert(source);
+  replies_[source] = {
+      context_.get_time(),           reply.lease_live(),
+      reply.has_waiting_publisher(), reply.has_same_bitstream(),
+      reply.refuses_waiting(),       std::chrono::milliseconds(reply.frame_age_ms())};
   if (log::get_position(reply.tail()) <= log::get_position(tail_)) return false;
   const auto get_last_frame = [](const pb::LogSummary& tail) {
     return std::pair(tail.state().frames().session_id(), tail.state().frames().next_frame_index());
@@ -49,9 +56,21 @@ bool TailWatcher::is_lease_vacant() const {
   });
 }
 
-bool TailWatcher::has_waiting_publisher() const {
+bool TailWatcher::is_waiting_refused() const {
+  return vmesh::has_quorum(get_membership(), [&](const NodeId& id) {
+    return find_reply(id) != nullptr && find_reply(id)->refuses_waiting;
+  });
+}
+
+bool TailWatcher::is_silent_for(Duration duration) const {
+  return vmesh::has_quorum(get_membership(), [&](const NodeId& id) {
+    return find_reply(id) != nullptr && find_reply(id)->frame_age >= duration;
+  });
+}
+
+bool TailWatcher::has_reply_with(bool Reply::*flag) const {
   return std::ranges::any_of(get_members(get_membership()), [&](const NodeId& id) {
-    return find_reply(id) != nullptr && find_reply(id)->has_waiting_publisher;
+    return find_reply(id) != nullptr && find_reply(id)->*flag;
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "runtime/context.h"
 
@@ -13,8 +14,12 @@ class TailWatcher {
   TailWatcher(Context& context, ChannelId channel_id)
       : context_(context), channel_id_(channel_id), token_(context.generate_token()) {}
 
-  // With `is_waiting`, the replicas list this node as that of a waiting publisher.
-  void poll_replicas(bool is_waiting);
+  // With `is_waiting`, the replicas list this node as that of a waiting publisher. See
+  // pb::TailRequest.
+  void poll_replicas(bool is_waiting, bool has_same_bitstream = false);
+  [[nodiscard]] bool is_own_reply(const pb::TailReply& reply) const {
+    return reply.token() == token_;
+  }
   // Returns true if the reply shows another session or frame than all before it.
   bool handle_reply(const NodeId& source, const pb::TailReply& reply);
 
@@ -23,17 +28,30 @@ class TailWatcher {
   // The greatest tail of any reply.
   [[nodiscard]] const pb::LogSummary& get_tail() const { return tail_; }
   [[nodiscard]] bool is_lease_vacant() const;
-  [[nodiscard]] bool has_waiting_publisher() const;
+  [[nodiscard]] bool has_waiting_publisher() const {
+    return has_reply_with(&Reply::has_waiting_publisher);
+  }
+  // True if a waiting publisher expects to continue the log's bitstream.
+  [[nodiscard]] bool has_same_bitstream() const {
+    return has_reply_with(&Reply::has_same_bitstream);
+  }
+  [[nodiscard]] bool is_waiting_refused() const;
+  // True if a quorum has received no frame and no new session for `duration`.
+  [[nodiscard]] bool is_silent_for(Duration duration) const;
 
  private:
   struct Reply {
     MonotonicTime time;
     bool is_lease_live = false;
     bool has_waiting_publisher = false;
+    bool has_same_bitstream = false;
+    bool refuses_waiting = false;
+    Duration frame_age{};
   };
 
   // Returns null unless `replica` has answered recently.
   [[nodiscard]] const Reply* find_reply(const NodeId& replica) const;
+  [[nodiscard]] bool has_reply_with(bool Reply::*flag) const;
   [[nodiscard]] const pb::Membership& get_membership() const;
 
   Context& context_;
@@ -42,6 +60,7 @@ class TailWatcher {
   Throttle poll_throttle_;
   std::map<NodeId, Reply> replies_;
   pb::LogSummary tail_;
+  std::set<NodeId> history_sources_;  // A replica that has just restarted knows little.
 };
 
 }  // namespace vmesh::ingest

@@ -1,5 +1,7 @@
 #include "log/sessions.h"
 
+#include "core/merges.h"
+
 namespace vmesh::log {
 
 std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
@@ -27,6 +29,7 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
   state.mutable_end()->set_unix_time_ms(unix_time_ms);
   end_segment(state);
   state.set_open(false);
+  state.clear_timeout_epoch();
   if (!state.has_media()) return;
   state.mutable_media()->clear_awaits_picture();
   state.mutable_media()->set_ends_audio(true);
@@ -49,6 +52,13 @@ void begin_broadcast(pb::FrameState& state) {
   state.mutable_broadcast()->set_number(state.broadcast().number() + 1);
 }
 
+bool can_continue_session(const pb::ChannelConfig& config, const pb::FrameState& state,
+                          std::uint64_t session_id) {
+  return state.session_id() == session_id && state.timeout_epoch() != 0 &&
+         state.timeout_epoch() >= get_last_merge(config).epoch() &&
+         !must_end_broadcast(config, state);
+}
+
 void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
   if (state.fps() != 0) {
@@ -60,6 +70,10 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   }
   state.set_session_id(session_id);
   state.clear_takeover();
+  state.clear_resume_count();
+  state.clear_timeout_epoch();
+  state.set_open(true);
+  state.clear_end();
 }
 
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {
@@ -72,8 +86,6 @@ void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint
   state.clear_stream_position();
   state.set_fps(fps);
   state.set_next_frame_index(0);
-  state.set_open(true);
-  state.clear_end();
 }
 
 }  // namespace vmesh::log
