@@ -59,6 +59,7 @@ void SrtLauncher::execute(const PassphraseResponse& response) {
     reply["passphrase"] = response.passphrase;
     reply["gateway_secret"] = gateway_secret_;
   }
+  if (response.accepts_key) reply["accepts_key"] = true;
   if (response.refusal) {
     reply["code"] = response.refusal->get_code();
     reply["message"] = response.refusal->get_message();
@@ -129,7 +130,8 @@ void SrtLauncher::handle_line(const Gateway& gateway, const std::string& line) {
   try {
     const auto json = nlohmann::json::parse(line);
     if (json.contains("request_id")) {
-      input = PassphraseRequest{++last_request_id_, json.at("channel"), json.at("token")};
+      input = PassphraseRequest{++last_request_id_, json.at("channel"), json.at("token"),
+                                json.value("stream_key", "")};
       requests_[last_request_id_] = {gateway.address, json.at("request_id")};
     } else {
       const Error error(json.at("code"), "{}", json.at("message").get<std::string>());

@@ -23,7 +23,8 @@ namespace vmesh::node {
 //
 // A gateway's standard output is a private socket that carries a JSON object per line. The gateway
 // sends a PassphraseRequest, or a failure with "channel", "code" and "message". It receives
-// "request_id" with "passphrase" and "gateway_secret", with "code" and "message", or alone.
+// "request_id" with "passphrase" and "gateway_secret", with "accepts_key", with "code" and
+// "message", or alone.
 class SrtLauncher {
  public:
   using InputHandler = std::function<void(Input)>;

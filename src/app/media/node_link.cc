@@ -17,15 +17,26 @@ constexpr std::size_t kMaxMessageSize = 512;
 
 NodeLink::Admission NodeLink::fetch_admission(const source::PublishAddress& address,
                                               Duration lookup_timeout) {
-  send_line(
-      {{"request_id", ++request_id_}, {"channel", address.channel}, {"token", address.srt_token}});
+  send_line({{"request_id", ++request_id_},
+             {"channel", address.channel},
+             {"token", address.srt_token},
+             {"stream_key", address.stream_key}});
   MonotonicTime deadline = MonotonicClock::now() + kFirstReplyTimeout;
   while (true) {
     const auto reply = nlohmann::json::parse(receive_line(deadline));
     if (reply.at("request_id") != request_id_) continue;
     if (reply.contains("passphrase")) return {reply.at("passphrase"), reply.at("gateway_secret")};
+    if (reply.contains("accepts_key")) return {};
     if (reply.contains("code")) throw Error(reply.at("code"), "{}", reply.value("message", ""));
     deadline = MonotonicClock::now() + lookup_timeout;
+  }
+}
+
+void NodeLink::check_stream_key(const source::PublishAddress& address, Duration lookup_timeout) {
+  try {
+    std::ignore = fetch_admission(address, lookup_timeout);
+  } catch (const Error& error) {
+    if (error.get_code() != "unavailable") throw;
   }
 }
 

@@ -25,6 +25,9 @@ class NodeLink {
   [[nodiscard]] Admission fetch_admission(const source::PublishAddress& address,
                                           Duration lookup_timeout);
 
+  // The same for a caller with s=KEY. Returns if the node cannot tell yet; its HELLO then decides.
+  void check_stream_key(const source::PublishAddress& address, Duration lookup_timeout);
+
   // Has the node log `error`, and record it as a refusal of `channel` unless that is empty.
   // Thread-safe.
   void report_failure(const Error& error, const std::string& channel = {}) const;

@@ -9,7 +9,6 @@
 #include <array>
 #include <atomic>
 #include <bit>
-#include <condition_variable>
 #include <csignal>
 #include <memory>
 #include <mutex>
@@ -77,26 +76,27 @@ class Publisher {
   Publisher(const NodeLink& node, SRTSOCKET socket, client::BroadcastConfig config)
       : node_(node), socket_(socket), config_(std::move(config)) {}
 
-  // Returns the reject reason, or 0 if the node accepted the session or has not answered.
-  int wait_for_admission(Duration timeout) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, timeout, [this] { return reject_reason_.has_value(); });
-    return reject_reason_.value_or(0);
-  }
-
-  // libsrt checks the passphrase after the listen callback. Until then the caller is
-  // unauthenticated, and must not replace the channel's session.
+  // libsrt checks the encryption settings after the listen callback. A caller that it then refuses
+  // must not replace the channel's session.
   void run_after_handshake() {
     if (wait_for_handshake()) return run();
     node_.report_failure(
-        Error("unauthorized", "the SRT passphrase is missing, or is not that of channel {}",
-              config_.channel),
+        config_.srt_attestation
+            ? Error("unauthorized", "the SRT passphrase is missing, or is not that of channel {}",
+                    config_.channel)
+            : Error("unauthorized",
+                    "the SRT handshake failed; a stream id with s=KEY takes no passphrase"),
         config_.channel);
   }
 
+ private:
   void run() {
     std::array<int, 2> ends{};
-    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return finish_admission(SRT_REJX_OVERLOAD);
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
+      srt_close(socket_);
+      return node_.report_failure(Error("overloaded", "the SRT gateway cannot create a pipe"),
+                                  config_.channel);
+    }
     const std::jthread receiver([this, output = http::FileDescriptor(ends[1])]() mutable {
       copy_packets(http::FileDescriptor(std::move(output)).get_value());
     });
@@ -104,24 +104,13 @@ class Publisher {
     try {
       client::MediaInput input({"--srt", "-"}, read_end.get_value());
       config_.input = &input;
-      config_.on_event = [this](const std::string& event, const std::string&) {
-        if (event == "ready") finish_admission(0);
-      };
       client::publish_session(config_);
     } catch (const Error& error) {
-      finish_admission(get_reject_reason(error.get_code()));
       // The node has recorded the refusal of a session itself.
       node_.report_failure(Error(error.get_code(), "{} (channel {})", error.get_message(),
                                  describe_client_name(config_.channel)));
     }
     is_finished_ = true;
-  }
-
- private:
-  void finish_admission(int reject_reason) {
-    const std::lock_guard lock(mutex_);
-    reject_reason_ = reject_reason_.value_or(reject_reason);
-    condition_.notify_all();
   }
 
   // Returns false if the handshake failed.
@@ -135,7 +124,6 @@ class Publisher {
 
   // Copies from the socket to `output` until either closes, or the session ends.
   void copy_packets(int output) {
-    std::ignore = wait_for_handshake();
     // A blocking srt_recv that the peer's shutdown interrupts consumes a packet, and then fails.
     const bool blocks = false;
     srt_setsockflag(socket_, SRTO_RCVSYN, &blocks, sizeof(blocks));
@@ -178,9 +166,6 @@ class Publisher {
   const NodeLink& node_;
   SRTSOCKET socket_;
   client::BroadcastConfig config_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::optional<int> reject_reason_;
   std::atomic<bool> is_finished_ = false;
 };
 
@@ -193,10 +178,12 @@ class Gateway {
     std::thread([listener] {
       while (true) srt_accept(listener, nullptr, nullptr);  // Publisher already has the socket.
     }).detach();
-    MonotonicTime busy_time = MonotonicClock::now();
     pollfd output{.fd = STDOUT_FILENO};  // Reports POLLHUP once the node has exited.
-    while (::poll(&output, 1, 1000) <= 0 && MonotonicClock::now() - busy_time < kIdleTimeout) {
-      if (publisher_count_ > 0) busy_time = MonotonicClock::now();
+    while (::poll(&output, 1, 1000) <= 0) {
+      // No caller is admitted between this check and the exit.
+      const std::lock_guard lock(count_mutex_);
+      if (publisher_count_ == 0 && MonotonicClock::now() - count_time_ >= kIdleTimeout)
+        std::_Exit(0);
     }
     std::_Exit(0);
   }
@@ -248,16 +235,17 @@ class Gateway {
                     "channel {}",
                     describe_client_name(address.channel));
       }
-      return start_publisher(socket, address, std::nullopt)->wait_for_admission(timeout);
+      node_.check_stream_key(address, timeout);
+      start_publisher(socket, address, std::nullopt);
+      return 0;
     } catch (const Error& error) {
       node_.report_failure(error, address.channel);
       return get_reject_reason(error.get_code());
     }
   }
 
-  std::shared_ptr<Publisher> start_publisher(SRTSOCKET socket,
-                                             const source::PublishAddress& address,
-                                             const std::optional<SrtAttestation>& attestation) {
+  void start_publisher(SRTSOCKET socket, const source::PublishAddress& address,
+                       const std::optional<SrtAttestation>& attestation) {
     const cluster::Process node{
         .id = options_.host, .host = options_.host, .ingest_port = options_.ingest_port};
     auto publisher =
@@ -269,15 +257,15 @@ class Gateway {
                                                             .nodes = {node},
                                                             .progress_timeout = 10s});
     add_publisher_count(1);
-    std::thread([this, publisher, is_encrypted = attestation.has_value()] {
-      is_encrypted ? publisher->run_after_handshake() : publisher->run();
+    std::thread([this, publisher] {
+      publisher->run_after_handshake();
       add_publisher_count(-1);
     }).detach();
-    return publisher;
   }
 
   void add_publisher_count(int change) {
     const std::lock_guard lock(count_mutex_);
+    count_time_ = MonotonicClock::now();
     set_receive_timeout((publisher_count_ += change) > 0);
   }
 
@@ -285,6 +273,7 @@ class Gateway {
   NodeLink node_{STDOUT_FILENO};
   std::mutex count_mutex_;
   std::atomic<int> publisher_count_ = 0;
+  MonotonicTime count_time_;  // Of the last change of publisher_count_.
   Throttle long_wait_throttle_;
 };
 
