@@ -19,6 +19,7 @@ namespace vmesh::client {
 namespace {
 
 constexpr Duration kSilenceTimeout = 600ms;
+constexpr Duration kMaxOpeningTimeout = 2400ms;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
 
@@ -32,7 +33,7 @@ class Broadcaster {
   BroadcastResult run() {
     while (true) {
       try {
-        run_attempt();
+        if (!previous_session_id_ || wait_for_frame()) run_attempt();
         report_event("ended", fmt::format("{} frames are committed", result_.acknowledged_count));
         if (const std::optional<Error> error = get_input_error()) throw Error(*error);
         return result_;
@@ -78,6 +79,17 @@ class Broadcaster {
     }
   }
 
+  // A stalled input would only let another session time out. Returns false if no frame is left.
+  bool wait_for_frame() {
+    while (true) {
+      check_progress();
+      if (config_.input != nullptr) read_input();
+      if (result_.acknowledged_count == frame_count_) return false;
+      if (MonotonicClock::now() >= get_due_time(result_.acknowledged_count)) return true;
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
   // Returns when the session has ended. Throws Error "disconnected" if it can be resumed.
   void run_attempt() {
     ++result_.attempt_count;
@@ -87,27 +99,48 @@ class Broadcaster {
     IngestConnection connection(node.get_public_host(),
                                 config_.tls_context ? node.ingest_tls_port : node.ingest_port,
                                 config_.tls_context.get());
-    const MonotonicTime ready_deadline = MonotonicClock::now() + kReadyTimeout;
-    MonotonicTime silence_deadline = MonotonicClock::now() + get_silence_timeout();
+    MonotonicTime ready_deadline = MonotonicTime::max();
+    MonotonicTime answer_time = MonotonicClock::now();
+    int handshake_count = 0;
+    bool has_message = false;
+    Duration max_round_trip{};
+    const auto record_answer = [&] {
+      const MonotonicTime previous_time = std::exchange(answer_time, MonotonicClock::now());
+      if (!has_message) max_round_trip = std::max(max_round_trip, answer_time - previous_time);
+    };
+    const auto get_timeout = [&] {
+      return has_message ? get_silence_timeout()
+                         : std::max(get_silence_timeout(), opening_timeout_);
+    };
     while (true) {
       check_progress();
       // The demultiplexer of a client whose key is unchecked must not start.
-      if (config_.input != nullptr && next_index_) read_input(connection);
-      if (connection.is_writable() && !is_hello_sent_) {
-        silence_deadline =
-            MonotonicClock::now() + get_silence_timeout();  // The handshake was an answer.
+      if (config_.input != nullptr && (resends_frames() || next_index_)) {
+        read_input();
+        connection.watch_descriptor(config_.input->get_descriptor());
       }
       if (connection.is_writable()) send_due_message(connection);
-      MonotonicTime deadline = silence_deadline;
+      MonotonicTime deadline = answer_time + get_timeout();
       if (connection.is_writable() && next_index_ && !is_end_sent_) {
         deadline = std::min(deadline, get_due_time(*next_index_));
       }
       if (const auto message = connection.receive_message(deadline)) {
-        silence_deadline = MonotonicClock::now() + get_silence_timeout();
+        record_answer();
+        if (!std::exchange(has_message, true)) {
+          ready_deadline = answer_time + kReadyTimeout;
+          opening_timeout_ = std::clamp(2 * max_round_trip, kSilenceTimeout, kMaxOpeningTimeout);
+          unanswered_count_ = 0;
+        }
         if (handle_message(*message)) return;
       }
-      if (MonotonicClock::now() >= silence_deadline) {
-        throw Error("disconnected", "no message for {} s", to_seconds(get_silence_timeout()));
+      if (std::exchange(handshake_count, connection.get_handshake_count()) !=
+          connection.get_handshake_count())
+        record_answer();
+      if (const Duration timeout = get_timeout(); MonotonicClock::now() >= answer_time + timeout) {
+        // One silent node has probably failed. Several may be too far away for the timeout.
+        if (!has_message && ++unanswered_count_ % 3 == 0)
+          opening_timeout_ = std::min(2 * opening_timeout_, kMaxOpeningTimeout);
+        throw Error("disconnected", "no message for {} s", to_seconds(timeout));
       }
       if (resends_frames() && !next_index_ && MonotonicClock::now() >= ready_deadline) {
         throw Error("disconnected", "no READY within {} s", to_seconds(kReadyTimeout));
@@ -115,12 +148,11 @@ class Broadcaster {
     }
   }
 
-  void read_input(IngestConnection& connection) {
+  void read_input() {
     MediaInput& input = *config_.input;
     input.release_frames(resends_frames() ? result_.acknowledged_count : sent_count_);
     input.read_frames();
     if (input.has_ended()) frame_count_ = std::min(frame_count_, input.get_frame_count());
-    connection.watch_descriptor(input.get_descriptor());
   }
 
   [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
@@ -134,6 +166,7 @@ class Broadcaster {
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
     if (!resends_frames()) hello["role"] = config_.role;
+    if (previous_session_id_) hello["previous_session_id"] = *previous_session_id_;
     if (const auto& attestation = config_.srt_attestation) {
       hello.update(
           {{"srt_token", attestation->token}, {"gateway_secret", attestation->gateway_secret}});
@@ -171,11 +204,12 @@ class Broadcaster {
       connection.send_message(ingest::kEnd, "");
       is_end_sent_ = true;
     } else if (MonotonicClock::now() >= get_due_time(*next_index_)) {
+      const std::uint64_t index = *next_index_ - index_offset_;
       const std::string payload =
           config_.input != nullptr
               ? config_.input->get_frame(*next_index_)
-              : codec::generate_payload(result_.session_id, *next_index_, config_.get_frame_size());
-      connection.send_message(ingest::kFrame, ingest::encode_frame_index(*next_index_) + payload);
+              : codec::generate_payload(result_.session_id, index, config_.get_frame_size());
+      connection.send_message(ingest::kFrame, ingest::encode_frame_index(index) + payload);
       sent_count_ = std::max(sent_count_, ++*next_index_);
     }
   }
@@ -188,6 +222,7 @@ class Broadcaster {
       case ingest::kReady:
         record_acknowledgement(message.body);
         next_index_ = result_.acknowledged_count;
+        previous_session_id_.reset();
         unverified_indexes_.clear();
         report_event("ready", fmt::format("{} from frame {}", get_node().id, *next_index_));
         return false;
@@ -207,22 +242,32 @@ class Broadcaster {
   }
 
   // Returns only if the error replaces a lost echo of END.
-  void handle_error(const std::string& body) const {
+  void handle_error(const std::string& body) {
     const auto error = nlohmann::json::parse(body, nullptr, false);
     if (!error.contains("code")) throw Error("protocol_violation", "ERROR has body {:.200}", body);
     const std::string code = error.value("code", "");
     const std::string message = error.value("message", "");
     if (resends_frames() && error.value("retryable", false))
       throw Error("disconnected", "{}: {}", code, message);
-    if (error.contains("next_frame_index") && error["next_frame_index"] == frame_count_) return;
-    throw Error(code, "{}", message);
+    const auto final_index = error.find("next_frame_index");
+    if (final_index == error.end() || !final_index->is_number_unsigned())
+      throw Error(code, "{}", message);
+    const std::uint64_t count = index_offset_ + final_index->get<std::uint64_t>();
+    if (count == frame_count_) return;
+    if (count < result_.acknowledged_count || count > sent_count_) throw Error(code, "{}", message);
+    // The next node accepts the continuation only if the session has timed out.
+    result_.acknowledged_count = count;
+    previous_session_id_ =
+        std::exchange(result_.session_id, ingest::derive_session_id(generate_seed()));
+    if (config_.input == nullptr) index_offset_ = count;
+    throw Error("disconnected", "{}: {}", code, message);
   }
 
   void record_acknowledgement(const std::string& body) {
     if (body.size() != ingest::kFrameIndexSize) {
       throw Error("protocol_violation", "next_frame_index has {} bytes, expected 8", body.size());
     }
-    const std::uint64_t count = ingest::decode_frame_index(body);
+    const std::uint64_t count = index_offset_ + ingest::decode_frame_index(body);
     if (count < result_.acknowledged_count || count > sent_count_) {
       throw Error("protocol_violation", "{} sent next_frame_index={}, expected {} to {}",
                   get_node().id, count, result_.acknowledged_count, sent_count_);
@@ -238,7 +283,11 @@ class Broadcaster {
   MonotonicTime progress_time_ = MonotonicClock::now();
   std::string last_failure_ = "failure: none";
   std::size_t node_index_ = 0;
-  std::set<std::size_t> unverified_indexes_;  // Since the last READY.
+  std::set<std::size_t> unverified_indexes_;          // Since the last READY.
+  std::optional<std::uint64_t> previous_session_id_;  // Has ended. Set until the next one's READY.
+  std::uint64_t index_offset_ = 0;              // Each synthetic session numbers its frames from 0.
+  Duration opening_timeout_ = kSilenceTimeout;  // For each handshake, and for the first message.
+  int unanswered_count_ = 0;  // Attempts that have reached it since the last message.
 
   // State of the current attempt.
   std::optional<std::uint64_t> next_index_;  // Empty before READY.

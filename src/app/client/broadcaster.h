@@ -55,10 +55,10 @@ struct BroadcastResult {
 };
 
 // Publishes one session in real time, and resumes it in another cabinet after
-// a failure. Blocks until the end of the session is committed. Throws Error with the code of a
-// non-retryable refusal, "protocol_violation", "bad_certificate" if every node fails verification,
-// or "unavailable" after config.progress_timeout. If config.input fails, ends the session and then
-// throws its error.
+// a failure. If the session has timed out meanwhile, a new one continues it. Blocks until the end
+// of the session is committed. Throws Error with the code of a non-retryable refusal,
+// "protocol_violation", "bad_certificate" if every node fails verification, or "unavailable" after
+// config.progress_timeout. If config.input fails, ends the session and then throws its error.
 BroadcastResult publish_session(const BroadcastConfig& config);
 
 }  // namespace vmesh::client

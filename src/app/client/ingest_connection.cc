@@ -22,6 +22,7 @@ IngestConnection::IngestConnection(const std::string& host, std::uint16_t port,
   asio::async_connect(socket_, endpoints, [this](error_code error, const tcp::endpoint&) {
     if (!error) socket_.set_option(tcp::no_delay(true), error);
     if (error || !tls_stream_) return handle_established(error);
+    ++handshake_count_;
     tls_stream_->async_handshake(asio::ssl::stream_base::client,
                                  [this](error_code result) { handle_established(result); });
   });
@@ -30,6 +31,7 @@ IngestConnection::IngestConnection(const std::string& host, std::uint16_t port,
 void IngestConnection::handle_established(error_code error) {
   error_ = error;
   if (error_) return;
+  ++handshake_count_;
   is_writable_ = true;
   start_read();
 }

@@ -27,6 +27,9 @@ class IngestConnection {
   // True if the connection is established and the kernel has accepted the previous message.
   [[nodiscard]] bool is_writable() const { return is_writable_; }
 
+  // Rises when the TCP handshake completes, and again when that of TLS does.
+  [[nodiscard]] int get_handshake_count() const { return handshake_count_; }
+
   // Waits for one I/O event, until `deadline` at most, and returns the next message if there is
   // one. After the last message of a failed connection, throws Error "disconnected", or
   // "bad_certificate" if the server failed verification.
@@ -52,6 +55,7 @@ class IngestConnection {
   std::deque<net::FramedMessage> messages_;
   boost::system::error_code error_;
   bool is_writable_ = false;
+  int handshake_count_ = 0;
 };
 
 }  // namespace vmesh::client
