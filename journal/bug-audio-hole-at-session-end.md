@@ -18,3 +18,8 @@ the audio now also waits for the next frame, since it may be the last.
 ## Cost
 
 One frame of delay for segments in a pause of the audio.
+
+## A mistake
+
+The first version measured the hole only against the last presentation time. With B-frames it then added silence to a broadcast whose tracks were cut off together,
+and `test_playback.py` failed. Audio that reaches the last decoding time now counts as complete.

@@ -22,4 +22,7 @@ Catching up takes a third longer than the step.
 ## Alternatives, mistakes and what remains
 
 A segment in a pause still repeats its picture, since it needs a keyframe; see [video-inputs.md](video-inputs.md). B-frames that arrive after a pause, although the
-picture that follows them was shown before it, cannot be put in order. MP3 is still refused only at its first packet, after any pictures before it.
+picture that follows them was shown before it, cannot be put in order.
+
+MP3 over RTMP was refused only after a picture had been saved, because ending the session flushed the pictures that waited for the audio. They are now discarded
+(`RtmpTranslatorTest.SavesNoPictureOfASessionThatIsRefusedAtItsStart`, which failed before).

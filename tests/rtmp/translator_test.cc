@@ -290,5 +290,16 @@ TEST(RtmpTranslatorTest, ConvertsAnAggregateIncrementallyAndAcknowledgesItOnlyAs
   EXPECT_LT(connection.translator.finish_input().size(), 10);
 }
 
+TEST(RtmpTranslatorTest, SavesNoPictureOfASessionThatIsRefusedAtItsStart) {
+  Connection connection;
+  connection.receive_bytes(
+      test::create_rtmp_opening() +
+      encode_chunks({kVideo, 1, 0, "\x17\1\0\0\0"s + test::create_picture(true)}));
+  EXPECT_THROW(connection.receive_bytes(encode_chunks({kAudio, 1, 0, "\x2fxx"})), Error);
+  EXPECT_THAT(connection.translator.finish_input(),
+              testing::ElementsAre(testing::Field(&net::FramedMessage::type, ingest::kError),
+                                   testing::Field(&net::FramedMessage::type, ingest::kEnd)));
+}
+
 }  // namespace
 }  // namespace vmesh::rtmp

@@ -54,9 +54,11 @@ void AudioTrack::add_frame(const pb::MediaFrame& frame) {
 
 void AudioTrack::finish_fragment() {
   const std::int64_t video_end_time = to_samples(media_.end_time() + media_.reorder_delay());
+  // Audio that reaches the last decoding time was only cut off together with the video.
+  const std::int64_t min_end_time =
+      std::min(to_samples(media_.frame_time()), video_end_time - to_samples(kMinHoleDuration));
   if (!media_.config().has_audio() ||
-      (media_.ends_audio() &&
-       video_end_time - find_end_time().value_or(0) > to_samples(kMinHoleDuration))) {
+      (media_.ends_audio() && find_end_time().value_or(0) < min_end_time)) {
     add_silence(video_end_time);
   } else if (media_.frame_time() - state_.audio_arrival_time() > kMaxAudioLag) {
     add_silence(to_samples(media_.end_time() - kMaxAudioLag));

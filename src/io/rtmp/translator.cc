@@ -60,6 +60,8 @@ std::optional<net::FramedMessage> Translator::parse_message(std::string_view& in
     }
   } catch (const Error& error) {
     if (phase_ == Phase::kStreaming) {
+      // Pictures that still wait for the refused track must not start a broadcast.
+      if (frame_count_ == 0) normalizer_ = source::Normalizer(source::kRtmpWrapPeriod);
       messages_.push_back(
           {ingest::kError, format_error_json(error.get_code(), error.get_message())});
     }
