@@ -10,7 +10,7 @@
 
 namespace vmesh::net {
 
-inline constexpr std::uint8_t kPeerProtocolVersion = 3;
+inline constexpr std::uint8_t kPeerProtocolVersion = 4;
 inline constexpr std::size_t kBaseDatagramSize = 1232;  // With UDP and IPv6, 1,280.
 inline constexpr std::size_t kDatagramPrefixSize = 10;
 inline constexpr std::size_t kMaxHelloSize = kBaseDatagramSize - kDatagramPrefixSize - 2;
