@@ -68,7 +68,16 @@ OpenSslPointer<SSL_CTX> load_context(const security::CredentialPaths& paths) {
                 paths.certificate_file.string(), paths.private_key_file.string(),
                 take_openssl_error());
   }
+  security::check_key_permissions(paths.private_key_file, "bad_certificate");
   return context;
+}
+
+bool has_expired(const SSL_CTX* context) {
+  return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) <= 0;
+}
+
+bool has_validity_started(const SSL_CTX* context) {
+  return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context))) < 0;
 }
 
 void copy_credentials(SSL_CTX* source, SSL_CTX* destination) {
@@ -154,8 +163,12 @@ void TlsContext::watch_files(const std::stop_token& stop_token) {
       rotate_ticket_key();
     }
     security::Credentials content = read_file_content(options_.paths);
-    if (content == file_content_) continue;
-    file_content_ = std::move(content);
+    if (content != file_content_) {
+      file_content_ = std::move(content);
+      reload_error_.clear();
+    } else if (reload_error_.empty()) {
+      continue;
+    }
     reload_files();
   }
 }
@@ -164,14 +177,23 @@ void TlsContext::reload_files() {
   std::string error_message;
   try {
     const OpenSslPointer<SSL_CTX> context = load_context(options_.paths);
-    if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) <= 0) {
+    if (has_expired(context.get())) {
       throw Error("bad_certificate", "the certificate in {} has expired",
+                  options_.paths.certificate_file.string());
+    }
+    // If neither certificate is valid yet, the clock is behind.
+    if (!has_validity_started(context.get()) && has_validity_started(ingest_context_.get()) &&
+        !has_expired(ingest_context_.get())) {
+      throw Error("bad_certificate",
+                  "the certificate in {} is not yet valid, and is used once it is",
                   options_.paths.certificate_file.string());
     }
     replace_contexts(context.get());
   } catch (const Error& error) {
     error_message = error.get_message();
+    if (error_message == reload_error_) return;
   }
+  reload_error_ = error_message;
   if (options_.reload_handler) options_.reload_handler(error_message);
 }
 

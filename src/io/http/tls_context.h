@@ -18,8 +18,8 @@ struct TlsOptions {
   // PEM files. The certificate file holds the leaf, then any intermediates.
   security::CredentialPaths paths;
   Duration reload_interval = 2s;
-  // Called once per change of the files, on a thread of the server. `error` is empty if new
-  // connections use the new files, and otherwise says why they do not.
+  // Called once per change of the files or the result, on a thread of the server. `error` is empty
+  // if new connections use the new files, and otherwise says why they do not.
   std::function<void(const std::string& error)> reload_handler;
   Duration ticket_key_lifetime = 1h;
   std::uint64_t key_usage_limit = security::kDefaultKeyUsageLimit;  // Of a viewer's connection.
@@ -57,6 +57,7 @@ class TlsContext {
 
   const TlsOptions options_;
   security::Credentials file_content_;  // At the last attempt to load.
+  std::string reload_error_;            // Of that attempt, which is repeated until it succeeds.
   mutable std::mutex mutex_;            // Guards the contexts.
   security::OpenSslPointer<SSL_CTX> viewer_context_;
   security::OpenSslPointer<SSL_CTX> tls12_context_;

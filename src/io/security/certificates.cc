@@ -54,7 +54,8 @@ OpenSslPointer<X509> create_certificate(const std::string& common_name, EVP_PKEY
       certificate && serial && X509_set_version(value, X509_VERSION_3) == 1 &&
           BN_rand(serial.get(), kSerialBitCount, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
           BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(value)) != nullptr &&
-          X509_time_adj_ex(X509_getm_notBefore(value), -1, 0, nullptr) != nullptr &&
+          // etcd checks the start of validity, and its host's clock may have been reset.
+          ASN1_TIME_set(X509_getm_notBefore(value), 0) != nullptr &&
           X509_time_adj_ex(X509_getm_notAfter(value), static_cast<int>(validity.count()), 0,
                            nullptr) != nullptr &&
           X509_set_pubkey(value, key) == 1 && add_subject_entry(value, "CN", common_name),
@@ -153,6 +154,15 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
 void write_credentials(const CredentialPaths& paths, const Credentials& credentials) {
   replace_file(paths.private_key_file, credentials.private_key_pem, {.is_private = true});
   replace_file(paths.certificate_file, credentials.certificate_pem, {});
+}
+
+void check_key_permissions(const std::filesystem::path& key_file, std::string_view error_code) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms permissions = std::filesystem::status(key_file, error).permissions();
+  if (error || (permissions & perms::others_all) == perms::none) return;
+  throw Error(std::string(error_code), "every user can access the key in {}, expected mode 0600",
+              key_file.string());
 }
 
 Credentials read_credentials(const CredentialPaths& paths) {

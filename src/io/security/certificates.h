@@ -53,4 +53,7 @@ void write_credentials(const CredentialPaths& paths, const Credentials& credenti
 // Does not validate the content. Throws as storage::File does.
 [[nodiscard]] Credentials read_credentials(const CredentialPaths& paths);
 
+// Throws Error(`error_code`) if `key_file` exists, and every user has access to it.
+void check_key_permissions(const std::filesystem::path& key_file, std::string_view error_code);
+
 }  // namespace vmesh::security

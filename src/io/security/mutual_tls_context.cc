@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "security/aes_gcm_provider.h"
+#include "security/certificates.h"
 #include "security/dtls_session.h"
 
 namespace vmesh::security {
@@ -86,10 +87,7 @@ void MutualTlsContext::load_files(SSL_CTX* context) const {
     throw Error("bad_credentials", "cannot load {}: {}; `vmesh credentials issue` creates it",
                 identity_file, take_openssl_error());
   }
-  if ((fs::status(files_.identity_file).permissions() & fs::perms::others_all) != fs::perms::none) {
-    throw Error("bad_credentials", "every user can access the key in {}, expected mode 0600",
-                identity_file);
-  }
+  check_key_permissions(files_.identity_file, "bad_credentials");
   if (SSL_CTX_load_verify_file(context, files_.authority_file.c_str()) != 1) {
     throw Error("bad_credentials", "cannot load {}: {}", files_.authority_file.string(),
                 take_openssl_error());
