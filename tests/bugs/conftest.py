@@ -13,14 +13,19 @@ LIBRARY_NAMES = {
 collect_ignore = ["history/test_checker.py"]  # A program.
 
 
+def read_script_names(file_name):
+    lines = (DIRECTORY / file_name).read_text().splitlines()
+    return [line for line in lines if not line.startswith("#")]
+
+
 def pytest_addoption(parser):
     parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
     parser.addoption("--fixed-bugs", action="store_true", help="also run the scripts of fixed bugs")
 
 
 def pytest_generate_tests(metafunc):
-    lines = (DIRECTORY / "open_bugs.txt").read_text().splitlines()
-    cases = {line: True for line in lines if not line.startswith("#")}
+    cases = dict.fromkeys(read_script_names("open_bugs.txt"), True)
+    cases |= dict.fromkeys(read_script_names("regressions.txt"), False)
     if metafunc.config.getoption("fixed_bugs"):
         for path in sorted(DIRECTORY.glob("*/*.py")):
             if path.stem not in LIBRARY_NAMES:
