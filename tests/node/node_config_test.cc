@@ -61,6 +61,8 @@ TEST(NodeConfigTest, ErrorNamesFileKeyAndExpectedValue) {
         {"host = 'edge-7'", ": host is 'edge-7', expected an IP address"},
         {"log_level = 'all'", ": log_level is 'all', expected one of \"info\""},
         {"storage_limit_mib = 1", ": storage_limit_mib is 1, expected 0, or more than"},
+        {"rtmp_port = 7000", ": rtmp_port is 7000, expected another port than ingest_port"},
+        {"srt_port = 7100", ": srt_port is 7100, expected another port than peer_port"},
         {"htp_port = 1", ": unknown key htp_port, expected one of"},
         {"slot = '1'", ": slot is '1', expected an integer from 0 to 65535, without quotes"},
         {"slot = ", ":6:"}}) {

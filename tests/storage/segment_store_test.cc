@@ -48,6 +48,24 @@ TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
   EXPECT_EQ(disk.get_used_bytes(), 0);
 }
 
+TEST_F(SegmentStoreTest, RepeatsAFailedDeletionUnlessTheSegmentIsStoredAgain) {
+  std::ignore = store.recover_sizes();
+  for (const SegmentKey& key : {kKey, kOtherKey}) ASSERT_THAT(store_segment(key, "old"), IsEmpty());
+  std::filesystem::rename(root / "segments", root / "moved");
+  test::write_file(root / "segments", "");  // Makes unlink fail with ENOTDIR.
+  for (const SegmentKey& key : {kKey, kOtherKey}) {
+    store.execute(DeleteSegment{key});
+    ASSERT_EQ(events.pop().name, "segment_delete_failed");
+  }
+  std::filesystem::remove(root / "segments");
+  std::filesystem::rename(root / "moved", root / "segments");
+  ASSERT_THAT(store_segment(kKey, "new"), IsEmpty());
+  EXPECT_TRUE(test::wait_until([&] {
+    return !std::filesystem::exists(root / "segments" / format_segment_file_name(kOtherKey));
+  }));
+  EXPECT_EQ(load_body(kKey), "new");
+}
+
 TEST_F(SegmentStoreTest, RecoversKeysAndDeletesIncompleteFiles) {
   ASSERT_THAT(store_segment(kKey, "body"), IsEmpty());
   test::write_file(root / "segments" / (format_segment_file_name(kOtherKey) + ".tmp"), "partial");

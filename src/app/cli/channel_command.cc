@@ -28,9 +28,7 @@ struct ChannelOptions : ClusterOptions {
 
 void print_urls(const ChannelOptions& options, const Json& credentials) {
   const std::string key = credentials.at("stream_key");
-  const std::vector<cluster::Process> nodes = options.create_client().list_shuffled_nodes();
-  if (nodes.empty()) return;
-  const cluster::Process& node = nodes.front();
+  const cluster::Process node = options.create_client().select_serving_node();
   const std::string host = format_url_host(node.get_public_host());
   const auto print_rtmp_urls = [&](const char* label, const char* scheme, std::uint16_t port) {
     fmt::print(

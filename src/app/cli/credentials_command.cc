@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "security/cluster_credentials.h"
+#include "security/mutual_tls_context.h"
 
 namespace vmesh::cli {
 namespace {
@@ -58,9 +59,18 @@ void add_issue_command(CLI::App& parent) {
     request.validity = std::chrono::days(options->day_count);
     security::issue_cluster_credentials(options->authority_directory, request,
                                         options->output_directory);
+    const security::MutualTlsContext issued(options->output_directory,
+                                            request.identity.role == security::Role::kEtcd
+                                                ? security::TrustDomain::kEtcd
+                                                : security::TrustDomain::kMesh);
+    const auto validity = std::chrono::round<std::chrono::days>(issued.get_expiry_time() -
+                                                                std::chrono::system_clock::now());
     fmt::print("Issued credentials for {} in {}, valid for {} days.\n",
                security::format_identity(request.identity), options->output_directory,
-               options->day_count);
+               validity.count());
+    if (validity < request.validity) {
+      fmt::print("The authority expires then. Replace it, as docs/security.md describes.\n");
+    }
   });
 }
 
@@ -72,6 +82,9 @@ struct RevokeOptions : ClusterOptions {
 void check_revocable_process(const std::vector<cluster::Process>& processes,
                              const std::string& id) {
   const auto process = std::ranges::find(processes, id, &cluster::Process::id);
+  if (process == processes.end() && filter_by_role(processes, cluster::kNodeRole).empty()) {
+    return fmt::print(stderr, "No controller knows the nodes, so id={} is not checked.\n", id);
+  }
   if (process == processes.end()) {
     throw Error("unknown_process",
                 "the cluster has no process with id={}; for an administrator or a removed process, "

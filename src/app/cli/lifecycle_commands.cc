@@ -113,6 +113,7 @@ void run_remove(const LifecycleOptions& options) {
   if (!options.cabinet.empty()) check_etcd_survives(options);
   const std::vector<std::string> node_ids =
       change_lifecycle(options, "removing", [](const Json&) { return true; });
+  if (!options.cabinet.empty()) check_etcd_survives(options);  // A member may have failed since.
   if (!options.directory.empty()) {
     cluster::remove_processes(options.directory, [&](const cluster::Process& process) {
       return process.cabinet == options.cabinet || contains_node(node_ids, process.id);

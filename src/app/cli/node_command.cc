@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/config_flags.h"
 #include "host/node_host.h"
+#include "http/viewer_server.h"
 
 namespace vmesh::cli {
 
@@ -26,6 +27,7 @@ void add_node_command(CLI::App& app) {
     if (!config.https_paths.certificate_file.empty()) {
       const http::TlsContext context({.paths = config.https_paths});
     }
+    http::check_congestion_control(config.congestion_control);
     check_process_config(config.process, security::Role::kNode);
   });
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "core/error.h"
@@ -302,6 +303,19 @@ std::vector<Process> AdminClient::list_shuffled_nodes() const {
   nodes.clear();
   for (const auto& [rank, node] : ordered) nodes.push_back(node);
   return nodes;
+}
+
+Process AdminClient::select_serving_node() const {
+  Json::array_t entries = get_overview().at("nodes");
+  if (entries.empty()) return list_shuffled_nodes().front();
+  std::shuffle(entries.begin(), entries.end(), std::random_device());
+  const auto best = std::ranges::max_element(entries, {}, [](const Json& node) {
+    return std::tuple(node.value("up", false), node.value("lifecycle", "") == "active",
+                      !node.value("suppressed", false));
+  });
+  std::vector<Process> nodes;
+  append_processes(Json::array({*best}), cluster::kNodeRole, nodes);
+  return nodes.front();
 }
 
 std::vector<net::HttpAddress> AdminClient::list_viewer_addresses(

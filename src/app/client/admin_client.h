@@ -74,6 +74,8 @@ class AdminClient {
   [[nodiscard]] std::vector<cluster::Process> list_processes() const;
   // Returns the nodes in a random order that cycles through the cabinets.
   [[nodiscard]] std::vector<cluster::Process> list_shuffled_nodes() const;
+  // Returns a random node that is up and in service, or else the nearest to that.
+  [[nodiscard]] cluster::Process select_serving_node() const;
   // Returns the public host and `port` of each of list_shuffled_nodes().
   [[nodiscard]] std::vector<net::HttpAddress> list_viewer_addresses(
       std::uint16_t cluster::Process::*port = &cluster::Process::http_port) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "core/channel.h"
@@ -93,6 +94,16 @@ void read_durations(TomlTable& table, Settings& settings) {
   }
 }
 
+void check_distinct_ports(const TomlTable& table,
+                          std::initializer_list<std::pair<std::string_view, std::uint32_t>> ports) {
+  std::map<std::uint32_t, std::string_view> keys_by_port;
+  for (const auto& [key, port] : ports) {
+    const auto [entry, is_new] = keys_by_port.emplace(port, key);
+    if (port == 0 || is_new) continue;
+    table.reject_value(key, fmt::format("another port than {} ({})", entry->second, port));
+  }
+}
+
 // Lowers the defaults that would take most of a small disk or uplink.
 void scale_defaults(std::uint64_t storage_limit_bytes, Settings& settings) {
   const auto lower_value = [](std::uint64_t& byte_count, std::uint64_t limit) {
@@ -138,6 +149,15 @@ NodeConfig read_node_config(TomlTable table) {
     settings.self.clear_ingest_port();
     settings.self.clear_rtmp_port();
   }
+  const pb::NodeInfo& self = settings.self;
+  check_distinct_ports(table, {{"peer_port", self.peer_port()}, {"srt_port", self.srt_port()}});
+  check_distinct_ports(table, {{"admin_port", self.admin_port()},
+                               {"http_port", self.http_port()},
+                               {"https_port", self.https_port()},
+                               {"ingest_port", self.ingest_port()},
+                               {"ingest_tls_port", self.ingest_tls_port()},
+                               {"rtmp_port", self.rtmp_port()},
+                               {"rtmps_port", self.rtmps_port()}});
   config.congestion_control = table.get_string("congestion_control", "");
   if (table.get_choice("encoder_cost_mode", {"cpu", "timer"}) == "timer") {
     config.encoder_cost_mode = codec::CostMode::kTimer;

@@ -1,7 +1,5 @@
 #include "host/revocation_store.h"
 
-#include <fcntl.h>
-
 #include <boost/asio/post.hpp>
 #include <sstream>
 
@@ -21,7 +19,6 @@ constexpr Duration kRetryInterval = 5s;
 std::string write_file(const std::filesystem::path& path, const std::string& lines) {
   try {
     security::replace_file(path, storage::encode_file_header(kMagic, lines), {});
-    storage::File(path.parent_path(), O_RDONLY | O_DIRECTORY).sync();
     return {};
   } catch (const std::exception& error) {
     return error.what();

@@ -21,6 +21,16 @@ std::size_t get_connection_capacity() {
   return limit.rlim_cur - std::min(limit.rlim_cur / 2, kMaxReservedCount);
 }
 
+void select_congestion_control(int socket, const std::string& algorithm) {
+  if (!algorithm.empty() &&
+      setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) != 0) {
+    throw Error(
+        "listen_failed",
+        "cannot select congestion_control={}: {}; see net.ipv4.tcp_allowed_congestion_control",
+        algorithm, std::generic_category().message(errno));
+  }
+}
+
 // Replaces a `port` of 0 with the selected one. Accepted sockets inherit the options.
 Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
                        std::size_t worker_index, bool secure) {
@@ -28,14 +38,7 @@ Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
   const auto sharing = worker_index == 0 ? net::PortSharing::kFirst : net::PortSharing::kAdditional;
   auto acceptor = net::open_acceptor(io_context, options.host, port, sharing);
   port = acceptor.local_endpoint().port();
-  const std::string& algorithm = options.congestion_control;
-  if (!algorithm.empty() && setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_CONGESTION,
-                                       algorithm.data(), algorithm.size()) != 0) {
-    throw Error(
-        "listen_failed",
-        "cannot select congestion_control={}: {}; see net.ipv4.tcp_allowed_congestion_control",
-        algorithm, std::generic_category().message(errno));
-  }
+  select_congestion_control(acceptor.native_handle(), options.congestion_control);
   if (secure) {  // Ciphertext is per viewer, so this bounds what a slow one holds in the kernel.
     const int max_unsent_size = kTlsBatchSize;
     setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_size,
@@ -45,6 +48,12 @@ Listener open_listener(const ViewerServerOptions& options, std::uint16_t& port,
 }
 
 }  // namespace
+
+void check_congestion_control(const std::string& algorithm) {
+  boost::asio::io_context io_context;
+  boost::asio::ip::tcp::socket socket(io_context, boost::asio::ip::tcp::v4());
+  select_congestion_control(socket.native_handle(), algorithm);
+}
 
 ViewerServer::ViewerServer(const ViewerServerOptions& options,
                            const RequestHandler& request_handler)

@@ -100,4 +100,7 @@ class ViewerServer {
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 
+// Throws the error that ViewerServer would for this ViewerServerOptions::congestion_control.
+void check_congestion_control(const std::string& algorithm);
+
 }  // namespace vmesh::http

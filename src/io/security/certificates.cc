@@ -117,6 +117,9 @@ void replace_file(const fs::path& path, std::string_view content, FileOptions op
   file.write_bytes({content});
   if (options.is_synced) file.sync();
   fs::rename(temporary_path, path);
+  if (options.is_synced) {
+    storage::File(fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync();
+  }
 }
 
 Credentials create_authority(const std::string& common_name) {

@@ -94,7 +94,7 @@ void MutualTlsContext::load_files(SSL_CTX* context) const {
   }
 }
 
-void MutualTlsContext::verify_certificate() const {
+void MutualTlsContext::verify_certificate() {
   const CryptoLibrary library = get_accelerated_library();
   const OpenSslPointer<X509_STORE_CTX> verifier(
       X509_STORE_CTX_new_ex(library.context, library.properties));
@@ -103,7 +103,13 @@ void MutualTlsContext::verify_certificate() const {
     throw std::bad_alloc();
   }
   X509_STORE_CTX_set_verify_cb(verifier.get(), ignore_start_of_validity);
-  if (X509_verify_cert(verifier.get()) == 1) return;
+  if (X509_verify_cert(verifier.get()) == 1) {
+    const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
+    for (int index = 0; index < sk_X509_num(chain); ++index) {
+      expiry_time_ = std::min(expiry_time_, read_expiry_time(sk_X509_value(chain, index)));
+    }
+    return;
+  }
   ERR_clear_error();
   throw Error("bad_credentials", "cannot verify {} with {}: {}", files_.identity_file.string(),
               files_.authority_file.string(),
@@ -114,10 +120,6 @@ void MutualTlsContext::check_identity(const Identity& expected) const {
   if (identity_ == expected) return;
   throw Error("bad_credentials", "{} has {}, expected {}", files_.identity_file.string(),
               format_identity(identity_), format_identity(expected));
-}
-
-std::chrono::sys_seconds MutualTlsContext::get_expiry_time() const {
-  return read_expiry_time(context_.get());
 }
 
 OpenSslPointer<SSL> MutualTlsContext::create_session() const {

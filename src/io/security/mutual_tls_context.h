@@ -26,18 +26,20 @@ class MutualTlsContext {
   void check_identity(const Identity& expected) const;
 
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
-  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
+  // Of the certificate or of its authority, whichever is earlier.
+  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const { return expiry_time_; }
   [[nodiscard]] OpenSslPointer<SSL> create_session() const;
   [[nodiscard]] OpenSslPointer<SSL> create_datagram_session() const;
 
  private:
   void load_files(SSL_CTX* context) const;
-  void verify_certificate() const;
+  void verify_certificate();
 
   CredentialFiles files_;
   OpenSslPointer<SSL_CTX> context_;
   OpenSslPointer<SSL_CTX> datagram_context_;
   Identity identity_;
+  std::chrono::sys_seconds expiry_time_ = std::chrono::sys_seconds::max();
 };
 
 using MutualTlsPointer = std::shared_ptr<const MutualTlsContext>;

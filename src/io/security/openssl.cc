@@ -28,8 +28,12 @@ std::optional<std::string> take_session_error(const SSL* session, int result) {
 }
 
 std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context) {
+  return read_expiry_time(SSL_CTX_get0_certificate(context));
+}
+
+std::chrono::sys_seconds read_expiry_time(const X509* certificate) {
   std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context)), &time);
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
   return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
 }
 

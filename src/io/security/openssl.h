@@ -40,6 +40,7 @@ using OpenSslPointer = std::unique_ptr<Type, OpenSslDeleter>;
 // input. Leaves the thread's error queue empty, as SSL_get_error requires for the next call.
 [[nodiscard]] std::optional<std::string> take_session_error(const SSL* session, int result);
 
+[[nodiscard]] std::chrono::sys_seconds read_expiry_time(const X509* certificate);
 // Requires that `context` has a certificate.
 [[nodiscard]] std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context);
 

@@ -41,6 +41,7 @@ void SegmentStore::execute(StoreSegment effect) {
   queued_bytes_ += effect.segment->body().size();
   post_task(key, select_writer(), [this, key, segment = std::move(effect.segment)] {
     SegmentStored result{key};
+    clear_failed_deletion(key);
     try {
       files_.store_segment(key, *segment, get_wal_files_());
     } catch (const Error& error) {
@@ -67,13 +68,39 @@ void SegmentStore::execute(const LoadSegment& effect) {
 }
 
 void SegmentStore::execute(const DeleteSegment& effect) {
-  post_task(effect.key, select_writer(), [this, key = effect.key] {
-    try {
-      files_.delete_segment(key);
-    } catch (const Error& error) {
-      report_failure("segment_delete_failed", key, error.what());
-    }
-  });
+  post_task(effect.key, select_writer(), [this, key = effect.key] { delete_file(key); });
+}
+
+void SegmentStore::delete_file(const SegmentKey& key) {
+  try {
+    files_.delete_segment(key);
+    clear_failed_deletion(key);
+  } catch (const Error& error) {
+    std::unique_lock lock(mutex_);
+    const bool is_first_failure = failed_deletions_.insert(key).second;
+    lock.unlock();
+    if (is_first_failure) report_failure("segment_delete_failed", key, error.what());
+  }
+}
+
+void SegmentStore::retry_deletions() {
+  std::unique_lock lock(mutex_);
+  std::set<SegmentKey> keys = failed_deletions_;
+  std::erase_if(keys, [&](const SegmentKey& key) { return routes_.contains(key); });
+  lock.unlock();
+  for (const SegmentKey& key : keys) {
+    post_task(key, select_writer(), [this, key] {
+      std::unique_lock task_lock(mutex_);
+      const bool is_pending = failed_deletions_.contains(key);
+      task_lock.unlock();
+      if (is_pending) delete_file(key);
+    });
+  }
+}
+
+bool SegmentStore::clear_failed_deletion(const SegmentKey& key) {
+  const std::lock_guard lock(mutex_);
+  return failed_deletions_.erase(key) != 0;
 }
 
 void SegmentStore::quarantine_file(const SegmentKey& key) {
@@ -104,6 +131,7 @@ void SegmentStore::run_reclaimer() {
   std::unique_lock lock(mutex_);
   while (!stop_requested_.wait_for(lock, kReclaimInterval, [this] { return stopping_; })) {
     lock.unlock();
+    retry_deletions();
     try {
       files_.reclaim_space();
     } catch (const Error& error) {

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "storage/handlers.h"
@@ -48,6 +49,10 @@ class SegmentStore {
 
   // Runs `task` on `preferred_worker`, unless another worker has unfinished tasks of `key`.
   void post_task(const SegmentKey& key, Worker& preferred_worker, std::function<void()> task);
+  void delete_file(const SegmentKey& key);
+  void retry_deletions();
+  // Returns whether `key` was in failed_deletions_.
+  bool clear_failed_deletion(const SegmentKey& key);
   void quarantine_file(const SegmentKey& key);
   [[nodiscard]] Worker& select_writer();
   void run_reclaimer();
@@ -60,6 +65,7 @@ class SegmentStore {
   std::atomic<std::size_t> next_writer_index_ = 0;
   std::mutex mutex_;
   std::map<SegmentKey, Route> routes_;
+  std::set<SegmentKey> failed_deletions_;  // Repeated until they succeed, or the key is stored.
   std::condition_variable stop_requested_;
   bool stopping_ = false;
   std::thread reclaimer_;  // Starts in recover_sizes.
