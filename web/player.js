@@ -16,6 +16,8 @@ const MIN_VARIANT_CHECK_DELAY_MS = 6000;
 const VARIANT_CHECK_JITTER_MS = 30000;
 const MIN_BROADCAST_CHECK_DELAY_MS = 2000;
 const BROADCAST_CHECK_JITTER_MS = 6000;
+const END_MARGIN_S = 0.5;
+const SYNTHETIC_STATUS = ["This channel has synthetic frames, not video", "error"];
 
 const channel = location.pathname.split("/")[2];
 const pageQuery = new URLSearchParams(location.search);
@@ -34,6 +36,7 @@ let bufferControl = null;
 let initialSegmentCount = null;
 let discontinuitySequence = null;
 let variantCheckTimer = null;
+let hasNextBroadcast = false;
 
 function setText(id, text) {
   document.getElementById(id).textContent = text;
@@ -134,6 +137,10 @@ function restoreChoice() {
   if (hls.autoLevelEnabled && findChosenLevel() >= 0) hls.loadLevel = findChosenLevel();
 }
 
+function drawRejoinDelayMs() {
+  return MIN_REJOIN_DELAY_MS + Math.random() * REJOIN_JITTER_MS;
+}
+
 function handleError(_, error) {
   if (isNodeFailure(error)) schedule(restoreChoice);
   if (!error.fatal) return;
@@ -146,7 +153,7 @@ function handleError(_, error) {
     // An overloaded node refuses rewind before live playback.
     rewindDistance = [410, 503].includes(error.response?.code) ? null : getRewindDistance();
     stopPlayback(...describeFailure(error));
-    setTimeout(joinChannel, MIN_REJOIN_DELAY_MS + Math.random() * REJOIN_JITTER_MS);
+    setTimeout(joinChannel, drawRejoinDelayMs());
   });
 }
 
@@ -160,27 +167,44 @@ function handleLevels(_, { levels }) {
   if (findChosenLevel() >= 0) hls.startLevel = hls.loadLevel = findChosenLevel();
 }
 
-async function hasNewVariant() {
-  const known = new Set(hls.levels.map((level) => getRenditionName(level.uri)));
-  const response = await fetch(getJoinUrl()).catch(() => null);
+// The status is 0 after a network error.
+async function fetchPlaylist(url) {
+  const signal = AbortSignal.timeout(HLS_CONFIG.manifestLoadPolicy.default.maxLoadTimeMs);
+  const response = await fetch(url, { signal }).catch(() => null);
   const text = response?.ok ? await response.text().catch(() => "") : "";
   const uris = text.split("\n").filter((line) => line && !line.startsWith("#"));
-  return uris.some((uri) => !known.has(getRenditionName(new URL(uri, response.url))));
+  return { status: response?.status ?? 0, urls: uris.map((uri) => new URL(uri, response.url)) };
+}
+
+// Returns, for each variant that a join now offers, whether the current join lacks its name.
+async function compareVariants() {
+  const known = new Set(hls.levels.map((level) => getRenditionName(level.uri)));
+  const { urls } = await fetchPlaylist(getJoinUrl());
+  if (urls.length === 0) origins.push(origins.shift());
+  return urls.map((url) => !known.has(getRenditionName(url)));
 }
 
 // A new session can have other variants, since they depend on the input.
 async function checkVariants() {
   const current = hls;
-  if ((await hasNewVariant()) && hls === current && !video.paused) rejoinChannel();
+  if ((await compareVariants()).includes(true) && hls === current && !video.paused) rejoinChannel();
 }
 
-// The broadcast after `channel end` has new playlists.
+// If one track is shorter than the other, playback can stop early, without an "ended" event.
+function hasFinishedPlayback(previousTime) {
+  if (video.ended || bufferControl.getLiveDistance() < END_MARGIN_S) return true;
+  return !video.paused && video.currentTime === previousTime;
+}
+
+// The broadcast after `channel end` or a re-creation has only new names.
 function awaitNextBroadcast() {
   const current = hls;
+  const previousTime = video.currentTime;
   const checkJoin = async () => {
-    const hasBegun = video.ended && (await hasNewVariant());
+    const areNew = hasNextBroadcast ? [true] : await compareVariants();
     if (hls !== current) return;
-    if (hasBegun) rejoinChannel(null);
+    hasNextBroadcast = areNew.length > 0 && !areNew.includes(false);
+    if (hasNextBroadcast && hasFinishedPlayback(previousTime)) rejoinChannel(null);
     else awaitNextBroadcast();
   };
   clearTimeout(variantCheckTimer);
@@ -190,7 +214,7 @@ function awaitNextBroadcast() {
 
 function handlePlaylist(_, { details }) {
   if (details.fragments[0]?.relurl.includes(".seg")) {
-    schedule(() => stopPlayback("This channel has synthetic frames, not video", "error"));
+    schedule(() => stopPlayback(...SYNTHETIC_STATUS));
     return;
   }
   isOffAir = Date.now() - details.advancedDateTime > OFF_AIR_TIMEOUT_MS;
@@ -227,6 +251,7 @@ function joinChannel() {
   hls = new Hls({ ...HLS_CONFIG, partHoldBack, startDistance: rewindDistance });
   bufferControl = new BufferControl(hls, video);
   initialSegmentCount = discontinuitySequence = null;
+  hasNextBroadcast = false;
   hls.on(Hls.Events.ERROR, handleError);
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
     for (const level of levels) addOrigin(level.url);
@@ -256,7 +281,8 @@ function updateDisplay() {
   if (!hls?.latestLevelDetails) return; // The status of the last failure stays.
   setStatus(...describePlayback());
   const isBehind = rewindDistance !== null || bufferControl.isBehind();
-  document.getElementById("live").hidden = !isBehind || !hls.latestLevelDetails.live;
+  const canGoLive = hls.latestLevelDetails.live ? isBehind : hasNextBroadcast;
+  document.getElementById("live").hidden = !canGoLive;
   quality.value = hls.autoLevelEnabled ? "" : getBaseName(hls.levels[hls.manualLevel].uri);
 }
 
@@ -278,6 +304,20 @@ function startPlayer() {
   joinChannel();
 }
 
+// Returns the status that explains an error of the native player, or null if the channel has media.
+async function diagnoseChannel() {
+  const join = await fetchPlaylist(getJoinUrl());
+  const { status, urls } = join.urls.length > 0 ? await fetchPlaylist(join.urls[0]) : join;
+  if (status !== 200) return describeFailure({ details: "an error", response: { code: status } });
+  if (urls[0]?.pathname.endsWith(".seg")) return SYNTHETIC_STATUS;
+  return urls.length < HLS_CONFIG.initialLiveManifestSize ? ["Off air", "secondary"] : null;
+}
+
+async function handleNativeError() {
+  setStatus(...((await diagnoseChannel()) ?? ["This browser cannot play the channel", "error"]));
+  setTimeout(() => video.load(), drawRejoinDelayMs());
+}
+
 document.title = `${channel} · vmesh`;
 setText("channel", channel);
 if (Hls.isSupported()) {
@@ -287,6 +327,6 @@ if (Hls.isSupported()) {
   video.addEventListener("playing", () => setStatus("Live", "success"));
   video.addEventListener("pause", () => setStatus("Paused", "secondary"));
   video.addEventListener("ended", () => setStatus("Ended", "secondary"));
-  video.addEventListener("error", () => setStatus("This browser cannot play the channel", "error"));
+  video.addEventListener("error", handleNativeError);
   video.src = getJoinUrl();
 }
