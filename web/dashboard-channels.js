@@ -13,14 +13,25 @@ import {
 
 const STATES_BY_URGENCY = ["no_primary", "stalled", "no_input", "paused", "live", "off_air"];
 const RECENT_FAILOVER_MS = 30_000;
+const REPLICA_COUNT = 3;
 
 function isRecent(failover) {
   return Date.now() - failover.unix_time_ms < RECENT_FAILOVER_MS;
 }
 
+function lacksReplica(channel) {
+  return (channel.active_replica_count ?? REPLICA_COUNT) < REPLICA_COUNT;
+}
+
+function createChannelBadges(channel) {
+  const text = `${channel.active_replica_count} of ${REPLICA_COUNT} replicas`;
+  const warning = lacksReplica(channel) ? [" ", createElement("span", "badge warning", text)] : [];
+  return [createStateBadge(channel.state), ...warning];
+}
+
 function compareChannels(a, b) {
   const difference = STATES_BY_URGENCY.indexOf(a.state) - STATES_BY_URGENCY.indexOf(b.state);
-  return difference || b.viewer_count - a.viewer_count;
+  return difference || lacksReplica(b) - lacksReplica(a) || b.viewer_count - a.viewer_count;
 }
 
 // Returns the channels that match `filter`, the most urgent and most watched first.
@@ -48,7 +59,7 @@ export function createChannelRows(channels, failovers) {
   return channels.map((channel) =>
     createRow([
       createElement("button", "", channel.name),
-      createStateBadge(channel.state),
+      createChannelBadges(channel),
       formatLiveEdge(Math.max(...channel.renditions.map((rendition) => rendition.next_sequence))),
       channel.viewer_count?.toLocaleString() ?? "–",
       channel.state === "off_air"

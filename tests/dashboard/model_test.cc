@@ -98,6 +98,19 @@ TEST_F(DashboardModelTest, OmitsFailoversOfIdleChannels) {
   EXPECT_EQ(model.create_snapshot(now)["failover_count"], 0);
 }
 
+TEST_F(DashboardModelTest, CountsNeitherLaterBroadcastsNorHandoversAsFailovers) {
+  int epoch = 0;
+  for (const char* cause : {"first_lease", "off_air", "drain", "rebalance", "cpu_overload"}) {
+    report_primary({{"epoch", ++epoch}, {"cause", cause}});
+  }
+  EXPECT_EQ(model.create_snapshot(now)["failover_count"], 0);
+}
+
+TEST_F(DashboardModelTest, ReportsTheActiveReplicas) {
+  report_activity({{"active_replica_count", 2}});
+  EXPECT_EQ(model.create_snapshot(now)["channels"][0]["active_replica_count"], 2);
+}
+
 TEST_F(DashboardModelTest, KeepsOnlyNewestFailovers) {
   for (int epoch = 1; epoch <= 601; ++epoch) report_primary({{"epoch", epoch}});
   const Json snapshot = model.create_snapshot(now);

@@ -12,6 +12,9 @@ constexpr Duration kStallTimeout = 6s;
 // A channel's state is the first of these that a rendition has.
 constexpr std::array<std::string_view, 6> kStatesByUrgency = {"no_primary", "stalled", "no_input",
                                                               "paused",     "live",    "off_air"};
+// Any other cause is a handover, or the start of a broadcast.
+constexpr std::array<std::string_view, 4> kFailoverCauses = {"lease_expired", "no_progress",
+                                                             "degraded_link", "preempted"};
 constexpr std::array kProcessKeys = {"id",
                                      "cabinet",
                                      "up",
@@ -63,6 +66,7 @@ Json Model::Channel::describe(const std::string& name, MonotonicTime now) const 
   return {{"name", name},
           {"state", *worst_state},
           {"viewer_count", current.value("viewer_count", Json())},
+          {"active_replica_count", current.value("active_replica_count", Json())},
           {"last_end", current.value("last_end", Json())},
           {"renditions", std::move(descriptions)}};
 }
@@ -102,7 +106,8 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
         std::tie(epoch, time) < std::tie(rendition->epoch, rendition->report_time)) {
       continue;
     }
-    if (rendition->on_air && epoch > rendition->epoch) {
+    if (rendition->on_air && epoch > rendition->epoch &&
+        std::ranges::count(kFailoverCauses, report.at("cause").get<std::string>()) > 0) {
       add_failover(report, *rendition, unix_time_ms - age_ms);
     }
     const Sequence next_sequence = report.at("next_sequence").get<std::uint64_t>();
