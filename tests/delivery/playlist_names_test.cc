@@ -106,6 +106,28 @@ TEST_F(PlaylistNamesTest, EndedPlaylistIsNewerThanTheOpenOne) {
   EXPECT_GT(network.get_playlist(kEdge).next_sequence, open_sequence);
 }
 
+TEST_F(PlaylistNamesTest, HeldPreloadHintFailsWhenTheBroadcastEnds) {
+  network.config.set_low_latency(true);
+  network.update_config();
+  network.save_segments();
+  const RequestId request_id = network.start_part_request(kEdge, Kind::kSegment, {1, 0});
+  network.run_for(200ms);
+  network.live_edge.mutable_broadcast()->set_ended(true);
+  network.commit_live_edge();
+  EXPECT_EQ(network.wait_for_response(request_id).status, 404);
+}
+
+TEST_F(PlaylistNamesTest, MediaOfALaterGenerationIsUnknownOnlyAfterABarrier) {
+  for (const int expected_status : {404, 503}) {
+    for (const RequestId request_id :
+         {network.start_part_request(kEdge, Kind::kSegment, {1'000'000'000, 0}),
+          network.start_request(kEdge, Kind::kInitialization)}) {
+      EXPECT_EQ(network.wait_for_response(request_id).status, expected_status);
+    }
+    network.isolated_cabinets = {"c3"};
+  }
+}
+
 TEST_F(PlaylistNamesTest, JoinDuringOutageWaitsForTheCurrentNames) {
   end_broadcast();
   network.join_channel(kEdge);  // Unlike the other node, this one then has stale live edges.
@@ -163,6 +185,22 @@ TEST_F(PlaylistNamesTest, ArchiveServesSegmentsAndPartsOfItsLastReplica) {
   EXPECT_EQ(
       *network.wait_for_response(network.start_part_request(kEdge, Kind::kSegment, {1, 0})).body,
       "part");
+}
+
+TEST_F(PlaylistNamesTest, StoppingNodesRedirectNoViewerToEachOther) {
+  network.save_segments();
+  const auto stop_nodes_except = [&](const std::string& cabinet) {
+    for (const NodeId& node_id : network.get_node_ids()) {
+      if (TestNetwork::get_cabinet(node_id) != cabinet)
+        network.get_node(node_id).context.begin_stop();
+    }
+  };
+  stop_nodes_except("c1");
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_THAT(network.get_playlist(kEdge).location, HasSubstr("//c1-"));
+  }
+  stop_nodes_except("");
+  EXPECT_EQ(network.get_playlist(kEdge).status, 200);
 }
 
 TEST_F(PlaylistNamesTest, HttpsUrlsNameOnlyNodesWithCertificate) {

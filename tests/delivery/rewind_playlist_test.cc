@@ -21,13 +21,17 @@ class RewindPlaylistTest : public testing::Test {
       info.set_sequence(live_edge.next_sequence());
       info.set_duration_us(duration_us);
       info.set_discontinuity_sequence(discontinuity_sequence);
+      if (config.codec() == pb::CODEC_H264) {
+        info.mutable_media()->mutable_config();
+        info.mutable_media()->set_unix_time_ms(time_us / 1000);
+      }
       live_edge.set_next_sequence(info.sequence() + 1);
       *live_edge.add_window() = info;
       if (live_edge.window_size() <= 6) continue;
-      log::append_to_history(*live_edge.mutable_history(), live_edge.window(0), time_us / 1000);
+      log::append_to_history(*live_edge.mutable_history(), live_edge.window(0));
       live_edge.mutable_window()->DeleteSubrange(0, 1);
       log::trim_history(*live_edge.mutable_history(),
-                        std::chrono::milliseconds(config.retention_ms()), time_us / 1000);
+                        std::chrono::milliseconds(config.retention_ms()));
     }
   }
 
@@ -84,14 +88,26 @@ TEST_F(RewindPlaylistTest, RepeatsTheLivePlaylistsEntriesAndNeverGoesBackUnderCl
 TEST_F(RewindPlaylistTest, OmitsWhatExpiredDuringAPauseOfTheBroadcast) {
   add_segments(1000);
   EXPECT_EQ(get_first_sequence(), 1000 - 306);
-  EXPECT_EQ(create_rewind_query(config, live_edge, time_us / 1000 + 2000).first_sequence, 0);
-  time_us += 404'000'000;
-  const RewindQuery query = create_rewind_query(config, live_edge, time_us / 1000);
-  EXPECT_EQ(format_rewind_query(query), "rewind=1&from=894");
-  EXPECT_EQ(get_first_sequence(query), 900);
+  EXPECT_EQ(get_first_sequence({600}), 1000 - 306);
+  EXPECT_EQ(get_first_sequence({894}), 894);
   EXPECT_EQ(get_first_sequence({5000}), 994);
-  add_segments(1);
-  EXPECT_EQ(get_first_sequence(), 896);
+}
+
+TEST_F(RewindPlaylistTest, OnlyAppendsLinesWhileNothingExpires) {
+  config.set_codec(pb::CODEC_H264);
+  for (int index = 0; index < 100; ++index) {
+    const std::string previous = format_playlist();
+    discontinuity_sequence = index / 30;
+    add_segments(1, 2'002'667);
+    ASSERT_THAT(format_playlist(), testing::StartsWith(previous));
+  }
+}
+
+TEST_F(RewindPlaylistTest, KeepsSpansFromRecordsWithoutATime) {
+  add_segments(10);
+  live_edge.mutable_history(0)->clear_eviction_time_us();  // As in release 0.2.0.
+  add_segments(2);
+  EXPECT_EQ(get_first_sequence(), 0);
 }
 
 TEST_F(RewindPlaylistTest, ADayOfSegmentsFitsASmallNoticeAndIsCompressedOnce) {

@@ -175,6 +175,13 @@ TEST_F(RequestCoalescerTest, SeparatesSequenceFromOtherParameters) {
   EXPECT_EQ(coalescer_.take_requests().size(), 2);
 }
 
+TEST_F(RequestCoalescerTest, ViewersCannotChooseTheStartOfARewindPlaylist) {
+  for (int index = 0; index < 100; ++index) {
+    submit_request(fmt::format("{}?rewind=1&from={}", kPlaylist, index));
+  }
+  EXPECT_EQ(coalescer_.take_requests().size(), 1);
+}
+
 TEST_F(RequestCoalescerTest, NeverSharesJoins) {
   submit_request("/live/a/index.m3u8?x", 1);
   submit_request("/live/a/index.m3u8?x", 2);

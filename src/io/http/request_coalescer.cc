@@ -166,10 +166,7 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   // A redirect keeps the scheme.
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
   if (resource.is_relative) key_.append(1, 'l');
-  if (resource.rewind) {
-    key_.append(1, resource.rewind->is_delta ? 'd' : 'r')
-        .append(std::to_string(resource.rewind->first_sequence));
-  }
+  if (resource.rewind) key_.append(1, resource.rewind->is_delta ? 'd' : 'r');
   if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;
 }

@@ -25,10 +25,9 @@ pb::DeliveryMessage create_refusal(const pb::DeliveryMessage& request) {
   return reply;
 }
 
-ViewerResponse create_initialization_response(const ViewerRequest& request,
-                                              const pb::ChannelConfig& config) {
+ViewerResponse create_initialization_response(const ViewerRequest& request) {
   const std::optional<pb::MediaConfig> media = codec::parse_initialization_name(request.query);
-  if (!media || config.codec() != pb::CODEC_H264) {
+  if (!media) {
     return create_error_response(request, kStatusNotFound, "unknown_segment",
                                  "the channel has no such initialization segment");
   }
@@ -49,7 +48,8 @@ DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
       streams_(context, sender_),
       overload_(context),
       responder_(context, streams_, overload_),
-      join_router_(context, streams_, overload_) {}
+      join_router_(context, streams_, overload_,
+                   std::bind_front(&DeliveryService::serve_media, this)) {}
 
 void DeliveryService::handle_request(const ViewerRequest& request) {
   const MonotonicTime now = context_.get_time();
@@ -124,8 +124,8 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
                                        const pb::ChannelConfig& config,
                                        MonotonicTime arrival_time) {
   overload_.register_ladder(config);
-  if (request.kind == ViewerRequest::Kind::kInitialization) {
-    context_.emit(create_initialization_response(request, config));
+  if (request.kind == ViewerRequest::Kind::kInitialization && config.codec() == pb::CODEC_H264) {
+    context_.emit(create_initialization_response(request));
     return;
   }
   if (request.kind == ViewerRequest::Kind::kSteering) {
@@ -140,6 +140,11 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
       join_router_.redirect_viewer(request, config)) {
     return;
   }
+  serve_media(request, config, arrival_time);
+}
+
+void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
+                                  MonotonicTime arrival_time) {
   const pb::ChannelConfig* archive =
       request.kind == ViewerRequest::Kind::kSegment
           ? context_.get_directory().find_archive(config, request.sequence.value_or(0))

@@ -49,6 +49,8 @@ class DeliveryService {
  private:
   void dispatch_request(const ViewerRequest& request, const pb::ChannelConfig& config,
                         MonotonicTime arrival_time);
+  void serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
+                   MonotonicTime arrival_time);
   void handle_resolution(const ViewerRequest& request, Resolution resolution,
                          MonotonicTime arrival_time);
   void handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,

@@ -12,7 +12,6 @@
 #include "delivery/messages.h"
 #include "delivery/node_selection.h"
 #include "delivery/responses.h"
-#include "delivery/rewind_playlist.h"
 #include "delivery/steering.h"
 #include "delivery/variants.h"
 
@@ -90,35 +89,41 @@ bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::Channel
   const std::uint64_t seed =
       compute_hash(context_.get_node_id(),
                    config.id() + (context_.generate_token() >> 1U) % kRedirectTargetCount);
-  const pb::NodeInfo* target = nullptr;
-  std::uint64_t best_weight = 0;
+  std::map<std::uint64_t, NodeId, std::greater<>> targets;  // By weight.
   // A whole cabinet often stops together.
   for (const auto& [cabinet, node_ids] : directory.get_cabinets()) {
-    const std::uint64_t weight = compute_hash(cabinet, seed);
-    if (cabinet == context_.get_settings().self.cabinet() || weight < best_weight) continue;
+    if (cabinet == context_.get_settings().self.cabinet()) continue;
     const auto offset = static_cast<std::ptrdiff_t>(seed % node_ids.size());
     const pb::NodeInfo* node = directory.find_node(*std::next(node_ids.begin(), offset));
     if (!accepts_scheme(*node, request)) node = select_random_node(context_, request, cabinet);
     if (node == nullptr || node->suppressed()) continue;
-    target = node;
-    best_weight = weight;
+    targets[compute_hash(cabinet, seed)] = node->id();
   }
   // The name goes into a header, so only names that can exist are passed on.
-  if (target == nullptr ||
+  if (joins_.size() >= kMaxJoinCount ||
       parse_rendition_name(config, request.rendition).generation == kUnknownGeneration) {
     return false;
   }
+  const std::uint64_t token = context_.generate_token();
+  Join& join = joins_[token] = {request, config.id(), context_.get_time()};
+  for (const auto& [weight, node_id] : targets) {
+    join.candidates.push_back({node_id, pb::AdmitRequest::BOUND_NONE});
+  }
+  advance_join(token);
+  return true;
+}
+
+void JoinRouter::send_redirect(const ViewerRequest& request, const pb::NodeInfo& target) {
   ViewerResponse response =
       create_error_response(request, kStatusTemporaryRedirect, "draining", "the node is draining");
-  response.location = format_channel_url(*target, request) + request.rendition + "/playlist.m3u8";
+  response.location = format_channel_url(target, request) + request.rendition + "/playlist.m3u8";
   std::vector<std::string> parameters;
   if (request.omits_parts) parameters.emplace_back(kNoPartsParameter);
-  if (request.rewind) parameters.push_back(format_rewind_query(*request.rewind));
+  if (request.rewind) parameters.emplace_back(kRewindParameter);
   if (request.sequence) parameters.push_back(fmt::format("_HLS_msn={}", *request.sequence));
   if (request.part_index) parameters.push_back(fmt::format("_HLS_part={}", *request.part_index));
   if (!parameters.empty()) response.location += fmt::format("?{}", fmt::join(parameters, "&"));
   context_.emit(std::move(response));
-  return true;
 }
 
 void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply) {
@@ -236,6 +241,8 @@ void JoinRouter::advance_join(std::uint64_t token) {
   }
   if (config == nullptr) {
     refuse_join(join.request, "unavailable", "the channel was deleted during the request");
+  } else if (join.request.kind == ViewerRequest::Kind::kPlaylist) {
+    serve_locally_(join.request, *config, join.start_time);
   } else if (context_.is_draining()) {
     refuse_join(join.request, "unavailable",
                 "the node is draining, and no other node accepted the viewer",
@@ -404,6 +411,9 @@ pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& confi
 void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& config,
                              const pb::NodeInfo& target, const pb::AdmitReply& admission) {
   Join join = std::move(joins_.extract(token).mapped());
+  if (join.request.kind == ViewerRequest::Kind::kPlaylist) {
+    return send_redirect(join.request, target);
+  }
   admitted_joins_[config.id()].emplace(
       join.ticket, AdmittedJoin{std::move(join.request), join.start_time, target, admission});
   ++admitted_join_count_;
@@ -445,11 +455,7 @@ void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig
   std::string query = format_admission_token(config);
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
-  if (request.rewind) {
-    const pb::LiveEdge& source = get_live_edge(config, kSourceLog);
-    query +=
-        "&" + format_rewind_query(create_rewind_query(config, source, context_.get_unix_time_ms()));
-  }
+  if (request.rewind) query += fmt::format("&{}", kRewindParameter);
   std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
   std::string steering_url;
   if (request.is_relative) {

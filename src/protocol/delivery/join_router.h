@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,13 +24,21 @@ namespace vmesh::delivery {
 // a stale live edge would name the playlists of an ended broadcast.
 class JoinRouter {
  public:
-  JoinRouter(Context& context, StreamTable& streams, OverloadController& overload)
-      : context_(context), streams_(streams), overload_(overload) {}
+  // Answers a playlist request at this node.
+  using LocalHandler = std::function<void(const ViewerRequest&, const pb::ChannelConfig&,
+                                          MonotonicTime arrival_time)>;
+
+  JoinRouter(Context& context, StreamTable& streams, OverloadController& overload,
+             LocalHandler serve_locally)
+      : context_(context),
+        streams_(streams),
+        overload_(overload),
+        serve_locally_(std::move(serve_locally)) {}
 
   // Answers within 1 s. Subscribes to the notices of every rendition.
   void handle_join(const ViewerRequest& request, const pb::ChannelConfig& config);
-  // Redirects a playlist request to another cabinet. Returns false if none has a stable node,
-  // or if the drain has just begun.
+  // Redirects a playlist request to a node of another cabinet that confirms that it is not
+  // draining, or else serves it locally. Returns false if the caller must serve it.
   [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
   void handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat);
@@ -49,7 +58,7 @@ class JoinRouter {
     Bound bound = pb::AdmitRequest::BOUND_PACK;
   };
   struct Join {
-    ViewerRequest request;
+    ViewerRequest request;  // A playlist request ends in a redirect.
     ChannelId channel_id = 0;
     MonotonicTime start_time;
     ReadBarrier::Ticket ticket = 0;
@@ -105,6 +114,7 @@ class JoinRouter {
   // Answers the admitted joins whose names are confirmed, or whose timeout has passed.
   void answer_admitted_joins(ChannelId channel_id);
   void send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config);
+  void send_redirect(const ViewerRequest& request, const pb::NodeInfo& target);
   // Sends the 503 no earlier than `send_time`.
   void refuse_join(const ViewerRequest& request, std::string_view code, std::string_view reason,
                    MonotonicTime send_time = kDistantPast);
@@ -112,6 +122,7 @@ class JoinRouter {
   Context& context_;
   StreamTable& streams_;
   OverloadController& overload_;
+  LocalHandler serve_locally_;
   MonotonicTime active_time_ = kDistantPast;  // The last tick at which the node was not draining.
   std::map<std::uint64_t, Join> joins_;       // By token.
   std::map<ChannelId, std::vector<std::uint64_t>> live_edge_waiters_;

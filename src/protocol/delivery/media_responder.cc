@@ -13,6 +13,7 @@
 #include "delivery/messages.h"
 #include "delivery/playlist.h"
 #include "delivery/responses.h"
+#include "log/segment_history.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -84,14 +85,39 @@ bool is_too_far_ahead(MediaId media_id, MediaId next_part) {
 const pb::LiveEdge* find_ended_playlist(const pb::LiveEdge& live_edge, std::uint32_t generation) {
   if (generation == live_edge.generation() && live_edge.broadcast().ended()) return &live_edge;
   const auto ended = std::ranges::find(live_edge.ended(), generation, &pb::LiveEdge::generation);
-  return ended != live_edge.ended().end() ? &*ended : nullptr;
+  if (ended == live_edge.ended().end()) return nullptr;
+  // An end during the broadcast would stop a player that can change its rendition instead.
+  return ended->paused() && !ended->broadcast().ended() ? nullptr : &*ended;
+}
+
+// True if the playlist of the earlier name `generation` is past its retention, or was dropped.
+bool is_playlist_expired(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
+                         std::uint32_t generation, Sequence retention_floor) {
+  if (generation >= live_edge.generation()) return false;
+  const auto& ended = live_edge.ended();
+  if (ended.size() == log::kMaxEndedCount && generation < ended[0].generation()) return true;
+  const auto entry = std::ranges::find_if(
+      ended, [&](const pb::LiveEdge& playlist) { return playlist.generation() >= generation; });
+  const pb::LiveEdge& next = entry != ended.end() ? *entry : live_edge;
+  // The segments of a window leave it together, when the next name begins.
+  if (next.generation() == generation) {
+    return !next.window().empty() && retention_floor >= next.next_sequence();
+  }
+  return retention_floor > get_first_sequence(config) && retention_floor >= next.first_sequence();
+}
+
+ViewerResponse create_rewind_playlist(ViewerRequest request, const pb::ChannelConfig& config,
+                                      Stream& stream, const pb::LiveEdge& live_edge,
+                                      bool is_ended) {
+  if (request.rewind) request.rewind->first_sequence = stream.get_retention_floor();
+  return stream.get_rewind_playlists().create_response(request, config, live_edge, is_ended);
 }
 
 ViewerResponse create_ended_playlist(const ViewerRequest& request, const pb::ChannelConfig& config,
                                      Stream& stream, const pb::LiveEdge& ended) {
   ViewerResponse response =
       request.rewind
-          ? stream.get_rewind_playlists().create_response(request, config, ended, /*is_ended=*/true)
+          ? create_rewind_playlist(request, config, stream, ended, /*is_ended=*/true)
           : create_text_response(request,
                                  format_media_playlist(ended, ended.next_sequence(), config.codec(),
                                                        lists_parts(request, config))
@@ -235,6 +261,9 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_rendition");
     return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
   }
+  if (is_playlist_expired(config, *live_edge, held.generation, stream.get_retention_floor())) {
+    return create_playlist_expired(request);
+  }
   const bool has_parts = lists_parts(request, config);
   if (const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation)) {
     // The viewer has seen media that the merge lacks, so this playlist would go backwards.
@@ -286,8 +315,8 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     return std::nullopt;
   }
   if (request.rewind)
-    return stream.get_rewind_playlists().create_response(request, config, *live_edge,
-                                                         /*is_ended=*/false);
+    return create_rewind_playlist(request, config, stream, *live_edge,
+                                  /*is_ended=*/false);
   std::string text = format_media_playlist(*live_edge, next_sequence, config.codec(), has_parts);
   if (has_parts) {
     text += format_preload_hint(next_part, config.codec()) +
@@ -316,6 +345,13 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
                                                         const std::vector<FetchResult>& results) {
   const ViewerRequest& request = held.request;
   const Sequence sequence = request.sequence.value_or(0);
+  // A generation that this node has not learned of may have another codec, or parts.
+  if (request.kind == ViewerRequest::Kind::kInitialization ||
+      get_generation(sequence) > config.generation()) {
+    if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_segment");
+    return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+  }
+  if (sequence < get_first_sequence(config)) return create_expired(request);
   if (request.fragmented_mp4 != (config.codec() == pb::CODEC_H264)) {
     return create_error_response(
         request, kStatusNotFound, "unknown_segment",
@@ -323,7 +359,6 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   }
   if (request.part_index && !config.low_latency())
     return create_not_found(request, "unknown_segment");
-  if (sequence < get_first_sequence(config)) return create_expired(request);
   const std::optional<std::uint32_t> generation =
       resolve_generation(config, stream.get_log_id().number, held.generation,
                          {sequence, request.part_index.value_or(MediaId::kWholeSegment)});
@@ -387,6 +422,8 @@ MediaResponder::Decision MediaResponder::decide_open_part(HeldRequest& held, Str
     if (result != results.end() || !stream.get_fetcher().start_fetch(part, false)) {
       return create_unavailable(held.request, "unavailable", "no replica supplied the part");
     }
+  } else if (live_edge->broadcast().ended()) {
+    return create_not_found(held.request, "unknown_segment");
   }
   return check_timeout(held, kBlockingTimeout, "no such part within 3 target durations");
 }

@@ -50,6 +50,7 @@ void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subs
   Publication& publication =
       publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_part})
           .first->second;
+  publication.subscribers.raise_retention_floor(saved_segments_.get_listing_floor(log_id));
   publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
 }
 
@@ -59,6 +60,7 @@ void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::Barrie
                incarnations = saved_segments_.get_incarnations(log_id.channel_id)](
                   const pb::LiveEdge& live_edge) {
         pb::DeliveryMessage reply = create_barrier_reply(request, live_edge);
+        reply.set_retention_floor(saved_segments_.get_listing_floor(log_id));
         reply.mutable_barrier_reply()->set_from_origin(true);
         *reply.mutable_barrier_reply()->mutable_incarnations() = incarnations;
         send_message(context_, source, log_id, std::move(reply));
@@ -103,6 +105,7 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
       segment ? MediaId(segment->info().sequence(), 0) : get_next_part(live_edge);
   if (first_offered > next_part) subscribers.skip_pushes(first_offered);
   next_part = get_next_part(live_edge);
+  subscribers.raise_retention_floor(saved_segments_.get_listing_floor(log_id));
   subscribers.publish_live_edge(live_edge);
   if (segment) subscribers.publish_segment(live_edge, segment);
 }

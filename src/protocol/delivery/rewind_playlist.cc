@@ -16,10 +16,6 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr std::chrono::seconds kSkipBoundary = 6 * kTargetDuration;  // The least that HLS allows.
-// On air, the history is at most this much older than the retention.
-constexpr Duration kMaxHistoryLag = 2 * kTargetDuration;
-// A viewer chooses "from", so only this many values give distinct playlists.
-constexpr std::int64_t kStartCount = 32;
 
 struct Entry {
   std::uint32_t duration_us = 0;
@@ -28,10 +24,9 @@ struct Entry {
   std::int64_t date_us = 0;
 };
 
-// Returns the segments up to live_edge.next_sequence().
-std::vector<Entry> list_entries(const pb::LiveEdge& live_edge) {
+std::vector<Entry> list_entries(const log::History& history) {
   std::vector<Entry> entries;
-  for (const pb::HistorySpan& span : live_edge.history()) {
+  for (const pb::HistorySpan& span : history) {
     std::int64_t offset_us = 0;
     for (int run = 0; run < span.durations_us_size(); ++run) {
       for (std::uint32_t index = 0; index < span.segment_counts(run); ++index) {
@@ -42,27 +37,21 @@ std::vector<Entry> list_entries(const pb::LiveEdge& live_edge) {
       }
     }
   }
-  for (const pb::SegmentInfo& info : live_edge.window()) {
-    entries.push_back({info.duration_us(), info.discontinuity_sequence(),
-                       info.has_media() ? &info.media().config() : nullptr,
-                       info.media().unix_time_ms() * 1000});
-  }
   return entries;
 }
 
-// Returns the first sequence number of a playlist with from=`sequence`, or 0 for the whole history.
-Sequence round_start(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
-                     Sequence sequence) {
-  const Duration duration = std::min(get_retention(config), log::kMaxHistoryDuration);
-  const Sequence step = duration / kTargetDuration / kStartCount + 1;
-  sequence = (sequence + step - 1) / step * step;
+// Returns the first listed number from `sequence` on, or 0 for the whole history.
+Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence) {
   if (live_edge.history().empty() || sequence <= live_edge.history(0).sequence()) return 0;
   return std::min<Sequence>(sequence, live_edge.window(0).sequence());
 }
 
 std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& query,
                             const pb::ChannelConfig& config) {
-  const std::vector<Entry> entries = list_entries(live_edge);
+  // A segment gets the tags and the date that it will have after it leaves the window.
+  log::History history = live_edge.history();
+  for (const pb::SegmentInfo& info : live_edge.window()) log::append_to_history(history, info);
+  const std::vector<Entry> entries = list_entries(history);
   const Sequence base =
       std::max<Sequence>(live_edge.next_sequence() - entries.size(), get_first_sequence(config));
   const std::size_t first = std::max(query.first_sequence, base) - base;
@@ -123,24 +112,15 @@ std::shared_ptr<const std::string> compress_text(std::string& text) {
 
 }  // namespace
 
-RewindQuery create_rewind_query(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
-                                std::int64_t unix_time_ms) {
-  const std::int64_t expired_time_us =
-      unix_time_ms * 1000 - (get_retention(config) + kMaxHistoryLag) / 1us;
-  return {log::find_first_evicted_after(live_edge.history(), expired_time_us)};
-}
-
-std::string format_rewind_query(const RewindQuery& query) {
-  return query.first_sequence == 0
-             ? std::string(kRewindParameter)
-             : fmt::format("{}&from={}", kRewindParameter, query.first_sequence);
-}
-
 ViewerResponse RewindPlaylists::create_response(const ViewerRequest& request,
                                                 const pb::ChannelConfig& config,
                                                 const pb::LiveEdge& live_edge, bool is_ended) {
   RewindQuery query = request.rewind.value_or(RewindQuery());
-  query.first_sequence = round_start(config, live_edge, query.first_sequence);
+  query.first_sequence = clamp_start(live_edge, query.first_sequence);
+  std::erase_if(responses_, [&](const auto& entry) {
+    const auto& [generation, first_sequence, is_delta] = entry.first;
+    return generation == live_edge.generation() && first_sequence != query.first_sequence;
+  });
   ViewerResponse& cached =
       responses_[{live_edge.generation(), query.first_sequence, query.is_delta}];
   if (!cached.body) {

@@ -12,16 +12,6 @@
 
 namespace vmesh::delivery {
 
-// Returns the query of a rewind playlist for a viewer that joins at `unix_time_ms`. Off air,
-// segments expire while the log and its history stand still. The query then omits them, so that
-// the playlist of one URL still depends on no node's clock.
-[[nodiscard]] RewindQuery create_rewind_query(const pb::ChannelConfig& config,
-                                              const pb::LiveEdge& live_edge,
-                                              std::int64_t unix_time_ms);
-
-// Returns the parameters of `query` in a URL, without _HLS_skip.
-[[nodiscard]] std::string format_rewind_query(const RewindQuery& query);
-
 // Formats and compresses each version of one rendition's rewind playlists once.
 class RewindPlaylists {
  public:
@@ -32,7 +22,7 @@ class RewindPlaylists {
   void clear() { responses_.clear(); }
 
  private:
-  // By generation, RewindQuery.first_sequence and is_delta. About 64 entries for each generation.
+  // By generation, RewindQuery.first_sequence and is_delta. Two entries for each generation.
   std::map<std::tuple<std::uint32_t, Sequence, bool>, ViewerResponse> responses_;
 };
 

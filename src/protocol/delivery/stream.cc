@@ -94,6 +94,10 @@ void Stream::refresh_subscribers() {
 
 void Stream::handle_message(const NodeId& source, pb::Message message) {
   pb::DeliveryMessage& body = *message.mutable_delivery();
+  if (is_upstream(source, body.notice().token()) ||
+      barrier_.is_outstanding(body.barrier_reply().token())) {
+    subscribers_.raise_retention_floor(body.retention_floor());
+  }
   if (body.has_notice()) {
     handle_notice(source, body.notice());
   } else if (body.has_push()) {
@@ -129,6 +133,7 @@ std::vector<FetchResult> Stream::run_timers() {
 }
 
 SegmentPointer Stream::find_segment(MediaId media_id) {
+  if (media_id.sequence < get_retention_floor()) return nullptr;
   const MonotonicTime now = context_.get_time();
   SegmentPointer found = cache_.find_segment({log_id_, media_id}, now);
   if (found || !media_id.is_part()) return found;
@@ -335,8 +340,9 @@ void Stream::answer_barrier_waiters() {
   for (; !barrier_waiters_.empty(); barrier_waiters_.pop_front()) {
     const BarrierWaiter& waiter = barrier_waiters_.front();
     if (live_edge_ && barrier_.is_confirmed(waiter.ticket)) {
-      send_message(context_, waiter.node_id, log_id_,
-                   create_barrier_reply(waiter.request, *live_edge_));
+      pb::DeliveryMessage reply = create_barrier_reply(waiter.request, *live_edge_);
+      reply.set_retention_floor(get_retention_floor());
+      send_message(context_, waiter.node_id, log_id_, std::move(reply));
     } else if (context_.get_time() - waiter.arrival_time < ReadBarrier::kTimeout) {
       return;
     }

@@ -61,6 +61,8 @@ class Stream {
   }
   // Returns a cached segment or part, or the part of a cached segment. Null on a miss.
   [[nodiscard]] SegmentPointer find_segment(MediaId media_id);
+  // Every lower segment is past its retention. It is neither listed nor served from the cache.
+  [[nodiscard]] Sequence get_retention_floor() const { return subscribers_.get_retention_floor(); }
   [[nodiscard]] ReadBarrier& get_barrier() { return barrier_; }
   [[nodiscard]] SegmentFetcher& get_fetcher() { return fetcher_; }
   [[nodiscard]] RewindPlaylists& get_rewind_playlists() { return rewind_playlists_; }

@@ -126,7 +126,7 @@ std::uint32_t SubscriberTable::get_audience() const {
 }
 
 pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,
-                                                   const pb::LiveEdge* live_edge) {
+                                                   const pb::LiveEdge* live_edge) const {
   if (!subscriber.feeder_id.empty()) {
     subscriber.first_push_id.reset();
   } else if (subscriber.push && !subscriber.first_push_id && live_edge != nullptr) {
@@ -134,6 +134,7 @@ pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,
   }
   pb::DeliveryMessage message;
   pb::Notice& notice = *message.mutable_notice();
+  message.set_retention_floor(retention_floor_);
   notice.set_token(subscriber.token);
   notice.set_feeder_id(subscriber.feeder_id);
   notice.set_next_log_index(get_next_log_index(live_edge));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -36,7 +37,12 @@ class SubscriberTable {
   void skip_pushes(MediaId media_id);
 
   void remove_expired();
+  // Later notices carry the highest such value.
+  void raise_retention_floor(Sequence floor) {
+    retention_floor_ = std::max(retention_floor_, floor);
+  }
 
+  [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
   [[nodiscard]] bool is_pushed(const NodeId& node_id, MediaId media_id) const;
   [[nodiscard]] bool has_push_subscriber() const { return push_count_ > 0; }
   // Returns the sum of the audiences that the push subscribers reported.
@@ -61,8 +67,8 @@ class SubscriberTable {
     }
   };
 
-  [[nodiscard]] static pb::DeliveryMessage create_notice(Subscriber& subscriber,
-                                                         const pb::LiveEdge* live_edge);
+  [[nodiscard]] pb::DeliveryMessage create_notice(Subscriber& subscriber,
+                                                  const pb::LiveEdge* live_edge) const;
   void set_push(Subscriber& subscriber, bool push);
   // Returns the feeder for `node_id`, or an empty id if this node should push to it.
   [[nodiscard]] NodeId select_feeder(const NodeId& node_id) const;
@@ -74,6 +80,7 @@ class SubscriberTable {
   LogId log_id_;
   std::map<NodeId, Subscriber> subscribers_;
   std::size_t push_count_ = 0;
+  Sequence retention_floor_ = 0;
 };
 
 }  // namespace vmesh::delivery

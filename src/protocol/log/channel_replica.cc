@@ -48,7 +48,6 @@ std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
   std::uint32_t end_count = std::numeric_limits<std::uint32_t>::max();
   for (const auto& log : logs) {
     const pb::LogState& state = log->get_records().get_state(log->get_applied_index());
-    if (state.checkpoint().paused()) continue;
     end_count = std::min(end_count, (state.has_frames() ? state.frames().broadcast()
                                                         : state.checkpoint().broadcast())
                                         .end_count());

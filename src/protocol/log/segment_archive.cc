@@ -98,7 +98,8 @@ void SegmentArchive::handle_tick(Duration retention) {
     }
   }
   for (const Expiry& expiry : expiries_) {
-    if (now < expiry.start_time + retention) break;
+    // On air the history is trimmed first, which happens at every node alike.
+    if (now < expiry.start_time + retention + kRetentionMargin / 3) break;
     listing_floor_ = expiry.floor;
   }
   const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;

@@ -1,5 +1,6 @@
 #include "log/segment_assembler.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "core/channel.h"
@@ -15,7 +16,6 @@ constexpr std::uint64_t kMinWindowDurationUs = 6'000'000;  // HLS requires 3 tar
 constexpr int kMaxWindowSegmentCount = 256;  // Reached only by a series of very short sessions.
 // Every notice carries the ranges. An older one is answered like a segment that no replica has.
 constexpr int kMaxSkippedRangeCount = 16;
-constexpr int kMaxEndedCount = 4;  // Every notice also carries the ended playlists.
 
 // Returns the segment that the output of `record` belongs to.
 Sequence get_output_sequence(const pb::Record& record) {
@@ -74,7 +74,11 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
       merge_number != live_edge_.merge_number()
           ? record.has_epoch_start() && parts_.empty()
           : record.state().checkpoint().broadcast().number() != live_edge_.broadcast().number();
-  if (ends_playlist || live_edge_.broadcast().ended()) add_ended_playlist();
+  if (ends_playlist || live_edge_.broadcast().ended()) {
+    add_ended_playlist(/*is_paused=*/false);
+  } else if (merge_number == live_edge_.merge_number() && parts_.empty()) {
+    add_ended_playlist(/*is_paused=*/true);
+  }
   const Sequence first_sequence = get_output_sequence(record);
   add_skipped_range(first_sequence);
   live_edge_.set_merge_number(merge_number);
@@ -84,10 +88,21 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
   live_edge_.clear_history();
 }
 
-void SegmentAssembler::add_ended_playlist() {
-  if (live_edge_.ended_size() == kMaxEndedCount) live_edge_.mutable_ended()->DeleteSubrange(0, 1);
+void SegmentAssembler::end_paused_playlists() {
+  for (pb::LiveEdge& ended : *live_edge_.mutable_ended()) {
+    if (ended.paused()) ended.mutable_broadcast()->set_ended(true);
+  }
+}
+
+void SegmentAssembler::add_ended_playlist(bool is_paused) {
+  if (auto& playlists = *live_edge_.mutable_ended(); playlists.size() == kMaxEndedCount) {
+    const auto paused = std::ranges::find_if(playlists, &pb::LiveEdge::paused);
+    playlists.erase(paused != playlists.end() ? paused : playlists.begin());
+  }
   pb::LiveEdge& ended = *live_edge_.add_ended();
   ended.set_generation(live_edge_.generation());
+  ended.set_paused(is_paused);
+  ended.set_first_sequence(live_edge_.first_sequence());
   ended.set_next_sequence(live_edge_.next_sequence());
   if (live_edge_.broadcast().ended()) ended.mutable_broadcast()->set_ended(true);
   *ended.mutable_window() = live_edge_.window();
@@ -104,7 +119,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   if (record.chunk().has_part_end()) step.segment = add_part(records);
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
-    add_to_window(step.segment->info(), record.chunk().unix_time_ms());
+    add_to_window(step.segment->info());
   }
   if (checkpoint.segment_frame_count() == 0) {
     boundary_index_ = part_boundary_index_ = applied_index_;
@@ -116,6 +131,10 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
     live_edge_.set_epoch(record.epoch());
     live_edge_.set_next_sequence(checkpoint.next_sequence());
     live_edge_.set_paused(checkpoint.paused());
+    if (checkpoint.broadcast().ended() ||
+        checkpoint.broadcast().number() > live_edge_.broadcast().number()) {
+      end_paused_playlists();
+    }
     if (checkpoint.has_broadcast()) *live_edge_.mutable_broadcast() = checkpoint.broadcast();
   }
   return step;
@@ -219,12 +238,13 @@ void SegmentAssembler::add_skipped_range(Sequence end) {
   if (ranges.size() > kMaxSkippedRangeCount) ranges.DeleteSubrange(0, 1);
 }
 
-void SegmentAssembler::add_to_window(const pb::SegmentInfo& info, std::int64_t unix_time_ms) {
+void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {
   const Duration retention = get_retention(get_config());
   auto& window = *live_edge_.mutable_window();
   *window.Add() = info;
-  if (!live_edge_.ended().empty() && info.sequence() >= live_edge_.ended(0).next_sequence() +
-                                                            kWindowSegmentCount + retention / 2s) {
+  while (!live_edge_.ended().empty() && info.sequence() >= live_edge_.ended(0).next_sequence() +
+                                                               kWindowSegmentCount +
+                                                               retention / 2s) {
     live_edge_.mutable_ended()->DeleteSubrange(0, 1);
   }
   std::uint64_t duration_us = 0;
@@ -233,10 +253,10 @@ void SegmentAssembler::add_to_window(const pb::SegmentInfo& info, std::int64_t u
          (window.size() > kWindowSegmentCount &&
           duration_us - window[0].duration_us() >= kMinWindowDurationUs)) {
     duration_us -= window[0].duration_us();
-    append_to_history(*live_edge_.mutable_history(), window[0], unix_time_ms);
+    append_to_history(*live_edge_.mutable_history(), window[0]);
     window.DeleteSubrange(0, 1);
   }
-  trim_history(*live_edge_.mutable_history(), retention, unix_time_ms);
+  trim_history(*live_edge_.mutable_history(), retention);
 }
 
 }  // namespace vmesh::log

@@ -51,8 +51,9 @@ class SegmentAssembler {
   [[nodiscard]] std::uint32_t get_generation(const pb::Record& record) const;
   void begin_generation(const pb::Record& record);
   void add_skipped_range(Sequence end);
-  void add_ended_playlist();
-  void add_to_window(const pb::SegmentInfo& info, std::int64_t unix_time_ms);
+  void add_ended_playlist(bool is_paused);
+  void end_paused_playlists();
+  void add_to_window(const pb::SegmentInfo& info);
 
   const Directory* directory_;
   LogId log_id_;

@@ -19,7 +19,7 @@ inline constexpr std::string_view kRelativeParameter = "relative=1";
 
 // The query of a media playlist that lists the retained segments.
 struct RewindQuery {
-  Sequence first_sequence = 0;  // "from": earlier segments had expired at the viewer's join.
+  Sequence first_sequence = 0;  // Not from the URL: the node sets it to omit expired segments.
   bool is_delta = false;        // _HLS_skip.
 };
 

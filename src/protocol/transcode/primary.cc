@@ -178,6 +178,7 @@ void Primary::handle_tick() {
     context_.request_tick(*chunk_start_time_ + context_.get_settings().chunk_duration);
   }
   if (backfill_start_time_) advance_backfill();
+  if (is_end_overdue()) skip_to_live_edge(frame_commit_index_);
   if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
   send_checkpoint();
   submit_jobs();
@@ -191,6 +192,14 @@ void Primary::update_single_frame_request() {
                              context_.get_settings().heartbeat_interval;
   if (!is_needed) late_segment_time_ = kDistantPast;
   writer_.set_needs_single_frames(is_needed);
+}
+
+bool Primary::is_end_overdue() const {
+  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  return !is_running() && !failed_ && encoded_.broadcast().end_count() < config.end_count() &&
+         encoded_.input_index() < frame_commit_index_ &&
+         writer_.get_status() == log::Writer::Status::kLeading &&
+         std::max(get_backlog(), context_.get_time() - pause_time_) > kMaxResumeBacklog;
 }
 
 void Primary::advance_backfill() {
@@ -392,7 +401,6 @@ void Primary::complete_job(codec::EncoderOutput output) {
   }
   if (job.segment_duration_us) {
     chunk_.set_ends_segment(true);
-    chunk_.set_unix_time_ms(context_.get_unix_time_ms());
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
   }
@@ -450,6 +458,7 @@ void Primary::pause() {
 
 void Primary::commit_pause() {
   stop();
+  if (!encoded_.paused()) pause_time_ = context_.get_time();
   encoded_.set_paused(true);
   append_chunk();
 }

@@ -109,6 +109,8 @@ class Primary {
   [[nodiscard]] bool is_chunk_complete() const;
   void append_chunk();
   void update_single_frame_request();
+  // True if `channel end` waits for a pause that is too long to backfill. Skipping needs no cores.
+  [[nodiscard]] bool is_end_overdue() const;
   void advance_backfill();
   void send_checkpoint();
 
@@ -130,6 +132,7 @@ class Primary {
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;
+  MonotonicTime pause_time_ = context_.get_time();
   MonotonicTime progress_time_ = context_.get_time();  // When the encoder was last idle or done.
   pb::Chunk chunk_;                                    // Output that has not been appended.
   std::optional<MonotonicTime> chunk_start_time_;
