@@ -41,13 +41,15 @@ class ScriptedConnection:
         self.socket.close()
 
     def receive_message(self):
+        while not self.is_readable_within(0.1):
+            self.send_message(MessageType.KEEPALIVE)
         size, kind = struct.unpack(">IB", self.socket.recv(5, socket.MSG_WAITALL))
         return kind, self.socket.recv(size - 1, socket.MSG_WAITALL)
 
     def send_message(self, kind, body=b""):
         self.socket.sendall(struct.pack(">IB", len(body) + 1, kind) + body)
 
-    def is_closed_within(self, timeout_s):
+    def is_readable_within(self, timeout_s):
         return bool(select.select([self.socket], [], [], timeout_s)[0])
 
     def accept_session(self):
@@ -64,7 +66,7 @@ def test_publish_raises_its_timeout_for_a_distant_node(vmesh, listener):
     child = start_publish(vmesh, listener, "--frames=2")
     for _ in range(8):
         with ScriptedConnection(listener) as connection:
-            if not connection.is_closed_within(0.9):
+            if not connection.is_readable_within(0.9):  # The client has not closed it.
                 assert connection.accept_session() == [0, 1]
                 break
     assert child.wait(10) == 0
@@ -95,6 +97,30 @@ def test_publish_reads_its_pipe_while_no_node_answers(vmesh, listener):
             executor.submit(child.stdin.write, 4 * data).result(20)
         finally:
             child.kill()
+
+
+def test_publish_ends_soon_after_its_duration_although_its_pipe_is_ahead(vmesh, listener):
+    data = run_program(*"ffmpeg -v error -f lavfi -i color=s=64x64:d=20:r=25".split(),
+                       *"-c:v libx264 -preset ultrafast -f flv -".split())
+    child = start_publish(vmesh, listener, "--input=-", "--duration=1s")
+    child.stdin.write(data)
+    child.stdin.flush()
+    with ScriptedConnection(listener) as connection:
+        assert 0 < len(connection.accept_session()) <= 4 * 25
+
+
+def test_srt_survives_an_outage_of_more_than_8192_packets(cluster, channel, clip_path,
+                                                          start_ffmpeg):
+    if "VMESH_SANITIZE:STRING=\n" not in (cluster.vmesh.path.parent / "CMakeCache.txt").read_text():
+        pytest.skip("needs a build without sanitizers")
+    generate_clip(clip_path, 10)
+    replicas = cluster.get_replicas(channel)
+    node = next(node for node in cluster.nodes if node not in replicas)
+    child = start_ffmpeg("srt", node, channel, "-muxrate", "40M")
+    fetch_playlist(replicas[0], "final/source", 0)
+    with cluster.inject_fault("partition", [node]):
+        time.sleep(3)
+    cluster.vmesh.wait_for_command(child)
 
 
 def test_srt_caller_with_a_key_and_a_passphrase_replaces_nothing(cluster, channel, clip_path,

@@ -21,6 +21,8 @@ namespace {
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMaxOpeningTimeout = 2400ms;
 constexpr Duration kReadyTimeout = 2s;
+// Of media. A session can end only after the frames in flight, which a node may read in real time.
+constexpr Duration kMaxUnacknowledgedDuration = 3s;
 constexpr Duration kRetryDelay = 20ms;
 
 class Broadcaster {
@@ -157,7 +159,11 @@ class Broadcaster {
 
   [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
     if (config_.input == nullptr) return config_.get_send_time(index);
-    return index < config_.input->get_frame_count() ? kDistantPast : MonotonicTime::max();
+    const bool is_due =
+        index < config_.input->get_frame_count() &&
+        (!resends_frames() || config_.input->get_duration(result_.acknowledged_count, index) <
+                                  kMaxUnacknowledgedDuration);
+    return is_due ? kDistantPast : MonotonicTime::max();
   }
 
   [[nodiscard]] std::string create_hello() const {
@@ -166,7 +172,11 @@ class Broadcaster {
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
     if (!resends_frames()) hello["role"] = config_.role;
-    if (previous_session_id_) hello["previous_session_id"] = *previous_session_id_;
+    if (previous_session_id_) {
+      hello["previous_session_id"] = *previous_session_id_;
+    } else {
+      hello["acknowledged_count"] = result_.acknowledged_count - index_offset_;
+    }
     if (const auto& attestation = config_.srt_attestation) {
       hello.update(
           {{"srt_token", attestation->token}, {"gateway_secret", attestation->gateway_secret}});

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "codec/media_config.h"
+
 namespace vmesh::client {
 namespace {
 
@@ -37,6 +39,10 @@ void MediaInput::read_frames() {
 
 void MediaInput::handle_message(net::FramedMessage message) {
   if (message.type == ingest::kFrame) {
+    pb::MediaFrame frame;
+    std::ignore = frame.ParseFromString(message.body);  // The node refuses a malformed one.
+    start_times_.push_back(start_times_.back() +
+                           Duration(1s) * frame.duration() / codec::kTicksPerSecond);
     retained_size_ += message.body.size();
     frames_.push_back(std::move(message.body));
     return;
@@ -51,6 +57,7 @@ void MediaInput::release_frames(std::uint64_t end_index) {
   for (; first_index_ < end_index; ++first_index_) {
     retained_size_ -= frames_.front().size();
     frames_.pop_front();
+    start_times_.pop_front();
   }
 }
 

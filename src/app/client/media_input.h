@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/error.h"
+#include "core/time.h"
 #include "encoding/media_process.h"
 #include "net/ingest_framing.h"
 
@@ -29,6 +30,10 @@ class MediaInput {
   [[nodiscard]] const std::string& get_frame(std::uint64_t index) const {
     return frames_.at(index - first_index_);
   }
+  // Sums the durations of the frames from `begin_index` up to `end_index`. Requires both frames.
+  [[nodiscard]] Duration get_duration(std::uint64_t begin_index, std::uint64_t end_index) const {
+    return start_times_.at(end_index - first_index_) - start_times_.at(begin_index - first_index_);
+  }
   void release_frames(std::uint64_t end_index);
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
@@ -44,6 +49,7 @@ class MediaInput {
   net::IngestParser parser_;
   std::string buffer_ = std::string(std::size_t{64} << 10, '\0');
   std::deque<std::string> frames_;
+  std::deque<Duration> start_times_{Duration::zero()};  // Of frames_, and of the next frame.
   std::uint64_t first_index_ = 0;
   std::size_t retained_size_ = 0;
   bool has_ended_ = false;

@@ -28,6 +28,10 @@ namespace {
 
 // Outlasts a 4 s outage. libsrt raises any value to 16 of its 300 ms expiry intervals.
 constexpr int kPeerIdleTimeoutMs = 6000;
+// libsrt breaks a connection whose sequence numbers jump beyond its receive buffer. This many
+// packets of 1,316 bytes cover kPeerIdleTimeoutMs at 100 Mbit/s.
+constexpr int kReceivePacketCount = 60'000;
+constexpr int kReceiveBufferSize = kReceivePacketCount * (1500 - 28);  // SRTO_MSS, less IP and UDP.
 constexpr int kPollTimeoutMs = 100;
 constexpr int kMaxPublisherCount = 64;
 constexpr Duration kIdleTimeout = 30s;
@@ -195,6 +199,8 @@ class Gateway {
     srt_setloglevel(LOG_CRIT);  // Lower levels can quote a stream id.
     const SRTSOCKET listener = srt_create_socket();
     srt_setsockflag(listener, SRTO_PEERIDLETIMEO, &kPeerIdleTimeoutMs, sizeof(int));
+    srt_setsockflag(listener, SRTO_FC, &kReceivePacketCount, sizeof(int));  // Limits SRTO_RCVBUF.
+    srt_setsockflag(listener, SRTO_RCVBUF, &kReceiveBufferSize, sizeof(int));
     const auto callback = [](void* self, SRTSOCKET socket, int, const sockaddr*, const char* id) {
       const int reject_reason = static_cast<Gateway*>(self)->admit_publisher(socket, id);
       if (reject_reason != 0) srt_setrejectreason(socket, reject_reason);
