@@ -30,6 +30,8 @@ struct Publisher {
   bool has_still_picture = false;    // Its pictures repeat after two GOPs.
   bool has_audio = true;
   std::string hello_fields;
+  int lost_picture = -1;  // Hold frames replace it and the rest of its GOP.
+  bool reports_loss = true;
 
   bool is_sending = true;  // Otherwise its frames wait, as in a socket.
   ConnectionId connection_id = 0;
@@ -137,6 +139,7 @@ class PublisherCluster : public ScriptedCluster {
     for (const pb::Record* record : records) {
       output.takeover_count += record->epoch_start().cause() == "publisher_takeover" ? 1 : 0;
       if (!record->has_frame() || !frame.ParseFromString(record->frame().payload())) continue;
+      if (frame.has_hold_time()) continue;
       const std::string& data = frame.video().data();
       if (!output.bitstreams.ends_with(data[5])) output.bitstreams += data[5];
       output.pictures.push_back(std::stoi(data.substr(6)));
@@ -185,6 +188,12 @@ class PublisherCluster : public ScriptedCluster {
     frame.mutable_video()->set_data(
         fmt::format("{0}{0}{0}\x08\x65{1}{2:06}", '\0', publisher.bitstream,
                     publisher.has_still_picture ? picture % (2 * kGopFrameCount) : picture));
+    if (publisher.lost_picture >= 0 && picture >= publisher.lost_picture &&
+        picture / kGopFrameCount == publisher.lost_picture / kGopFrameCount) {
+      frame.clear_video();
+      frame.set_hold_time(index * kFrameTicks);
+      frame.set_reports_loss(picture == publisher.lost_picture && publisher.reports_loss);
+    }
     // A connection that starts later has its own rounding error.
     const std::int64_t origin =
         publisher.first_picture * kFrameSampleCount + publisher.first_picture % 7;
@@ -642,6 +651,36 @@ TEST_F(BufferedSessionTest, EarlyBackupThatHasEndedSavesWhatALostMainMissed) {
   lose_node(main);
   run_event(3s);
   expect_seamless_log();
+}
+
+TEST(BackupPublisherTest, IntactBackupReplacesAPublisherThatLosesPictures) {
+  for (const int delay : {0, 50}) {
+    PublisherCluster cluster;
+    cluster.connect({.node = "d", .lost_picture = 120});
+    cluster.connect({.node = "y", .role = "backup", .delay = delay, .lost_picture = 220});
+    cluster.run_event(14s);
+    cluster.expect_seamless_log();
+  }
+}
+
+TEST(BackupPublisherTest, LossWithoutAnIntactBackupCostsOnlyItsGop) {
+  for (const bool has_backup : {false, true}) {
+    PublisherCluster cluster;
+    cluster.connect({.node = "d", .lost_picture = 120});
+    if (has_backup) cluster.connect({.node = "y", .role = "backup", .lost_picture = 120});
+    cluster.run_event(6400ms);
+    cluster.advance_time(kBatchDuration);
+    EXPECT_EQ(cluster.read_log().pictures.size(), 130);
+  }
+}
+
+TEST_F(BufferedSessionTest, BackupDoesNotContinueAGopOfWhichTheLogLacksPictures) {
+  Publisher& main = connect({.node = "d", .lost_picture = 110, .reports_loss = false});
+  connect({"y", "backup"});
+  run_event(4800ms);
+  lose_node(main);
+  run_event(3s);
+  EXPECT_EQ(read_log().pictures.at(110), 150);
 }
 
 class TimedOutSessionTest : public BufferedSessionTest {

@@ -239,6 +239,33 @@ TEST_F(SessionTest, IdleConnectionIsClosedAfterSessionTimeout) {
   EXPECT_THAT(describe_last_reply(), HasSubstr("session_closed"));
 }
 
+TEST_F(SessionTest, NodeThatMissedARotationGetsNoLease) {
+  publish_frames(3);
+  const std::uint64_t epoch = get_log_status("a", kFrameLog).fence().promised_epoch();
+  drop_filter = [](const NodeId& /*source*/, const SendMessage& send) {
+    return send.destination == "y" && send.message.has_config();
+  };
+  config.set_stream_key_hash(hash_stream_key("other"));
+  config.set_version(config.version() + 1);
+  pb::Message push;
+  *push.mutable_control()->mutable_push()->add_channels() = config;
+  for (const char* replica : {"a", "b", "c"})
+    deliver_input(replica, PeerMessage{"controller", push});
+  send_hello("y", create_hello(2, 0));
+  advance_time(200ms);
+  EXPECT_EQ(get_log_status("a", kFrameLog).fence().promised_epoch(), epoch);
+  drop_filter = nullptr;
+  advance_time(200ms);
+  EXPECT_THAT(describe_last_reply(), HasSubstr("unauthorized"));
+}
+
+TEST_F(SessionTest, ForgottenSessionWithAcknowledgedFramesDoesNotRestart) {
+  const std::string field = R"("acknowledged_count":3,"attempt":)";
+  EXPECT_THAT(send_modified_hello(R"("attempt":1)", field + "0"), HasSubstr("session_closed"));
+  publish_frames(3);
+  EXPECT_EQ(send_modified_hello(R"("attempt":1)", field + "2"), "READY 3");
+}
+
 TEST_F(SessionTest, ResumptionsWithoutFramesDoNotExtendSession) {
   std::uint64_t session_id = 0;
   for (const Duration interval : {500ms, 4900ms}) {

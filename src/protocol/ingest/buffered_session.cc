@@ -11,6 +11,10 @@ constexpr Duration kStartTimeout = 3s;
 // A waiting publisher has this long to continue a session whose input has ended. One with the same
 // bitstream, which may be late, has session_timeout.
 constexpr Duration kHandoverTimeout = 1s;
+// A late publisher that is silent for this long is not waited for.
+constexpr Duration kLateSilenceTimeout = 3s;
+// An offer delays the frames for a round trip, so frequent losses must not each cause one.
+constexpr Duration kOfferInterval = 2s;
 // `channel end` waits this long for buffered frames that the pacer delays.
 constexpr Duration kEndTimeout = 2s;
 // A waiting publisher keeps its frames for this long even if it must then be paused.
@@ -138,7 +142,20 @@ void BufferedSession::advance_writer(log::Writer& writer) {
                : abort_session(Error("session_closed", "the replicas have ended the session"));
   }
   advance_drain(*committed);
-  if (has_input_ended() && is_complete) end_or_hand_over();
+  if (has_input_ended() && is_complete) return end_or_hand_over();
+  if (must_offer_frame(log_session_.value().get_next_index(writer.get_state().frames())) &&
+      !try_hand_over()) {
+    declined_offer_time_ = get_context().get_time();
+    handover_start_time_.reset();
+    watcher_.reset();
+    append_frames(writer);
+  }
+}
+
+bool BufferedSession::must_offer_frame(std::uint64_t index) const {
+  return index < invalid_frame_index_.value_or(buffer_.get_end_index()) &&
+         buffer_.get_frame(index).reports_loss && index != log_session_.value().entry.frame_index &&
+         !end_deadline_ && get_context().get_time() - declined_offer_time_ >= kOfferInterval;
 }
 
 void BufferedSession::discard_unwanted_frames(const pb::FrameState& state) {
@@ -154,7 +171,8 @@ void BufferedSession::append_frames(const log::Writer& writer) {
   while (writer.has_capacity() && writer.get_state().frames().open() &&
          get_pacer().accepts_frame()) {
     const std::uint64_t index = log_session_.value().get_next_index(writer.get_state().frames());
-    if (index >= invalid_frame_index_.value_or(buffer_.get_end_index())) return;
+    if (index >= invalid_frame_index_.value_or(buffer_.get_end_index()) || must_offer_frame(index))
+      return;
     try {
       append_frame(create_payload(index), buffer_.get_frame(index).unix_time_ms);
     } catch (const Error& error) {
@@ -184,11 +202,16 @@ void BufferedSession::end_or_hand_over() {
   if (!writer.get_state().frames().open() ||
       log::must_end_broadcast(get_config(), writer.get_state().frames()))
     return append_end();
+  if (!try_hand_over()) append_end();
+}
+
+bool BufferedSession::try_hand_over() {
+  log::Writer& writer = *find_writer();
   if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
-  if (!watcher_->has_quorum()) return;
+  if (!watcher_->has_quorum()) return true;
   if (!handover_start_time_) handover_start_time_ = get_context().get_time();
-  if (!awaits_handover(*watcher_)) return append_end();
+  if (!awaits_handover(*watcher_)) return false;
   if (must_end_segment(writer.get_state().frames())) {
     pb::Record record;
     *record.mutable_state() = writer.get_state();
@@ -197,12 +220,13 @@ void BufferedSession::end_or_hand_over() {
     watcher_.reset();
   }
   if (writer.is_all_committed()) release();
+  return true;
 }
 
-bool BufferedSession::awaits_handover(const TailWatcher& watcher) const {
+bool BufferedSession::awaits_handover(const TailWatcher& watcher) {
   if (!handover_start_time_) return false;
   const Duration elapsed = get_context().get_time() - *handover_start_time_;
-  if (elapsed < kHandoverTimeout) return watcher.has_waiting_publisher();
+  if (elapsed < kHandoverTimeout && has_input_ended()) return watcher.has_waiting_publisher();
   return elapsed < get_context().get_settings().session_timeout && watcher.has_same_bitstream();
 }
 
@@ -215,13 +239,15 @@ bool BufferedSession::must_end_segment(const pb::FrameState& state) const {
 void BufferedSession::advance_watch(TailWatcher& watcher) {
   const MonotonicTime now = get_context().get_time();
   const pb::FrameState& state = watcher.get_tail().state().frames();
+  const std::optional<std::uint64_t> picture =
+      takeover_ ? takeover_->find_last_picture(state) : std::nullopt;
+  const bool expects_frames =
+      takeover_ && (picture || takeover_->is_late()) &&
+      now - get_frame_time() < (picture ? kHandoverTimeout : kLateSilenceTimeout);
   watcher.poll_replicas(takeover_.has_value(),
-                        takeover_ && takeover_->has_same_bitstream() &&
-                            (takeover_->is_late() || now - get_frame_time() < kHandoverTimeout ||
-                             takeover_->can_continue(state)));
+                        expects_frames || (takeover_ && takeover_->can_continue(state)));
   if (takeover_ && watcher.has_quorum()) {
     // Frames before the log's last picture may have audio that it lacks, or be uncommitted there.
-    const std::optional<std::uint64_t> picture = takeover_->find_last_picture(state);
     const std::uint64_t end_index =
         picture
             ? buffer_.find_arrival(buffer_.get_frame(*picture).arrival_time - kMinBufferDuration)
@@ -287,6 +313,7 @@ void BufferedSession::advance_wait(const TailWatcher& watcher) {
   const pb::FrameState& state = watcher.get_tail().state().frames();
   contact_time_ = now;
   log_session_.reset();
+  handover_start_time_.reset();
   if (!takeover_) {
     takeover_.emplace(buffer_, get_acknowledged_count(), now).handle_progress(state, now);
     get_context().report({.name = "publisher_waiting", .log_id = {get_channel_id(), kFrameLog}});

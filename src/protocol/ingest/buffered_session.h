@@ -43,10 +43,14 @@ class BufferedSession : public Session {
 
   void advance_writer(log::Writer& writer);
   void append_frames(const log::Writer& writer);
+  // True if the frame at `index` reports a loss, which a waiting publisher may not have.
+  [[nodiscard]] bool must_offer_frame(std::uint64_t index) const;
   [[nodiscard]] std::string create_payload(std::uint64_t index) const;
   void discard_unwanted_frames(const pb::FrameState& state);
   void end_or_hand_over();
-  [[nodiscard]] bool awaits_handover(const TailWatcher& watcher) const;
+  // Releases the log if a waiting publisher may continue it. Returns false once none will.
+  [[nodiscard]] bool try_hand_over();
+  [[nodiscard]] bool awaits_handover(const TailWatcher& watcher);
   [[nodiscard]] bool must_end_segment(const pb::FrameState& state) const;
 
   void advance_watch(TailWatcher& watcher);
@@ -77,6 +81,7 @@ class BufferedSession : public Session {
   std::optional<std::uint64_t> invalid_frame_index_;  // The input ends before it.
   MonotonicTime contact_time_;  // When a quorum last committed, or answered a waiting publisher.
   std::optional<MonotonicTime> handover_start_time_;
+  MonotonicTime declined_offer_time_ = kDistantPast;  // When nobody took over for a lossy frame.
   std::optional<MonotonicTime> end_deadline_;  // For the buffered frames, after `channel end`.
 };
 

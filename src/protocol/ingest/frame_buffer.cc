@@ -33,7 +33,7 @@ void FrameBuffer::add_frame(std::string payload, MonotonicTime now, std::int64_t
                               compute_audio_digest(packet)});
   }
   frames_.push_back({std::move(payload), position_, static_cast<std::size_t>(frame.audio_size()),
-                     now, unix_time_ms});
+                     now, unix_time_ms, frame.reports_loss()});
   byte_count_ += get_size(frames_.back());
 }
 
@@ -93,6 +93,11 @@ std::vector<std::int64_t> FrameBuffer::list_picture_times(std::uint64_t digest,
     times.push_back(std::get<1>(*entry));
   }
   return times;
+}
+
+std::uint64_t FrameBuffer::find_frame_after(std::int64_t time) const {
+  const auto is_earlier = [&](const Frame& frame) { return frame.position.frame_time() <= time; };
+  return begin_index_ + (std::ranges::partition_point(frames_, is_earlier) - frames_.begin());
 }
 
 std::uint64_t FrameBuffer::find_arrival(MonotonicTime time) const {

@@ -26,6 +26,7 @@ class FrameBuffer {
     std::size_t audio_packet_count = 0;
     MonotonicTime arrival_time;
     std::int64_t unix_time_ms = 0;
+    bool reports_loss = false;
   };
 
   // Throws Error("bad_message").
@@ -58,6 +59,8 @@ class FrameBuffer {
   // Returns the times of the pictures with `digest`, newest first.
   [[nodiscard]] std::vector<std::int64_t> list_picture_times(std::uint64_t digest,
                                                              std::size_t max_count) const;
+  // Returns the index of the first frame with a frame_time above `time`, or the end index.
+  [[nodiscard]] std::uint64_t find_frame_after(std::int64_t time) const;
   // Returns the index of the first frame that arrived at or after `time`, or the end index.
   [[nodiscard]] std::uint64_t find_arrival(MonotonicTime time) const;
   // These search from `index`, which the first includes.

@@ -86,6 +86,8 @@ Hello parse_hello(std::string_view body) {
               .resumable = get_resumable(json)};
   hello.role = get_role(json, hello.codec);
   if (hello.role != Role::kNone) hello.resumable = false;
+  if (json.contains("acknowledged_count"))
+    hello.acknowledged_count = get_integer(json, "acknowledged_count", 0, kMaxJsonInteger);
   if (json.contains("previous_session_id")) {
     hello.previous_session_id = get_integer(json, "previous_session_id", 0, kMaxJsonInteger);
     if (hello.previous_session_id == hello.session_id || hello.role != Role::kNone) {

@@ -20,6 +20,7 @@ struct Hello {
   std::optional<SrtAttestation> srt_attestation;  // Replaces stream_key.
   std::uint64_t session_id = 0;
   std::uint64_t attempt = 0;
+  std::uint64_t acknowledged_count = 0;              // If above 0, the session cannot be a new one.
   std::optional<std::uint64_t> previous_session_id;  // Has timed out. This session continues it.
   pb::Codec codec = pb::CODEC_SYNTHETIC;
   std::uint32_t fps = 0;  // Synthetic codec only.

@@ -60,6 +60,12 @@ void NativeSession::advance_continuation(TailWatcher& watcher) {
 }
 
 void NativeSession::refuse_continuation() {
+  if (!get_hello().previous_session_id) {
+    return refuse(Error("session_closed",
+                        "the replicas do not know session_id={}, which has acknowledged_count={}; "
+                        "start a new session",
+                        get_hello().session_id, get_hello().acknowledged_count));
+  }
   refuse(Error("session_closed",
                "session_id={} cannot be continued: it was replaced or ended, or timed out more "
                "than {:.0f} s ago",
@@ -89,9 +95,9 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
     return record;
   }
   const std::optional<std::uint64_t> previous_id = get_hello().previous_session_id;
-  if (session_end_ ||
-      (previous_id && !log::can_continue_session(get_config(), state, *previous_id)))
-    return record;
+  const bool may_begin = previous_id ? log::can_continue_session(get_config(), state, *previous_id)
+                                     : get_hello().acknowledged_count == 0;
+  if (session_end_ || !may_begin) return record;
   if (previous_id && get_hello().codec == pb::CODEC_H264) {
     log::continue_session(record, get_hello().session_id);
   } else {

@@ -69,10 +69,6 @@ bool Splicer::is_after_log_audio(std::int64_t shifted_pts, std::uint32_t sample_
   return shifted_pts >= end_.audio_end_pts() * sample_rate / end_.audio_sample_rate();
 }
 
-bool Splicer::has_new_frame(const pb::StreamPosition& position) const {
-  return position.frame_time() + time_shift_ > end_.frame_time();
-}
-
 bool Splicer::has_new_audio(const pb::StreamPosition& position) const {
   const std::uint32_t rate = position.audio_sample_rate();
   return position.audio_sample_count() != 0 && rate == end_.audio_sample_rate() &&

@@ -20,8 +20,9 @@ class Splicer {
   // `position` is the publisher's at the same picture as `state`.
   Splicer(const pb::StreamPosition& position, const pb::FrameState& state);
 
-  // These take a position of the publisher.
-  [[nodiscard]] bool has_new_frame(const pb::StreamPosition& position) const;
+  // The publisher's time of the log's last frame.
+  [[nodiscard]] std::int64_t get_end_time() const { return end_.frame_time() - time_shift_; }
+  // Takes a position of the publisher.
   [[nodiscard]] bool has_new_audio(const pb::StreamPosition& position) const;
 
   // Shifts the times of `frame`, which ends at `position`, and removes the audio that the log has.

@@ -23,6 +23,10 @@ void TailWatcher::poll_replicas(bool is_waiting, bool has_same_bitstream) {
 bool TailWatcher::handle_reply(const NodeId& source, const pb::TailReply& reply) {
   if (!is_own_reply(reply)) return false;
   if (!reply.history().empty()) history_sources_.insert(source);
+  if (reply.tail().epoch() > tail_.epoch() && reply.lease_live()) {
+    // The other replies may describe the vacancy before this epoch.
+    for (auto& [replica, earlier] : replies_) earlier.is_lease_live = true;
+  }
   replies_[source] = {
       context_.get_time(),           reply.lease_live(),
       reply.has_waiting_publisher(), reply.has_same_bitstream(),

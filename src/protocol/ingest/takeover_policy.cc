@@ -123,15 +123,18 @@ std::optional<Entry> TakeoverPolicy::find_entry(const pb::FrameState& state) con
   std::optional<std::uint64_t> keyframe;
   if (const std::optional<std::uint64_t> picture = find_last_picture(state)) {
     const Splicer splicer(buffer_.get_frame(*picture).position, state);
-    for (std::uint64_t index = *picture + 1; state.open() && index < buffer_.get_end_index();
-         ++index) {
-      if (splicer.has_new_frame(buffer_.get_frame(index).position)) return Entry{index, splicer};
-    }
-    keyframe = buffer_.find_next_keyframe(*picture + 1);
+    const std::uint64_t index =
+        std::max(*picture + 1, buffer_.find_frame_after(splicer.get_end_time()));
+    // The log has hold frames for the pictures that its publisher lost. Later ones refer to those.
+    const bool skips_picture = buffer_.get_frame(index - 1).position.picture_time() !=
+                               buffer_.get_frame(*picture).position.picture_time();
+    if (state.open() && index < buffer_.get_end_index() && !skips_picture)
+      return Entry{index, splicer};
+    keyframe = buffer_.find_next_keyframe(index);
   } else if (!is_late()) {
     const std::uint64_t first = buffer_.find_arrival(progress_time_);
     keyframe = buffer_.find_next_keyframe(first);
-    if (!keyframe && get_stall_duration() >= kKeyframeTimeout)
+    if (!keyframe && !has_same_bitstream() && get_stall_duration() >= kKeyframeTimeout)
       keyframe = buffer_.find_previous_keyframe(first);
   }
   return keyframe && *keyframe >= min_index_ ? std::optional(Entry{*keyframe}) : std::nullopt;

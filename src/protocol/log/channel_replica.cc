@@ -9,6 +9,7 @@
 #include "core/defects.h"
 #include "core/merge_archive.h"
 #include "core/merges.h"
+#include "core/write_stamp.h"
 #include "log/commit_record.h"
 #include "log/disk_usage.h"
 #include "log/link_delay.h"
@@ -175,10 +176,13 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
 void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Message& message) {
   const pb::LogMessage& body = message.log();
   ReplicaLog& log = *logs_[message.log_number()];
+  // Such a node receives the configuration, and then checks its publisher's key again.
+  const bool has_old_key =
+      message.config_version() < std::min(get_key_stamp(config_).second, config_.version());
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
   } else if (body.has_lease_request() &&
-             !(body.lease_request().has_claim() && must_end_session()) &&
+             !(body.lease_request().has_claim() && (must_end_session() || has_old_key)) &&
              !(message.log_number() == kFrameLog &&
                backfill_.is_ahead_of_full_quorum(config_.membership()))) {
     log.handle_lease_request(source, body.lease_request());
