@@ -97,20 +97,15 @@ void SegmentArchive::handle_tick(Duration retention) {
       context_.emit(StoreSegment{{log_id_, sequence}, unsynced.segment});
     }
   }
-  for (const Expiry& expiry : expiries_) {
-    // On air the history is trimmed first, which happens at every node alike.
-    if (now < expiry.start_time + retention + kRetentionMargin / 3) break;
-    listing_floor_ = expiry.floor;
-  }
+  // On air the history is trimmed first, which happens at every node alike.
+  listing_floor_ =
+      std::max(listing_floor_, timers_.get_expired_floor(now - retention - kRetentionMargin / 3));
   const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;
-  for (; !expiries_.empty() && now >= expiries_.front().start_time + delay; expiries_.pop_front()) {
-    expire_below(expiries_.front().floor);
-  }
+  expire_below(timers_.take_expired(now - delay));
 }
 
 void SegmentArchive::handle_window_change(Sequence first_listed) {
-  if (first_listed <= (expiries_.empty() ? retention_floor_ : expiries_.back().floor)) return;
-  expiries_.push_back({context_.get_time(), first_listed});
+  if (first_listed > retention_floor_) timers_.start_timer(first_listed, context_.get_time());
 }
 
 void SegmentArchive::expire_below(Sequence floor) {

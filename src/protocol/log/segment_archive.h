@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -88,10 +87,6 @@ class SegmentArchive {
     SegmentPointer segment;
     std::optional<MonotonicTime> retry_time;  // Set after a failed write.
   };
-  struct Expiry {
-    MonotonicTime start_time;  // Of the retention period of the segments below `floor`.
-    Sequence floor = 0;
-  };
 
   void erase_segment(Sequence sequence);
   void complete_reads(Sequence sequence, const SegmentRead& result);
@@ -105,7 +100,6 @@ class SegmentArchive {
   std::set<Sequence> unreadable_;            // Those of sizes_ whose last load had an I/O error.
   std::map<Sequence, UnsyncedSegment> unsynced_;
   std::map<Sequence, std::vector<ReadCallback>> pending_reads_;
-  std::deque<Expiry> expiries_;
   RetentionTimers timers_;
 };
 

@@ -147,7 +147,11 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   move_policy_.handle_heartbeat_reply(source, lease);
   if (!reader_ && lease.frame_commit_index() > frame_commit_index_) frame_source_ = source;
   observe_frame_commit(lease.frame_commit_index());
-  if (!reader_) return;
+  if (!reader_) {
+    if (lease.has_picture_rate()) has_video_ = lease.picture_rate() != 0;
+    if (lease.picture_rate() != 0) fps_ = lease.picture_rate();
+    return;
+  }
   reader_->handle_heartbeat_reply(source, lease);
   submit_jobs();
 }
