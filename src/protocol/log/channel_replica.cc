@@ -523,9 +523,10 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   const DiskShare& share = environment_.disk_share;
   report.set_stored_bytes(usage.get_short_term_bytes());
   report.set_demand_bytes(usage.demand_bytes);
-  report.set_lacks_space(is_active() && !share.is_disk_full &&
-                         ((share.is_exhausted() && usage.bytes_per_second > 0) ||
-                          (!share.allows_backfill && !report.backfilled())));
+  // Also off air, where the replica refuses every publisher. No controller moves an archive.
+  report.set_lacks_space(
+      is_active() && !share.is_disk_full && !is_merge_archive(config_) &&
+      (share.is_exhausted() || (!share.allows_backfill && !report.backfilled())));
   const ReplicaLog& log = *logs_[kFrameLog];
   const RecordLog& records = log.get_records();
   const pb::FrameState& state = records.get_state(records.get_tail().index).frames();

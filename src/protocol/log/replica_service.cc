@@ -159,6 +159,7 @@ void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartb
 }
 
 void ReplicaService::handle_segment_stored(const SegmentStored& stored) {
+  wal_.handle_segment_stored(stored);
   for (auto& [channel_id, copier] : copiers_) copier.handle_stored(stored);
   if (RenditionStore* store = find_store(stored.key.log_id)) {
     store->get_archive().handle_stored(stored);
@@ -350,7 +351,8 @@ void ReplicaService::fill_report(pb::NodeReport& report) const {
   select_replica_to_move(report);
   report.set_disk_free_bytes(disk_budget_.get_free_bytes());
   *report.mutable_disk_offer() = disk_budget_.get_offer();
-  report.set_disk_unavailable(!wal_.is_healthy() || wal_.is_stalled() || disk_budget_.is_full());
+  report.set_disk_unavailable(!wal_.is_healthy() || !wal_.describe_error().empty() ||
+                              disk_budget_.is_full());
 }
 
 ChannelReplica* ReplicaService::find_replica(ChannelId channel_id) const {

@@ -119,7 +119,7 @@ bool WalQueue::is_stalled() const {
 
 std::string WalQueue::describe_error() const {
   if (!is_healthy()) return failure_reason_;
-  if (!is_stalled()) return {};
+  if (!is_stalled()) return segment_writes_.describe_error(context_.get_time());
   return fmt::format("disk_stalled: no sync has completed for {} s, expected under {} s",
                      (context_.get_time() - progress_time_) / 1s, kSyncTimeout / 1s);
 }

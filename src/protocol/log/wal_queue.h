@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "log/disk_lineage.h"
+#include "log/segment_write_monitor.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
@@ -59,6 +60,10 @@ class WalQueue {
   [[nodiscard]] std::uint64_t get_file_byte_count() const { return file_byte_count_; }
   // Of all files that this process has written and not trimmed.
   [[nodiscard]] std::uint64_t get_byte_count(ChannelId channel_id) const;
+  // Lets describe_error cover the segment files as well.
+  void handle_segment_stored(const SegmentStored& stored) {
+    segment_writes_.record_result(stored.error, context_.get_time());
+  }
   // Returns why the disk has failed or stalled, or an empty string.
   [[nodiscard]] std::string describe_error() const;
 
@@ -81,6 +86,7 @@ class WalQueue {
   std::deque<std::size_t> unsynced_sizes_;  // Of the entries after synced_entry_number_.
   std::uint64_t unsynced_byte_count_ = 0;
   MonotonicTime progress_time_;  // Of the last sync, or when no entry last waited for one.
+  SegmentWriteMonitor segment_writes_;
   std::uint64_t file_byte_count_ = 0;
   std::map<ChannelId, ChannelBytes> channel_bytes_;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
