@@ -36,3 +36,7 @@ The simulator and `vmesh-bench` now count `rendition_shed` for a listed segment 
 ## Cost
 
 Each listing takes one more round trip and one more sync, and each segment or part one more small record. A listing now also needs its primary, or a successor, to hear the acknowledgements.
+
+`reference_network_small` ran twice before and twice after the change, alternately, on four cores of a saturated host. The median from a primary's append to the serving node rose from 43 to 81 ms in both pairs,
+as the sum of the stages `commit` and `relay`. The host's load decided the p99 figures, and made one run invalid: 301 and 325 ms before, 203 and 435 ms after. The full scenarios were not run again,
+and `segment_delay`'s limit of 50 ms may no longer hold.

@@ -17,7 +17,7 @@ A disk that is only full keeps them, since its data is intact, and a recovery wo
 
 ## Test
 
-`HandoverTest.ReplicaWhoseDiskStaysFailedIsReportedAsLost`.
+`HandoverTest.ReplicaWhoseDiskStaysFailedIsReportedAsLost`, which fails with the fix removed.
 
 ## Cost
 

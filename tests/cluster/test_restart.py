@@ -102,9 +102,11 @@ def test_h264_pictures_continue_under_the_new_names(cluster, channel, clip_path,
     assert "session_closed" in cluster.vmesh.wait_for_command(child, expected_status=1)
     generate_clip(clip_path, 1, b_frames=0)
     cluster.vmesh.wait_for_command(start_ffmpeg("rtmp", survivor, channel))
+    cluster.run_command("fault", "heal")  # Only the third replica can end the old playlists.
 
     def fetch_indexes(names):
-        if fetch_definitive(survivor, f"final/{names[1]}/playlist.m3u8").status != 200:
+        playlists = [fetch_definitive(survivor, f"final/{name}/playlist.m3u8") for name in names]
+        if any(item.status != 200 for item in playlists):
             return []
         segments = [item for name in names for item in fetch_playlist(survivor, f"final/{name}", 0)]
         return [index for item in segments for index in decode_indexes(join_segments([item]))]

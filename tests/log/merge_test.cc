@@ -158,6 +158,29 @@ TEST_F(PartMergeTest, ListedPartThatOneSurvivorLacksKeepsItsUrlIfTheOtherKnowsIt
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 0).body, "20,21,22,");
 }
 
+TEST_F(PartMergeTest, SurvivorsGiveEachLogPositionTheSameName) {
+  send_frames(20);
+  isolated_nodes = {"a"};
+  send_frames(7);
+  nodes["x"].core.reset();
+  fail_replicas();
+  ASSERT_EQ(run_controller_step(), "membership_sealed");
+  isolated_nodes.clear();
+  ASSERT_EQ(run_controller_step(), "tails_merged");
+  const pb::LiveEdge copied = get_log_status("a", kSourceLog).live_edge();
+  const pb::LiveEdge original = get_log_status("b", kSourceLog).live_edge();
+  ASSERT_EQ(copied.log_index(), original.log_index());
+  EXPECT_EQ(copied.generation(), original.generation());
+}
+
+TEST_F(MergeTest, OldPlaylistDoesNotGoBackwardsBeforeTheRenditionResumes) {
+  send_frames(25);
+  roll_back_frames(40);
+  nodes["x"].core.reset();
+  merge_tails();
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
+}
+
 TEST_F(PartMergeTest, ListedPartKeepsItsUrlThroughTwoMergesOfItsSegment) {
   send_frames(25);
   nodes["x"].core.reset();
@@ -180,7 +203,7 @@ TEST_F(PartMergeTest, ViewerOfPartsThatARollbackLostGetsNoShorterPlaylist) {
   advance_time(200ms);
   roll_back_frames(7);
   merge_tails();
-  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
   EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 1, 2).status, 503);
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1, 1).status, 503);
 }
@@ -259,8 +282,8 @@ TEST_F(MergeTest, ViewerOfSegmentsThatARollbackLostGetsNo404AndNoShorterPlaylist
   merge_tails();
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 2).status, 503);
   EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 2).status, 503);
-  EXPECT_THAT(*fetch(ViewerRequest::Kind::kPlaylist, "source", 1).body,
-              testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 1).status, 503);
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
 }
 
 TEST_F(MergeTest, NodeThatHasNotLearnedOfItGivesNo404AndNoShorterPlaylist) {
@@ -410,6 +433,10 @@ TEST_F(MergeTest, ExcludedReplicaKeepsUnmergedDataUntilExpiryWhileItsNodeVotesAg
   EXPECT_EQ(run_controller_step(), "unmerged_data_archived");
   EXPECT_EQ(run_controller_step(), "replica_readmitted");
   EXPECT_TRUE(get_status("c").active());
+  EXPECT_EQ(count_copies(), 1);
+  ASSERT_TRUE(control::expire_merge_archive(config));
+  publish_config();
+  EXPECT_EQ(count_copies(), 0);
 }
 
 // The broadcaster may send those frames again, so the old name must not list them.
@@ -427,6 +454,53 @@ TEST_F(MergeTest, UnacknowledgedFramesOfTheExcludedReplicaGetNoArchive) {
   return_excluded_replica("merge_verified");
   EXPECT_EQ(count_events("c", "unmerged_frames_found"), 1);
   EXPECT_EQ(run_controller_step(), "replica_readmitted");
+}
+
+TEST_F(MergeTest, OldPlaylistEndsOnlyOnceTheExcludedReplicaHasProvenItsEnd) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source").status, 503);
+  return_excluded_replica("merge_verified");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+}
+
+TEST_F(MergeTest, ExcludedReplicaServesEveryFrameThatARollbackLostUnderTheOldName) {
+  send_frames(25);
+  roll_back_frames(40);  // Lists segments 1 and 2.
+  const std::string body = nodes["c"].segments.at({{kChannelId, kSourceLog}, 1})->body();
+  merge_tails();
+  return_excluded_replica("unmerged_data_archived");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n3.seg\n#EXT-X-ENDLIST\n"));
+    EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 0).status, 200);
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1).body, body);
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 3).body, "60,61,62,63,64,");
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1).body, "20,21,22,23,24,");
+    for (const char* node_id : {"c", "z"}) start_node(node_id);
+    advance_time(1s);
+  }
+}
+
+TEST_F(MergeTest, ArchiveServesFinishedSegmentsWhileASurvivorIsDown) {
+  send_frames(25);
+  roll_back_frames(40);
+  merge_tails();
+  nodes["b"].core.reset();
+  return_excluded_replica("unmerged_data_archived");
+  EXPECT_THAT(*fetch(ViewerRequest::Kind::kSegment, "source", 2).body, testing::EndsWith(",59,"));
+  restart_process("b");
+  advance_time(5s);
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 3).body, "60,61,62,63,64,");
+}
+
+TEST_F(PartMergeTest, ExcludedReplicaServesThePartsThatARollbackLost) {
+  send_frames(20);
+  roll_back_frames(7);
+  merge_tails();
+  return_excluded_replica("unmerged_data_archived");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 1).body, "23,24,25,");
+  EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 1, 2).body, "26,");
 }
 
 TEST_F(MergeTest, RenditionThatIsAheadOfTheMergedFramesIsNotMerged) {

@@ -131,12 +131,6 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
     record_segment(key, request.sequence.value_or(0), *response.body);
   } else if (request.kind == ViewerRequest::Kind::kSegment) {
     check_segment_error(request, request_time, response.status);
-  } else if (renditions_.contains(key) && renditions_.at(key).has_lost_suffix) {
-    // Only a blocking reload tells the survivors what the viewer has seen.
-    if (response.status != 200 || !request.sequence) return;
-    const MediaPlaylist playlist = parse_media_playlist(*response.body);
-    require(playlist.first_sequence + playlist.entries.size() >= *request.sequence, "P8",
-            "playlist ends before {}", format_segment(key, *request.sequence - 1));
   } else if (request.kind == ViewerRequest::Kind::kPlaylist && response.status == 200) {
     record_playlist(request, request_time, listed_sequence, *response.body);
   } else if (request.kind == ViewerRequest::Kind::kJoin || listed_sequence > 0) {

@@ -40,10 +40,11 @@ std::uint32_t get_name_generation(const pb::ChannelConfig& config, LogNumber num
 }
 
 std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number, Epoch epoch,
-                               Sequence next_sequence) {
+                               MediaId next_part) {
   for (const pb::Merge& merge : config.merges()) {
     const pb::MergedLog& log = merge.logs(static_cast<int>(number));
-    if (epoch < merge.epoch() && next_sequence <= log.first_renamed_sequence()) {
+    if (epoch < merge.epoch() &&
+        next_part <= MediaId(log.first_renamed_sequence(), log.saved_part_count())) {
       return merge.number() - 1;
     }
   }

@@ -32,10 +32,10 @@ namespace vmesh {
                                                 const pb::Checkpoint& checkpoint,
                                                 std::uint32_t merge_number);
 
-// Returns the number of the last merge that renames the output of a record of log `number`, whose
-// checkpoint has `next_sequence`.
+// Returns the number of the last merge that renames the output of a record of log `number`, after
+// which `next_part` is the first unlisted part.
 [[nodiscard]] std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number,
-                                             Epoch epoch, Sequence next_sequence);
+                                             Epoch epoch, MediaId next_part);
 
 // True if a merge has given `sequence` to a later name. The excluded replica and a rolled-back one
 // may have listed any such number under `generation` before.

@@ -4,7 +4,9 @@
 #include "codec/media_config.h"
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/merge_archive.h"
 #include "core/merges.h"
+#include "core/rendition_names.h"
 #include "delivery/messages.h"
 #include "delivery/responses.h"
 #include "delivery/steering.h"
@@ -35,6 +37,22 @@ ViewerResponse create_initialization_response(const ViewerRequest& request) {
       create_text_response(request, codec::create_initialization_segment(*media));
   response.etag = encode_hex(compute_digest(*response.body));
   return response;
+}
+
+// Returns the archive of a recovery or a merge that answers `request`, or null.
+const pb::ChannelConfig* find_archive(const Directory& directory, const pb::ChannelConfig& config,
+                                      const ViewerRequest& request) {
+  std::optional<MediaId> media_id;
+  if (request.kind == ViewerRequest::Kind::kSegment) {
+    const Sequence sequence = request.sequence.value_or(0);
+    if (const auto* archive = directory.find_archive(config, sequence)) return archive;
+    media_id.emplace(sequence, request.part_index.value_or(MediaId::kWholeSegment));
+  }
+  if (config.merges().empty()) return nullptr;
+  const RenditionName name = parse_rendition_name(config, request.rendition);
+  const std::optional<ChannelId> archive_id =
+      find_merge_archive_id(config, name.number, name.generation, media_id);
+  return archive_id ? directory.find_channel(*archive_id) : nullptr;
 }
 
 }  // namespace
@@ -145,10 +163,7 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
 
 void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                                   MonotonicTime arrival_time) {
-  const pb::ChannelConfig* archive =
-      request.kind == ViewerRequest::Kind::kSegment
-          ? context_.get_directory().find_archive(config, request.sequence.value_or(0))
-          : nullptr;
+  const pb::ChannelConfig* archive = find_archive(context_.get_directory(), config, request);
   const Stream& stream =
       responder_.handle_request(request, archive != nullptr ? *archive : config, arrival_time);
   if (stream.is_busy()) busy_streams_.insert(stream.get_log_id());

@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/digest.h"
+#include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/rendition_names.h"
 #include "delivery/messages.h"
@@ -265,7 +266,11 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     return create_playlist_expired(request);
   }
   const bool has_parts = lists_parts(request, config);
-  if (const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation)) {
+  const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation);
+  if (!is_end_proven(config, stream.get_log_id().number, ended != nullptr ? *ended : *live_edge)) {
+    return create_shed(request);
+  }
+  if (ended != nullptr) {
     // The viewer has seen media that the merge lacks, so this playlist would go backwards.
     if (MediaId(request.sequence.value_or(0), request.part_index.value_or(0)) >
             get_next_part(*ended) &&

@@ -56,9 +56,15 @@ const pb::ChannelConfig& SegmentAssembler::get_config() const {
 
 std::uint32_t SegmentAssembler::get_merge_number(const pb::Record& record) const {
   const pb::Checkpoint& checkpoint = record.state().checkpoint();
-  // The old name may have served other parts of this segment, as it may have a whole segment.
-  const Sequence output_end = checkpoint.next_sequence() + (checkpoint.parts().count() > 0 ? 1 : 0);
-  return vmesh::get_merge_number(get_config(), log_id_.number, record.epoch(), output_end);
+  // A survivor may have applied the proven parts before the merge, so only a later part renames.
+  const pb::Chunk& chunk = record.chunk();
+  const bool adds_part =
+      chunk.has_part_end() && !(chunk.part_end().prefix().empty() && chunk.payload().empty());
+  const bool is_in_segment = checkpoint.parts().count() > 0;
+  const auto part_count =
+      static_cast<PartIndex>(is_in_segment ? parts_.size() + (adds_part ? 1 : 0) : 0);
+  return vmesh::get_merge_number(get_config(), log_id_.number, record.epoch(),
+                                 {checkpoint.next_sequence(), part_count});
 }
 
 std::uint32_t SegmentAssembler::get_generation(const pb::Record& record) const {
