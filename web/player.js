@@ -240,8 +240,8 @@ function handlePlaylist(_, { details }) {
 }
 
 function handleSegment(_, { frag }) {
-  addOrigin(frag.url);
   const level = hls.levels[frag.level];
+  if (frag.url) addOrigin(frag.url); // The segment of an open part has no URL yet.
   setText("node", level.pathwayId);
   setText("rendition", getRenditionName(level.uri));
 }

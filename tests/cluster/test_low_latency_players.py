@@ -76,7 +76,14 @@ def test_page_shows_parts_in_order_through_a_failover(browser, cluster, nodes):
     browser.wait_for_text("#status", "Live")
     Select(browser.find_element("#quality")).select_by_visible_text("144p")
     browser.wait_for_text("#rendition", "144p")
+    # hls.js catches the exceptions of the page's listeners.
+    browser.driver.execute_script("""
+        window.emptyUrlCount = 0;
+        window.URL = class extends URL {
+          constructor(url, base) { window.emptyUrlCount += !url; super(url, base); }
+        };""")
     check_parts_through_failover(browser, cluster, primary)
+    assert evaluate_video(browser, "window.emptyUrlCount") == 0
     assert browser.list_script_errors() == []
 
 

@@ -169,6 +169,14 @@ TEST_F(RequestCoalescerTest, GivesEachLateWaiterItsOwnTimeout) {
   EXPECT_THAT(send_response(second, 200, 6), ElementsAre(Pair(3, 200)));
 }
 
+TEST_F(RequestCoalescerTest, LatePlainReloadWaitsForOnlyOneTimeout) {
+  const RequestId first = submit_early_and_late(kPlaylist);
+  now_ += 2s;
+  EXPECT_THAT(send_response(first, 503), ElementsAre(Pair(1, 503)));
+  coalescer_.handle_tick(now_);
+  EXPECT_THAT(take_statuses(), ElementsAre(Pair(2, 503)));
+}
+
 TEST_F(RequestCoalescerTest, SeparatesSequenceFromOtherParameters) {
   submit_request(get_reload_target(3472328296227680626));  // Its bytes are "r1000000".
   submit_request(fmt::format("{}?rewind=1&from=1000000", kPlaylist));

@@ -105,8 +105,7 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   if (pending.late_waiters.empty()) return;
   const Duration wait_duration = now - pending.start_time;
   const bool is_valid = is_valid_for_late_request(resource, *rendered);
-  const bool is_timeout =
-      is_valid && rendered->status == 503 && wait_duration >= kMinExpiryInterval;
+  const bool is_timeout = rendered->status == 503 && wait_duration >= kMinExpiryInterval;
   if (is_valid && !is_timeout) return deliver_response(rendered, std::move(pending.late_waiters));
   PendingRequest& next = add_pending(std::move(pending.request), now);
   next.waiters = std::move(pending.late_waiters);
