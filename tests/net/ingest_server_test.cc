@@ -231,5 +231,11 @@ TEST(IngestServerSchedulingTest, OtherHandlersRunBetweenExpensiveMessages) {
   }
 }
 
+TEST_F(IngestServerTest, AcceptsAHelloBodyOfTheMaximumSize) {
+  TcpClient client(start_server());
+  client.send_bytes(encode_ingest_message(ingest::kHello, std::string(ingest::kMaxHelloSize, ' ')));
+  EXPECT_EQ(pop_message().body.size(), ingest::kMaxHelloSize);
+}
+
 }  // namespace
 }  // namespace vmesh::net

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <random>
 
+#include "ingest/media_segmenter.h"
 #include "source/normalizer.h"
 #include "support/media_samples.h"
 
@@ -61,8 +63,7 @@ struct Output {
   std::map<Ticks, Ticks> audio;
 };
 
-// Also checks that each picture is present, and that they are shown in capture order.
-Output normalize_packets(Packets packets) {
+Normalizer feed_normalizer(Packets packets) {
   std::ranges::stable_sort(packets, {}, &Packet::send_time);
   Normalizer normalizer(kMpegTsWrapPeriod);
   normalizer.set_audio_configuration("\x11\x90");
@@ -77,6 +78,12 @@ Output normalize_packets(Packets packets) {
     }
   }
   normalizer.finish();
+  return normalizer;
+}
+
+// Also checks that each picture is present, and that they are shown in capture order.
+Output normalize_packets(const Packets& packets) {
+  Normalizer normalizer = feed_normalizer(packets);
   const auto read_label = [](const std::string& data) {
     return std::stoll(data.substr(data.rfind('@') + 1));
   };
@@ -208,6 +215,31 @@ TEST(TimestampStepsTest, PicturesThatArriveAfterTheirPauseKeepTheirOrder) {
       if (packet.dts >= 3 * kSecond) packet.dts += pause;
     }
     expect_synchronization(normalize_packets(packets), pause + 5 * kSecond);
+  }
+}
+
+TEST(TimestampStepsTest, RandomStepsLoseNoPictureAndEndNoSession) {
+  std::mt19937 random(1);
+  const auto draw_value = [&](Ticks limit) { return static_cast<Ticks>(random()) % limit; };
+  for (int run = 0; run < 3000; ++run) {
+    SCOPED_TRACE(run);
+    Packets packets = create_clip(5, 0, draw_value(700) * kMs);
+    for (int count = 0; count < 3; ++count) {
+      const Ticks range = std::array{kSecond, 10 * kSecond, 2000 * kSecond}.at(draw_value(3));
+      const Ticks start_time = kSecond + draw_value(4 * kSecond);
+      const Ticks excluded_track = draw_value(4);
+      shift_packets(packets, draw_value(range) - range / 2, [&](const Packet& packet) {
+        return packet.send_time >= start_time && (packet.is_video ? 1 : 0) != excluded_track;
+      });
+    }
+    Normalizer normalizer = feed_normalizer(packets);
+    pb::FrameState state;
+    int picture_count = 0;
+    while (const auto frame = normalizer.pop_frame()) {
+      ASSERT_NO_THROW(state = ingest::add_media_frame(state, frame->SerializeAsString(), 0).after);
+      if (frame->has_video()) ++picture_count;
+    }
+    ASSERT_EQ(picture_count, 5 * 61);
   }
 }
 

@@ -17,6 +17,10 @@ using Units = std::vector<std::string>;
 
 constexpr std::size_t kPacketSize = 188;
 
+std::string get_media_program() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path() / "vmesh-media";
+}
+
 Units split_units(std::string_view data) {
   Units units;
   for (ByteReader reader(data, "a picture"); !reader.get_rest().empty();) {
@@ -68,8 +72,34 @@ std::size_t find_packet(std::string_view stream, std::string_view header, std::s
   return offset;
 }
 
+// Returns `stream` as the gateway passes it on, with a loss at the start of one picture.
+std::string create_srt_payloads(const std::string& stream, int lost_picture_index) {
+  std::string payloads;
+  int picture_index = -1;
+  for (std::size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
+    if (stream.compare(offset, 3, "\x47\x41\0"s) == 0) ++picture_index;
+    const std::uint16_t size = picture_index == lost_picture_index ? 0 : kPacketSize;
+    payloads.append(reinterpret_cast<const char*>(&size), sizeof(size));
+    payloads.append(stream, offset, size);
+    if (size == 0) ++picture_index;
+  }
+  return payloads;
+}
+
 class IrregularInputTest : public PipelineTest {
  protected:
+  // Returns the frames of about three loops of the file `name`.
+  [[nodiscard]] Frames demux_loop(const std::string& name) const {
+    const std::string output = run_command(fmt::format(
+        "'{0}' demux --loop {1} | head -c $((3 * $(wc -c <{1})))", get_media_program(), name));
+    Frames frames;
+    net::IngestParser parser;
+    for (std::string_view rest = output; const auto message = parser.parse_message(rest);) {
+      frames.emplace_back().ParseFromString(message->body);
+    }
+    return frames;
+  }
+
   // Publishes `frames` on a new channel, and compares its renditions with the file `name`.
   void expect_video(const Frames& frames, const std::string& name) const {
     Pipeline channel;
@@ -104,15 +134,8 @@ TEST_F(IrregularInputTest, FragmentedMp4KeepsAllItsAudio) {
 
 TEST_F(IrregularInputTest, LoopLastsAsLongAsItsLongerTrack) {
   encode_input(create_video_input(0.4) + create_audio_input(0.8), "in.mp4");
-  const auto program =
-      std::filesystem::read_symlink("/proc/self/exe").parent_path() / "vmesh-media";
-  const std::string output = run_command(fmt::format(
-      "'{}' demux --loop in.mp4 | head -c $((3 * $(wc -c <in.mp4)))", program.string()));
   std::vector<double> keyframe_times;
-  net::IngestParser parser;
-  for (std::string_view rest = output; const auto message = parser.parse_message(rest);) {
-    pb::MediaFrame frame;
-    ASSERT_TRUE(frame.ParseFromString(message->body));
+  for (const pb::MediaFrame& frame : demux_loop("in.mp4")) {
     if (frame.video().keyframe()) keyframe_times.push_back(frame.video().dts() / 90'000.0);
   }
   EXPECT_NEAR(keyframe_times.at(2), 1.64, 0.05);
@@ -219,16 +242,7 @@ TEST_F(IrregularInputTest, OpenGopResumesWithoutCorruptPicturesAfterAnSrtLoss) {
   const std::string stream = run_command("cat in.ts");
   const Pictures expected = decode_pictures("in.ts", kFit);
   for (const int lost_picture_index : {19, 36, 55}) {
-    std::string payloads;
-    int picture_index = -1;
-    for (std::size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
-      if (stream.compare(offset, 3, "\x47\x41\0"s) == 0) ++picture_index;
-      const std::uint16_t size = picture_index == lost_picture_index ? 0 : kPacketSize;
-      payloads.append(reinterpret_cast<const char*>(&size), sizeof(size));
-      payloads.append(stream, offset, size);
-      if (size == 0) ++picture_index;
-    }
-    write_input("payloads", payloads);
+    write_input("payloads", create_srt_payloads(stream, lost_picture_index));
     Pipeline channel;
     channel.publish_session(demux_output("cat payloads", "--srt"));
     const Pictures actual = decode_pictures(write_segments(channel.encode_rendition(kTranscoded)));
@@ -276,6 +290,97 @@ TEST_F(IrregularInputTest, PictureWithAFutureTimeDelaysNoLaterGop) {
   ASSERT_EQ(actual.size(), 30);
   for (int index = 15; index < 30; ++index)
     EXPECT_NEAR(actual[index].time_s, index / 15.0, kTimeTolerance);
+}
+
+// A session ends after 10 s without a frame.
+TEST_F(IrregularInputTest, FramesContinueWithoutAudioFromAnSrtLossToTheNextKeyframe) {
+  encode_input(create_video_input(18, "5") + "-g 80 -sc_threshold 0");
+  write_input("payloads", create_srt_payloads(run_command("cat in.ts"), 15));
+  const Frames frames = demux_output("cat payloads", "--srt");
+  std::int64_t previous_time = 0;
+  for (const pb::MediaFrame& frame : frames) {
+    const std::int64_t time = frame.has_video() ? frame.video().dts() : frame.hold_time();
+    ASSERT_LT(time - std::exchange(previous_time, time), 3 * 90'000);
+  }
+  EXPECT_GT(previous_time, 17 * 90'000);
+  publish_session(frames);
+  const Segments segments = encode_rendition(kTranscoded, 23);
+  expect_playable(segments);
+  EXPECT_GE(compute_psnr(decode_pictures(write_segments(segments)).back(),
+                         decode_pictures("in.ts", kFit).back()),
+            kMinPsnr);
+}
+
+TEST_F(IrregularInputTest, TransportStreamKeepsItsLastPictureOnlyIfThatIsWhole) {
+  encode_input(create_video_input(1) + "-vf noise=alls=9:allf=t -b_strategy 0");
+  const std::string stream = run_command("cat in.ts");
+  std::size_t end = find_packet(stream, "\x47\x41\0"s, 0);
+  for (std::size_t count = 1; count <= 9; ++count) {
+    end = find_packet(stream, "\x47\x41\0"s, end + kPacketSize);
+    if (count < 6) continue;
+    std::size_t last = end - kPacketSize;
+    while (stream.compare(last, 3, "\x47\1\0"s) != 0) last -= kPacketSize;
+    write_input("cut.ts", stream.substr(0, last - kPacketSize));
+    EXPECT_EQ(demux_file("cut.ts").size(), count - 1);
+    // Zeros after the picture replace the padding that marks its last packet.
+    std::string packet = stream.substr(last, kPacketSize);
+    if ((packet[3] & 0x20) != 0) packet.erase(4, 1 + static_cast<std::uint8_t>(packet[4]));
+    packet[3] &= ~0x20;
+    packet.resize(kPacketSize);
+    write_input("whole.ts", stream.substr(0, last).append(packet));
+    EXPECT_EQ(demux_file("whole.ts").size(), count);
+  }
+}
+
+TEST_F(IrregularInputTest, EmptyNonBlockingPipeIsNotTheEndOfTheInput) {
+  encode_input(create_video_input(2), "in.flv");
+  const std::string demux = fmt::format("'{}' demux -", get_media_program());
+  // dd sets O_NONBLOCK on the pipe.
+  EXPECT_EQ(run_command("(head -c 9000 in.flv; sleep 1; tail -c +9001 in.flv) | "
+                        "(dd iflag=nonblock count=0 status=none; " +
+                        demux + ")")
+                .size(),
+            run_command("cat in.flv | " + demux).size());
+}
+
+TEST_F(IrregularInputTest, ProgramThatMovesToOtherPidsAndBackLosesNoPicture) {
+  const std::string input = create_video_input(2) + create_audio_input(2);
+  encode_input(input);
+  encode_input(input + "-streamid 0:257 -streamid 1:258 -mpegts_pmt_start_pid 99", "moved.ts");
+  EXPECT_EQ(std::ranges::count_if(demux_file("in.ts moved.ts in.ts"), &pb::MediaFrame::has_video),
+            90);
+}
+
+TEST_F(IrregularInputTest, RecoveryPointAfterALoopOrASpliceIsAKeyframe) {
+  encode_input(create_video_input(0.8) + "-g 6 -x264-params open-gop=1:b-adapt=0:scenecut=0",
+               "whole.mp4");
+  run_ffmpeg(
+      "-ss 0.4 -i whole.mp4 -c copy in.mp4 -c copy -bsf:v h264_mp4toannexb,dump_extra in.ts");
+  for (const Frames& frames : {demux_loop("in.mp4"), demux_file("in.ts in.ts in.ts")}) {
+    Pipeline channel;
+    channel.publish_session(frames);
+    EXPECT_GE(channel.encode_rendition(kSource).back().discontinuity_sequence, 2);
+    EXPECT_GE(
+        std::ranges::count_if(frames, [](const auto& frame) { return frame.video().keyframe(); }),
+        3);
+  }
+}
+
+TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceChangesAtItsKeyframe) {
+  const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
+  encode_input(input);
+  encode_input(input + " -ac 6", "surround.ts");
+  publish_session(demux_file("in.ts surround.ts"));
+  const Segments segments = encode_rendition(kSource);
+  EXPECT_EQ(segments.size(), 2);
+  expect_playable(segments);
+}
+
+TEST_F(IrregularInputTest, SegmentThatEndsAtAPartBoundaryOverlapsNoDecodingTime) {
+  publish_input(create_video_input(4, "25") + "-g 48 -sc_threshold 0", "in.flv");
+  expect_pictures(
+      decode_pictures(write_segments(encode_rendition(kTranscoded, 0, /*has_parts=*/true))),
+      decode_pictures("in.flv", kFit));
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ extern "C" {
 #include "media/stream_input.h"
 #include "media/stream_selection.h"
 #include "media/timestamp_generator.h"
+#include "media/truncation_filter.h"
 #include "net/ingest_framing.h"
 #include "source/normalizer.h"
 #include "system/file_descriptor.h"
@@ -100,6 +101,7 @@ class Demuxer {
                     options_.is_srt ? " in MPEG-TS" : "");
       }
       loop_offset_ += get_loop_duration();
+      normalizer_.mark_video_loss();  // The first picture does not follow the last.
     } while (options_.loops);
   }
 
@@ -137,6 +139,8 @@ class Demuxer {
     for (std::optional<std::string> prefix = ""; prefix; awaits_keyframe_ = true) {
       StreamInput input(descriptor, options_.is_srt, *prefix);
       read_container(open_container(&input, format), &input);
+      check_status(input.get_status(), "read", options_.path);
+      has_unreported_loss_ |= input.has_reached_loss();
       prefix = input.take_remainder();
       format = "mpegts";
     }
@@ -162,6 +166,7 @@ class Demuxer {
 
   void read_container(const Container& context, StreamInput* input) {
     EditFilter edit_filter;
+    TruncationFilter truncation_filter;
     std::optional<Mp4Interleaver> interleaver;
     if (context->iformat == av_find_input_format("mp4")) interleaver.emplace(*context, input);
     const auto drain_interleaver = [&](bool is_finished) {
@@ -187,12 +192,19 @@ class Demuxer {
       if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
         throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
       }
+      if (is_video && input != nullptr)
+        packet = truncation_filter.filter_picture(std::move(packet), input->may_be_truncated());
+      if (!packet) continue;
       for (Packet& visible : edit_filter.filter_packet(std::move(packet), is_video)) {
         convert_times(stream, *visible);
         interleaver ? interleaver->add_packet(std::move(visible))
                     : repair_packet(*context, std::move(visible));
       }
       drain_interleaver(false);
+    }
+    if (const Packet packet = truncation_filter.take_last_picture()) {
+      convert_times(*context->streams[packet->stream_index], *packet);
+      add_packet(*context, *packet);
     }
     drain_interleaver(true);
     if (const auto generator = std::exchange(timestamp_generator_, nullptr)) {
@@ -235,8 +247,7 @@ class Demuxer {
     const AVStream& stream = *context.streams[packet.stream_index];
     const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
     update_configuration(stream, packet, is_video);
-    if (is_video && awaits_keyframe_) {
-      if ((packet.flags & AV_PKT_FLAG_KEY) == 0) return;
+    if (is_video && awaits_keyframe_ && (packet.flags & AV_PKT_FLAG_KEY) != 0) {
       awaits_keyframe_ = false;
       normalizer_.mark_video_loss();
     }
@@ -248,7 +259,9 @@ class Demuxer {
       range.duration = *dts + packet.duration - *range.start_time;
     }
     const std::string_view bytes = to_view(packet.data, packet.size);
-    if (is_video) {
+    if (is_video && awaits_keyframe_) {
+      if (dts) normalizer_.skip_video(*dts);
+    } else if (is_video) {
       normalizer_.add_video(bytes, dts ? dts : pts, pts && dts ? *pts - *dts : 0);
     } else {
       normalizer_.add_audio(bytes, pts);
@@ -285,7 +298,8 @@ class Demuxer {
   }
 
   void write_frames() {
-    while (const std::optional<pb::MediaFrame> frame = normalizer_.pop_frame()) {
+    while (std::optional<pb::MediaFrame> frame = normalizer_.pop_frame()) {
+      frame->set_reports_loss(std::exchange(has_unreported_loss_, false));
       const double seconds =
           frame->has_video() || frame->has_hold_time()
               ? static_cast<double>(frame->has_video() ? frame->video().dts()
@@ -309,6 +323,7 @@ class Demuxer {
   std::array<int, 2> stream_indexes_{};      // Of video and audio, or -1.
   std::optional<MonotonicTime> start_time_;  // Of the first frame.
   bool awaits_keyframe_ = false;             // Pictures before it would refer to missing ones.
+  bool has_unreported_loss_ = false;
   AacValidator aac_validator_;
   std::unique_ptr<TimestampGenerator>
       timestamp_generator_;  // Null before a container's first picture.

@@ -27,21 +27,37 @@ unsigned get_low_bits(std::string_view bytes, std::size_t index, unsigned bit_co
   return (get_byte(bytes, index) << 8U | get_byte(bytes, index + 1)) & ((1U << bit_count) - 1);
 }
 
-// Returns the stream type of each PID, if `section` is a whole, current program map section.
-std::optional<std::map<unsigned, unsigned>> parse_program_map(std::string_view section) {
-  constexpr std::size_t kHeaderSize = 12;
-  constexpr std::size_t kEntrySize = 5;
+// Returns `section` without its checksum, or nothing unless it is whole and current.
+std::optional<std::string_view> verify_section(std::string_view section) {
+  constexpr std::size_t kMinSize = 16;  // Of either table, with one program.
   constexpr std::size_t kCrcSize = 4;
-  if (section.size() < kHeaderSize || (get_byte(section, 5) & 1U) == 0) return std::nullopt;
+  if (section.size() < kMinSize || (get_byte(section, 5) & 1U) == 0) return std::nullopt;
   const std::size_t size = 3 + get_low_bits(section, 1, 12);
-  if (size > section.size() ||
+  if (size < kMinSize || size > section.size() ||
       av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX,
              reinterpret_cast<const std::uint8_t*>(section.data()), size) != 0) {
     return std::nullopt;
   }
+  return section.substr(0, size - kCrcSize);
+}
+
+// Returns the PIDs of the program map tables, unless the table has further sections.
+std::optional<std::set<unsigned>> parse_association_table(std::string_view section) {
+  if (get_byte(section, 7) != 0) return std::nullopt;
+  std::set<unsigned> pids;
+  for (std::size_t index = 10; index + 2 <= section.size(); index += 4) {
+    pids.insert(get_low_bits(section, index, 13));
+  }
+  return pids;
+}
+
+// Returns the stream type of each PID.
+std::map<unsigned, unsigned> parse_program_map(std::string_view section) {
+  constexpr std::size_t kHeaderSize = 12;
+  constexpr std::size_t kEntrySize = 5;
   std::map<unsigned, unsigned> types;
   for (std::size_t index = kHeaderSize + get_low_bits(section, 10, 12);
-       index + kEntrySize + kCrcSize <= size;
+       index + kEntrySize <= section.size();
        index += kEntrySize + get_low_bits(section, index + 3, 12)) {
     types[get_low_bits(section, index + 1, 13)] = get_byte(section, index);
   }
@@ -63,7 +79,9 @@ struct TransportPacket {
       const std::string_view section =
           header.substr(std::min<std::size_t>(1 + get_byte(header, 0), header.size()));
       starts_program_map = section.starts_with(kProgramMapTableId);
-      if (starts_program_map) stream_types = parse_program_map(section);
+      const std::optional<std::string_view> table = verify_section(section);
+      if (table && starts_program_map) stream_types = parse_program_map(*table);
+      if (table && pid == kAssociationTablePid) table_pids = parse_association_table(*table);
       return;
     }
     starts_video = (get_byte(header, 3) & 0xf0U) == 0xe0;
@@ -82,6 +100,7 @@ struct TransportPacket {
   bool starts_program_map = false;
   std::optional<std::int64_t> audio_time;
   std::optional<std::map<unsigned, unsigned>> stream_types;
+  std::optional<std::set<unsigned>> table_pids;
 };
 
 }  // namespace
@@ -107,8 +126,18 @@ void PesTracker::add_packet(std::string_view packet) {
   }
 }
 
+bool PesTracker::has_incomplete_picture() const {
+  return std::ranges::any_of(video_pids_,
+                             [&](unsigned pid) { return incomplete_pids_.contains(pid); });
+}
+
 bool PesTracker::replaces_stream(std::string_view packet) const {
   const TransportPacket parsed(packet);
+  if (parsed.table_pids) {
+    return std::ranges::any_of(stream_types_, [&pids = *parsed.table_pids](const auto& table) {
+      return !pids.contains(table.first);
+    });
+  }
   if (!parsed.stream_types || !stream_types_.contains(parsed.pid)) return false;
   return std::ranges::any_of(
       stream_types_.at(parsed.pid), [&, &types = *parsed.stream_types](const auto& stream) {

@@ -25,7 +25,8 @@ class PesTracker {
   // True if `packet` shows that the audio continues without the video.
   [[nodiscard]] bool shows_video_pause(std::string_view packet) const;
   [[nodiscard]] bool has_incomplete_packet() const { return !incomplete_pids_.empty(); }
-  // True if `packet` is a program map table that changes a PID's stream type, or removes its video.
+  [[nodiscard]] bool has_incomplete_picture() const;
+  // True if `packet` is a table that changes a PID's stream type, or removes video or a program.
   [[nodiscard]] bool replaces_stream(std::string_view packet) const;
   void flush() { has_video_ = false; }
 

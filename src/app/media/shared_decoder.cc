@@ -118,8 +118,11 @@ std::shared_future<SharedDecoder::Result> SharedDecoder::fetch_result(
 SharedDecoder::Result SharedDecoder::run_decoder(std::unique_ptr<VideoDecoder> decoder,
                                                  const Call& call, const pb::VideoPacket* packet,
                                                  std::size_t rendition_count) const {
-  if (!call.state && (!decoder || decoder->get_thread_count() != options_->thread_count ||
-                      decoder->get_configuration() != options_->configuration)) {
+  // Only an IDR picture resets all of a decoder's state.
+  const bool is_recovery_point = packet != nullptr && packet->recovery_point();
+  if (!call.state &&
+      (!decoder || is_recovery_point || decoder->get_thread_count() != options_->thread_count ||
+       decoder->get_configuration() != options_->configuration)) {
     decoder = std::make_unique<VideoDecoder>(options_->configuration, options_->thread_count,
                                              options_->is_replay);
   }

@@ -9,6 +9,7 @@ extern "C" {
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <new>
 #include <utility>
 
@@ -21,22 +22,9 @@ constexpr std::size_t kPacketSize = PesTracker::kPacketSize;
 // libavformat reads this much of MPEG-TS before it returns a packet.
 constexpr std::size_t kProbeSize = 8192;
 
-// Returns fewer than `min_size` bytes only at the end of the input.
-std::string read_bytes(int descriptor, std::size_t min_size, std::size_t max_size) {
-  std::string bytes(max_size, '\0');
-  std::size_t size = 0;
-  while (size < min_size) {
-    const ssize_t count = ::read(descriptor, &bytes[size], max_size - size);
-    if (count <= 0) break;
-    size += count;
-  }
-  bytes.resize(size);
-  return bytes;
-}
-
-bool is_idle(int descriptor) {
+bool is_idle(int descriptor, int timeout_ms = kIdleTimeoutMs) {
   pollfd request{.fd = descriptor, .events = POLLIN};
-  return ::poll(&request, 1, kIdleTimeoutMs) == 0;
+  return ::poll(&request, 1, timeout_ms) == 0;
 }
 
 }  // namespace
@@ -75,12 +63,13 @@ int StreamInput::read_data(std::span<std::uint8_t> output) {
     scan_packets();
     if (!ready_.empty() || is_paused_) break;
     if (has_reached_table_) {
-      has_reached_loss_ = tracker_.has_incomplete_packet();
+      has_ended_ = true;
       break;
     }
     if (is_transport_stream_ && tracker_.can_flush() && is_idle(descriptor_)) {
       begin_pause();
     } else if (!receive_data()) {
+      has_ended_ = true;
       break;
     }
   }
@@ -91,17 +80,30 @@ int StreamInput::read_data(std::span<std::uint8_t> output) {
   return size == 0 ? AVERROR_EOF : static_cast<int>(size);
 }
 
+std::string StreamInput::read_bytes(std::size_t min_size, std::size_t max_size) {
+  std::string bytes(max_size, '\0');
+  std::size_t size = 0;
+  while (size < min_size) {
+    const ssize_t count = ::read(descriptor_, &bytes[size], max_size - size);
+    if (count < 0 && (errno == EAGAIN || errno == EINTR) && !is_idle(descriptor_, -1)) continue;
+    if (count < 0) status_ = AVERROR(errno);
+    if (count <= 0) break;
+    size += count;
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
 bool StreamInput::receive_data() {
   PayloadSize size = 0;
   if (is_srt_) {
     if (has_reached_loss_) return false;
-    const std::string header = read_bytes(descriptor_, sizeof(size), sizeof(size));
+    const std::string header = read_bytes(sizeof(size), sizeof(size));
     if (header.size() < sizeof(size)) return false;
     header.copy(reinterpret_cast<char*>(&size), sizeof(size));
     has_reached_loss_ = size == 0;
   }
-  const std::string bytes =
-      is_srt_ ? read_bytes(descriptor_, size, size) : read_bytes(descriptor_, 1, kBufferSize);
+  const std::string bytes = is_srt_ ? read_bytes(size, size) : read_bytes(1, kBufferSize);
   received_ += bytes;
   return !bytes.empty();
 }

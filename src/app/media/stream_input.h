@@ -32,6 +32,12 @@ class StreamInput {
   [[nodiscard]] AVIOContext* get_context() const { return context_; }
   // True once the reader has reached the loss. What it has buffered is then incomplete.
   [[nodiscard]] bool has_reached_loss() const { return has_reached_loss_; }
+  // True once the input has ended, if its last picture had no padding.
+  [[nodiscard]] bool may_be_truncated() const {
+    return has_ended_ && tracker_.has_incomplete_picture();
+  }
+  // The AVERROR value of a failed read, which ends the input, or else 0.
+  [[nodiscard]] int get_status() const { return status_; }
   // Call at the end of this input. Returns the prefix of the next one, if the stream continues.
   [[nodiscard]] std::optional<std::string> take_remainder();
   // Call after AVERROR_EOF. Returns true if that was only a pause.
@@ -41,6 +47,8 @@ class StreamInput {
 
  private:
   int read_data(std::span<std::uint8_t> output);
+  // Returns fewer than `min_size` bytes only at the end of the input.
+  [[nodiscard]] std::string read_bytes(std::size_t min_size, std::size_t max_size);
   // Returns false at the end of the input, or at a loss.
   [[nodiscard]] bool receive_data();
   // Moves complete packets from received_ to ready_, up to a pause of the video.
@@ -55,6 +63,8 @@ class StreamInput {
   std::size_t total_size_ = 0;  // That libavformat has read.
   PesTracker tracker_;
   bool is_transport_stream_ = true;  // Until a packet lacks its sync byte.
+  int status_ = 0;
+  bool has_ended_ = false;
   bool is_paused_ = false;
   bool has_reached_loss_ = false;
   bool has_reached_table_ = false;  // It is at the front of received_.

@@ -63,6 +63,18 @@ bool FrameBuilder::accept_picture(Video& video) {
               kKeyframeTimeout / kTicksPerSecond);
 }
 
+void FrameBuilder::skip_video(Ticks time) {
+  if (mode_ != Mode::kVideo) return;
+  const Ticks end_time = std::min(time - kMaxSkew, last_video_time_.value_or(0) + kMaxHoldDuration);
+  const Ticks duration = std::max(frame_duration_, kMinHoldFrameDuration);
+  if (!pending_audio_.empty() && pending_audio_.back().time > end_time) return;
+  while (frame_time_ + frame_duration_ < end_time) {
+    frame_time_ += frame_duration_;
+    is_holding_ = true;
+    emit_frame(duration, frame_time_ + duration).set_hold_time(frame_time_ - origin_);
+  }
+}
+
 void FrameBuilder::add_audio(Audio audio) {
   const Ticks time = audio.time;
   if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.pop_front();
@@ -136,6 +148,13 @@ Ticks FrameBuilder::get_pending_audio_duration() const {
 
 void FrameBuilder::emit_video_frame(Video video) {
   Picture& picture = video.picture;
+  const bool starts_video = !config_.has_video();
+  if (picture.is_keyframe && config_.has_video() && !pending_audio_.empty() &&
+      pending_audio_.front().format == audio_format_ &&
+      pending_audio_.back().format != audio_format_) {
+    // The old format's last packets join the previous picture, so that the new one starts here.
+    emit_frame(frame_duration_, kEndOfTime).set_hold_time(frame_time_ - origin_);
+  }
   const bool changes_display =
       video.display.SerializeAsString() != config_.video().display().SerializeAsString();
   if (picture.config && picture.is_keyframe) *config_.mutable_video() = *picture.config;
@@ -155,7 +174,8 @@ void FrameBuilder::emit_video_frame(Video video) {
   packet.set_dts(frame_time_ - origin_);
   packet.set_composition_offset(static_cast<std::int32_t>(output.composition_offset));
   packet.set_keyframe(picture.is_keyframe);
-  packet.set_recovery_point(picture.config && !picture.is_keyframe);
+  // A keyframe that is also a recovery point needs a new decoder.
+  packet.set_recovery_point(picture.config && !picture.is_idr && !starts_video);
 }
 
 // Hold frames continue the video's cadence up to `end_time`, except where the audio pauses too.

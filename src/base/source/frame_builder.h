@@ -32,6 +32,8 @@ class FrameBuilder {
 
   // Throws Error("gop_too_long") after 20 s of pictures at none of which decoding can start.
   void add_video(Video video);
+  // Notes a picture that cannot be decoded. Without audio, hold frames then follow such pictures.
+  void skip_video(Ticks time);
   void add_audio(Audio audio);
   // Releases the packets that wait for the other track.
   void finish();

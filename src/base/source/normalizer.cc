@@ -1,6 +1,7 @@
 #include "source/normalizer.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "codec/display.h"
@@ -38,6 +39,11 @@ void Normalizer::add_video(std::string_view bytes, std::optional<Ticks> dts,
                .timestamp = dts,
                .composition_offset = composition_offset,
                .is_keyframe = is_keyframe});
+}
+
+void Normalizer::skip_video(Ticks dts) {
+  std::ignore = extend_open_picture({});
+  hold_packet({FrameBuilder::Video(), input_position_}, {.is_video = true, .timestamp = dts});
 }
 
 bool Normalizer::extend_open_picture(const Picture& picture) {
@@ -79,13 +85,14 @@ void Normalizer::hold_packet(HeldPacket packet, const Timeline::Packet& timestam
   release_packets(false);
 }
 
-void Normalizer::release_packets(bool is_finished) {
+std::vector<Normalizer::Media> Normalizer::take_timed_packets(bool is_finished) {
+  std::vector<Media> packets;
   while (!held_packets_.empty()) {
     const bool may_wait =
         !is_finished && held_byte_count_ < kMaxHeldByteCount && !timeline_.is_lookahead_full();
-    if (may_wait && held_packets_.front().is_open) return;
+    if (may_wait && held_packets_.front().is_open) break;
     const std::optional<Timeline::Timing> timing = timeline_.pop_timing(may_wait);
-    if (!timing) return;
+    if (!timing) break;
     HeldPacket packet = std::move(held_packets_.front());
     held_packets_.pop_front();
     held_byte_count_ -= packet.byte_count;
@@ -93,11 +100,39 @@ void Normalizer::release_packets(bool is_finished) {
       video->time = timing->time;
       video->composition_offset = timing->composition_offset;
       video->duration = timeline_.get_frame_duration();
-      builder_.add_video(std::move(*video));
-    } else if (!timing->is_dropped) {
-      auto& audio = std::get<FrameBuilder::Audio>(packet.media);
-      audio.time = timing->time;
-      builder_.add_audio(std::move(audio));
+      // A recovery point after a splice must not refer to the pictures before it.
+      video->picture.is_keyframe |= timing->follows_jump && video->picture.config.has_value();
+    } else {
+      std::get<FrameBuilder::Audio>(packet.media).time = timing->time;
+    }
+    if (!timing->is_dropped) packets.push_back(std::move(packet.media));
+  }
+  return packets;
+}
+
+void Normalizer::release_packets(bool is_finished) {
+  std::vector<Media> packets = take_timed_packets(is_finished);
+  // The pictures after a splice have waited for its audio. If that has a new format, it goes first,
+  // so that the discontinuity precedes the keyframe.
+  auto keyframe = packets.end();
+  for (auto packet = packets.begin(); packet != packets.end(); ++packet) {
+    if (const auto* video = std::get_if<FrameBuilder::Video>(&*packet)) {
+      if (video->picture.is_keyframe) keyframe = std::min(keyframe, packet);
+    } else if (const AacFormat& format = std::get<FrameBuilder::Audio>(*packet).format;
+               format != audio_format_) {
+      const bool is_first = std::exchange(audio_format_, format) == AacFormat();
+      if (is_first || keyframe > packet) continue;
+      std::stable_partition(
+          std::exchange(keyframe, packets.end()), packet + 1,
+          [](const Media& media) { return std::holds_alternative<FrameBuilder::Audio>(media); });
+    }
+  }
+  for (Media& packet : packets) {
+    if (auto* video = std::get_if<FrameBuilder::Video>(&packet)) {
+      video->picture.data.empty() ? builder_.skip_video(video->time)
+                                  : builder_.add_video(std::move(*video));
+    } else {
+      builder_.add_audio(std::get<FrameBuilder::Audio>(std::move(packet)));
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "core/error.h"
 #include "source/frame_builder.h"
@@ -24,6 +25,8 @@ class Normalizer {
   void set_display(pb::Display display) { display_ = std::move(display); }
   // The slices of a picture, and the two fields of a frame, become one packet.
   void add_video(std::string_view bytes, std::optional<Ticks> dts, Ticks composition_offset);
+  // Replaces a picture whose references were lost. Its time keeps the session alive.
+  void skip_video(Ticks dts);
   // Pictures were lost. The next recovery point becomes a keyframe.
   void mark_video_loss() { h264_.mark_loss(); }
 
@@ -42,8 +45,9 @@ class Normalizer {
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
 
  private:
+  using Media = std::variant<FrameBuilder::Video, FrameBuilder::Audio>;
   struct HeldPacket {
-    std::variant<FrameBuilder::Video, FrameBuilder::Audio> media;
+    Media media;
     std::uint64_t input_position = 0;
     std::size_t byte_count = 0;
     bool is_open = false;  // A further slice or field may belong to it.
@@ -52,6 +56,7 @@ class Normalizer {
   // Returns false if `picture` starts a new frame.
   [[nodiscard]] bool extend_open_picture(const Picture& picture);
   void hold_packet(HeldPacket packet, const Timeline::Packet& timestamps);
+  [[nodiscard]] std::vector<Media> take_timed_packets(bool is_finished);
   void release_packets(bool is_finished);
 
   H264Reader h264_;
@@ -60,6 +65,7 @@ class Normalizer {
   std::deque<HeldPacket> held_packets_;  // One for each packet in timeline_.
   std::size_t held_byte_count_ = 0;
   std::uint64_t input_position_ = 0;
+  AacFormat audio_format_;  // Of the last released packet.
   bool has_keyframe_ = false;
   std::uint64_t sliceless_packet_count_ = 0;
   bool splits_access_units_ = false;  // The sender has sent a packet without a slice.

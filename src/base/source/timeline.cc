@@ -223,7 +223,9 @@ Timeline::Timing Timeline::map_video(const Packet& packet, Ticks time, bool has_
   video_.last_time = time;
   video_.next_time = time + frame_duration_;
   const PictureTime output = retimer_.map_picture(input, packet.is_keyframe);
-  return {output.time, output.composition_offset};
+  return {.time = output.time,
+          .composition_offset = output.composition_offset,
+          .follows_jump = has_new_offset};
 }
 
 // The estimate is the mean of the intervals near the median, so a dropped frame does not affect it.

@@ -41,7 +41,7 @@ class NativeTranslator : public IngestTranslator {
   [[nodiscard]] std::string_view get_opening_name() const override { return "HELLO"; }
 
  private:
-  IngestParser parser_{ingest::kMaxHelloSize};
+  IngestParser parser_{1 + ingest::kMaxHelloSize};  // The length includes the type.
 };
 
 }  // namespace vmesh::net

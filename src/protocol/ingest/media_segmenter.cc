@@ -145,7 +145,9 @@ class FrameStep {
     }
     if (media_.is_segment_complete()) end_segment_before();
     media_.set_awaits_picture(false);
-    if (changes_config && (frame_.video().keyframe() || !config.has_video())) {
+    // Without an IDR picture, only a discontinuity resets a player's decoder.
+    const bool restarts_video = frame_.video().keyframe() && frame_.video().recovery_point();
+    if (restarts_video || (changes_config && (frame_.video().keyframe() || !config.has_video()))) {
       if (!begins_session) begin_discontinuity();
       *media_.mutable_config() = config;
       restart_timeline(begins_session, unix_time_ms);
@@ -153,6 +155,10 @@ class FrameStep {
       continue_timeline(unix_time_ms);
       if (changes_config) {
         begin_discontinuity();
+        if (before_ && config.audio().audio_specific_config() !=
+                           media_.config().audio().audio_specific_config()) {
+          before_->mutable_media()->set_ends_audio(true);
+        }
         *media_.mutable_config() = config;
       }
     }
