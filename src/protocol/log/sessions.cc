@@ -3,6 +3,17 @@
 #include "core/merges.h"
 
 namespace vmesh::log {
+namespace {
+
+// No picture and no audio can follow a session's last segment.
+void end_last_segment(pb::FrameState& state) {
+  end_segment(state);
+  if (!state.has_media()) return;
+  state.mutable_media()->clear_awaits_picture();
+  state.mutable_media()->set_ends_audio(true);
+}
+
+}  // namespace
 
 std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
                                               std::uint64_t session_id) {
@@ -27,12 +38,9 @@ void end_segment(pb::FrameState& state) {
 void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms) {
   state.mutable_end()->set_cause(cause);
   state.mutable_end()->set_unix_time_ms(unix_time_ms);
-  end_segment(state);
+  end_last_segment(state);
   state.set_open(false);
   state.clear_timeout_epoch();
-  if (!state.has_media()) return;
-  state.mutable_media()->clear_awaits_picture();
-  state.mutable_media()->set_ends_audio(true);
 }
 
 bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state) {
@@ -50,6 +58,8 @@ void begin_broadcast(pb::FrameState& state) {
   if (!state.broadcast().ended()) return;
   state.mutable_broadcast()->set_ended(false);
   state.mutable_broadcast()->set_number(state.broadcast().number() + 1);
+  // Its playlists are new, so its dates need not follow the previous broadcast's.
+  if (state.has_media()) state.mutable_media()->clear_unix_time_offset_ms();
 }
 
 bool can_continue_session(const pb::ChannelConfig& config, const pb::FrameState& state,
@@ -79,7 +89,7 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id) {
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps) {
   continue_session(first_record, session_id);
   pb::FrameState& state = *first_record.mutable_state()->mutable_frames();
-  end_segment(state);
+  end_last_segment(state);
   if (state.next_frame_index() > 0) {
     state.set_discontinuity_sequence(state.discontinuity_sequence() + 1);
   }
