@@ -205,7 +205,7 @@ def test_rendition_returns_inside_a_gop_after_a_long_pause(cluster, create_clip)
     assert decode_indexes(join_segments(segments)) == list(range(8, 24))
 
 
-def test_decoder_crash_is_concealed_and_reported_and_does_not_affect_another_channel(
+def test_decoder_crash_loses_no_picture_and_does_not_affect_another_channel(
     unstarted_cluster, create_clip
 ):
     cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
@@ -235,12 +235,10 @@ def test_decoder_crash_is_concealed_and_reported_and_does_not_affect_another_cha
         publisher.join()
         check_content(clip, fetch_playlist(node, f"{name}/72p", 3))
         assert "last_error" not in cluster.show_channel(name)["renditions"]["72p"]
-    indexes = decode_indexes(join_segments(fetch_renditions(cluster, 3)["144p"]))
-    assert all(index in (expected, 0) for expected, index in enumerate(indexes))
-    assert indexes.count(0) > 1 and len(indexes) == 210 and indexes[180:] == list(range(180, 210))
+    check_content(clip, fetch_renditions(cluster, 3)["144p"])
     after = show_rendition(cluster, "144p")
     assert after["epoch"] == before["epoch"]
-    assert after["last_error"] == "worker_failed: vmesh-media was terminated by SIGABRT"
+    assert "last_error" not in after
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])

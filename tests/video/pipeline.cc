@@ -57,6 +57,7 @@ bool Rendition::encode_record() {
   }
   const codec::EncoderOutput output = encoder_->encode(job);
   if (output.needs_replay) {
+    if (!output.state.empty()) parameters_.state = output.state;
     take_over();
     return false;
   }

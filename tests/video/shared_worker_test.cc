@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <list>
 #include <random>
 #include <thread>
 
@@ -60,7 +61,7 @@ TEST_F(SharedWorkerTest, StoppedOrKilledWorkerIsReplacedAndLosesNoPicture) {
   publish_input(create_video_input(3));
   const Pictures expected = decode_pictures("in.ts", kFit);
   std::array renditions = {start_rendition(kTranscoded), start_rendition(kTranscoded)};
-  for (const int signal_number : {SIGSTOP, SIGKILL}) {
+  for (const int signal_number : {SIGSTOP, SIGKILL, SIGSYS}) {
     for (int index = 0; index < 10; ++index) {
       for (Rendition& rendition : renditions) ASSERT_TRUE(rendition.encode_record());
     }
@@ -74,6 +75,28 @@ TEST_F(SharedWorkerTest, StoppedOrKilledWorkerIsReplacedAndLosesNoPicture) {
   for (Rendition& rendition : renditions) {
     while (!rendition.has_finished()) ASSERT_TRUE(rendition.encode_record());
     expect_pictures(decode_pictures(write_segments(rendition.get_segments())), expected);
+  }
+}
+
+TEST_F(SharedWorkerTest, FailureThatRepeatsWithoutProgressIsConcealed) {
+  publish_input(create_video_input(1));
+  std::list<Rendition> renditions;  // They keep the worker, so that only one child exists.
+  for (const auto& [signal_number, replay_count] : {std::pair{SIGSYS, 1}, {SIGKILL, 5}}) {
+    Rendition& rendition = renditions.emplace_back(start_rendition(kTranscoded));
+    ASSERT_TRUE(rendition.encode_record());
+    const auto kill_worker = [](int number) {
+      const pid_t pid = find_worker_pid();
+      siginfo_t status{};
+      ASSERT_TRUE(kill(pid, number) == 0 && waitid(P_PID, pid, &status, WEXITED | WNOWAIT) == 0);
+    };
+    for (int count = 0; count < replay_count; ++count) {
+      kill_worker(signal_number);
+      ASSERT_FALSE(rendition.encode_record());
+    }
+    kill_worker(signal_number);
+    EXPECT_THAT([&] { rendition.encode_record(); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    testing::StartsWith("worker_failed: vmesh-media was terminated by SIG")));
   }
 }
 

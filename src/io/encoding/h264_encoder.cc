@@ -23,6 +23,13 @@ constexpr std::int64_t kPlaceholderFrameDuration = kTicksPerSecond / 5;
 // Covers the jitter of timestamps. ffmpeg delays all video by the largest negative composition
 // offset.
 constexpr std::int64_t kMaxDecodingDelay = kTicksPerSecond / 100;
+constexpr std::int64_t kMinSampleDuration = 4;
+
+// Returns how many replays may fail without progress before the input is taken to be the cause.
+std::uint32_t get_max_replay_count(const Error& error) {
+  if (error.get_code() == kWorkerLost) return 5;
+  return error.get_code() == kWorkerCrashed ? 1 : 0;
+}
 
 // Returns `video` with the sample aspect ratio of its SPS, unless the container gave another.
 pb::VideoConfig resolve_aspect_ratio(pb::VideoConfig video) {
@@ -72,9 +79,10 @@ class H264Encoder final : public Encoder {
     state_.set_version(kStateVersion);
     // Since release 0.3.0, each frame sets one of these fields.
     if (!parameters.state.empty() && state_.frame_duration() == 0 &&
-        state_.audio_arrival_time() == 0) {
+        state_.audio_arrival_time() == 0 && state_.worker_failure_count() == 0) {
       state_.set_omits_placeholder_tracks(true);
     }
+    parameters_.state = state_.SerializeAsString();
   }
 
   EncoderOutput encode(const EncoderJob& job) override {
@@ -97,9 +105,13 @@ class H264Encoder final : public Encoder {
     } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
-    if (needs_replay_) return {.warning = std::move(output.warning), .needs_replay = true};
+    if (needs_replay_) {
+      return {
+          .state = parameters_.state, .warning = std::move(output.warning), .needs_replay = true};
+    }
     if (job.ends_segment || job.part_index) finish_fragment(job, output);
-    output.state = state_.SerializeAsString();
+    if (!job.replay) state_.clear_worker_failure_count();
+    output.state = parameters_.state = state_.SerializeAsString();
     return output;
   }
 
@@ -185,9 +197,10 @@ class H264Encoder final : public Encoder {
         output.warning = "decoder_error: " + response.decoder_error();
       }
     } catch (const Error& error) {
-      output.warning = error.what();
-      needs_replay_ = error.get_code() == kWorkerLost;
-      if (needs_replay_) return;
+      needs_replay_ = state_.worker_failure_count() < get_max_replay_count(error);
+      output.warning =
+          needs_replay_ ? error.what() : fmt::format("worker_failed: {}", error.get_message());
+      if (needs_replay_) return count_worker_failure();
       state_.set_failure_time(job.media.frame_time());
       request.set_conceal(true);
       response = call_worker(request);
@@ -212,6 +225,14 @@ class H264Encoder final : public Encoder {
     } else if (record != state_.avc_decoder_configuration() || !state_.parameter_sets().empty()) {
       state_.set_parameter_sets(extract_parameter_sets(record));
     }
+  }
+
+  // The count is part of the state, so that it survives the replay and a takeover.
+  void count_worker_failure() {
+    pb::H264State state;
+    state.ParseFromString(parameters_.state);
+    state.set_worker_failure_count(state.worker_failure_count() + 1);
+    parameters_.state = state.SerializeAsString();
   }
 
   pb::TranscodeResponse call_worker(const pb::TranscodeRequest& request) {
@@ -300,8 +321,16 @@ class H264Encoder final : public Encoder {
 
   void finish_part(const EncoderJob& job, PartIndex index, EncoderOutput& output) {
     pb::SampleTable& video = *state_.mutable_video();
-    if (!video.sizes().empty())
-      fit_decoding_times(video, get_part_video_time(job.media), job.media.end_time());
+    if (!video.sizes().empty()) {
+      // A last part may have the decoder's delayed pictures, but no duration. They must still be
+      // decoded before the next segment.
+      const std::int64_t max_start_time =
+          std::max(job.media.end_time() - kMinSampleDuration * video.sizes_size(),
+                   state_.part_boundary().last_video_time() + 1);
+      std::int64_t start_time = get_part_video_time(job.media);
+      if (!state_.follows_discontinuity()) start_time = std::min(start_time, max_start_time);
+      fit_decoding_times(video, start_time, job.media.end_time());
+    }
     if (!video.sizes().empty() || !state_.audio().sizes().empty()) {
       output.part_prefix =
           create_fragment_header(job.sequence * kMaxPartCount + index, video, state_.audio());
@@ -314,7 +343,7 @@ class H264Encoder final : public Encoder {
     boundary.set_video_end_time(video.last_time() + *video.durations().rbegin());
   }
 
-  EncoderParameters parameters_;
+  EncoderParameters parameters_;  // Its state is that after the last completed job.
   pb::H264State state_;
   std::shared_ptr<TranscodeWorker> worker_;
   // Null before the first packet, and after a failure.

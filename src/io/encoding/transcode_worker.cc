@@ -74,7 +74,7 @@ Error create_exit_error(int status) {
   }
   const char* name = sigabbrev_np(WTERMSIG(status));
   const bool is_crash = std::ranges::count(kCrashSignals, WTERMSIG(status)) > 0;
-  return Error(is_crash ? "worker_failed" : kWorkerLost, "vmesh-media was terminated by SIG{}",
+  return Error(is_crash ? kWorkerCrashed : kWorkerLost, "vmesh-media was terminated by SIG{}",
                name == nullptr ? "RT" : name);
 }
 

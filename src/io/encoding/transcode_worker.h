@@ -11,6 +11,7 @@
 namespace vmesh::codec {
 
 inline constexpr const char* kWorkerLost = "worker_lost";
+inline constexpr const char* kWorkerCrashed = "worker_crashed";
 
 class TranscodeProcess;
 
@@ -20,8 +21,8 @@ class TranscodeConnection {
   TranscodeConnection(std::shared_ptr<TranscodeProcess> process, http::FileDescriptor socket)
       : process_(std::move(process)), socket_(std::move(socket)) {}
 
-  // Throws Error("worker_failed") if the request fails, or the process crashes or spins. Throws
-  // Error(kWorkerLost) if it is blocked or killed from outside, which says nothing about the input.
+  // Throws Error("worker_failed") if the request fails or the process spins, Error(kWorkerCrashed)
+  // if it crashes, and Error(kWorkerLost) if it is blocked or killed from outside.
   // The object is then unusable, and the process has ended. It waits for one that lacks CPU.
   [[nodiscard]] pb::TranscodeResponse execute_request(const pb::TranscodeRequest& request);
 

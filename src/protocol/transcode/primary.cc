@@ -363,7 +363,11 @@ void Primary::handle_encoder_result(EncoderFinished result) {
     failed_ = true;
     return stop();
   }
-  if (result.output.needs_replay) return restart_encoder(result.output.warning);
+  if (result.output.needs_replay) {
+    // The previous job's state, with the failure counted.
+    if (!skipping_ && !result.output.state.empty()) encoded_.set_encoder_state(result.output.state);
+    return restart_encoder(result.output.warning);
+  }
   if (jobs_.front().begins_session) encoded_.clear_encoder_error();
   if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
     record_error("input_concealed", result.output.warning);
