@@ -11,6 +11,9 @@ Found by a model that tested the control plane.
 whose controller hears most cabinets and reads a verified etcd. A lifecycle command finishes only on such an answer, and a silent node counts as
 drained only once etcd marks it down. If no controller hears most cabinets, `cluster status` calls the silent processes `unknown`.
 
-**Tests.** `AdminClientTest.TakesTheOverviewOfAControllerThatHearsTheFleetAndReadsItsStore`, `test_commands_report_that_no_controller_hears_the_nodes`.
+The first version waited for every controller while none was authoritative. A model that tested the fix saw the dashboard update every 5 s with etcd down and
+one controller silent. The others now get only as long as the first answer took, plus 500 ms.
 
-**Cost.** A drain of a node that has just died waits for `node_timeout`. While no controller is authoritative, a query waits for all of them, up to 5 s for a silent one.
+**Tests.** `AdminClientTest.DoesNotWaitForASilentControllerIfNoneReachesTheStore`, `AdminClientTest.TakesTheOverviewOfAControllerThatHearsTheFleetAndReadsItsStore`, `test_commands_report_that_no_controller_hears_the_nodes`.
+
+**Cost.** A drain of a node that has just died waits for `node_timeout`. While no controller is authoritative, a query takes twice as long, plus 500 ms if one is silent.

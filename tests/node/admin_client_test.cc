@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <list>
 
 #include "core/error.h"
@@ -91,6 +92,20 @@ TEST_F(AdminClientTest, TakesTheOverviewOfAControllerThatHearsTheFleetAndReadsIt
                      start_server({.id = "c3", .overview_changes = {{"store_available", false}}}),
                      start_server({.id = "c4"})});
   EXPECT_EQ(admin.get_overview().at("server"), "c4");
+}
+
+TEST_F(AdminClientTest, DoesNotWaitForASilentControllerIfNoneReachesTheStore) {
+  boost::asio::io_context io_context;
+  const boost::asio::ip::tcp::acceptor silent_listener(
+      io_context, {boost::asio::ip::make_address(test::kLoopbackHost), 0});
+  const Json changes = {{"store_available", false}};
+  const AdminClient admin =
+      create_client({start_server({.id = "c1", .overview_changes = changes}),
+                     start_server({.id = "c2", .overview_changes = changes}),
+                     {test::kLoopbackHost, silent_listener.local_endpoint().port()}});
+  const MonotonicTime start_time = MonotonicClock::now();
+  EXPECT_FALSE(is_authoritative(admin.get_overview()));
+  EXPECT_LT(MonotonicClock::now() - start_time, net::ClientRequest().timeout);
 }
 
 TEST_F(AdminClientTest, SendsAChangeToAControllerThatReachesTheStoreIfNoneIsReady) {

@@ -16,6 +16,7 @@ namespace {
 using cluster::Process;
 
 constexpr Duration kHedgeDelay = 100ms;
+constexpr Duration kComparisonMargin = 500ms;
 constexpr Duration kMutationTimeout = 30s;
 constexpr Duration kStoreReadTimeout = 7s;  // A controller reports an unavailable etcd after 5 s.
 constexpr Duration kRevocationListTimeout = 5s;
@@ -241,8 +242,18 @@ Json AdminClient::get_overview() const {
 
 net::ClientResponse AdminClient::find_best_overview(int (*get_rank)(const Json& overview),
                                                     int max_rank) const {
-  net::ClientResponse best_response;
-  int best_rank = -1;
+  net::ClientRequest request = restrict_servers({.target = "/v1/cluster"});
+  const MonotonicTime start_time = MonotonicClock::now();
+  net::ClientResponse best_response =
+      net::send_hedged_request(controllers_, request, kHedgeDelay, is_ok);
+  if (!is_ok(best_response)) return best_response;
+  int best_rank = get_rank(parse_response(best_response));
+  if (best_rank == max_rank) return best_response;
+
+  // The first answer shows how long one takes, so a silent controller need not be waited for.
+  request.timeout = MonotonicClock::now() - start_time + kComparisonMargin;
+  std::vector<net::HttpAddress> others = controllers_;
+  std::erase(others, best_response.address);
   const auto compare_response = [&](const net::ClientResponse& response) {
     const int rank = is_ok(response) ? get_rank(parse_response(response)) : -1;
     if (rank > best_rank) {
@@ -251,9 +262,8 @@ net::ClientResponse AdminClient::find_best_overview(int (*get_rank)(const Json& 
     }
     return rank == max_rank;
   };
-  const net::ClientResponse last_response = net::send_hedged_request(
-      controllers_, restrict_servers({.target = "/v1/cluster"}), kHedgeDelay, compare_response);
-  return best_rank < 0 ? last_response : best_response;
+  std::ignore = net::send_hedged_request(others, request, 0s, compare_response);
+  return best_response;
 }
 
 net::ClientRequest AdminClient::restrict_servers(net::ClientRequest request,
