@@ -1,6 +1,6 @@
 # A reload with a low `_HLS_msn` can go backwards
 
-It came from the journal, and is open. A viewer that has seen segment N + 1, or the end tag, and then asks for `_HLS_msn=N`, can get a playlist that ends at N.
+It came from the journal, and is open: `tests/bugs/delivery/low-msn-goes-backwards.py` shows it. A viewer that has seen segment N + 1, or the end tag, and then asks for `_HLS_msn=N`, can get a playlist that ends at N.
 
 **Cause.** A blocking reload passes no read barrier. Any playlist that lists N answers it: from a server thread's cache for 1 s, or from a node that is cut off.
 

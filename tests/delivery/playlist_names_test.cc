@@ -173,6 +173,28 @@ TEST_F(PlaylistNamesTest, JoinOffersEndedPlaylistsAfterRenameOffAir) {
   EXPECT_THAT(parse_names(network.join_channel(kEdge)), ElementsAre("360p", "720p", "source"));
 }
 
+TEST_F(PlaylistNamesTest, JoinOffersNoExpiredPlaylist) {
+  end_broadcast();
+  rename_rendition();
+  commit_all_renditions();
+  for (const NodeId& node_id : network.config.membership().replicas()) {
+    network.get_node(node_id).replica.listing_floor = network.live_edge.next_sequence();
+  }
+  EXPECT_THAT(parse_names(network.join_channel(kEdge)),
+              ElementsAre("360p.2", "720p.2", "source.2"));
+}
+
+TEST_F(PlaylistNamesTest, RewindJoinOffAirOffersAProvenPlaylistOfTheSameBroadcast) {
+  network.save_segments(3);
+  network.live_edge.mutable_ended()->Add(pb::LiveEdge(network.live_edge));
+  rename_rendition();
+  commit_all_renditions();
+  EXPECT_THAT(parse_names(network.join_channel(kEdge)),
+              ElementsAre("360p.2", "720p.2", "source.2"));
+  network.query = kRewindParameter;
+  EXPECT_THAT(parse_names(network.join_channel(kEdge)), ElementsAre("360p", "720p", "source"));
+}
+
 TEST_F(PlaylistNamesTest, ArchiveServesSegmentsAndPartsOfItsLastReplica) {
   network.config.set_low_latency(true);
   network.update_config();

@@ -24,6 +24,7 @@ class FakeReplica : public log::SavedSegments {
   [[nodiscard]] SegmentPointer find_open_part(LogId log_id, MediaId media_id) const override;
   void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
   [[nodiscard]] pb::Incarnations get_incarnations(ChannelId) const override { return incarnations; }
+  [[nodiscard]] Sequence get_listing_floor(LogId) const override { return listing_floor; }
   void read_segment(SegmentKey key, std::function<void(const log::SegmentRead&)> callback) override;
 
   // `segment` may be null.
@@ -35,6 +36,7 @@ class FakeReplica : public log::SavedSegments {
   std::optional<LogNumber> paused_log_number;          // One of the empty renditions.
   std::map<LogNumber, pb::LiveEdge> other_live_edges;  // Changes send no notice.
   Sequence retention_floor = 0;
+  Sequence listing_floor = 0;
   std::map<Sequence, SegmentPointer> segments;
   std::map<MediaId, SegmentPointer> open_parts;
 

@@ -7,6 +7,7 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
+#include "core/merge_archive.h"
 #include "core/rendition_names.h"
 #include "delivery/admission_token.h"
 #include "delivery/messages.h"
@@ -51,12 +52,17 @@ const pb::NodeInfo* select_remote_node_avoiding(Context& context, const ViewerRe
   return node != nullptr ? node : select_remote_node(context, request, excluded_cabinet);
 }
 
-// A merge after the end of a broadcast gives a rendition a name that never gets a segment. A join
-// then offers the playlist that has the broadcast's last segments.
-const pb::LiveEdge& select_playlist(const pb::LiveEdge& live_edge) {
-  if (!live_edge.broadcast().ended() || !live_edge.window().empty()) return live_edge;
+// A merge off air gives a rendition a name without segments. After the end of the broadcast, or for
+// rewind, a join then offers the playlist with the last segments, if that is served.
+const pb::LiveEdge& select_playlist(const pb::ChannelConfig& config, const Stream& stream,
+                                    const pb::LiveEdge& live_edge, bool is_rewind) {
+  if (!live_edge.window().empty()) return live_edge;
   const auto ended = std::ranges::find_if(live_edge.ended(), [&](const pb::LiveEdge& entry) {
-    return !entry.window().empty() && entry.next_sequence() == live_edge.next_sequence();
+    const bool is_same_broadcast = !entry.broadcast().ended() && !entry.paused();
+    return (live_edge.broadcast().ended() || (is_rewind && is_same_broadcast)) &&
+           !entry.window().empty() && entry.next_sequence() == live_edge.next_sequence() &&
+           stream.get_retention_floor() < entry.next_sequence() &&
+           is_end_proven(config, stream.get_log_id().number, entry);
   });
   return ended != live_edge.ended().end() ? *ended : live_edge;
 }
@@ -370,17 +376,19 @@ const pb::LiveEdge& JoinRouter::get_live_edge(const pb::ChannelConfig& config, L
 }
 
 std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
-                                               std::size_t withdrawn_count) {
+                                               std::size_t withdrawn_count, bool is_rewind) {
   std::vector<Variant> variants;
   std::size_t source_count = 0;
   const std::uint32_t broadcast_number = get_broadcast_number(config);
-  const pb::LiveEdge& source = select_playlist(get_live_edge(config, kSourceLog));
+  const pb::LiveEdge& source = select_playlist(config, streams_.get_stream(config, kSourceLog),
+                                               get_live_edge(config, kSourceLog), is_rewind);
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge& live_edge = get_live_edge(config, number);
     // A player would stop at the ended playlist of a rendition that has yet to get its new name.
     if (live_edge.broadcast().number() < broadcast_number) continue;
     // A name that began after a pause has nothing to play before its first segment.
-    const pb::LiveEdge& playlist = select_playlist(live_edge);
+    const pb::LiveEdge& playlist =
+        select_playlist(config, streams_.get_stream(config, number), live_edge, is_rewind);
     const bool is_returning =
         playlist.generation() > 0 && playlist.window().empty() && !source.window().empty() &&
         number + 1 < get_log_count(config) &&
@@ -402,7 +410,7 @@ pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& confi
   pb::AdmitRequest request;
   request.set_token(token);
   request.set_bound(bound);
-  for (const Variant& variant : list_variants(config, 0)) {
+  for (const Variant& variant : list_variants(config, 0, /*is_rewind=*/false)) {
     request.add_bitrates_bps(variant.bandwidth_bps);
   }
   return request;
@@ -442,7 +450,8 @@ void JoinRouter::answer_admitted_joins(ChannelId channel_id) {
 
 void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config) {
   const auto& [request, start_time, target, admission] = join;
-  const std::vector<Variant> variants = list_variants(config, admission.withdrawn_count());
+  const std::vector<Variant> variants =
+      list_variants(config, admission.withdrawn_count(), request.rewind.has_value());
   if (variants.empty()) {
     refuse_join(request, "overloaded", "every rendition is shed, or about to start");
     return;

@@ -106,7 +106,7 @@ class JoinRouter {
   [[nodiscard]] const pb::LiveEdge& get_live_edge(const pb::ChannelConfig& config,
                                                   LogNumber number);
   [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,
-                                                   std::size_t withdrawn_count);
+                                                   std::size_t withdrawn_count, bool is_rewind);
   [[nodiscard]] pb::AdmitRequest create_admit_request(const pb::ChannelConfig& config,
                                                       std::uint64_t token, Bound bound);
   void accept_join(std::uint64_t token, const pb::ChannelConfig& config, const pb::NodeInfo& target,
