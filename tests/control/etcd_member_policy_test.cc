@@ -62,6 +62,15 @@ TEST_F(EtcdMemberPolicyTest, ContinuesReplacementOfDeadController) {
   expect_action(spare, 15s, {Kind::kAddSelf});
 }
 
+TEST_F(EtcdMemberPolicyTest, WaitsLongerThanOtherControllersAfterItsLearnerFailed) {
+  for (const Duration expected_delay : {15s, 30s, 45s}) {
+    members.pop_back();
+    expect_action(spare, expected_delay, {Kind::kAddSelf});
+    members.push_back({.id = 5, .is_learner = true});
+    expect_action(spare, 23s, {Kind::kRemove, 5});
+  }
+}
+
 TEST_F(EtcdMemberPolicyTest, CountsNoTimeWithoutQuorumAndForgetsEarlierOutage) {
   EXPECT_FALSE(wait_for_action(spare, 40));
   members.back().is_healthy = true;

@@ -29,7 +29,10 @@ void EtcdMemberPolicy::update_durations(const std::vector<EtcdMember>& members, 
   failure_durations_ = std::move(durations);
   const bool has_vacancy = members.size() < options_.member_count;
   vacancy_duration_ = has_vacancy ? vacancy_duration_ + interval : Duration();
-  if (!has_vacancy) has_removed_member_ = false;
+  if (has_vacancy) return;
+  has_removed_member_ = false;
+  if (std::exchange(has_added_self_, false)) ++attempt_count_;
+  if (std::ranges::none_of(members, &EtcdMember::is_learner)) attempt_count_ = 0;
 }
 
 std::optional<EtcdAction> EtcdMemberPolicy::choose_action(const std::vector<EtcdMember>& members,
@@ -48,7 +51,9 @@ std::optional<EtcdAction> EtcdMemberPolicy::choose_action(const std::vector<Etcd
     return EtcdAction{EtcdAction::Kind::kRemove, learner->id};
   }
   if (members.size() < options_.member_count && std::ranges::none_of(members, is_in_cabinet) &&
-      (has_removed_member_ || vacancy_duration_ >= options_.member_timeout / 3)) {
+      (has_removed_member_ ||
+       vacancy_duration_ >= (1 + attempt_count_) * options_.member_timeout / 3)) {
+    has_added_self_ = true;
     return EtcdAction{EtcdAction::Kind::kAddSelf};
   }
   if (members.size() < kMinVoterCountForRemoval) return std::nullopt;

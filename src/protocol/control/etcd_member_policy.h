@@ -56,6 +56,8 @@ class EtcdMemberPolicy {
   std::map<std::uint64_t, Duration> failure_durations_;  // Unhealthy members and learners.
   Duration vacancy_duration_{};
   bool has_removed_member_ = false;  // This controller then fills the vacancy at once.
+  bool has_added_self_ = false;
+  int attempt_count_ = 0;  // Its learners for this vacancy. Each lets other controllers go first.
 };
 
 }  // namespace vmesh::control
