@@ -24,4 +24,5 @@ with both, so it passes. For directories of earlier releases, and clusters with 
 ## Cost
 
 One more file. A process that missed the step with both authorities needs that file deleted; the error says so.
-Not detected: a directory with the same node id, if the clusters share an authority, or if it was last used by 0.3.0.
+Not detected: a directory with the same node id, if the clusters share an authority, or if it was last used by 0.3.0 in a cluster with the same addresses.
+The first fix accepted a 0.3.0 directory in which any node had this id; a model that tested it overwrote a channel that way. The host must now match too.

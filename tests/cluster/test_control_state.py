@@ -62,12 +62,19 @@ def test_cluster_restarts_with_revoked_and_removed_processes(unstarted_cluster):
     cluster.run_command("cluster", "up", "--timeout", "30s")
 
 
-@pytest.mark.parametrize("process_id", ["c1-n1", "c1-controller"])
-def test_process_refuses_the_data_of_another_cluster(unstarted_cluster, tmp_path, process_id):
-    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+@pytest.mark.parametrize(
+    "process_id, is_earlier_release", [("c1-n1", False), ("c1-controller", False), ("c1-n1", True)]
+)
+def test_process_refuses_the_data_of_another_cluster(
+    unstarted_cluster, tmp_path, process_id, is_earlier_release
+):
+    subnet = "127.78" if is_earlier_release else "127.77"
+    cluster = unstarted_cluster.start("--subnet", subnet, cabinet_sizes="1,1,1")
     process = cluster.get_process(process_id)
     cluster.stop()
     shutil.move(process["data_directory"], tmp_path / "foreign")
+    if is_earlier_release:
+        (tmp_path / "foreign/authorities").unlink()
     shutil.rmtree(cluster.directory)
     cluster.start(cabinet_sizes="1,1,1").stop()
     shutil.rmtree(process["data_directory"])

@@ -52,13 +52,14 @@ std::vector<std::string> list_authorities(const ProcessConfig& config) {
 }
 
 // Covers a directory of an earlier release, and two clusters with one authority.
-bool is_foreign_snapshot(const std::string& bytes, const NodeId& node_id,
-                         const std::vector<pb::NodeInfo>& controllers) {
+bool is_foreign_snapshot(const std::string& bytes, const pb::NodeInfo& self,
+                         bool has_same_authority, const std::vector<pb::NodeInfo>& controllers) {
   pb::DirectorySnapshot snapshot;
   if (!snapshot.ParseFromString(bytes) || snapshot.entries().controllers().empty()) return false;
   const auto is_self = [&](const std::string& entry) {
     pb::NodeInfo node;
-    return node.ParseFromString(entry) && node.id() == node_id;
+    return node.ParseFromString(entry) && node.id() == self.id() &&
+           (has_same_authority || node.host() == self.host());
   };
   const auto is_configured = [&](const pb::NodeInfo& known) {
     return std::ranges::count(controllers, known.host(), &pb::NodeInfo::host) != 0;
@@ -84,9 +85,11 @@ const ProcessConfig& check_data_directory(const ProcessConfig& config,
   }
   const std::string snapshot =
       read_payload(config.data_directory / "directory", storage::kDirectoryMagic);
-  if (!controllers.empty() && is_foreign_snapshot(snapshot, config.self.id(), controllers)) {
+  if (!controllers.empty() &&
+      is_foreign_snapshot(snapshot, config.self, !saved.empty(), controllers)) {
     throw Error("foreign_data_directory",
-                "data_directory={} belongs to a cluster that has neither id={} nor any of the "
+                "data_directory={} belongs to a cluster that has neither node={} at this host nor "
+                "any of the "
                 "configured controllers; empty it",
                 config.data_directory.string(), config.self.id());
   }
