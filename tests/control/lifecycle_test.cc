@@ -52,6 +52,29 @@ TEST_F(LifecycleTest, RefusesBadRequestsAndChangesThatLeaveTooFewCabinets) {
   EXPECT_EQ(set_lifecycle({"c4-n1"}, "drained").body["code"], "insufficient_cabinets");
 }
 
+TEST_F(LifecycleTest, AppliesConcurrentRequestsWhollyOrNotAtAll) {
+  const std::vector<std::vector<NodeId>> groups{{"c1-n1", "c2-n1"}, {"c3-n1", "c4-n1"}};
+  for (const char* second_controller_id : {"c1-controller", "c2-controller"}) {
+    std::vector<RequestId> request_ids;
+    for (const char* controller_id : {"c1-controller", second_controller_id}) {
+      const Json body{{"nodes", groups[request_ids.size()]}, {"lifecycle", "drained"}};
+      request_ids.push_back(cluster.start_request(
+          controller_id, {.kind = ControlRequest::Kind::kSetLifecycle, .body = body.dump()}));
+    }
+    cluster.run_for(5s);
+    std::vector<int> statuses;
+    for (std::size_t index = 0; index < groups.size(); ++index) {
+      statuses.push_back(cluster.wait_for_reply(request_ids[index]).status);
+      for (const NodeId& node_id : groups[index]) {
+        EXPECT_EQ(cluster.get_stored_node(node_id).info().lifecycle(),
+                  statuses.back() == 200 ? pb::LIFECYCLE_DRAINED : pb::LIFECYCLE_ACTIVE);
+      }
+    }
+    EXPECT_THAT(statuses, testing::UnorderedElementsAre(200, 409));
+    ASSERT_EQ(set_lifecycle({"c1-n1", "c2-n1", "c3-n1", "c4-n1"}, "active").status, 200);
+  }
+}
+
 TEST_F(LifecycleTest, DrainSurvivesRestartKeepsReplicasAndCanBeUndone) {
   create_channels(5);
   const int replica_count = count_roles("c2-n1").first;

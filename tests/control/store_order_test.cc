@@ -1,5 +1,6 @@
 // An operator's confirmed change survives every loss of etcd, restore and returning node.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -177,6 +178,39 @@ TEST_F(StoreOrderTest, WaitsForMostNodesBeforeItUsesRebuiltStore) {
   EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 200);
 }
 
+TEST_F(StoreOrderTest, OldCopyOfStoreLearnsChangesAfterItHasRepeatedTheirRevisions) {
+  create_channel("other");
+  create_stale_nodes();
+  const MemoryStore old_store = cluster.get_store();
+  create_channel("final");
+  cluster.run_for(2s);
+  const Revision lost_revision = cluster.get_store().get_revision();
+  isolate_nodes("-n1");
+  cluster.set_store(old_store);
+  cluster.restart_controllers();
+  cluster.run_for(10s);
+  EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 503);
+  execute_request({.kind = Kind::kAcceptStore});
+  cluster.run_for(60s);
+  ASSERT_GT(cluster.get_store().get_revision(), lost_revision);
+  reconnect_nodes();
+  expect_key("final", "first");
+  expect_key("other", "first");
+}
+
+TEST_F(StoreOrderTest, NodesUploadNothingToStoreThatLostNothing) {
+  create_stale_nodes();
+  for (int index = 0; index < 300; ++index) {
+    cluster.start_creation(std::to_string(index), fmt::format("c{}-controller", index % 3 + 1));
+    cluster.run_for(kControllerTickInterval);
+  }
+  delete_channel("0");
+  reconnect_nodes();
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.start_node(id);
+  cluster.run_for(5s);
+  for (const auto& [id, node] : cluster.get_nodes()) EXPECT_EQ(node.upload_count, 0) << id;
+}
+
 TEST_F(StoreOrderTest, NodeThatReturnsAfterRestoreUndoesNoChange) {
   create_channel("final");
   create_channel("deleted");
@@ -233,14 +267,79 @@ TEST_F(StoreOrderTest, RestoreReplacesOlderRecords) {
   EXPECT_THAT(restore_backup(backup)["restored_channels"], IsEmpty());
 }
 
+TEST_F(StoreOrderTest, RestoreReplacesChannelThatWasCreatedAgain) {
+  create_channel("final");
+  cluster.run_for(2s);
+  isolate_nodes("c4-n2");
+  delete_channel("final");
+  create_channel("final", "second");
+  const json backup = execute_request({.kind = Kind::kGetBackup});
+  cluster.set_isolated("c4-n2", false);
+  erase_cluster("c4-n2");
+  restore_backup(backup);
+  cluster.run_for(3s);
+  expect_key("final", "second");
+}
+
+TEST_F(StoreOrderTest, CreationFailsIfUploadReplacesItsPlacement) {
+  create_stale_nodes();
+  create_channel("final");
+  rebuild_store_from_stale_nodes();
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).activates = false;
+  const RequestId request_id = cluster.start_creation("final");
+  cluster.run_for(100ms);
+  reconnect_nodes();
+  EXPECT_EQ(cluster.wait_for_reply(request_id).body["code"], "channel_exists");
+  expect_key("final", "first");
+}
+
+TEST_F(StoreOrderTest, VerifiesRebuiltStoreWithoutOneLargeCabinet) {
+  const auto is_in_large_cabinet = [](const NodeId& id) {
+    return id.ends_with("-n2") || id == "c4-n1";
+  };
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    if (is_in_large_cabinet(id)) cluster.get_node(id).settings.self.set_cabinet("c4");
+    cluster.start_node(id);
+  }
+  replace_store();
+  create_channel("final");
+  cluster.run_for(5s);
+  for (const auto& [id, node] : cluster.get_nodes())
+    cluster.set_isolated(id, is_in_large_cabinet(id));
+  cluster.restart_controllers();
+  execute_request({.kind = Kind::kListChannels});
+}
+
+TEST_F(StoreOrderTest, AcceptsStoreWithNodeTimeoutAboveRequestTimeout) {
+  create_channel("final");
+  cluster.get_controller_settings().node_timeout = 20s;
+  cluster.restart_controllers();
+  cluster.run_for(30s);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, id != "c2-n1");
+  cluster.run_for(10s);
+  EXPECT_EQ(send_request({.kind = Kind::kAcceptStore}).status, 200);
+}
+
 TEST_F(StoreOrderTest, BackupOfAnotherClusterReplacesNoChannel) {
   create_channel("final");
   TestCluster other(4, 2, 2);
   other.set_clock_offset(1h);
+  const auto send_to_other = [&](ControlRequest request) {
+    return other.wait_for_reply(other.start_request("c1-controller", std::move(request)));
+  };
+  other.get_node("c1-n1").settings.self.set_host("other.example");
+  other.start_node("c1-n1");
+  other.run_for(2s);
+  ASSERT_EQ(send_to_other({.kind = Kind::kSetLifecycle,
+                           .body = R"({"nodes": ["c1-n1"], "lifecycle": "drained"})"})
+                .status,
+            200);
   ASSERT_EQ(other.create_channel("final").status, 200);
-  const json backup =
-      other.wait_for_reply(other.start_request("c1-controller", {.kind = Kind::kGetBackup})).body;
-  EXPECT_THAT(restore_backup(backup)["restored_channels"], IsEmpty());
+  ASSERT_EQ(send_to_other({.kind = Kind::kDeleteChannel, .channel = "final"}).status, 200);
+  ASSERT_EQ(other.create_channel("final").status, 200);
+  const json result = restore_backup(send_to_other({.kind = Kind::kGetBackup}).body);
+  EXPECT_THAT(result["restored_channels"], IsEmpty());
+  EXPECT_THAT(result["restored_nodes"], IsEmpty());
   cluster.run_for(3s);
   expect_key("final", "first");
 }
@@ -401,6 +500,23 @@ TEST_F(SingleNodeCabinetTest, AbortsNoJointPhaseThatAbsentReplicasMayHaveComplet
   cluster.run_for(60s);
   reconnect_nodes();
   EXPECT_THAT(get_membership().replicas(), testing::ElementsAreArray(joint.next_replicas()));
+}
+
+TEST_F(SingleNodeCabinetTest, StoresOnBothSidesOfPartitionConfirmNoConflictingChanges) {
+  create_channel("other");
+  cluster.run_for(2s);
+  const std::set<std::string> minority{"c1", "c4", "c5"};
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    if (minority.contains(get_cabinet(id))) continue;
+    for (const std::string& cabinet : minority) {
+      cluster.cut_link(cabinet, get_cabinet(id));
+      cluster.cut_link(get_cabinet(id), cabinet);
+    }
+  }
+  cluster.start_second_store(store_id, {"c2-controller", "c3-controller"});
+  cluster.run_for(20s);
+  create_channel("final");
+  EXPECT_EQ(cluster.create_channel("final").status, 503);
 }
 
 TEST(DirectoryIdTest, KeepsIdThatPassesFromArchiveToChannel) {

@@ -348,7 +348,8 @@ TEST_F(BackupTest, GivesKeysAndGenerationsToRebuiltCluster) {
   for (const auto& [id, node] : rebuilt.get_nodes())
     rebuilt.get_node(id).lost_channels = {config.id()};
   rebuilt.run_for(5s);
-  ASSERT_EQ(send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).status, 200);
+  const json body = send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).body;
+  EXPECT_EQ(body.at("generation"), rebuilt.get_stored_config("kept").generation());
   // The backup's absent nodes may know later generations, so a whole range is skipped.
   EXPECT_GE(rebuilt.get_stored_config("kept").generation(), 2000);
   EXPECT_EQ(rebuilt.get_stored_config("kept").stream_key_hash(), config.stream_key_hash());

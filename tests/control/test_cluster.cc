@@ -45,7 +45,7 @@ void TestCluster::start_node(const NodeId& node_id) {
 }
 
 void TestCluster::start_controller(const NodeId& controller_id) {
-  ControllerSettings settings;
+  ControllerSettings settings = controller_settings_;
   settings.self.set_id(controller_id);
   settings.self.set_cabinet(get_cabinet(controller_id));
   controllers_[controller_id] = std::make_unique<ControllerCore>(settings, next_seed_++, now_);
@@ -172,7 +172,12 @@ void TestCluster::send_message(const NodeId& source, SendMessage send) {
   if (nodes_.contains(source) && !net::is_authorized(security::Role::kNode, send.message)) return;
   if (cut_links_.contains({get_cabinet(source), get_cabinet(send.destination)})) return;
   if (send.message.control().has_upload_request() && !nodes_.at(source).uploads) return;
+  if (send.message.control().has_upload_request()) ++nodes_.at(source).upload_count;
   if (muted_ids_.contains(source) && send.message.control().has_fleet_summary()) return;
+  if (send.message.control().has_fleet_summary() &&
+      std::bernoulli_distribution(summary_losses_[source])(random_)) {
+    return;
+  }
   if (nodes_.contains(source)) nodes_.at(source).contacted_ids.insert(send.destination);
   if (send.message.control().has_report_request()) ++report_counts_[send.destination];
   inputs_.emplace_back(send.destination, PeerMessage{source, std::move(send.message)});
@@ -197,9 +202,10 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_backfilled(node.backfills);
       replica->set_stored_bytes(node.replica_bytes);
       replica->set_demand_bytes(node.replica_bytes);
+      replica->set_on_air(node.is_on_air);
       replica->set_lacks_space(node.lacks_space);
     }
-    if (!config.initialized()) continue;
+    if (!config.initialized() || !node.holds_leases) continue;
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
       Lease& lease = leases_[{config.id(), number}];
       const auto& candidates = get_rendition(config, number).candidates();
@@ -214,6 +220,7 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       pb::PrimaryReport* primary = report.add_primaries();
       primary->set_channel_id(config.id());
       primary->set_log_number(number);
+      primary->set_on_air(node.is_on_air);
       primary->set_epoch(lease.epoch);
     }
   }

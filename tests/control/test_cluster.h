@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <random>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,11 +26,14 @@ class TestCluster {
     std::unique_ptr<Agent> agent;
     std::string snapshot;
     int save_count = 0;
+    int upload_count = 0;            // Of pages.
     std::set<NodeId> contacted_ids;  // The destinations of its messages.
     bool activates = true;
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
     bool uploads = true;
+    bool holds_leases = true;
+    bool is_on_air = false;  // Its primaries never finish a segment.
     bool syncs_directory = true;
     bool disk_unavailable = false;
     bool lacks_space = false;
@@ -58,6 +62,7 @@ class TestCluster {
     cut_links_.emplace(source_cabinet, destination_cabinet);
   }
   void drop_summaries(const NodeId& source) { muted_ids_.insert(source); }
+  void set_summary_loss(const NodeId& source, double loss) { summary_losses_[source] = loss; }
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
   void set_store_available(bool available) { is_store_available_ = available; }
@@ -77,6 +82,11 @@ class TestCluster {
 
   [[nodiscard]] Node& get_node(const NodeId& node_id) { return nodes_.at(node_id); }
   [[nodiscard]] const std::map<NodeId, Node>& get_nodes() const { return nodes_; }
+  [[nodiscard]] const ControllerCore& get_controller(const NodeId& id) const {
+    return *controllers_.at(id);
+  }
+  // Of the controllers that start later.
+  [[nodiscard]] ControllerSettings& get_controller_settings() { return controller_settings_; }
   [[nodiscard]] const MemoryStore& get_store() const { return store_; }
   [[nodiscard]] pb::ChannelConfig get_stored_config(const std::string& name) const;
   [[nodiscard]] pb::NodeRecord get_stored_node(const NodeId& node_id) const;
@@ -103,6 +113,9 @@ class TestCluster {
   MonotonicTime now_;
   Duration clock_offset_{};
   std::uint64_t next_seed_ = 1;
+  ControllerSettings controller_settings_;
+  std::map<NodeId, double> summary_losses_;
+  std::mt19937_64 random_{1};
   MemoryStore store_;
   MemoryStore second_store_;
   std::set<NodeId> second_store_user_ids_;

@@ -112,7 +112,7 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
     }
     const Sequence next_sequence = report.at("next_sequence").get<std::uint64_t>();
     if (next_sequence > rendition->next_sequence || !rendition->on_air || rendition->paused) {
-      rendition->progress_time = time;
+      rendition->progress_time = time - 1ms * report.value<std::int64_t>("stall_ms", 0);
     }
     rendition->primary = report.at("node");
     rendition->epoch = epoch;

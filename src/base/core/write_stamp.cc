@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/digest.h"
+
 namespace vmesh {
 namespace {
 
@@ -61,6 +63,16 @@ bool has_later_change(const pb::NodeInfo& left, const pb::NodeInfo& right) {
   // Controllers complete a removal under the stamp of its request.
   return std::pair(get_lifecycle_stamp(left), left.lifecycle()) >
          std::pair(get_lifecycle_stamp(right), right.lifecycle());
+}
+
+std::uint64_t compute_checksum(const pb::ChannelConfig& config) {
+  return compute_hash(config.name(), config.version() + config.id() +
+                                         get_identity_stamp(config).first +
+                                         get_key_stamp(config).first);
+}
+
+std::uint64_t compute_checksum(const pb::NodeInfo& node) {
+  return compute_hash(node.id(), node.version() + get_lifecycle_stamp(node).first);
 }
 
 }  // namespace vmesh

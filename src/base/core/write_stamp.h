@@ -31,4 +31,8 @@ void set_stamp(pb::WriteStamp& destination, Stamp stamp);
 [[nodiscard]] bool has_later_change(const pb::ChannelConfig& left, const pb::ChannelConfig& right);
 [[nodiscard]] bool has_later_change(const pb::NodeInfo& left, const pb::NodeInfo& right);
 
+// Each differs between two copies of a record, unless their versions and stamps are equal.
+[[nodiscard]] std::uint64_t compute_checksum(const pb::ChannelConfig& config);
+[[nodiscard]] std::uint64_t compute_checksum(const pb::NodeInfo& node);
+
 }  // namespace vmesh

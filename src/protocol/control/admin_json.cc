@@ -157,6 +157,7 @@ std::string format_primaries(const ClusterState& state, MonotonicTime now) {
            {"next_sequence", primary->report.next_sequence()},
            {"paused", primary->report.paused()},
            {"on_air", primary->report.on_air()},
+           {"stall_ms", (primary->time - primary->progress_time) / 1ms},
            {"age_ms", age.count()}});
     }
   }

@@ -40,6 +40,8 @@ constexpr int kMaxSlotChangeCount = 4;
 constexpr int kMaxSpreadCount = 8;
 // Replicas that have just restarted need this long to reconcile.
 constexpr Duration kReplicaQueryDuration = 2s;
+// After this long, any controller finishes a lifecycle request that another one accepted.
+constexpr Duration kLifecycleTakeoverDelay = 2s;
 constexpr int kMaxArchiveCount = 8;
 
 // True if a client may hold the stream key of `record`.
@@ -154,6 +156,10 @@ void AdminService::resume_recovery(const std::string& name) {
 }
 
 void AdminService::advance_operations() {
+  if (context_.get_time() - state_.get_mirror().get_lifecycle().update_time >=
+      kLifecycleTakeoverDelay) {
+    finish_lifecycle_change();
+  }
   for (auto operation = operations_.begin(); operation != operations_.end();) {
     std::optional<Reply> reply = advance_until_synced(*operation);
     if (reply && operation->request.request_id != 0) {
@@ -227,7 +233,8 @@ std::optional<AdminService::Reply> AdminService::advance_until_synced(Operation&
 std::optional<AdminService::Reply> AdminService::advance_acceptance(const Operation& operation) {
   const StoreMirror& mirror = state_.get_mirror();
   const FleetMonitor& monitor = state_.get_monitor();
-  const Duration node_timeout = context_.get_settings().node_timeout;
+  const Duration node_timeout =
+      std::min(context_.get_settings().node_timeout, kOperationTimeout / 2);
   const Reply reply{200, R"({"store_verified":true})"};
   if (!monitor.is_degraded()) return reply;
   // This controller may have just started, or may itself be cut off.
@@ -295,7 +302,6 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   }
   if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror)};
   if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
-  if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
   if (age >= kOperationTimeout) {
     return Reply{503,
                  format_error(Error("unavailable",
@@ -305,6 +311,19 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   }
   if (request.kind == Kind::kAcceptStore) return advance_acceptance(operation);
   if (operation.restoration) return advance_restoration(*operation.restoration);
+  // The other cabinets may be using a second etcd.
+  operation.has_heard_majority |= !state_.get_monitor().is_degraded();
+  // A creation that cannot be placed has its own error.
+  const bool lacks_cabinets = request.kind == Kind::kCreateChannel &&
+                              state_.get_monitor().get_up_cabinet_count() < kReplicaCount;
+  if (!operation.has_heard_majority && !lacks_cabinets) {
+    if (age < kBarrierTimeout) return std::nullopt;
+    return Reply{503,
+                 format_error(Error("unavailable",
+                                    "this controller does not hear most cabinets; ask another, or "
+                                    "run `vmesh cluster accept-store` if they are lost"))};
+  }
+  if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
@@ -441,6 +460,7 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
   operation.target = create_recovery_record(stored);
   pb::ArchivedGeneration& archive =
       *operation.target->mutable_config()->mutable_archives()->rbegin();
+  archive.set_retention_ms(context_.get_settings().archive_retention / 1ms);
   for (const NodeId& node_id : replicas) {
     const pb::ReplicaReport& report = get_report(node_id);
     if (report.has_last_session()) *archive.add_sessions() = report.last_session();
@@ -516,27 +536,54 @@ std::optional<AdminService::Reply> AdminService::advance_rotation(Operation& ope
   return std::nullopt;
 }
 
+bool AdminService::finish_lifecycle_change() {
+  const StoreMirror& mirror = state_.get_mirror();
+  if (mirror.get_lifecycle().revision == finished_lifecycle_revision_) return true;
+  const pb::LifecycleRecord& change = mirror.get_lifecycle().record;
+  // An earlier era may have had later requests, which only the nodes' records show.
+  if (get_version_era(change.version()) != mirror.get_era()) return true;
+  bool is_complete = true;
+  for (const NodeId& node_id : change.node_ids()) {
+    const auto* node = mirror.find_node(node_id);
+    if (node == nullptr || get_lifecycle_stamp(node->record.info()).second >= change.version())
+      continue;
+    pb::NodeRecord record = node->record;
+    std::optional<RepairStep> step = set_lifecycle(record, change.lifecycle());
+    if (!step) continue;
+    is_complete = false;
+    if (!mirror.can_write_node(node_id)) continue;
+    context_.set_unix_time_ms(std::max(context_.get_unix_time_ms(), change.unix_time_ms()));
+    state_.write_node(std::move(record), *std::move(step));
+  }
+  if (is_complete) finished_lifecycle_revision_ = mirror.get_lifecycle().revision;
+  return is_complete;
+}
+
+// The guard reads every node, so one key serializes the requests: its write accepts a whole
+// request.
 std::optional<AdminService::Reply> AdminService::advance_lifecycle_change(
     const Operation& operation) {
+  if (!finish_lifecycle_change()) return std::nullopt;
   const LifecycleChange& change = operation.lifecycle_change;
-  const StoreMirror& mirror = state_.get_mirror();
+  StoreMirror& mirror = state_.get_mirror();
+  const auto has_lifecycle = [&](const NodeId& node_id) {
+    const auto* node = mirror.find_node(node_id);
+    if (node == nullptr) return false;
+    pb::NodeRecord record = node->record;
+    return !set_lifecycle(record, change.lifecycle);
+  };
+  if (std::ranges::all_of(change.node_ids, has_lifecycle)) {
+    return Reply{200, nlohmann::json{{"nodes", change.node_ids}}.dump()};
+  }
   if (const std::optional<Error> error = check_lifecycle_change(change, mirror)) {
     return Reply{error->get_code() == "unknown_node" ? 404 : 409, format_error(*error)};
   }
-  bool is_complete = true;
-  for (const NodeId& node_id : change.node_ids) {
-    pb::NodeRecord record = mirror.find_node(node_id)->record;
-    std::optional<RepairStep> step = set_lifecycle(record, change.lifecycle);
-    if (!step) continue;
-    is_complete = false;
-    if (mirror.can_write_node(node_id)) state_.write_node(std::move(record), *std::move(step));
-  }
-  if (is_complete) return Reply{200, nlohmann::json{{"nodes", change.node_ids}}.dump()};
-  if (context_.get_time() - operation.start_time < kOperationTimeout) return std::nullopt;
-  return Reply{503,
-               format_error(Error("unavailable",
-                                  "etcd did not answer within {} s; some nodes may have changed",
-                                  to_seconds(kOperationTimeout)))};
+  pb::LifecycleRecord record;
+  record.mutable_node_ids()->Add(change.node_ids.begin(), change.node_ids.end());
+  record.set_lifecycle(change.lifecycle);
+  record.set_unix_time_ms(operation.request.unix_time_ms);
+  mirror.write_lifecycle(std::move(record));
+  return std::nullopt;
 }
 
 std::optional<AdminService::Reply> AdminService::advance_restoration(Restoration& restoration) {

@@ -45,6 +45,7 @@ class AdminService {
     MonotonicTime start_time;
     // The channel to initialize or delete, identified by its first key hash and generation.
     std::optional<pb::ChannelRecord> target;
+    bool has_heard_majority = false;
     bool was_stored = false;  // The mirror has shown `target`.
     MonotonicTime placement_time;
     std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
@@ -68,6 +69,9 @@ class AdminService {
   // Returns the records that a successful `operation` has changed, and that nodes must sync.
   [[nodiscard]] std::optional<pb::DirectoryEntries> find_changed_entries(
       const Operation& operation) const;
+
+  // Starts the writes of the last accepted lifecycle request. Returns true if none is left.
+  bool finish_lifecycle_change();
 
   // Each returns nothing while the operation is unfinished.
   std::optional<Reply> advance_until_synced(Operation& operation);
@@ -93,6 +97,7 @@ class AdminService {
   ClusterState& state_;
   StoreVerifier& verifier_;
   std::list<Operation> operations_;
+  Revision finished_lifecycle_revision_ = 0;
 };
 
 }  // namespace vmesh::control

@@ -33,7 +33,7 @@ constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxSaveInterval = 30s;
 constexpr double kSaveBytesPerSecond = 20'000;
 constexpr std::size_t kMaxPendingSyncCount = 4096;
-// Bounds the uploads of a node whose change the store does not accept.
+// Bounds the uploads of a node whose change the store does not accept. Grows with each.
 constexpr Duration kConflictUploadInterval = 5s;
 
 // True if `directory` has every change in `entries`.
@@ -237,8 +237,15 @@ bool Agent::needs_upload(const pb::ReportResponse& response) {
   if (response.store_era() != era_ || response.store_id() == 0) return response.store_era() > era_;
   if (uploader_.is_running()) return true;
   const MonotonicTime now = context_.get_time();
-  if (now < next_conflict_upload_time_ || !context_.get_directory().take_conflict()) return false;
-  next_conflict_upload_time_ = now + kConflictUploadInterval;
+  Directory& directory = context_.get_directory();
+  // A restored store may have repeated the revisions of its lost changes while this node was
+  // absent.
+  const bool is_comparable = response.has_checksum() && response.to_revision() == revision_ &&
+                             directory.get_highest_version() <= create_version(era_, revision_);
+  const bool differs = is_comparable && response.checksum() != directory.get_checksum();
+  if (is_comparable && !differs) conflict_upload_count_ = 0;
+  if (now < next_conflict_upload_time_ || !(directory.take_conflict() || differs)) return false;
+  next_conflict_upload_time_ = now + kConflictUploadInterval * ++conflict_upload_count_;
   return true;
 }
 

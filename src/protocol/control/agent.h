@@ -86,6 +86,7 @@ class Agent : public ChannelResolver {
   // The controllers that have accepted a connection since the last response, and not answered.
   std::set<NodeId> slow_controllers_;
   Throttle probe_throttle_;
+  int conflict_upload_count_ = 0;  // Since the directory last equaled the store.
   MonotonicTime next_conflict_upload_time_ = kDistantPast;
 
   std::uint64_t saved_version_sum_ = 0;

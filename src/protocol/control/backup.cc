@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "control/record_merge.h"
 #include "control/store_import.h"
 
 namespace vmesh::control {
@@ -29,12 +30,18 @@ std::vector<ChannelId> list_channel_ids(const pb::ChannelConfig& config) {
   return ids;
 }
 
-// Within one cluster, a later id of a name has a higher generation. Any other id is of another
-// cluster's backup, which must not replace a channel.
+// Another cluster's backup may have the same name with later stamps, and must replace nothing.
 bool is_later_entry(const pb::ChannelConfig& config, const pb::ChannelConfig& stored) {
   return has_later_change(config, stored) &&
-         (config.id() == stored.id() ||
-          get_unused_generation(config) > get_unused_generation(stored));
+         (get_first_id(config) == get_first_id(stored) ||
+          std::ranges::count(list_channel_ids(config), stored.id()) != 0);
+}
+
+bool is_later_entry(const pb::NodeInfo& node, const pb::NodeInfo& stored) {
+  // A node of release 0.3.0 has a stamp although no operator may have changed it.
+  return has_later_change(node, stored) && node.host() == stored.host() &&
+         node.peer_port() == stored.peer_port() &&
+         (get_lifecycle_stamp(node).first != 0 || node.lifecycle() != stored.lifecycle());
 }
 
 }  // namespace
@@ -83,12 +90,7 @@ bool Restoration::restore_nodes(ClusterState& state, StoreVerifier& verifier) {
   bool is_complete = true;
   for (pb::NodeInfo& node : *backup_.mutable_nodes()) {
     const auto* stored = mirror.find_node(node.id());
-    // A node of release 0.3.0 has a stamp although no operator may have changed it.
-    if (stored != nullptr && (!has_later_change(node, stored->record.info()) ||
-                              (get_lifecycle_stamp(node).first == 0 &&
-                               node.lifecycle() == stored->record.info().lifecycle()))) {
-      continue;
-    }
+    if (stored != nullptr && !is_later_entry(node, stored->record.info())) continue;
     if (stored == nullptr && mirror.get_nodes().size() >= kMaxNodeCount) {
       throw Error("bad_backup", "the limit is {} nodes", kMaxNodeCount);
     }

@@ -15,7 +15,11 @@ void ChannelReports::add_replica(const NodeId& node_id, const pb::ReplicaReport&
 void ChannelReports::add_primary(const NodeId& node_id, const pb::PrimaryReport& report,
                                  MonotonicTime now) {
   Primary& primary = primaries_[{report.channel_id(), report.log_number()}];
-  if (report.epoch() >= primary.report.epoch()) primary = {node_id, report, now};
+  const pb::PrimaryReport& previous = primary.report;
+  if (report.epoch() < previous.epoch()) return;
+  const bool is_waiting =
+      previous.on_air() && !previous.paused() && report.next_sequence() <= previous.next_sequence();
+  primary = {node_id, report, now, is_waiting ? primary.progress_time : now};
 }
 
 void ChannelReports::remove_expired(MonotonicTime now) {

@@ -22,6 +22,7 @@ class ChannelReports {
     NodeId node_id;
     pb::PrimaryReport report;
     MonotonicTime time;
+    MonotonicTime progress_time;  // Of its last new segment, or the last report without input.
   };
 
   // Returns a report with default values if there is none.

@@ -189,7 +189,11 @@ bool has_valid_settings(const pb::ChannelConfig& config) {
            (!has_size || (is_valid_picture_size(rendition.width()) &&
                           is_valid_picture_size(rendition.height())));
   };
-  return pb::Codec_IsValid(config.codec()) && config.retention_ms() <= kMaxStoredRetentionMs &&
+  const auto is_valid_retention = [](const auto& message) {
+    return message.retention_ms() <= kMaxStoredRetentionMs;
+  };
+  return pb::Codec_IsValid(config.codec()) && is_valid_retention(config) &&
+         std::ranges::all_of(config.archives(), is_valid_retention) &&
          std::ranges::all_of(config.renditions(), is_valid_rendition) &&
          names.size() <= kMaxLadderSize + 1;
 }

@@ -20,6 +20,13 @@ constexpr Duration kReportTimeout = 3s;
 constexpr Duration kPauseThreshold = 1s;
 // Time for nodes to fail over to a new owner, and for its summary to arrive.
 constexpr Duration kTakeoverDelay = 2s;
+// A controller on a lossy link is heard now and then. It must not keep the others from repairing.
+constexpr Duration kFlapTimeout = 10s;
+constexpr Duration kMinHeardDuration = 3s;
+
+std::size_t get_shard(ChannelId channel_id) {
+  return (channel_id >> 1U) % kShardCount;  // Bit 0 of an id is always set.
+}
 
 }  // namespace
 
@@ -29,7 +36,9 @@ FleetMonitor::FleetMonitor(ControllerContext& context, const StoreMirror& mirror
       input_time_(context.get_time()),
       observation_start_time_(context.get_time()),
       owners_change_time_(context.get_time()),
-      shard_owners_(kShardCount) {}
+      shard_owners_(kShardCount),
+      shard_change_times_(kShardCount),
+      first_change_time_(context.get_time()) {}
 
 void FleetMonitor::inherit_history(const FleetMonitor& predecessor) {
   record_version(predecessor.get_highest_version());
@@ -81,13 +90,22 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
 void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary) {
   if (!mirror_.get_controllers().contains(controller_id)) return;
   const MonotonicTime now = context_.get_time();
-  controllers_[controller_id] = {
-      now, summary.accepts_ownership(),
-      summary.has_verified_era() && summary.verified_era() == mirror_.get_era()};
+  ControllerState& state = controllers_[controller_id];
+  if (!is_controller_up(controller_id)) {
+    state.is_flapping =
+        state.return_time != kDistantPast && state.summary_time - state.return_time < kFlapTimeout;
+    state.return_time = now;
+  }
+  if (now - state.return_time >= kFlapTimeout) state.is_flapping = false;
+  state.summary_time = now;
+  state.accepts_ownership = summary.accepts_ownership();
+  state.has_verified_store =
+      summary.has_verified_era() && summary.verified_era() == mirror_.get_era();
   record_version(summary.highest_version());
   record_replaced_stores(summary.replaced_store_ids());
-  if (!std::ranges::all_of(summary.heard_controller_ids(),
-                           [&](const NodeId& id) { return is_controller_up(id); })) {
+  if (!std::ranges::all_of(summary.heard_controller_ids(), [&](const NodeId& id) {
+        return is_controller_up(id) || is_flapping(id);
+      })) {
     partial_view_time_ = now;
   }
   for (const pb::NodeSummary& node : summary.nodes()) {
@@ -140,6 +158,12 @@ bool FleetMonitor::is_controller_up(const NodeId& controller_id) const {
           context_.get_time() - controller->second.summary_time < kControllerTimeout);
 }
 
+bool FleetMonitor::is_flapping(const NodeId& controller_id) const {
+  const auto controller = controllers_.find(controller_id);
+  return controller != controllers_.end() && controller->second.is_flapping &&
+         context_.get_time() - controller->second.summary_time < kFlapTimeout;
+}
+
 void FleetMonitor::count_cabinets() {
   std::set<std::string_view> expected_cabinets;
   std::set<std::string_view> heard_cabinets;
@@ -190,7 +214,8 @@ bool FleetMonitor::accepts_ownership() const {
 }
 
 bool FleetMonitor::can_declare_failures() const {
-  return accepts_ownership() && context_.get_time() - owners_change_time_ >= kTakeoverDelay;
+  return accepts_ownership() && (context_.get_time() - owners_change_time_ >= kTakeoverDelay ||
+                                 owners_change_time_ - first_change_time_ >= kFlapTimeout);
 }
 
 void FleetMonitor::update_owners() {
@@ -201,9 +226,11 @@ void FleetMonitor::update_owners() {
   }
   if (std::ranges::equal(owners, owners_)) return;
   owners_.assign(owners.begin(), owners.end());
-  owners_change_time_ = context_.get_time();
+  const MonotonicTime now = context_.get_time();
+  if (now - std::exchange(owners_change_time_, now) >= kFlapTimeout) first_change_time_ = now;
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    shard_owners_[shard] = select_owner(std::to_string(shard));
+    const NodeId owner = select_owner(std::to_string(shard));
+    if (std::exchange(shard_owners_[shard], owner) != owner) shard_change_times_[shard] = now;
   }
 }
 
@@ -214,7 +241,12 @@ NodeId FleetMonitor::select_owner(const std::string& key) const {
 }
 
 const NodeId& FleetMonitor::get_channel_owner(ChannelId channel_id) const {
-  return shard_owners_[(channel_id >> 1U) % kShardCount];  // Bit 0 of an id is always set.
+  return shard_owners_[get_shard(channel_id)];
+}
+
+bool FleetMonitor::can_repair_channel(ChannelId channel_id) const {
+  return get_channel_owner(channel_id) == context_.get_id() &&
+         context_.get_time() - shard_change_times_[get_shard(channel_id)] >= kTakeoverDelay;
 }
 
 bool FleetMonitor::owns_cabinet(const std::string& cabinet) const {
@@ -231,8 +263,10 @@ void FleetMonitor::send_summary() {
                                              replaced_store_ids_.end());
   if (mirror_.is_fresh() && mirror_.is_verified()) summary->set_verified_era(mirror_.get_era());
   for (const auto& [controller_id, state] : controllers_) {
-    if (now - state.summary_time < kRecentSummaryAge)
+    if (now - state.summary_time < kRecentSummaryAge && !state.is_flapping &&
+        state.summary_time - state.return_time >= kMinHeardDuration) {
       summary->add_heard_controller_ids(controller_id);
+    }
   }
   for (const auto& [node_id, state] : nodes_) {
     if (now - state.direct_report_time >= kReportTimeout) continue;

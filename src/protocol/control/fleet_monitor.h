@@ -76,6 +76,8 @@ class FleetMonitor {
   [[nodiscard]] const std::vector<NodeId>& get_owners() const { return owners_; }
   // Returns an empty id if there is no owner.
   [[nodiscard]] const NodeId& get_channel_owner(ChannelId channel_id) const;
+  // True if this controller has owned the channel for long enough to have its reports.
+  [[nodiscard]] bool can_repair_channel(ChannelId channel_id) const;
   [[nodiscard]] bool owns_cabinet(const std::string& cabinet) const;
 
  private:
@@ -83,10 +85,13 @@ class FleetMonitor {
     MonotonicTime summary_time = kDistantPast;
     bool accepts_ownership = false;
     bool has_verified_store = false;
+    MonotonicTime return_time = kDistantPast;  // Of its first summary after a timeout.
+    bool is_flapping = false;                  // It timed out soon after its previous return, too.
   };
 
   void record_version(Version version) { highest_version_ = std::max(highest_version_, version); }
   void update_node(pb::NodeSummary summary, MonotonicTime report_time);
+  [[nodiscard]] bool is_flapping(const NodeId& controller_id) const;
   void count_cabinets();
   // True if this controller has not been degraded or paused for node_timeout, and hears every
   // controller that the others hear.
@@ -113,6 +118,9 @@ class FleetMonitor {
   std::vector<NodeId> owners_;
   MonotonicTime owners_change_time_;
   std::vector<NodeId> shard_owners_;
+  std::vector<MonotonicTime> shard_change_times_;
+  // Since then, the owners have never stayed the same for kFlapTimeout.
+  MonotonicTime first_change_time_;
   Throttle summary_throttle_;
   MonotonicTime summary_time_ = kDistantPast;
 };

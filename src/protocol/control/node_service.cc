@@ -86,6 +86,9 @@ void NodeService::register_node(const pb::NodeInfo& node) {
     if (stored->record.info().has_lifecycle_stamp()) {
       *info.mutable_lifecycle_stamp() = stored->record.info().lifecycle_stamp();
     }
+    const bool has_moved = info.cabinet() != stored->record.info().cabinet();
+    info.set_cabinet_version(has_moved ? mirror.get_version()
+                                       : stored->record.info().cabinet_version());
     info.set_version(stored->record.info().version());
     if (info.SerializeAsString() == stored->record.info().SerializeAsString() ||
         context_.get_time() - stored->update_time < kMinRegistrationInterval) {

@@ -288,8 +288,12 @@ std::optional<NodeId> choose_candidate(const LoadModel& model, const pb::Channel
 }
 
 std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
-                                                 const pb::ChannelConfig& config,
+                                                 const pb::ChannelRecord& record,
                                                  const NodeId& old_member, ReplicaSize size) {
+  const pb::ChannelConfig& config = record.config();
+  const std::vector<NodeId> failed(record.failed_replicas().begin(),
+                                   record.failed_replicas().end());
+  const auto failed_cabinet_indexes = get_cabinet_indexes(model, failed);
   std::vector<NodeId> remaining(config.membership().replicas().begin(),
                                 config.membership().replicas().end());
   std::erase(remaining, old_member);
@@ -299,7 +303,9 @@ std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
                                 .excluded_node = model.find_node(old_member),
                                 .seed = compute_hash({}, config.id() + config.version())};
   return get_id(choose_node(model, constraints, [&](const Node& node) {
-    return std::tuple(!node.has_unreserved_space(size.demand_bytes), node.repair_count,
+    return std::tuple(std::ranges::count(failed, node.id),
+                      std::ranges::count(failed_cabinet_indexes, node.cabinet_index),
+                      !node.has_unreserved_space(size.demand_bytes), node.repair_count,
                       node.slot != config.slot(), node.replica_count);
   }));
 }

@@ -37,8 +37,9 @@ struct ReplicaSize {
 
 // Returns a node to replace the replica `old_member`, in neither other replica's cabinet. It has
 // space for size.stored_bytes, and if any such node has, for size.demand_bytes.
+// Avoids record.failed_replicas, and then their cabinets.
 [[nodiscard]] std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
-                                                               const pb::ChannelConfig& config,
+                                                               const pb::ChannelRecord& record,
                                                                const NodeId& old_member,
                                                                ReplicaSize size);
 

@@ -41,6 +41,7 @@ void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config,
             is_deletion || is_initialization ? now : identity_stamp);
   set_stamp(*config.mutable_key_stamp(), changes_key ? now : key_stamp);
   config.set_min_next_generation(replaced.min_next_generation());
+  config.set_first_id(config.id() == get_first_id(replaced) ? 0 : get_first_id(replaced));
 }
 
 void stamp_changes(const pb::NodeInfo* previous, pb::NodeInfo& node, Stamp now) {

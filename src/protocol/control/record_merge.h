@@ -10,6 +10,10 @@
 
 namespace vmesh::control {
 
+[[nodiscard]] inline ChannelId get_first_id(const pb::ChannelConfig& config) {
+  return config.first_id() != 0 ? config.first_id() : config.id();
+}
+
 // Each gives the record the stamps of `previous`, which is null for a new key, and a stamp of at
 // least `now` for each change that only an operator makes.
 void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config, Stamp now);

@@ -26,6 +26,7 @@ constexpr Duration kSuspicionDuration = 1s;
 constexpr int kDownDurationWriteCount = 4;
 
 constexpr Duration kJointPhaseTimeout = 40s;
+constexpr int kMaxFailedReplicaCount = 16;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 
@@ -85,6 +86,7 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
     membership.add_retiring_replicas(old_member);
     remove_node(*record.mutable_backfilling_replicas(), old_member);
     record.add_backfilling_replicas(new_member);
+    record.clear_failed_replicas();
     return advance_membership(membership, "replica_replaced", old_member, new_member);
   }
   const LoadModel::Node* joining_node = model.find_node(new_member);
@@ -95,6 +97,9 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
                           joining_node->disk_unavailable ||
                           joining_node->process_token != membership.joining_process_token();
   if (!is_blocked && observation.membership_age < kJointPhaseTimeout) return std::nullopt;
+  if (record.failed_replicas_size() == kMaxFailedReplicaCount)
+    record.mutable_failed_replicas()->DeleteSubrange(0, 1);
+  record.add_failed_replicas(new_member);
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
 
@@ -123,7 +128,7 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const Loa
   }
   const ReplicaSize size = get_replica_size(config, reports);
   const std::optional<NodeId> new_member =
-      target.empty() ? choose_replacement_replica(model, config, old_member, size) : target;
+      target.empty() ? choose_replacement_replica(model, record, old_member, size) : target;
   if (!new_member ||
       (!target.empty() && !model.find_node(target)->has_unreserved_space(size.demand_bytes))) {
     return std::nullopt;
@@ -139,14 +144,18 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const Loa
   return step;
 }
 
+bool is_off_air(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  const ChannelActivity activity = get_channel_activity(config, reports);
+  return activity.replica_count != 0 && !activity.is_on_air;
+}
+
 // Returns the lease holder, or null without a recent report. A report outranks a mark of down,
 // which is cleared only some time after the node's return. Off air, the lease is vacant, and the
 // first healthy candidate counts as its holder.
 const NodeId* find_holder(const pb::ChannelConfig& config, LogNumber number, const LoadModel& model,
                           const ChannelReports& reports) {
   if (const auto* primary = reports.find_primary({config.id(), number})) return &primary->node_id;
-  const ChannelActivity activity = get_channel_activity(config, reports);
-  if (activity.replica_count == 0 || activity.is_on_air) return nullptr;
+  if (!is_off_air(config, reports)) return nullptr;
   for (const NodeId& node_id : get_rendition(config, number).candidates()) {
     if (model.get_health(node_id) == NodeHealth::kHealthy) return &model.find_node(node_id)->id;
   }
@@ -155,7 +164,7 @@ const NodeId* find_holder(const pb::ChannelConfig& config, LogNumber number, con
 
 // Rebuilds the candidates of `rendition`, which is part of `record`.
 void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& rendition,
-                        const NodeId* holder, const LoadModel& model) {
+                        const NodeId* holder, bool is_vacant, const LoadModel& model) {
   std::vector<NodeId> previous(rendition.candidates().begin(), rendition.candidates().end());
   // A suppressed first standby stays if the healthy cabinets are at the takeover bound, or busy.
   const bool retains_standby = holder != nullptr && previous.size() > 1 && previous[0] == *holder &&
@@ -191,9 +200,13 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
   if (holder != nullptr) append(*holder);
   if (retains_standby) append(previous[1]);
   // If the holder is unknown, any candidate that is not down may be the holder.
-  append_previous([&](NodeHealth health) {
-    return health != NodeHealth::kDown && (holder == nullptr || health != NodeHealth::kSuppressed);
-  });
+  for (const NodeId& node_id : previous) {
+    const NodeHealth health = model.get_health(node_id);
+    if (health == NodeHealth::kDown) continue;
+    const bool may_hold =
+        holder == nullptr && !(is_vacant && model.find_node(node_id)->is_draining);
+    if (may_hold || health != NodeHealth::kSuppressed) append(node_id);
+  }
   append_new(NodeHealth::kHealthy);
   append_previous([](NodeHealth health) { return health != NodeHealth::kDown; });
   append_new(NodeHealth::kSuppressed);
@@ -283,7 +296,8 @@ std::optional<RepairStep> move_replica(pb::ChannelRecord& record, const LoadMode
   const pb::ChannelConfig& config = record.config();
   const pb::Membership& membership = config.membership();
   const bool is_complete = std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
-    return reports.get_replica(config.id(), node_id).backfilled();
+    return (node_id == old_member && new_member.empty()) ||
+           reports.get_replica(config.id(), node_id).backfilled();
   });
   if (!is_complete || !membership.next_replicas().empty() ||
       !membership.retiring_replicas().empty()) {
@@ -318,7 +332,7 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
       continue;
     }
     const std::optional<NodeId> target =
-        choose_replacement_replica(model, config, node_id, get_replica_size(config, reports));
+        choose_replacement_replica(model, record, node_id, get_replica_size(config, reports));
     if (!target) continue;
     if (auto step = enter_joint_phase(record, model, reports, node_id, *target)) return step;
   }
@@ -346,7 +360,8 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
     ++log_id.number;
     const NodeIds previous = rendition.candidates();
     rebuild_candidates(record, rendition,
-                       find_holder(record.config(), log_id.number, model, reports), model);
+                       find_holder(record.config(), log_id.number, model, reports),
+                       is_off_air(record.config(), reports), model);
     if (std::ranges::equal(previous, rendition.candidates())) continue;
     changes.push_back(format_candidates(rendition));
     model.set_channel(record);

@@ -60,7 +60,8 @@ struct MembershipObservation {
                                                           const MembershipObservation& observation);
 
 // Starts replacing a replica that works, if all three are active and hold every segment. An empty
-// `new_member` is chosen as for a repair. Any other needs unreserved disk space.
+// `new_member` is chosen as for a repair, and `old_member` may then be incomplete. Any other needs
+// unreserved disk space.
 [[nodiscard]] std::optional<RepairStep> move_replica(pb::ChannelRecord& record,
                                                      const LoadModel& model,
                                                      const ChannelReports& reports,

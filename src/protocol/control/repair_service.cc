@@ -5,6 +5,7 @@
 
 #include "control/tail_merge.h"
 #include "core/channel.h"
+#include "runtime/cabinet_conflict.h"
 
 namespace vmesh::control {
 namespace {
@@ -22,6 +23,16 @@ constexpr std::ptrdiff_t kMaxStaggerCount = 16;
 constexpr Duration kMinRemovalDuration = 4s;
 constexpr Duration kArchiveMargin = 60s;
 
+bool shares_cabinet(const StoreMirror& mirror, const pb::Membership& membership,
+                    const NodeId& node_id) {
+  const auto find_node = [&](const NodeId& id) {
+    const auto* node = mirror.find_node(id);
+    return node == nullptr ? nullptr : &node->record.info();
+  };
+  const pb::NodeInfo* node = find_node(node_id);
+  return node != nullptr && find_cabinet_conflict(membership, *node, find_node) != nullptr;
+}
+
 }  // namespace
 
 void RepairService::handle_tick() {
@@ -36,8 +47,7 @@ void RepairService::handle_tick() {
 
   for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
-    if (!config.deleted() &&
-        state_.get_monitor().get_channel_owner(config.id()) == context_.get_id() &&
+    if (!config.deleted() && state_.get_monitor().can_repair_channel(config.id()) &&
         state_.get_mirror().can_write_channel(name)) {
       repair_channel(entry);
     }
@@ -153,7 +163,10 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
     step = update_membership(
         record, model, reports,
         {.is_lost =
-             [&](const NodeId& node_id) { return is_lost(node_id, settings.replica_timeout); },
+             [&](const NodeId& node_id) {
+               return is_lost(node_id, settings.replica_timeout) ||
+                      shares_cabinet(state_.get_mirror(), config.membership(), node_id);
+             },
          .membership_age = membership_age,
          .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);

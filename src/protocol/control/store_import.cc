@@ -18,9 +18,10 @@ namespace {
 constexpr double kMaxCores = 1e6;
 constexpr std::uint32_t kMaxGeneration = 9'000'000;  // Segment numbers stay below 2^53.
 
-bool has_valid_merges(const pb::ChannelConfig& config) {
+bool has_valid_merges(const pb::ChannelConfig& config,
+                      const google::protobuf::RepeatedPtrField<pb::Merge>& merges) {
   std::uint32_t previous_number = 0;
-  return std::ranges::all_of(config.merges(), [&](const pb::Merge& merge) {
+  return std::ranges::all_of(merges, [&](const pb::Merge& merge) {
     return std::cmp_equal(merge.logs_size(), get_log_count(config)) &&
            std::exchange(previous_number, merge.number()) < merge.number();
   });
@@ -31,6 +32,7 @@ bool has_valid_archives(const pb::ChannelConfig& config) {
   std::set<std::uint32_t> generations;
   return std::ranges::all_of(config.archives(), [&](const pb::ArchivedGeneration& archive) {
     return ids.insert(archive.id()).second && generations.insert(archive.generation()).second &&
+           has_valid_merges(config, archive.merges()) &&
            archive.generation() < config.generation() && get_members(archive.membership()).empty();
   });
 }
@@ -114,7 +116,7 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config, const Sto
             membership.next_replicas().empty() || membership.next_replicas_size() == kReplicaCount,
             "next_replicas"),
         std::pair(has_valid_survivors(membership), "survivors"),
-        std::pair(has_valid_merges(config), "merges"),
+        std::pair(has_valid_merges(config, config.merges()), "merges"),
         std::pair(has_valid_archives(config), "archives"),
         std::pair(has_valid_settings(config), "renditions, codec or retention_ms")}) {
     if (!is_valid) return Error("bad_channel", "channel={} has invalid {}", config.name(), field);
@@ -156,8 +158,10 @@ pb::ChannelRecord create_merged_record(const pb::ChannelConfig& config, const St
   const pb::ChannelRecord* stored = mirror.find_channel(config.name());
   pb::ChannelRecord record = create_record(
       merge_records(stored == nullptr ? config : stored->config(), config, mirror.get_era()));
-  if (stored != nullptr && !stored->config().deleted()) {
-    // A running request identifies its channel by this hash.
+  if (stored != nullptr && !stored->config().deleted() &&
+      (stored->config().initialized() || stored->recovering())) {
+    // A running request identifies its channel by this hash. An unfinished creation has lost its
+    // own.
     record.set_first_stream_key_hash(get_first_key_hash(*stored));
   }
   return record;

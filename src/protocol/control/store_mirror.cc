@@ -142,23 +142,34 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
                           .detail = fmt::format("key={}, revision={}", entry.key, entry.revision)});
       return static_cast<decltype(&record)>(nullptr);
     }
-    table[name] = {std::move(record), entry.revision, context_.get_time()};
+    table[name] = {std::move(record), entry.revision, context_.get_time(), table[name].checksum};
     changes.insert(name);
     keys_by_revision_.erase(previous_revision);
     keys_by_revision_[entry.revision] = entry.key;
     return &table[name].record;
   };
-  if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
+  const auto update_checksum = [&](auto& stored, const auto& message) {
+    checksum_ -= std::exchange(stored.checksum, compute_checksum(message));
+    checksum_ += stored.checksum;
+  };
+  if (entry.key == kLifecycleKey) {
+    lifecycle_ = {{}, entry.revision, context_.get_time()};
+    if (!lifecycle_.record.ParseFromString(entry.value)) lifecycle_.record.Clear();
+    complete_version(lifecycle_.record, entry.revision);
+  } else if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
     pb::ChannelRecord* record = update(channels_, *name, changes_.channels);
     if (record == nullptr) return;
     complete_version(*record->mutable_config(), entry.revision);
+    update_checksum(channels_.at(*name), record->config());
     if (!record->stream_key_salt().empty()) {
       record->mutable_config()->set_stream_key_salt(record->stream_key_salt());
       record->clear_stream_key_salt();
     }
   } else if (const auto node_id = remove_prefix(entry.key, kNodeKeyPrefix)) {
     pb::NodeRecord* record = update(nodes_, *node_id, changes_.nodes);
-    if (record != nullptr) complete_version(*record->mutable_info(), entry.revision);
+    if (record == nullptr) return;
+    complete_version(*record->mutable_info(), entry.revision);
+    update_checksum(nodes_.at(*node_id), record->info());
   } else if (const auto controller_id = remove_prefix(entry.key, kControllerKeyPrefix)) {
     pb::NodeInfo* controller = update(controllers_, *controller_id, changes_.controllers);
     if (controller != nullptr) controller->set_version(create_version(era_, entry.revision));
@@ -232,6 +243,11 @@ void StoreMirror::import_channel(const pb::ChannelRecord& record, std::function<
 
 void StoreMirror::write_controller(const pb::NodeInfo& controller) {
   enqueue_write(create_key(kControllerKeyPrefix, controller.id()), controller.SerializeAsString());
+}
+
+void StoreMirror::write_lifecycle(pb::LifecycleRecord record) {
+  record.set_version(create_version(era_, 0));
+  enqueue_write(std::string(kLifecycleKey), record.SerializeAsString());
 }
 
 void StoreMirror::write_era(StoreEra era) {
@@ -320,6 +336,7 @@ pb::ReportResponse StoreMirror::create_delta(Revision from_revision) const {
       *entries->add_controllers() = controllers_.at(key.substr(kControllerKeyPrefix.size())).record;
     }
   }
+  if (delta.to_revision() == newest_revision_) delta.set_checksum(checksum_);
   return delta;
 }
 

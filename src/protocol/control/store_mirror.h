@@ -18,6 +18,7 @@ namespace vmesh::control {
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kChannelKeyPrefix = "channels/";
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
+inline constexpr std::string_view kLifecycleKey = "lifecycle";
 inline constexpr std::size_t kMaxNodeCount = 20'000;
 inline constexpr std::size_t kMaxChannelNameCount = 100'000;  // Includes tombstones.
 
@@ -30,6 +31,7 @@ class StoreMirror {
     Record record;
     Revision revision = 0;
     MonotonicTime update_time;  // When this controller learned of `revision`.
+    std::uint64_t checksum = 0;
   };
   template <typename Record>
   using Table = std::map<std::string, Entry<Record>, std::less<>>;
@@ -49,6 +51,7 @@ class StoreMirror {
   [[nodiscard]] const Table<pb::NodeRecord>& get_nodes() const { return nodes_; }
   [[nodiscard]] const Table<pb::ChannelRecord>& get_channels() const { return channels_; }
   [[nodiscard]] const Table<pb::NodeInfo>& get_controllers() const { return controllers_; }
+  [[nodiscard]] const Entry<pb::LifecycleRecord>& get_lifecycle() const { return lifecycle_; }
   // Each returns null for a missing key. find_channel also returns tombstones.
   [[nodiscard]] const Entry<pb::NodeRecord>* find_node(const NodeId& node_id) const;
   [[nodiscard]] const pb::ChannelRecord* find_channel(const std::string& name) const;
@@ -94,6 +97,7 @@ class StoreMirror {
   void import_node(const pb::NodeRecord& record, std::function<void()> on_commit = {});
   void import_channel(const pb::ChannelRecord& record, std::function<void()> on_commit = {});
   void write_controller(const pb::NodeInfo& controller);
+  void write_lifecycle(pb::LifecycleRecord record);
   void write_era(StoreEra era);
   void write_fence();  // Fences the store at every controller, for good.
   // Returns the store's message if it has refused a write since `start_time`, or an empty string.
@@ -131,6 +135,8 @@ class StoreMirror {
   Table<pb::NodeRecord> nodes_;
   Table<pb::ChannelRecord> channels_;
   Table<pb::NodeInfo> controllers_;
+  Entry<pb::LifecycleRecord> lifecycle_;
+  std::uint64_t checksum_ = 0;  // See ReportResponse.checksum.
   std::map<std::string, Revision, std::less<>> revisions_by_key_;
   std::map<Revision, std::string> keys_by_revision_;
   Changes changes_;

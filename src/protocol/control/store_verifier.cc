@@ -14,6 +14,7 @@ namespace {
 constexpr StoreEra kBackupEraMargin = 16;
 // A restore needs one era, and another whenever a node that is heard late knows a higher one.
 constexpr int kMaxStartedEraCount = 4;
+constexpr Duration kStableEraDuration = 1h;  // An era that lasts this long restarts that count.
 // After this long, `cluster accept-store` no longer waits for a node that reports but does not
 // upload.
 constexpr Duration kUploadTimeout = 20s;
@@ -21,7 +22,10 @@ constexpr Duration kUploadTimeout = 20s;
 }  // namespace
 
 void StoreVerifier::inherit_history(const StoreVerifier& predecessor) {
-  if (predecessor.state_.get_mirror().has_lost_write()) return;
+  if (predecessor.state_.get_mirror().has_lost_write() ||
+      start_time_ - predecessor.start_time_ >= kStableEraDuration) {
+    return;
+  }
   started_era_count_ = predecessor.started_era_count_ + 1;
 }
 
@@ -83,17 +87,20 @@ bool StoreVerifier::has_heard_fleet() const {
   if (is_empty && mirror.get_era() == 0) return true;  // See is_bootstrapping.
   if (is_empty || is_majority_waived_) return age >= context_.get_settings().node_timeout;
   // One node does not speak for its cabinet: it may have been off during the last changes.
-  return monitor.hears_all_nodes() ||
-         (monitor.has_observed_majority() && (mirror.get_era() == 0 || hears_half_of_nodes()));
+  return monitor.hears_all_nodes() || (monitor.has_observed_majority() && hears_enough_nodes());
 }
 
-bool StoreVerifier::hears_half_of_nodes() const {
+bool StoreVerifier::hears_enough_nodes() const {
   int up_count = 0;
   int silent_count = 0;
+  std::set<std::string_view> silent_cabinets;
   for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
-    if (!node.record.down()) ++(state_.get_monitor().is_up(node_id) ? up_count : silent_count);
+    if (node.record.down()) continue;
+    const bool is_up = state_.get_monitor().is_up(node_id);
+    ++(is_up ? up_count : silent_count);
+    if (!is_up) silent_cabinets.insert(node.record.info().cabinet());
   }
-  return up_count >= silent_count;
+  return up_count >= silent_count || silent_cabinets.size() < kSyncCabinetCount;
 }
 
 void StoreVerifier::fence_store(std::string_view cause) {

@@ -48,7 +48,7 @@ class StoreVerifier {
 
   [[nodiscard]] bool is_store_behind(const Check& check) const;
   void update_bootstrap();
-  [[nodiscard]] bool hears_half_of_nodes() const;
+  [[nodiscard]] bool hears_enough_nodes() const;
   void write_era(StoreEra era_count);
   [[nodiscard]] bool has_heard_fleet() const;
   void start_era(Version fleet_version);

@@ -15,6 +15,7 @@
 #include "log/link_delay.h"
 #include "log/sessions.h"
 #include "runtime/busy_tick.h"
+#include "runtime/cabinet_conflict.h"
 
 namespace vmesh::log {
 namespace {
@@ -437,6 +438,7 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   status.set_intact(lifecycle_.is_intact());
   status.set_stop_reason(environment_.stop_reason);
   status.set_request_token(request_token);
+  status.set_cabinet_error(describe_cabinet_conflict(context_, config_.id()));
   status.set_disk_error(environment_.wal.describe_error());
   if (status.disk_error().empty() && environment_.disk_share.is_exhausted()) {
     status.set_disk_error(fmt::format("disk_full: the channel exceeds its share by {} bytes",

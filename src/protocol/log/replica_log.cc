@@ -8,6 +8,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "runtime/cabinet_conflict.h"
 
 namespace vmesh::log {
 namespace {
@@ -181,6 +182,11 @@ void ReplicaLog::append_early_records() {
 
 void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
                                    pb::AppendReply::Result result, std::uint64_t round) {
+  // A commit needs two cabinets. Writers treat this replica as one whose disk is full.
+  if (result == pb::AppendReply::RESULT_ACCEPTED &&
+      !describe_cabinet_conflict(context_, log_id_.channel_id).empty()) {
+    result = pb::AppendReply::RESULT_NO_SPACE;
+  }
   pb::Message message = context_.create_message(log_id_);
   pb::AppendReply& reply = *message.mutable_log()->mutable_append_reply();
   reply.set_result(result);

@@ -61,6 +61,9 @@ class Diagnosis {
       } else if (!reply->second.stop_reason().empty()) {
         add_problem(kDegraded, Error("replica_stopped", "replica {} never votes again: {}", node_id,
                                      reply->second.stop_reason()));
+      } else if (!reply->second.cabinet_error().empty()) {
+        add_problem(kDegraded, Error("replica_cabinet", "replica {} acknowledges nothing: {}",
+                                     node_id, reply->second.cabinet_error()));
       } else if (!reply->second.disk_error().empty()) {
         add_problem(kDegraded, Error("replica_disk", "the disk of replica {} is unavailable: {}",
                                      node_id, reply->second.disk_error()));

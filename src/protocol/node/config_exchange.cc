@@ -20,7 +20,11 @@ bool ConfigExchange::handle_message(const NodeId& source, const pb::Message& mes
   }
   const pb::ChannelConfig* config = context_.get_directory().find_channel(message.channel_id());
   if (config != nullptr && message.config_version() < config->version()) {
-    send_once(source, message.channel_id(), config);
+    // The sender derives an archive from its channel, whose recovery it may have missed.
+    const pb::ChannelConfig* channel =
+        context_.get_directory().find_channel(get_base_name(config->name()));
+    send_once(source, message.channel_id(),
+              channel != nullptr && channel->version() >= config->version() ? channel : config);
   } else if (!message.has_config_request() &&
              (config == nullptr || message.config_version() > config->version())) {
     send_once(source, message.channel_id(), nullptr);

@@ -29,16 +29,15 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   result.set_initialized(true);
   result.set_codec(config.codec());
   result.set_low_latency(config.low_latency());
-  result.set_retention_ms(config.retention_ms());
+  const bool is_extended =
+      std::chrono::milliseconds(archive.retention_ms()) > get_retention(config);
+  result.set_retention_ms(is_extended ? archive.retention_ms() : config.retention_ms());
   result.set_slot(config.slot());
   *result.mutable_membership() = archive.membership();
   *result.mutable_renditions() = config.renditions();
   for (pb::RenditionConfig& rendition : *result.mutable_renditions()) rendition.clear_candidates();
   return result;
 }
-
-// Returns "final" for the channel "final", and for its archive "final@0".
-std::string_view get_base_name(std::string_view name) { return name.substr(0, name.find('@')); }
 
 }  // namespace
 
@@ -97,6 +96,7 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
 }
 
 bool Directory::replace_channel(const pb::ChannelConfig& config) {
+  const bool is_stored = is_valid_name(config.name());  // The store has no record of an archive.
   const auto [entry, inserted] = channels_.try_emplace(config.name());
   if (!inserted) {
     const pb::ChannelConfig& known = entry->second.get_message();
@@ -107,7 +107,9 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
       channels_by_id_.erase(mapping);
     }
     changed_channels_.insert(known.id());
+    if (is_stored) checksum_ -= compute_checksum(known);
   }
+  if (is_stored) checksum_ += compute_checksum(config);
   entry->second.set_message(config);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
   ++channel_change_count_;
@@ -125,6 +127,7 @@ bool Directory::update_node(const pb::NodeInfo& node) {
   }
   remove_node(node.id());
   nodes_[node.id()].set_message(node);
+  checksum_ += compute_checksum(node);
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
   changed_nodes_.insert(node.id());
   highest_version_ = std::max(highest_version_, node.version());
@@ -142,6 +145,7 @@ void Directory::remove_node(const NodeId& node_id) {
   }
   changed_nodes_.insert(node_id);
   ++node_change_count_;
+  checksum_ -= compute_checksum(node->second.get_message());
   nodes_.erase(node);
 }
 

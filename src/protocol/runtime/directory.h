@@ -15,6 +15,11 @@
 
 namespace vmesh {
 
+// Returns "final" for the channel "final", and for its archive "final@0".
+[[nodiscard]] inline std::string_view get_base_name(std::string_view name) {
+  return name.substr(0, name.find('@'));
+}
+
 // A process's copy of the cluster's nodes and channels. Entries only move to higher versions, so
 // updates may arrive in any order and from any source. Only the entries in use are parsed. Returned
 // pointers are valid until the next update or release.
@@ -66,6 +71,8 @@ class Directory {
 
   // Of all nodes and channels.
   [[nodiscard]] std::uint64_t get_highest_version() const { return highest_version_; }
+  // See ReportResponse.checksum.
+  [[nodiscard]] std::uint64_t get_checksum() const { return checksum_; }
 
   // Each returns the entries that were added, changed or deleted since its last call.
   [[nodiscard]] std::vector<ChannelId> take_changed_channels();
@@ -88,6 +95,7 @@ class Directory {
   std::uint64_t node_change_count_ = 0;
   std::uint64_t channel_change_count_ = 0;
   std::uint64_t highest_version_ = 0;
+  std::uint64_t checksum_ = 0;
   bool has_conflict_ = false;
   std::set<ChannelId> changed_channels_;
   std::set<NodeId> changed_nodes_;
