@@ -10,6 +10,8 @@ Found by a model that tested the operator's tools. With six of nine cabinets los
 
 A controller without a majority observes for `node_timeout` after the request, and then marks each silent node down. The majority is then one of the remaining cabinets. A controller that hears no node answers 503.
 
+The observation is at most 9.5 s. A model that tested the first fix found that `node_timeout=20s` outlasted the request (`AcceptsStoreWithNodeTimeoutAboveRequestTimeout`).
+
 ## Test
 
 `RecoversChannelOnceOperatorAcceptsLossOfMostCabinets` failed before the fix. The reproduction passes.

@@ -8,7 +8,9 @@ Found by a model that tested the operator's tools. Only a node that had missed a
 
 ## Fix
 
-A restore merges by [stamps](bug-stale-nodes-verify-empty-etcd.md), including a node's lifecycle. It replaces a channel's id only with one of a later generation, so that another cluster's backup, whose stamps may be later, does not replace a channel with as many generations.
+A restore merges by [stamps](bug-stale-nodes-verify-empty-etcd.md), including a node's lifecycle. It changes only a channel with the same `first_id`, which every generation of a name inherits, and only a node with the same address.
+
+The first fix accepted any id of a later generation. A model that tested it restored another cluster's backup, and so replaced a healthy channel.
 
 ## Test
 
@@ -16,4 +18,4 @@ A restore merges by [stamps](bug-stale-nodes-verify-empty-etcd.md), including a 
 
 ## Cost
 
-A rebuilt cluster now gets the backup's drains and removals for the node ids that it reuses. Another cluster's backup can still replace a channel of the same name, if it has both more generations and a later creation.
+One more field. A rebuilt cluster gets the backup's drains and removals for the nodes whose id and address it reuses. A re-creation under release 0.3.0 left no `first_id`, so its backup does not replace the earlier channel.

@@ -14,7 +14,7 @@ records versions of the new era. The current nodes' uploads then lost. A cabinet
 - Uploads and backups merge by field (`record_merge.cc`). A node refuses a record that would undo a change, and uploads.
 - A channel is not repaired until two of its replicas have uploaded. Otherwise the abort of a stale joint phase outranks its completion.
 - While nodes of two cabinets have not uploaded, new generations skip to a range of the era.
-- After era 0, verification needs half of the nodes too.
+- Verification needs half of the nodes too, unless the silent ones are all in one cabinet.
 
 Only a write that can be confirmed is stamped: the initialization, and not the placement. Otherwise a stale node's unfinished creation, which controllers abandon after 25 s, would delete the finished channel.
 
@@ -32,7 +32,7 @@ In `tests/control/store_order_test.cc`, these failed before the fix: `RepairOfSt
 
 ## Cost
 
-Two more fields in a channel's record, and one in a node's. After a rebuild, a controller that starts with over half of the nodes silent needs `cluster accept-store`.
+Two more fields in a channel's record, and one in a node's. A controller that starts with over half of the nodes silent needs `cluster accept-store`.
 With nodes absent, segment numbers of a new channel can start above 2,000,000,000,000. `BackupTest.GivesKeysAndGenerationsToRebuiltCluster` expected generation 1 with eight nodes absent, and now expects the skip.
 
 ## What remains
@@ -43,3 +43,10 @@ With nodes absent, segment numbers of a new channel can start above 2,000,000,00
 ## Mistakes on the way
 
 The first build compared a node's registration with its stored record including the stamp, and so rewrote every node every 2 s. `WritesNothingInSteadyState` caught it.
+A model that tested the first fix found three more faults:
+
+| Fault | Test |
+| --- | --- |
+| When an upload replaced an unfinished creation, that request answered 200 with a key that the channel lacked: the merge kept its first key hash | `CreationFailsIfUploadReplacesItsPlacement` |
+| The loss of one cabinet with most of the nodes blocked verification | `VerifiesRebuiltStoreWithoutOneLargeCabinet` |
+| An old copy of etcd [passed the absent nodes' revision](bug-returning-node-never-converges.md) | `OldCopyOfStoreLearnsChangesAfterItHasRepeatedTheirRevisions` |

@@ -12,7 +12,7 @@ The client now tells a failed condition from an error. If the next read shows no
 
 ## Test
 
-`DetectsLostWriteThatItHadReadByItsNextConflict`.
+`DetectsLostWriteThatItHadReadByItsNextConflict`. It fails when the mirror ignores conflicts.
 
 ## Cost
 
