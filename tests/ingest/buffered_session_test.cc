@@ -720,6 +720,10 @@ TEST_F(TimedOutSessionTest, ClientContinuesAtTheNextFrame) {
   expect_seamless_log();
 }
 
+TEST_F(TimedOutSessionTest, NoSilenceReplacesTheAudioThatMayStillFollow) {
+  EXPECT_FALSE(read_log().state.media().ends_audio());
+}
+
 TEST_F(TimedOutSessionTest, ClientDoesNotReplaceANewerPublisher) {
   const Publisher& newer = connect({.node = "z", .role = "", .bitstream = 'n', .session_id = 3});
   run_event(2s);

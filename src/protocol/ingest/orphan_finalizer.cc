@@ -34,7 +34,7 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
   if (ends_session && state.open()) {
     log::end_session(state, pb::SessionEnd::CAUSE_DISCONNECTED, get_context().get_unix_time_ms());
-    if (!is_merged && !state.has_takeover()) state.set_timeout_epoch(grant.epoch);
+    if (!is_merged && !state.has_takeover()) log::allow_continuation(state, grant.epoch);
   } else if (ends_session) {
     state.clear_timeout_epoch();  // After log::kContinuationTimeout.
   }

@@ -130,7 +130,7 @@ void Session::append_end() {
   } else {
     log::end_session(state, cause, get_context().get_unix_time_ms());
     if (phase_ == Phase::kStopped && hello_.role == Role::kNone)
-      state.set_timeout_epoch(find_writer()->get_epoch());
+      log::allow_continuation(state, find_writer()->get_epoch());
   }
   find_writer()->append(std::move(record));
 }

@@ -62,6 +62,11 @@ void begin_broadcast(pb::FrameState& state) {
   if (state.has_media()) state.mutable_media()->clear_unix_time_offset_ms();
 }
 
+void allow_continuation(pb::FrameState& state, std::uint64_t epoch) {
+  state.set_timeout_epoch(epoch);
+  if (state.has_media()) state.mutable_media()->clear_ends_audio();  // Late audio may still follow.
+}
+
 bool can_continue_session(const pb::ChannelConfig& config, const pb::FrameState& state,
                           std::uint64_t session_id) {
   return state.session_id() == session_id && state.timeout_epoch() != 0 &&

@@ -47,4 +47,7 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id);
 // Ends the session of `first_record`, an epoch-start record, and opens `session_id`.
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps);
 
+// Lets the session that has just timed out in `epoch` be continued.
+void allow_continuation(pb::FrameState& state, std::uint64_t epoch);
+
 }  // namespace vmesh::log
