@@ -22,5 +22,5 @@ Raw H.264 and AVI are delayed by one group of B-frames.
 
 ## Alternatives, mistakes and what remains
 
-`avformat_find_stream_info` would delay a pipe by seconds, and derives no presentation times. MPEG-TS does not use the generator, so B-frames whose PES
-packets omit their timestamps are still taken in decoding order.
+`avformat_find_stream_info` would delay a pipe by seconds, and derives no presentation times. MPEG-TS and MPEG-PS were
+[left out at first](bug-sparse-timestamps-misorder-bframes.md).

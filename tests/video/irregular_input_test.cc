@@ -383,5 +383,20 @@ TEST_F(IrregularInputTest, SegmentThatEndsAtAPartBoundaryOverlapsNoDecodingTime)
       decode_pictures("in.flv", kFit));
 }
 
+TEST_F(IrregularInputTest, BFramesKeepTheirOrderIfOnlySomePicturesHaveTimestamps) {
+  encode_input(create_video_input(3) + "-g 20 -sc_threshold 0 -b_strategy 0");
+  std::string stream = run_command("cat in.ts");
+  for (std::size_t offset = 0, count = 0; offset < stream.size(); offset += kPacketSize) {
+    if (stream.compare(offset, 3, "\x47\x41\0"s) != 0 || count++ % 5 == 0) continue;
+    const std::size_t header = stream.find("\0\0\1\xe0"s, offset);
+    stream[header + 7] = 0;
+    std::fill_n(&stream[header + 9], stream[header + 8], '\xff');
+  }
+  write_input("sparse.ts", stream);
+  EXPECT_NO_THROW(expect_video(demux_file("sparse.ts"), "in.ts"));
+  run_ffmpeg("-i in.ts -c copy -f vob in.vob");
+  EXPECT_NO_THROW(expect_video(demux_file("in.vob"), "in.ts"));
+}
+
 }  // namespace
 }  // namespace vmesh::test

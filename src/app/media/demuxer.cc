@@ -167,6 +167,7 @@ class Demuxer {
   void read_container(const Container& context, StreamInput* input) {
     EditFilter edit_filter;
     TruncationFilter truncation_filter;
+    timestamp_generator_.reset();
     std::optional<Mp4Interleaver> interleaver;
     if (context->iformat == av_find_input_format("mp4")) interleaver.emplace(*context, input);
     const auto drain_interleaver = [&](bool is_finished) {
@@ -202,23 +203,23 @@ class Demuxer {
       }
       drain_interleaver(false);
     }
-    if (const Packet packet = truncation_filter.take_last_picture()) {
+    if (Packet packet = truncation_filter.take_last_picture()) {
       convert_times(*context->streams[packet->stream_index], *packet);
-      add_packet(*context, *packet);
+      repair_packet(*context, std::move(packet));
     }
     drain_interleaver(true);
-    if (const auto generator = std::exchange(timestamp_generator_, nullptr)) {
-      for (const Packet& packet : generator->flush_packets()) add_packet(*context, *packet);
+    if (timestamp_generator_) {
+      for (const Packet& packet : timestamp_generator_->flush_packets())
+        add_packet(*context, *packet);
     }
   }
 
-  // MPEG-TS has both timestamps, but loses data. Other containers may lack a timestamp.
+  // A picture may lack a timestamp, and MPEG-TS may have lost part of an audio frame.
   void repair_packet(const AVFormatContext& context, Packet packet) {
     const AVCodecParameters& codec = *context.streams[packet->stream_index]->codecpar;
     const bool is_video = codec.codec_type == AVMEDIA_TYPE_VIDEO;
-    if (std::string_view(context.iformat->name) == "mpegts") {
-      if (is_video || !aac_validator_.is_damaged(codec.codec_id, *packet))
-        add_packet(context, *packet);
+    if (!is_video && std::string_view(context.iformat->name) == "mpegts" &&
+        aac_validator_.is_damaged(codec.codec_id, *packet)) {
       return;
     }
     if (!is_video) return add_packet(context, *packet);

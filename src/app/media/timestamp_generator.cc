@@ -1,5 +1,9 @@
 #include "media/timestamp_generator.h"
 
+extern "C" {
+#include <libavutil/avstring.h>
+}
+
 #include <algorithm>
 
 #include "codec/media_config.h"
@@ -19,6 +23,7 @@ std::int64_t get_duration(const AVPacket& packet) {
 TimestampGenerator::TimestampGenerator(const AVInputFormat& format, const AVCodecParameters& codec)
     : lacks_dts_(&format == av_find_input_format("matroska")),  // libavformat guesses one.
       is_raw_((format.flags & AVFMT_NOTIMESTAMPS) != 0),
+      is_sparse_(av_match_name(format.name, "mpegts,mpeg") != 0),
       context_(take_ownership(avcodec_alloc_context3(nullptr))),
       parser_(take_ownership(av_parser_init(AV_CODEC_ID_H264))) {
   if (avcodec_parameters_to_context(context_.get(), &codec) < 0) throw std::bad_alloc();
@@ -28,10 +33,21 @@ TimestampGenerator::TimestampGenerator(const AVInputFormat& format, const AVCode
 
 std::vector<Packet> TimestampGenerator::add_packet(Packet packet) {
   const bool is_idr = (packet->flags & AV_PKT_FLAG_KEY) != 0 && read_keyframe(*packet);
-  lacks_pts_ |= is_raw_ || packet->pts == AV_NOPTS_VALUE;
-  lacks_dts_ |= lacks_pts_ || packet->dts == AV_NOPTS_VALUE;
+  if (!is_sparse_) {
+    lacks_pts_ |= is_raw_ || packet->pts == AV_NOPTS_VALUE;
+    lacks_dts_ |= lacks_pts_ || packet->dts == AV_NOPTS_VALUE;
+  } else if (packet->pts == AV_NOPTS_VALUE && !has_time_) {
+    std::vector<Packet> packets;
+    packets.push_back(std::move(packet));
+    return packets;
+  } else if (packet->pts == AV_NOPTS_VALUE) {
+    packet->dts = next_time_;
+  } else {
+    if (packet->dts == AV_NOPTS_VALUE) packet->dts = packet->pts;
+    has_time_ = true;
+  }
   if (!is_raw_ && packet->dts != AV_NOPTS_VALUE) next_time_ = packet->dts;
-  if (lacks_pts_) read_picture_order(*packet, is_idr);
+  if (lacks_pts_ || is_sparse_) read_picture_order(*packet, is_idr);
   next_time_ += get_duration(*packet);
   packets_.push_back(std::move(packet));
   // Damaged order counts must not hold one picture, and all that follow it, without bound.
@@ -64,8 +80,9 @@ void TimestampGenerator::read_picture_order(AVPacket& packet, bool is_idr) {
   const int order_count = parser_->output_picture_number;
   // A memory management operation can reset the count too.
   if (is_idr || Order{order_reset_count_, order_count} < last_order_) ++order_reset_count_;
-  packet.pts = AV_NOPTS_VALUE;
-  unordered_packets_.emplace(Order{order_reset_count_, order_count}, &packet);
+  if (lacks_pts_) packet.pts = AV_NOPTS_VALUE;
+  unordered_packets_.emplace(Order{order_reset_count_, order_count},
+                             std::pair(&packet, packet.pts));
   unassigned_times_.push_back(next_time_);
 }
 
@@ -73,7 +90,11 @@ std::vector<Packet> TimestampGenerator::release_packets(std::size_t max_unordere
   for (; unordered_packets_.size() > max_unordered_count; unassigned_times_.pop_front()) {
     const auto entry = unordered_packets_.extract(unordered_packets_.begin());
     last_order_ = entry.key();
-    entry.mapped()->pts = unassigned_times_.front();
+    if (const auto [packet, pts] = entry.mapped(); pts == AV_NOPTS_VALUE) {
+      packet->pts = unassigned_times_.front() + presentation_delay_;
+    } else {
+      presentation_delay_ = pts - unassigned_times_.front();
+    }
   }
   std::vector<Packet> packets;
   for (; !packets_.empty() && packets_.front()->pts != AV_NOPTS_VALUE; packets_.pop_front()) {

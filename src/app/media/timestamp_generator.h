@@ -16,8 +16,9 @@ extern "C" {
 namespace vmesh::media {
 
 // Derives the timestamps that the container of an H.264 stream does not store. Presentation times,
-// which raw H.264 and AVI lack, follow from the picture order counts. Decoding times, which
-// Matroska lacks, are the sorted presentation times. All times are 90 kHz ticks.
+// which raw H.264, AVI and some pictures of MPEG-TS lack, follow from the picture order counts.
+// Decoding times, which Matroska lacks, are the sorted presentation times. All times are 90 kHz
+// ticks.
 class TimestampGenerator {
  public:
   TimestampGenerator(const AVInputFormat& format, const AVCodecParameters& codec);
@@ -37,6 +38,7 @@ class TimestampGenerator {
   bool lacks_pts_ = false;
   bool lacks_dts_;
   bool is_raw_;
+  bool is_sparse_;  // MPEG-TS or MPEG-PS, where a picture has both timestamps or neither.
   source::H264Reader reader_;
   CodecContext context_;
   std::unique_ptr<AVCodecParserContext, LibavDeleter> parser_;
@@ -46,11 +48,14 @@ class TimestampGenerator {
 
   using Order =
       std::pair<std::uint64_t, int>;  // The number of resets, and the picture order count.
-  std::multimap<Order, AVPacket*> unordered_packets_;  // Those of packets_ without a time.
-  Order last_order_{};                                 // Of the last picture that got a time.
+  // Each packet with its container's presentation time. Only one without that is still in packets_.
+  std::multimap<Order, std::pair<AVPacket*, std::int64_t>> unordered_packets_;
+  Order last_order_{};  // Of the last picture that got a time.
   std::uint64_t order_reset_count_ = 1;
   std::deque<std::int64_t> unassigned_times_;
   std::int64_t next_time_ = 0;
+  std::int64_t presentation_delay_ = 0;
+  bool has_time_ = false;  // A sparse stream has had a timestamp.
 
   std::multiset<std::int64_t> future_dts_;
   std::optional<std::int64_t> last_dts_;
