@@ -41,8 +41,8 @@ TEST_F(FrameRateTest, IgnoresLatePictures) {
 }
 
 TEST_F(FrameRateTest, AveragesBurstsOfTimestamps) {
-  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 10), Each(Le(40)));
-  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
+  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 60), Each(Le(40)));
+  EXPECT_THAT(add_frames({98, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
 }
 
 TEST_F(FrameRateTest, FollowsARiseWithinTwoSecondsAndAFallWithinFour) {
@@ -50,6 +50,11 @@ TEST_F(FrameRateTest, FollowsARiseWithinTwoSecondsAndAFallWithinFour) {
   EXPECT_NEAR(add_frames({20}, 100).back(), 50, 2);
   EXPECT_NEAR(add_frames({8}, 250).back(), 125, 2);
   EXPECT_EQ(add_frames({200}, 20).back(), 5);
+}
+
+TEST_F(FrameRateTest, FallsAtOnceToALowRate) {
+  EXPECT_EQ(add_frames({33}, 100).back(), 30);
+  EXPECT_THAT(add_frames({250}, 8), Each(4));
 }
 
 }  // namespace

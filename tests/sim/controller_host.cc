@@ -12,7 +12,7 @@ constexpr Duration kStoreTimeout = 1s;
 }  // namespace
 
 control::StoreWriteResult ConfigurationStore::execute(const control::StoreWrite& write) {
-  const control::StoreWriteResult result = store_.execute(write);
+  control::StoreWriteResult result = store_.execute(write);
   pb::ChannelRecord record;
   if (result.revision != 0 && write.key.starts_with("channels/") &&
       record.ParseFromString(write.value)) {

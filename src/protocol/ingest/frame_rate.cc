@@ -14,6 +14,8 @@ constexpr double kWindowDuration = kTicksPerSecond / 2;
 constexpr double kMaxWindowFrameCount = 32;
 // One duration is no evidence of a higher rate.
 constexpr double kMinFirstInterval = kTicksPerSecond / 60;
+// A longer frame lowers the rate at once, because an overestimate pauses renditions.
+constexpr std::int64_t kMaxJitteredDuration = codec::kTicksPerSecond / 10;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ void update_frame_rate(pb::FrameState& state, std::int64_t interval, std::int64_
             std::max(frame_count, 1.0);
   }
   state.set_mean_frame_interval(static_cast<float>(mean));
+  if (duration > kMaxJitteredDuration) mean = std::max<double>(mean, duration);
   state.set_fps(std::clamp<std::int64_t>(std::lround(kTicksPerSecond / mean), 1, kMaxFps));
 }
 
