@@ -33,4 +33,4 @@ Keeping the excluded replica stopped until the survivors had backfilled was reje
 
 ## Cost
 
-A replaced replica frees its disk up to 500 ms later. A node that misses a deletion because the name was created again keeps the old data for one retention period. There is one new peer message.
+A replaced replica frees its disk up to 500 ms later. The first version also [kept deleted segments](bug-recreation-keeps-deleted-segments.md) after a re-creation. There is one new peer message.

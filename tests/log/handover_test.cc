@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "control/store.h"
 #include "control/tail_merge.h"
 #include "node/channel_diagnosis.h"
 #include "support/scripted_cluster.h"
@@ -77,6 +78,21 @@ TEST_F(HandoverTest, TombstoneDeletesSegmentsAtOnce) {
   publish_config();
   restart_process("b");
   for (const char* node_id : {"a", "b"}) EXPECT_TRUE(nodes[node_id].segments.empty());
+}
+
+TEST_F(HandoverTest, MissedDeletionIsProvenOnlyByACreationInTheSameStoreEra) {
+  nodes["a"].core.reset();
+  config.set_id(kChannelId + 1);
+  config.set_generation(1);
+  for (const control::StoreEra era : {1U, 0U}) {
+    config.mutable_identity_stamp()->set_time_ms(config.version());
+    config.mutable_identity_stamp()->set_version(
+        control::create_version(era, config.version() + 1));
+    publish_config();
+    restart_process("a");
+    advance_time(1s);
+    EXPECT_EQ(nodes["a"].segments.size(), era == 0 ? 0 : kSegmentCount);
+  }
 }
 
 TEST_F(HandoverTest, UnknownChannelIdKeepsSegmentsForTheRetention) {

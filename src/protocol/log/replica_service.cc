@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/store.h"
 #include "core/channel.h"
 #include "core/merge_archive.h"
 
@@ -25,6 +26,19 @@ bool has_tombstone(const Directory& directory, ChannelId channel_id) {
     const bool is_archive = entry.first.find('@') != std::string::npos;
     return config.id() == channel_id && config.deleted() && (config.initialized() || is_archive);
   });
+}
+
+// True if an operator has given the name of `stored` to a later generation, in the same era of the
+// store. That needs a deletion or a recovery, and a recovery lists the old id until it expires.
+bool has_recreated_name(const Directory& directory, const pb::ChannelConfig& stored) {
+  const auto entry = directory.get_channels().find(stored.name());
+  if (entry == directory.get_channels().end()) return false;
+  const pb::ChannelConfig& current = entry->second.get_message();
+  const std::uint64_t version = current.identity_stamp().version();
+  return current.initialized() && current.generation() > stored.generation() &&
+         version > stored.version() &&
+         control::get_version_era(version) == control::get_version_era(stored.version()) &&
+         directory.find_channel(stored.id()) == nullptr;
 }
 
 }  // namespace
@@ -213,8 +227,10 @@ void ReplicaService::expire_unclaimed() {
                                           : context_.get_directory().find_channel(channel_id);
     const Duration retention = get_replica_retention(
         context_, config == nullptr ? pb::ChannelConfig::default_instance() : *config);
-    if (context_.get_time() - start_time > retention)
+    if (context_.get_time() - start_time > retention ||
+        (config != nullptr && has_recreated_name(context_.get_directory(), *config))) {
       delete_data(channel_id, release_data(channel_id));
+    }
   }
 }
 
