@@ -82,7 +82,7 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
 
 void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
   is_idle_ = false;
-  environment_.retention = get_retention(config);
+  environment_.retention = get_replica_retention(context_, config);
   if (!lifecycle_.handle_config(config)) return;
   earlier_tails_.clear();
   backfill_.clear_inventories();
@@ -240,6 +240,13 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
                                 context_.get_settings().lease_duration);
   lease.set_frame_commit_epoch(frame_commit.epoch);
   lease.set_frame_commit_index(frame_commit.index);
+  if (lease.log_number() != kFrameLog &&
+      logs_[lease.log_number()]->get_store().get_live_edge().paused()) {
+    const RecordLog& frames = logs_[kFrameLog]->get_records();
+    const pb::FrameState& input = frames.get_state(frames.get_tail().index).frames();
+    const bool has_video = !input.has_media() || input.media().config().has_video();
+    lease.set_picture_rate(has_video ? input.fps() : 0);
+  }
   lease.set_off_air(lease.log_number() != kFrameLog &&
                     !supervisors_.at(lease.log_number()).needs_primary(config_));
   for (const NodeId& peer : config_.membership().replicas()) {
