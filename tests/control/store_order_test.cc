@@ -316,8 +316,9 @@ TEST_F(StoreOrderTest, AcceptsStoreWithNodeTimeoutAboveRequestTimeout) {
   cluster.restart_controllers();
   cluster.run_for(30s);
   for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, id != "c2-n1");
-  cluster.run_for(10s);
+  cluster.run_for(25s);
   EXPECT_EQ(send_request({.kind = Kind::kAcceptStore}).status, 200);
+  EXPECT_TRUE(cluster.get_stored_node("c4-n1").down());
 }
 
 TEST_F(StoreOrderTest, BackupOfAnotherClusterReplacesNoChannel) {
