@@ -10,7 +10,7 @@ The main publisher's node kept the session open for 1 s. A closed session cannot
 
 ## Fix
 
-A waiting publisher tells the replicas whether it expects to continue the bitstream, and the session then stays open for up to 10 s. After 1 s the
+A waiting publisher tells the replicas whether it expects to continue the bitstream, and the session then stays open for up to 10 s. After 2.5 s the
 main publisher's node completes the segment in progress, so that its acknowledged frames are still listed in time (P7).
 
 The mirror image had the same 1 s limit: an early backup that had ended discarded the frames that the main publisher had not reached. It now keeps

@@ -24,6 +24,6 @@ clears it after 30 s, so that the GOP is trimmed and the channel idles. A synthe
 
 ## Cost and alternatives
 
-An H.264 channel whose native publisher vanished idles 30 s later, after one more epoch. The timeout flushes the encoders, so by reading, a transcoded
-rendition can omit B-frames that are shown before the last saved picture. Reopening the old id was rejected, because its final index would no longer
+An H.264 channel whose native publisher vanished idles 30 s later, after one more epoch. The timeout flushes the encoders, so a transcoded
+rendition can [misorder B-frames there](bug-continued-session-misorders-pictures.md). Reopening the old id was rejected, because its final index would no longer
 be final. Restarting at a keyframe would have lost or repeated up to a GOP. The claim is the existing conditional one, so the Spin model is unchanged.

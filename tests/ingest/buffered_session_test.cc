@@ -609,12 +609,51 @@ TEST(BackupPublisherTest, LateBackupContinuesAMainThatHasEnded) {
     cluster.run_event(10'400ms);
     cluster.send(main, ingest::kEnd);
     main.is_sending = false;
-    cluster.run_event(3s);
+    const Duration timeout = delay == 50 ? 3800ms : 3s;  // That backup completes the segment.
+    cluster.run_event(timeout);
     EXPECT_GE(cluster.read_log().state.next_sequence(), 6);  // The main's last frames are saved.
-    cluster.run_event(7s);
+    cluster.run_event(10s - timeout);
     cluster.expect_seamless_log(delay);
     EXPECT_EQ(cluster.get_last_reply(main).type, ingest::kEnd);
   }
+}
+
+TEST(BackupPublisherTest, ReconnectedMainWaitsForALateBackup) {
+  for (const bool has_ended : {false, true}) {
+    PublisherCluster cluster;
+    Publisher& main = cluster.connect({"d"});
+    cluster.connect({.node = "y", .role = "backup", .delay = 125});
+    cluster.run_event(7s);
+    if (has_ended) cluster.send(main, ingest::kEnd);
+    main.is_sending = false;
+    cluster.run_event(2s);
+    cluster.connect({"d"});
+    cluster.run_event(8s);
+    cluster.expect_seamless_log(125);
+  }
+}
+
+TEST_F(BufferedSessionTest, ReconnectedMainTakesOverIfTheLateBackupIsLost) {
+  Publisher& main = connect({"d"});
+  Publisher& backup = connect({.node = "y", .role = "backup", .delay = 200});
+  run_event(10s);
+  lose_node(main);
+  run_event(2s);
+  connect({"z", "main", 'n'});
+  run_event(1s);
+  lose_node(backup);
+  run_event(1s);
+  EXPECT_EQ(read_log().bitstreams, "mn");
+}
+
+TEST_F(BufferedSessionTest, BackupThatIs2SecondsLateSplitsNoSegment) {
+  Publisher& main = connect({"d"});
+  connect({.node = "y", .role = "backup", .delay = 50});
+  run_event(4400ms);
+  send(main, ingest::kEnd);
+  main.is_sending = false;
+  run_event(3s);
+  EXPECT_EQ(read_log().state.next_sequence(), 2);
 }
 
 TEST_F(BufferedSessionTest, LateBackupThatConnectedRecentlyRepeatsNothing) {

@@ -11,6 +11,8 @@ constexpr Duration kStartTimeout = 3s;
 // A waiting publisher has this long to continue a session whose input has ended. One with the same
 // bitstream, which may be late, has session_timeout.
 constexpr Duration kHandoverTimeout = 1s;
+// The segment in progress then ends, so that it is listed within 4 s of END.
+constexpr Duration kOpenSegmentTimeout = 2500ms;
 // A late publisher that is silent for this long is not waited for.
 constexpr Duration kLateSilenceTimeout = 3s;
 // An offer delays the frames for a round trip, so frequent losses must not each cause one.
@@ -233,7 +235,7 @@ bool BufferedSession::awaits_handover(const TailWatcher& watcher) {
 // Acknowledged frames are listed without waiting for a late publisher.
 bool BufferedSession::must_end_segment(const pb::FrameState& state) const {
   return state.segment_frame_count() > 0 && handover_start_time_ &&
-         get_context().get_time() - *handover_start_time_ >= kHandoverTimeout;
+         get_context().get_time() - *handover_start_time_ >= kOpenSegmentTimeout;
 }
 
 void BufferedSession::advance_watch(TailWatcher& watcher) {
@@ -295,7 +297,10 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
   end_count_ = state.broadcast().end_count();
   const bool is_backup_on_air =
       state.open() && state.takeover().is_backup() && !watcher.is_lease_vacant();
-  if (get_hello().role == Role::kBackup || is_backup_on_air) {
+  const bool is_backup_due = state.open() && watcher.has_same_bitstream() &&
+                             (watcher.is_lease_vacant() ||
+                              watcher.is_silent_for(get_context().get_settings().lease_duration));
+  if (get_hello().role == Role::kBackup || is_backup_on_air || is_backup_due) {
     main_session_id_ = get_main_session_id(state);
     send_ready(0);
     return advance_wait(watcher);
@@ -328,6 +333,8 @@ void BufferedSession::advance_wait(const TailWatcher& watcher) {
   const bool has_unsaved_frames =
       get_phase() == Phase::kEnded && !is_revoked() && takeover_->can_continue(state);
   if (has_input_ended() && !has_unsaved_frames) return close_session();
+  // A new session would discard the frames that a late publisher is about to deliver.
+  if (state.open() && watcher.has_same_bitstream() && !takeover_->has_same_bitstream()) return;
   if (takeover_->should_take_over(state, watcher.is_lease_vacant())) claim_log(watcher.get_tail());
 }
 
