@@ -107,7 +107,7 @@ TEST_F(MergeTest, SkipsTheNameOfABroadcastThatOnlyTheLostReplicaMayKnow) {
   EXPECT_THAT(fetch_playlist("source.4"), testing::EndsWith("2.seg\n"));
 }
 
-TEST_F(MergeTest, EndsSessionAndKeepsThePartialSegment) {
+TEST_F(MergeTest, EndsPlaylistAndSessionAndKeepsThePartialSegment) {
   send_frames(25);
   fail_replicas();
   merge_tails();
@@ -116,6 +116,8 @@ TEST_F(MergeTest, EndsSessionAndKeepsThePartialSegment) {
   EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 503);
   send_hello("y", create_hello(1, 2));
   EXPECT_THAT(describe_last_reply(), HasSubstr(R"("next_frame_index":25)"));
+  return_excluded_replica("merge_verified");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
 }
 
 class PartMergeTest : public MergeTest {
