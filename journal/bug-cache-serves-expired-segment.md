@@ -8,6 +8,6 @@ It came from the journal. A segment that was requested at least every 8 s never 
 
 **Test.** `PlaylistLifetimeTest.CachedSegmentExpires`, seen failing before the fix.
 
-**Cost.** Such a segment is fetched for each core request in its last 7 s.
+**Cost.** Such a segment is fetched for each core request in its last 5 s.
 
 **Remains.** A server thread reuses a response for 1 s, also after a deletion. An archive sends no floor, so its cached segments last until the archive expires.

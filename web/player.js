@@ -37,6 +37,7 @@ let initialSegmentCount = null;
 let discontinuitySequence = null;
 let variantCheckTimer = null;
 let hasNextBroadcast = false;
+let manifestText = null;
 
 function setText(id, text) {
   document.getElementById(id).textContent = text;
@@ -109,9 +110,11 @@ function getRewindDistance() {
 }
 
 function rejoinChannel(distance = getRewindDistance()) {
+  // A join may already name the next broadcast.
+  const keepsVariants = distance !== null && hls.latestLevelDetails?.live === false;
   rewindDistance = distance;
   stopPlayback("Buffering", "secondary");
-  joinChannel();
+  joinChannel(keepsVariants ? manifestText.replace(/^[^#\n].*/gm, "$&&rewind=1") : null);
 }
 
 function seekBack() {
@@ -246,9 +249,24 @@ function handleSegment(_, { frag }) {
   setText("rendition", getRenditionName(level.uri));
 }
 
-function joinChannel() {
+// The loader sets `manifestText`. A non-null `replacementText` replaces the join's response.
+function createPlaylistLoader(replacementText) {
+  return class extends Hls.DefaultConfig.loader {
+    load(context, config, callbacks) {
+      const onSuccess = (response, ...rest) => {
+        manifestText = replacementText ?? response.data;
+        callbacks.onSuccess({ ...response, data: manifestText }, ...rest);
+      };
+      const isJoin = context.type === "manifest";
+      super.load(context, config, isJoin ? { ...callbacks, onSuccess } : callbacks);
+    }
+  };
+}
+
+function joinChannel(replacementText = null) {
+  const pLoader = createPlaylistLoader(replacementText);
   const partHoldBack = Number(pageQuery.get("hold_back")) || HLS_CONFIG.partHoldBack;
-  hls = new Hls({ ...HLS_CONFIG, partHoldBack, startDistance: rewindDistance });
+  hls = new Hls({ ...HLS_CONFIG, pLoader, partHoldBack, startDistance: rewindDistance });
   bufferControl = new BufferControl(hls, video);
   initialSegmentCount = discontinuitySequence = null;
   hasNextBroadcast = false;

@@ -1,6 +1,6 @@
 """The player page around the end of a broadcast, and without Media Source Extensions."""
 
-from support.player import evaluate_video, open_player
+from support.player import evaluate_video, list_requested_urls, open_player
 from support.video import Publisher, create_frames, create_video_channel, generate_clip
 from support.waiting import wait_until
 
@@ -36,6 +36,27 @@ def test_page_follows_broadcasts_without_an_ended_event(browser, cluster, tmp_pa
     wait_until(browser.find_element("#live").is_displayed, "the button Go live")
     browser.find_element("#live").click()
     browser.wait_for_text("#rendition", ".1000000001")
+    assert browser.list_script_errors() == []
+
+
+def test_paused_page_resumes_in_its_own_broadcast(browser, cluster, tmp_path):
+    clip = generate_clip(tmp_path / "clip.mp4", 16, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
+    channel, node, frames = create_video_channel(cluster), cluster.nodes[0], create_frames(clip)
+    Publisher(channel, node, frames[: 4 * GOP_FRAME_COUNT], speed=16).run()
+    open_player(browser, node)
+    browser.wait_for_text("#status", "Live")
+    evaluate_video(browser, "video.pause()")
+    Publisher(channel, node, frames, speed=16, session_id=2).run()
+    cluster.run_command("channel", "end", "final")
+    Publisher(channel, node, frames, speed=16, session_id=3).run()
+    wait_until(browser.find_element("#live").is_displayed, "the button Go live")
+    evaluate_video(browser, "performance.clearResourceTimings(), void video.play().catch(() => {})")
+
+    def find_url(text):
+        return next((url for url in list_requested_urls(browser) if text in url), None)
+
+    assert ".2/" not in wait_until(lambda: find_url(".m4s"), "a segment")
+    assert find_url("rewind=1")
     assert browser.list_script_errors() == []
 
 

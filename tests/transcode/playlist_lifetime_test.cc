@@ -64,7 +64,7 @@ TEST_F(PlaylistLifetimeTest, EndedPlaylistExpiresBeforeItsSegments) {
   begin_session(20);
   advance_time(6s);
   EXPECT_EQ(fetch_playlist("source").status, 200);
-  advance_time(7s);
+  advance_time(9s);
   EXPECT_EQ(fetch_playlist("source").status, 410);
   begin_session(300);
   EXPECT_EQ(fetch_playlist("source").status, 410);
@@ -94,6 +94,26 @@ TEST_F(PlaylistLifetimeTest, RewindListsExactlyTheRetainedSegmentsOffAir) {
   EXPECT_THAT(fetch_rewind_playlist(), HasSubstr("MEDIA-SEQUENCE:1\n"));
   advance_time(128s);
   EXPECT_THAT(fetch_rewind_playlist(), HasSubstr("MEDIA-SEQUENCE:9\n"));
+}
+
+TEST_F(PlaylistLifetimeTest, OnAirAfterAGapTheLogAloneSetsTheStartOfRewind) {
+  config.set_retention_ms(20'000);
+  start_stream();
+  send_frames(290);
+  advance_time(11s);
+  begin_session(20);
+  std::map<Sequence, std::string> playlists;  // By the number after the last segment.
+  for (int index = 0; index < 100; ++index) {
+    deliver_input("z", ViewerRequest{.kind = Kind::kPlaylist,
+                                     .channel = "live",
+                                     .rendition = "source",
+                                     .rewind = RewindQuery()});
+    send_frames(1);
+    const ViewerResponse& response = nodes["z"].viewer_response;
+    ASSERT_EQ(response.status, 200);
+    ASSERT_EQ(playlists.try_emplace(response.next_sequence, *response.body).first->second,
+              *response.body);
+  }
 }
 
 TEST_F(PlaylistLifetimeTest, ClockStepAtThePrimaryLeavesRewindUnchanged) {

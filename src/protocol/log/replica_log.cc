@@ -213,6 +213,7 @@ void ReplicaLog::handle_sync_notice(const NodeId& source, const pb::AppendReply&
 
 void ReplicaLog::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                                   pb::Heartbeat::Lease& lease) {
+  if (store_) lease.set_retention_floor(store_->get_archive().get_history_floor());
   lease_.observe_epoch(lease.epoch(), source);
   persist_fence_change();
   advance_commit({lease.epoch(), lease.commit_index()});

@@ -98,8 +98,9 @@ void SegmentArchive::handle_tick(Duration retention) {
     }
   }
   // On air the history is trimmed first, which happens at every node alike.
+  history_floor_ = std::max(history_floor_, timers_.get_expired_floor(now - retention));
   listing_floor_ =
-      std::max(listing_floor_, timers_.get_expired_floor(now - retention - kRetentionMargin / 3));
+      std::max(listing_floor_, timers_.get_expired_floor(now - retention - kRetentionMargin / 2));
   const Duration delay = has_defect("early_expiry") ? retention / 10 : retention + kRetentionMargin;
   expire_below(timers_.take_expired(now - delay));
 }

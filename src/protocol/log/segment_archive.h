@@ -57,6 +57,10 @@ class SegmentArchive {
   [[nodiscard]] RetentionTimers& get_timers() { return timers_; }
   [[nodiscard]] const RetentionTimers& get_timers() const { return timers_; }
   [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
+  // Reaches the log through the primary, a few seconds before get_listing_floor rises as far.
+  [[nodiscard]] Sequence get_history_floor() const {
+    return std::max(history_floor_, get_listing_floor());
+  }
   [[nodiscard]] Sequence get_listing_floor() const {
     return std::max(listing_floor_, retention_floor_);
   }
@@ -94,6 +98,7 @@ class SegmentArchive {
   Context& context_;
   LogId log_id_;
   Sequence retention_floor_ = 0;
+  Sequence history_floor_ = 0;
   Sequence listing_floor_ = 0;               // See SavedSegments::get_listing_floor.
   std::map<Sequence, std::uint64_t> sizes_;  // Includes the keys of unsynced_.
   std::uint64_t byte_count_ = 0;             // The sum of sizes_.

@@ -126,6 +126,8 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
     add_to_window(step.segment->info());
+    trim_history(*live_edge_.mutable_history(), get_retention(get_config()),
+                 record.chunk().retention_floor());
   }
   if (checkpoint.segment_frame_count() == 0) {
     boundary_index_ = part_boundary_index_ = applied_index_;
@@ -262,7 +264,6 @@ void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {
     append_to_history(*live_edge_.mutable_history(), window[0]);
     window.DeleteSubrange(0, 1);
   }
-  trim_history(*live_edge_.mutable_history(), retention);
 }
 
 }  // namespace vmesh::log

@@ -60,7 +60,11 @@ void append_to_history(History& history, const pb::SegmentInfo& info) {
   ++*span.mutable_segment_counts()->rbegin();
 }
 
-void trim_history(History& history, Duration retention) {
+void trim_history(History& history, Duration retention, Sequence floor) {
+  while (!history.empty() && history[0].sequence() < floor) {
+    remove_segments(history, static_cast<std::int64_t>(std::min<std::uint64_t>(
+                                 floor - history[0].sequence(), history[0].segment_counts(0))));
+  }
   std::int64_t duration_us = 0;
   for (const pb::HistorySpan& span : history) duration_us += get_duration_us(span);
   while (!history.empty()) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "core/ids.h"
 #include "core/time.h"
 #include "proto/segment.pb.h"
 
@@ -24,7 +25,8 @@ inline constexpr int kMaxEndedCount = 32;
 // Adds the segment after the last one.
 void append_to_history(History& history, const pb::SegmentInfo& info);
 
-// Removes the oldest segments beyond `retention` of media or the limits above.
-void trim_history(History& history, Duration retention);
+// Removes the segments below `floor`, and the oldest ones beyond `retention` of media or the limits
+// above.
+void trim_history(History& history, Duration retention, Sequence floor = 0);
 
 }  // namespace vmesh::log

@@ -140,6 +140,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
                                      const pb::Heartbeat::Lease& lease) {
   writer_.handle_heartbeat_reply(source, send_time, lease);
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  retention_floor_ = std::max<Sequence>(retention_floor_, lease.retention_floor());
   audiences_[source] = lease.audience();
   std::erase_if(audiences_,
                 [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
@@ -409,6 +410,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
   }
   if (job.segment_duration_us) {
     chunk_.set_ends_segment(true);
+    chunk_.set_retention_floor(retention_floor_);
     chunk_.set_segment_prefix(std::move(output.segment_prefix));
     chunk_.set_segment_duration_us(*job.segment_duration_us);
   }

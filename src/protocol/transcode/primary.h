@@ -132,6 +132,7 @@ class Primary {
   pb::Checkpoint submitted_;  // After the last job.
   pb::Checkpoint encoded_;    // After the last completed job.
   std::deque<Job> jobs_;
+  Sequence retention_floor_ = 0;
   MonotonicTime pause_time_ = context_.get_time();
   MonotonicTime progress_time_ = context_.get_time();  // When the encoder was last idle or done.
   pb::Chunk chunk_;                                    // Output that has not been appended.
