@@ -50,9 +50,11 @@ def check_sound(output, expected, min_duration_s):
         (f"{SECOND_TONE} -map 1 -map 0 -c copy -c:a:0 ac3", 1),
         (f"{SECOND_TONE} -map 1 -map 0 -c copy -c:a:0 aac -program st=0 -program st=1:st=2", 1),
         ("-c copy -mpegts_flags latm", 0),
+        ("-c copy -mpegts_flags latm -pes_payload_size 0", 0),
         (f"-c:v copy -c:a aac -aac_pns 0 -ar 96000 -af {SURROUND_FILTER}", 0),
     ],
-    ids=["two_aac", "aac_then_ac3", "ac3_then_aac", "radio_program_first", "latm", "surround"],
+    ids=["two_aac", "aac_then_ac3", "ac3_then_aac", "radio_program_first", "latm",
+         "latm_single_frame_packets", "surround"],
 )
 def test_carries_the_first_supported_audio(cluster, channel, clip_path, options, track):
     generate_clip(clip_path, 3)

@@ -32,7 +32,10 @@ bool AacValidator::decode_packet(const AVPacket& packet) {
   while (status == 0 && (status = avcodec_receive_frame(context_.get(), frame.get())) == 0) {
     ++frame_count;
   }
-  if (status == AVERROR(EAGAIN)) return frame_count == 1;
+  if (status == AVERROR(EAGAIN)) {
+    // libavformat does not split the packets of a LATM stream that was identified late.
+    return frame_count == 1 || (frame_count > 1 && context_->codec_id == AV_CODEC_ID_AAC_LATM);
+  }
   avcodec_flush_buffers(context_.get());
   return false;
 }

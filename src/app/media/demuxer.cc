@@ -124,6 +124,7 @@ class Demuxer {
         avformat_open_input(&opened, url.c_str(), av_find_input_format(format), &settings);
     av_dict_free(&settings);
     check_status(status, "open", options_.path);
+    identify_latm_streams(*opened);
     // One packet of an unknown stream type could pass for audio.
     for (AVStream* stream : std::span(opened->streams, opened->nb_streams)) {
       if (stream->codecpar->codec_type == AVMEDIA_TYPE_UNKNOWN &&
@@ -184,6 +185,7 @@ class Demuxer {
       if (status == AVERROR_EOF) break;
       if (status == AVERROR(EAGAIN)) continue;
       check_status(status, "read", options_.path);
+      identify_latm_streams(*context);  // A later program map table can add one.
       const AVStream& stream = *context->streams[packet->stream_index];
       if ((packet_count < kMaxTableWaitCount && awaits_program_table(*context)) ||
           !is_selected(*context, stream)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "source/normalizer.h"
@@ -47,6 +48,17 @@ Streams select_program(const AVFormatContext& context) {
 }
 
 }  // namespace
+
+void identify_latm_streams(AVFormatContext& context) {
+  constexpr unsigned kLatmStreamType = 0x11;  // ITU-T H.222.0, table 2-34.
+  if (std::string_view(context.iformat->name) != "mpegts") return;
+  for (const AVStream* stream : std::span(context.streams, context.nb_streams)) {
+    AVCodecParameters& codec = *stream->codecpar;
+    if (codec.codec_id != AV_CODEC_ID_NONE || codec.codec_tag != kLatmStreamType) continue;
+    codec.codec_type = AVMEDIA_TYPE_AUDIO;
+    codec.codec_id = AV_CODEC_ID_AAC_LATM;
+  }
+}
 
 bool is_selected(const AVFormatContext& context, const AVStream& stream) {
   const AVCodecParameters& codec = *stream.codecpar;

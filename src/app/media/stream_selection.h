@@ -6,6 +6,10 @@ extern "C" {
 
 namespace vmesh::media {
 
+// Sets the codec of the MPEG-TS streams whose stream type is LATM. libavformat finds it only by
+// probing their packets.
+void identify_latm_streams(AVFormatContext& context);
+
 // Returns true if `stream` is the input's video or audio under the container's current tables: the
 // first H.264 or AAC stream of the first program with H.264, or else of the first with any media.
 // Throws Error("unsupported_codec") if that program has streams of its kind, but none is supported.
