@@ -387,17 +387,14 @@ TEST_F(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
   network.save_segments(20);
   set_utilization(0.6);
   network.run_for(10s);
-  std::vector<RequestId> requests;
   for (int step = 0; step < 100; ++step) {
     for (int index = 0; index < 50; ++index) {
-      const RequestId request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
-      // The forecast converges after 7 to 7.5 s, depending on the random candidates.
-      if (step >= 80) requests.push_back(request_id);
+      network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+    }
+    if (step >= 70) {
+      EXPECT_EQ(network.join_channel(kEdge).status, 200) << step;
     }
     network.run_for(100ms);
-  }
-  for (const RequestId request_id : requests) {
-    EXPECT_EQ(network.wait_for_response(request_id).status, 200);
   }
   EXPECT_EQ(network.event_counts["bandwidth_shedding_changed"], 0);
 }

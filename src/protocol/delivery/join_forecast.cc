@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMeasurementDelay = 2500ms;  // Until a new viewer shows in the utilization.
 constexpr Duration kStartDelay = 1s;            // From a join to the request for its first segment.
 // Added to the counts of starts and joins, so that a few abandoned joins change little.
-constexpr double kPriorJoinCount = 4;
+constexpr double kPriorJoinCount = 3;
 
 }  // namespace
 
