@@ -14,4 +14,4 @@ of `channel show` are nodes. It uses only the status 404.
 
 **Test.** `AdminClientTest.RefusesTheCertificateOfANodeAtTheAddressOfAController`.
 
-**Cost.** None. A node's address in place of a controller's now gives `unavailable` with the missing role, not `bad_address`.
+**Cost.** None.

@@ -23,7 +23,6 @@ def test_commands_report_that_no_controller_hears_the_nodes(unstarted_cluster):
         return [process["health"] for process in processes if process["role"] == "node"]
 
     with drop_packets({node["host"] for node in cluster.nodes}):
-        wait_until(lambda: "up" not in list_node_health(), "silent nodes")
+        wait_until(lambda: list_node_health() == ["unknown"] * 3, "nodes of unknown health")
         error = cluster.run_command("node", "drain", "c1-n1", "--timeout", "2s", expected_status=1)
-        assert "progress is unknown" in error
-        assert list_node_health() == ["unknown"] * 3
+        assert "does not hear most cabinets" in error

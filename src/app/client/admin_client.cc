@@ -50,6 +50,9 @@ int get_view_rank(const Json& overview) {
 }
 
 Json parse_controller_response(const net::ClientResponse& response, std::string_view target) {
+  if (response.server_role && response.server_role != security::Role::kController) {
+    throw Error("bad_address", "{}, expected the admin_port of a controller", response.error);
+  }
   if (response.status == 0) throw Error("unavailable", "no controller answers: {}", response.error);
   if (response.status == 404) {
     throw Error("bad_address",
@@ -373,7 +376,7 @@ Json AdminClient::send_idempotent_mutation(const net::ClientRequest& request) co
 net::HttpAddress AdminClient::find_ready_controller() const {
   const net::ClientResponse probe = net::send_hedged_request(
       controllers_, restrict_servers({.target = "/readyz"}), kHedgeDelay, is_ok);
-  if (probe.status == 0) throw Error("unavailable", "no controller answers: {}", probe.error);
+  if (probe.status == 0) parse_controller_response(probe, "/readyz");
   if (is_ok(probe)) return probe.address;
   // With two cabinets up, no controller is ready, but most changes need only etcd.
   const net::ClientResponse overview = find_best_overview(get_store_rank, kMaxStoreRank);

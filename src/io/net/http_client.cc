@@ -152,13 +152,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void write_request() {
     if (!callback_) return;
     const security::Identity* server = stream_->find_peer_identity();
+    if (server != nullptr) server_identity_ = *server;
     if (server_role_ && (server == nullptr || server->role != *server_role_)) {
       return fail(
           fmt::format("the server has no certificate with role={}", format_role(*server_role_)));
     }
-    if (server != nullptr) server_id_ = server->id;
-    if (revoked_ids_.contains(server_id_)) {
-      return fail(fmt::format("the server's id={} is revoked", server_id_));
+    if (server != nullptr && revoked_ids_.contains(server->id)) {
+      return fail(fmt::format("the server's id={} is revoked", server->id));
     }
     parser_ = std::make_unique<http::response_parser<http::string_body>>();
     parser_->body_limit(kMaxResponseBytes);
@@ -200,7 +200,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void finish(ClientResponse response) {
     timer_.cancel();
     response.address = address_;
-    response.server_id = server_id_;
+    if (server_identity_) {
+      response.server_role = server_identity_->role;
+      response.server_id = server_identity_->id;
+    }
     const Callback callback = std::exchange(callback_, nullptr);
     if (!pool_->closed) callback(std::move(response));
   }
@@ -211,7 +214,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   Callback callback_;  // Empty once the exchange has finished.
   std::optional<security::Role> server_role_;
   std::set<std::string> revoked_ids_;
-  std::string server_id_;
+  std::optional<security::Identity> server_identity_;
   std::unique_ptr<HttpStream> stream_;
   tcp::resolver resolver_;
   asio::steady_timer timer_;

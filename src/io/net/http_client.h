@@ -51,9 +51,10 @@ struct ClientRequest {
 struct ClientResponse {
   int status = 0;  // 0 if no response arrived. The server may still have executed the request.
   std::string body;
-  std::string error;      // Why status is 0. Names the address.
-  HttpAddress address;    // Where the request went.
-  std::string server_id;  // Of the server's certificate, with mutual TLS.
+  std::string error;                          // Why status is 0. Names the address.
+  HttpAddress address;                        // Where the request went.
+  std::optional<security::Role> server_role;  // Also set if the request was refused for it.
+  std::string server_id;                      // Of the server's certificate, with mutual TLS.
 };
 
 // An HTTP/1.1 client with a pool of keep-alive connections. Not thread-safe: use it on the thread
