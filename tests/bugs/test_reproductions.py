@@ -1,6 +1,7 @@
 """Runs the scripts of this directory. README.md describes them."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -15,6 +16,9 @@ TIMEOUT_S = 900
 def test_promise_holds(script_name, is_open, request):
     """An open bug may pass, because some show only in some runs. A failed setup always fails."""
     script_path = Path(__file__).parent / f"{script_name}.py"
+    for variable in re.findall(r"VMESH_[0-9_]+_DIRECTORY", script_path.read_text()):
+        if variable not in os.environ:
+            pytest.skip(f"needs the programs of an earlier release in {variable}")
     build_directory = Path(request.config.getoption("vmesh")).resolve().parent
     # After SIGINT, a script stops its processes.
     command = ["timeout", "--signal=INT", "--kill-after=40", str(TIMEOUT_S), sys.executable]

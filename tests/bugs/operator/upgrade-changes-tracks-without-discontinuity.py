@@ -3,6 +3,7 @@
 
 Trigger: the upgrade from 0.2.0 stops an RTMP broadcast without audio in mid-segment.
 Control: the tested build also writes the data. Needs ffmpeg.
+Needs VMESH_0_2_0_DIRECTORY.
 """
 
 import re
