@@ -12,6 +12,7 @@
 #include "core/write_stamp.h"
 #include "log/commit_record.h"
 #include "log/disk_usage.h"
+#include "log/frame_reader.h"
 #include "log/link_delay.h"
 #include "log/sessions.h"
 #include "runtime/busy_tick.h"
@@ -370,8 +371,14 @@ void ChannelReplica::trim_frames() {
     if (number == kSourceLog || !abandoned) {
       trim_index = std::min<LogIndex>(trim_index, get_resume_index(checkpoint) - 1);
     } else if (trim_index > 0) {
-      // The rendition's next generation starts from the last committed record at the earliest.
-      trim_index = std::min<LogIndex>(trim_index, frames.get_commit_index() - 1);
+      // The rendition's next generation starts within kSessionTailSeconds of the commit index.
+      const LogIndex commit_index = frames.get_commit_index();
+      const std::uint64_t tail_count =
+          frames.get_byte_count() > kMaxBackfillFrameBytes
+              ? 0
+              : kSessionTailSeconds * frames.get_state(commit_index).frames().fps();
+      trim_index = std::min<LogIndex>(
+          trim_index, commit_index - std::min<std::uint64_t>(commit_index, tail_count + 1));
     }
   }
   if (trim_index > frames.get_base_index()) frames.trim(trim_index, {});

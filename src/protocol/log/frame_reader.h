@@ -10,6 +10,9 @@
 
 namespace vmesh::log {
 
+// The input that a rendition reads if it returns at the end of a session: more than one segment.
+inline constexpr std::uint64_t kSessionTailSeconds = 3;
+
 // Reads the committed records of a channel's frame log in order. One replica, the source, pushes
 // records before they commit, and the reader holds them until it learns of their commit. It changes
 // the source if committed records are late, or another replica's link is measurably better.

@@ -269,6 +269,10 @@ void Primary::submit_jobs() {
 void Primary::skip_record(pb::Record record) {
   const pb::FrameState input = record.state().frames();
   const LogIndex index = record.index();
+  if (!may_continue(input) && !input.broadcast().ended() && index >= frame_commit_index_ &&
+      index > session_end_index_) {
+    return encode_session_tail(index, input.fps());
+  }
   const bool needs_keyframe = may_continue(input) && input.media().gop_frame_count() > 0;
   if (is_keyframe(record)) log::add_random_access_point(skipped_, index, input.media());
   if (!needs_keyframe) skipped_.Clear();
@@ -277,6 +281,17 @@ void Primary::skip_record(pb::Record record) {
     if (input.has_broadcast()) *skipped_.mutable_broadcast() = input.broadcast();
     begin_generation(index, input.next_sequence());
   }
+}
+
+// A generation that began at `end_index` would have no segment, so joins would omit it.
+void Primary::encode_session_tail(LogIndex end_index, std::uint32_t fps) {
+  session_end_index_ = end_index;
+  const std::uint64_t record_count = log::kSessionTailSeconds * fps;
+  if (encoded_.input_index() + record_count < end_index) {
+    return skip_to_live_edge(end_index - record_count);
+  }
+  stop();
+  start_backfill();
 }
 
 void Primary::submit_replay(pb::Record record) {
@@ -478,9 +493,13 @@ void Primary::resume() {
     // After a broadcast, the last record is the only boundary that will arrive.
     skip_to_live_edge(frame_commit_index_);
   } else {
-    backfill_start_time_ = context_.get_time();
-    read_from(log::get_resume_index(encoded_));
+    start_backfill();
   }
+}
+
+void Primary::start_backfill() {
+  backfill_start_time_ = context_.get_time();
+  read_from(log::get_resume_index(encoded_));
 }
 
 void Primary::skip_to_live_edge(LogIndex next_index) {

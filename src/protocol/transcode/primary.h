@@ -98,6 +98,7 @@ class Primary {
   void submit_job(pb::Record record);
   void submit_replay(pb::Record record);
   void skip_record(pb::Record record);
+  void encode_session_tail(LogIndex end_index, std::uint32_t fps);
   void begin_generation(LogIndex input_index, Sequence next_sequence);
   void run_encoder(codec::EncoderJob job);
   void start_encoder();
@@ -111,6 +112,7 @@ class Primary {
   void update_single_frame_request();
   // True if `channel end` waits for a pause that is too long to backfill. Skipping needs no cores.
   [[nodiscard]] bool is_end_overdue() const;
+  void start_backfill();
   void advance_backfill();
   void send_checkpoint();
 
@@ -140,6 +142,7 @@ class Primary {
   std::uint32_t chunk_frame_count_ = 0;
   CheckpointSender checkpoint_sender_{context_, log_id_};
   std::optional<MonotonicTime> backfill_start_time_;
+  LogIndex session_end_index_ = 0;  // The latest `end_index` of encode_session_tail().
   LogIndex frame_commit_index_ = 0;
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;
