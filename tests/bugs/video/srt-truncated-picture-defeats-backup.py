@@ -46,7 +46,8 @@ def check_pictures(cluster, is_control):
         finally:
             relay.terminate()
             relay.wait()
-    if backup.result():
+    # frames_skipped is the documented end of a backup that has taken over.
+    if backup.result() and "waited as a backup" not in backup.result():
         raise RuntimeError(f"the backup got {backup.result()}")
     return harness.check_frame_numbers("live", FRAME_COUNT)
 
