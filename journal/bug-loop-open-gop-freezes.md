@@ -16,7 +16,7 @@ A loop counts as a loss, and a recovery point at any timestamp jump becomes a ke
 
 ## Cost
 
-A mere clock jump that falls exactly on a recovery point drops its leading B-frames.
+A mere clock jump that falls exactly on a recovery point dropped its leading B-frames, until [a later fix](bug-jump-at-recovery-point-loses-pictures.md).
 
 ## A mistake
 

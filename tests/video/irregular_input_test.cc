@@ -366,6 +366,29 @@ TEST_F(IrregularInputTest, RecoveryPointAfterALoopOrASpliceIsAKeyframe) {
   }
 }
 
+TEST_F(IrregularInputTest, ClockJumpAtARecoveryPointLosesNoPicture) {
+  for (const char* options : {"open-gop=1:b-adapt=0", "intra-refresh=1:bframes=0:ref=1"}) {
+    encode_input(create_video_input(3, "30") + "-g 16 -x264-params scenecut=0:" + options,
+                 "in.flv");
+    Frames frames = demux_file("in.flv");
+    int recovery_point_count = 0;
+    for (pb::MediaFrame& frame : frames) {
+      if (frame.video().recovery_point()) ++recovery_point_count;
+      frame.mutable_video()->set_dts(frame.video().dts() +
+                                     source::kTicksPerSecond * 60 * recovery_point_count);
+    }
+    ASSERT_GE(recovery_point_count, 2) << options;
+    const Frames output = repacketize_video(frames, [&](std::size_t index, source::Normalizer&) {
+      return Units{frames[index].video().data()};
+    });
+    EXPECT_EQ(
+        std::ranges::count_if(output, [](const auto& frame) { return frame.video().keyframe(); }),
+        1)
+        << options;
+    expect_video(output, "in.flv");
+  }
+}
+
 TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceChangesAtItsKeyframe) {
   const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
   encode_input(input);

@@ -186,6 +186,7 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
   Picture picture{.is_idr = is_idr};
   if (const Units sets = list_parameter_sets(slices.front()); !sets.empty()) {
     const SequenceParameters sps = parse_sps(sets.front());
+    picture.continues_counters = update_counters(slices.front(), sps, is_idr || is_recovery_point);
     picture.field = find_slice_field(slices.front(), sps);
     if (picture.field != find_slice_field(slices.back(), sps)) picture.field.reset();
     if (is_idr || is_recovery_point) {
@@ -220,6 +221,23 @@ bool H264Reader::accept_recovery_point(std::optional<std::uint32_t> recovery_fra
   if (!recovery_frame_count || remaining_recovery_count_ > 0) return false;
   remaining_recovery_count_ = *recovery_frame_count;
   return true;
+}
+
+// ITU-T H.264, 7.4.3 and 8.2.1.1.
+bool H264Reader::update_counters(std::string_view slice, const SequenceParameters& sps,
+                                 bool is_random_access_point) {
+  const std::optional<PictureCounters> counters = find_picture_counters(slice, sps);
+  if (!counters) return false;
+  const std::uint32_t frame_step =
+      (counters->frame_number - reference_frame_number_) % (1U << sps.frame_number_bit_count);
+  const std::uint32_t order_period = 1U << sps.order_count_bit_count;
+  const std::uint32_t order_step = (counters->order_count - max_order_count_) % order_period;
+  const bool is_presented_last =
+      sps.order_count_bit_count == 0 || (order_step > 0 && order_step <= order_period / 2);
+  const bool is_reference = (static_cast<std::uint8_t>(slice.front()) & 0x60U) != 0;
+  if (is_reference) reference_frame_number_ = counters->frame_number;
+  if (is_presented_last || is_random_access_point) max_order_count_ = counters->order_count;
+  return frame_step == 1 && is_presented_last;
 }
 
 bool H264Reader::store_parameter_set(std::string_view unit) {

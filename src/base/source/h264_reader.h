@@ -19,6 +19,8 @@ struct Picture {
   // known.
   std::optional<pb::VideoConfig> config;
   bool is_idr = false;
+  // Its frame_num is the next one, and it is presented after all previous pictures.
+  bool continues_counters = false;
   bool is_keyframe = false;      // It has `config`, and is an IDR picture or has a new SPS.
   bool is_continuation = false;  // Only `data` is set: further slices of the previous picture.
   std::optional<Field> field;    // Set if `data` is a single field.
@@ -55,6 +57,9 @@ class H264Reader {
   // Returns the SPS of `slice`, then its PPSs. Empty if they are unknown.
   [[nodiscard]] std::vector<std::string_view> list_parameter_sets(std::string_view slice) const;
   [[nodiscard]] bool accept_recovery_point(std::optional<std::uint32_t> recovery_frame_count);
+  // Returns Picture::continues_counters for the picture that starts with `slice`.
+  [[nodiscard]] bool update_counters(std::string_view slice, const SequenceParameters& sps,
+                                     bool is_random_access_point);
 
   std::size_t length_size_ = 0;  // 0 without an avcC record.
   std::map<std::uint32_t, std::string> sps_by_id_;
@@ -66,6 +71,8 @@ class H264Reader {
   bool follows_loss_ = false;
   std::optional<std::uint32_t> last_slice_macroblock_;  // first_mb_in_slice of the last slice.
   std::uint32_t remaining_recovery_count_ = 0;
+  std::uint32_t reference_frame_number_ = 0;  // Of the last reference picture.
+  std::uint32_t max_order_count_ = 0;
   std::optional<pb::Display> orientation_;
 };
 

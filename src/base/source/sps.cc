@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint32_t kMaxMacroblockIndex = 511;  // 8192 pixels.
 constexpr std::array<std::uint32_t, 13> kProfilesWithFormatFields = {
     100, 110, 122, 244, 44, 83, 86, 118, 128, 138, 139, 134, 135};
-constexpr std::size_t kMaxSliceHeaderSize = 32;  // Up to bottom_field_flag.
+constexpr std::size_t kMaxSliceHeaderSize = 32;  // Up to pic_order_cnt_lsb.
 constexpr std::uint32_t kExtendedAspectRatio = 255;
 // Table E-1, by aspect_ratio_idc.
 constexpr std::array<std::uint32_t, 17> kSampleAspectWidths = {0,  1,  12, 10, 16,  40, 24, 20, 32,
@@ -68,9 +68,11 @@ void read_format_fields(BitReader& reader, SequenceParameters& sps) {
 }
 
 // Returns pic_order_cnt_type.
-std::uint32_t skip_picture_order(BitReader& reader) {
+std::uint32_t skip_picture_order(BitReader& reader, SequenceParameters& sps) {
   const std::uint32_t type = read_code(reader, "pic_order_cnt_type", 2);
-  if (type == 0) read_code(reader, "log2_max_pic_order_cnt_lsb_minus4");
+  if (type == 0) {
+    sps.order_count_bit_count = read_code(reader, "log2_max_pic_order_cnt_lsb_minus4", 12) + 4;
+  }
   if (type != 1) return type;
   reader.read_flag();  // delta_pic_order_always_zero_flag
   read_code(reader, "offset_for_non_ref_pic");
@@ -193,7 +195,7 @@ SequenceParameters parse_sps(std::string_view unit) {
       .has_format_fields = std::ranges::count(kProfilesWithFormatFields, profile) != 0};
   if (sps.has_format_fields) read_format_fields(reader, sps);
   sps.frame_number_bit_count = read_code(reader, "log2_max_frame_num_minus4", 12) + 4;
-  const bool may_reorder = skip_picture_order(reader) != 2 && profile != kBaselineProfile;
+  const bool may_reorder = skip_picture_order(reader, sps) != 2 && profile != kBaselineProfile;
   const std::uint32_t reference_count = read_code(reader, "max_num_ref_frames");
   if (may_reorder) sps.reorder_depth = std::min(reference_count, kMaxEstimatedReorderDepth);
   reader.read_flag();  // gaps_in_frame_num_value_allowed_flag
@@ -231,14 +233,25 @@ std::optional<SliceHeader> find_slice_header(std::string_view unit) {
 
 std::optional<Field> find_slice_field(std::string_view unit, const SequenceParameters& sps) {
   if (!sps.is_interlaced) return std::nullopt;
+  return find_picture_counters(unit, sps).value_or(PictureCounters()).field;
+}
+
+std::optional<PictureCounters> find_picture_counters(std::string_view unit,
+                                                     const SequenceParameters& sps) {
   const std::string payload = unescape_payload(unit.substr(0, kMaxSliceHeaderSize));
   BitReader reader(payload, "an H.264 slice");
-  return try_parse([&]() -> std::optional<Field> {
+  return try_parse([&]() -> std::optional<PictureCounters> {
     read_slice_header(reader);
     if (sps.has_separate_planes) reader.read_bits(2);  // colour_plane_id
-    const std::uint32_t frame_number = reader.read_bits(sps.frame_number_bit_count);
-    if (!reader.read_flag()) return std::nullopt;  // field_pic_flag
-    return Field{frame_number, reader.read_flag()};
+    PictureCounters counters{.frame_number = reader.read_bits(sps.frame_number_bit_count)};
+    if (sps.is_interlaced && reader.read_flag()) {  // field_pic_flag
+      counters.field = Field{counters.frame_number, reader.read_flag()};
+    }
+    if ((static_cast<std::uint8_t>(unit.front()) & 31U) == 5) read_code(reader, "idr_pic_id");
+    if (sps.order_count_bit_count > 0) {
+      counters.order_count = reader.read_bits(sps.order_count_bit_count);
+    }
+    return counters;
   });
 }
 

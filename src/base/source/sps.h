@@ -21,6 +21,8 @@ struct SequenceParameters {
   std::uint32_t luma_extra_bits = 0;  // The bit depth minus 8.
   std::uint32_t chroma_extra_bits = 0;
   std::uint32_t frame_number_bit_count = 0;
+  // Of pic_order_cnt_lsb. 0 if slices have none.
+  std::uint32_t order_count_bit_count = 0;
   bool is_interlaced = false;             // Pictures may be fields, or have field macroblocks.
   std::uint32_t sample_aspect_width = 0;  // 0 if unspecified.
   std::uint32_t sample_aspect_height = 0;
@@ -46,6 +48,13 @@ struct SliceHeader {
   std::uint32_t pps_id = 0;
 };
 
+// frame_num and pic_order_cnt_lsb, which wrap at the SPS's bit counts.
+struct PictureCounters {
+  std::uint32_t frame_number = 0;
+  std::uint32_t order_count = 0;
+  std::optional<Field> field;
+};
+
 struct SupplementalInformation {
   std::optional<std::uint32_t> recovery_frame_count;  // Set by a recovery point.
   std::optional<pb::Display> orientation;
@@ -55,8 +64,10 @@ struct SupplementalInformation {
 // Returns nothing unless the avcC record of `video` starts with a valid SPS.
 [[nodiscard]] std::optional<SequenceParameters> find_sps(const pb::VideoConfig& video);
 [[nodiscard]] ParameterSetIds parse_pps(std::string_view unit);
-// These two return nothing for a damaged slice, which the decoder conceals.
+// These three return nothing for a damaged slice, which the decoder conceals.
 [[nodiscard]] std::optional<SliceHeader> find_slice_header(std::string_view unit);
+[[nodiscard]] std::optional<PictureCounters> find_picture_counters(std::string_view unit,
+                                                                   const SequenceParameters& sps);
 [[nodiscard]] std::optional<Field> find_slice_field(std::string_view unit,
                                                     const SequenceParameters& sps);
 // Adds the messages of `unit` to `information`, up to the first damaged one. Throws
