@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """P20, VID-10: the main publisher disconnects inside a GOP, and a backup of the same bitstream is
-2 s late. --control makes it 0.3 s late.
+4 s late. --control makes it 0.3 s late.
 """
 
 import concurrent.futures
@@ -32,11 +32,11 @@ def check_source(cluster, is_control):
     key = cluster.create_channel("final")
     publishers = [
         (key, 1, 0, 8500, 0),
-        (key + "&role=backup", 2, 0, 17_000, 0.3 if is_control else 2),
+        (key + "&role=backup", 2, 0, 17_000, 0.3 if is_control else 4),
     ]
     with concurrent.futures.ThreadPoolExecutor(len(publishers)) as executor:
         results = executor.map(lambda arguments: publish_range(path, *arguments), publishers)
-        time.sleep(15)
+        time.sleep(17)
         is_listed = is_source_listed()
         list(results)
     sequences = [
