@@ -12,7 +12,7 @@ Found by a model that tested storage.
 **Fix.** `update_frame_rate` keeps a moving mean of the intervals, over half a second or 32 frames. The mean of the current segment was considered first, since it needs no new field. It
 would follow a rise from 2 to 30 fps a second late, and the backlog, which is frames divided by that rate, would pass for an overload meanwhile.
 The first version also averaged a fall from 30 to 4 fps, so a rendition that had just resumed was paused again, as `test_rendition_returns_inside_a_gop_after_a_long_pause` showed.
-A gap in the timestamps was the wrong guess for that; they had none. A frame of over 100 ms now lowers the rate at once, as every long frame did before.
+A gap in the timestamps was the wrong guess for that; they had none. A frame of over 100 ms now lowers the rate at once, unless it ends a burst. Without that exception a test of bursts had to be weakened, which a reviewing model rejected.
 Replicas put the current rate into their heartbeat replies to a paused primary, or 0 if the session has no video.
 
 **Tests.** `FrameRateTest.IgnoresLatePictures`, `FrameRateTest.AveragesBurstsOfTimestamps`, `PausedLoadTest.RenditionResumesWhenTheFrameRateFalls`.

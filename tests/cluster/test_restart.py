@@ -7,6 +7,7 @@ import pytest
 from support.codec import Segment
 from support.video import decode_indexes, fetch_playlist, generate_clip, join_segments
 from support.viewer import fetch_definitive, get_listed_range
+from support.video import fetch_body
 from support.waiting import wait_until
 
 FAST_MERGE = ("--controller-option", "merge_timeout=1s")
@@ -96,12 +97,29 @@ def test_h264_pictures_continue_under_the_new_names(cluster, channel, clip_path,
     generate_clip(clip_path, 34, b_frames=0)
     lost, restarted, survivor = cluster.get_replicas(channel)
     child = start_ffmpeg("rtmp", survivor, channel)
-    fetch_playlist(survivor, "final/source", 0)
+    new_names = {"source": "source.2", "72p": "72p.1001"}
+    first_segments = {name: fetch_playlist(survivor, f"final/{name}", 0)[0] for name in new_names}
     cluster.run_command("fault", "power-loss", "--cabinet", lost["cabinet"])
     cluster.run_command("fault", "power-loss", "--node", restarted["id"], "--for", "1ms")
     assert "session_closed" in cluster.vmesh.wait_for_command(child, expected_status=1)
     generate_clip(clip_path, 1, b_frames=0)
     cluster.vmesh.wait_for_command(start_ffmpeg("rtmp", survivor, channel))
+
+    def fetch_saved_indexes(name):
+        """The old playlist has no proven end yet, so this fetches its segments by number."""
+        if fetch_definitive(survivor, f"final/{new_names[name]}/playlist.m3u8").status != 200:
+            return []
+        segments = fetch_playlist(survivor, f"final/{new_names[name]}", 0)
+        for sequence in reversed(range(segments[0].sequence if segments else 0)):
+            body = fetch_body(survivor, f"final/{name}/{sequence}.m4s")
+            segments.insert(0, first_segments[name]._replace(body=body))
+        return [index for item in segments for index in decode_indexes(join_segments([item]))]
+
+    def are_both_sessions_saved():
+        source = fetch_saved_indexes("source")
+        return source == [*range(len(source) - 30), *range(30)] == fetch_saved_indexes("72p")
+
+    wait_until(are_both_sessions_saved, "each picture of both sessions, without the third replica")
     cluster.run_command("fault", "heal")  # Only the third replica can end the old playlists.
 
     def fetch_indexes(names):

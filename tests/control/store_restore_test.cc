@@ -348,8 +348,9 @@ TEST_F(BackupTest, GivesKeysAndGenerationsToRebuiltCluster) {
   for (const auto& [id, node] : rebuilt.get_nodes())
     rebuilt.get_node(id).lost_channels = {config.id()};
   rebuilt.run_for(5s);
-  const json body = send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"}).body;
-  EXPECT_EQ(body.at("generation"), rebuilt.get_stored_config("kept").generation());
+  const auto recovery = send_request(rebuilt, {.kind = Kind::kRecoverChannel, .channel = "kept"});
+  ASSERT_EQ(recovery.status, 200);
+  EXPECT_EQ(recovery.body.at("generation"), rebuilt.get_stored_config("kept").generation());
   // The backup's absent nodes may know later generations, so a whole range is skipped.
   EXPECT_GE(rebuilt.get_stored_config("kept").generation(), 2000);
   EXPECT_EQ(rebuilt.get_stored_config("kept").stream_key_hash(), config.stream_key_hash());

@@ -41,8 +41,8 @@ TEST_F(FrameRateTest, IgnoresLatePictures) {
 }
 
 TEST_F(FrameRateTest, AveragesBurstsOfTimestamps) {
-  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 60), Each(Le(40)));
-  EXPECT_THAT(add_frames({98, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
+  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 10), Each(Le(40)));
+  EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
 }
 
 TEST_F(FrameRateTest, FollowsARiseWithinTwoSecondsAndAFallWithinFour) {

@@ -72,10 +72,10 @@ class Simulation {
         run_cpu_quota();
         break;
     }
-    workload_.check_merged_playlists();
     workload_.finish_sessions();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
+    workload_.check_merged_playlists();
   }
 
   [[nodiscard]] const Cluster& get_cluster() const { return cluster_; }

@@ -30,7 +30,8 @@ void update_frame_rate(pb::FrameState& state, std::int64_t interval, std::int64_
             std::max(frame_count, 1.0);
   }
   state.set_mean_frame_interval(static_cast<float>(mean));
-  if (duration > kMaxJitteredDuration) mean = std::max<double>(mean, duration);
+  const bool ends_burst = 2 * static_cast<double>(interval) < mean;
+  if (duration > kMaxJitteredDuration && !ends_burst) mean = std::max<double>(mean, duration);
   state.set_fps(std::clamp<std::int64_t>(std::lround(kTicksPerSecond / mean), 1, kMaxFps));
 }
 
