@@ -32,6 +32,7 @@ struct Publisher {
   std::string hello_fields;
   int lost_picture = -1;  // Hold frames replace it and the rest of its GOP.
   bool reports_loss = true;
+  int audio_drift = 0;  // Added to each audio pts, in samples.
 
   bool is_sending = true;  // Otherwise its frames wait, as in a socket.
   ConnectionId connection_id = 0;
@@ -139,17 +140,17 @@ class PublisherCluster : public ScriptedCluster {
     for (const pb::Record* record : records) {
       output.takeover_count += record->epoch_start().cause() == "publisher_takeover" ? 1 : 0;
       if (!record->has_frame() || !frame.ParseFromString(record->frame().payload())) continue;
+      for (const pb::AudioPacket& packet : frame.audio()) {
+        output.packets.push_back(std::stoi(packet.data()));
+        output.timing_error_count +=
+            std::exchange(next_pts, packet.pts() + 1024) != packet.pts() ? 1 : 0;
+      }
       if (frame.has_hold_time()) continue;
       const std::string& data = frame.video().data();
       if (!output.bitstreams.ends_with(data[5])) output.bitstreams += data[5];
       output.pictures.push_back(std::stoi(data.substr(6)));
       output.timing_error_count +=
           std::exchange(next_dts, frame.video().dts() + kFrameTicks) != frame.video().dts() ? 1 : 0;
-      for (const pb::AudioPacket& packet : frame.audio()) {
-        output.packets.push_back(std::stoi(packet.data()));
-        output.timing_error_count +=
-            std::exchange(next_pts, packet.pts() + 1024) != packet.pts() ? 1 : 0;
-      }
     }
     return output;
   }
@@ -202,7 +203,7 @@ class PublisherCluster : public ScriptedCluster {
          ++publisher.next_packet) {
       pb::AudioPacket& packet = *frame.add_audio();
       packet.set_data(std::to_string(publisher.next_packet));
-      packet.set_pts(publisher.next_packet * 1024 - origin);
+      packet.set_pts(publisher.next_packet * 1024 - origin + publisher.audio_drift);
       packet.set_sample_count(1024);
     }
     send(publisher, ingest::kFrame, ingest::encode_frame_index(index) + frame.SerializeAsString());
@@ -570,6 +571,23 @@ TEST_F(BufferedSessionTest, BackupIsRefusedWhilePublishersWaitAt16OtherNodes) {
   const Publisher& backup = connect({"y", "backup"});
   advance_time(200ms);
   EXPECT_THAT(get_last_reply(backup).body, HasSubstr("overloaded"));
+}
+
+TEST(BackupPublisherTest, AudioDriftLosesAndRepeatsNothing) {
+  for (const int audio_drift : {-2800, -1024, 960, 1440, 5000}) {
+    for (const int audio_delay : {0, 5}) {
+      SCOPED_TRACE(fmt::format("audio_drift={}, audio_delay={}", audio_drift, audio_delay));
+      PublisherCluster cluster;
+      Publisher& main = cluster.connect({"d"});
+      cluster.connect(
+          {.node = "y", .role = "backup", .audio_delay = audio_delay, .audio_drift = audio_drift});
+      cluster.run_event(4400ms);
+      cluster.send(main, ingest::kEnd);
+      main.is_sending = false;
+      cluster.run_event(3s);
+      cluster.expect_seamless_log();
+    }
+  }
 }
 
 TEST(BackupPublisherTest, StillPictureRepeatsNothing) {

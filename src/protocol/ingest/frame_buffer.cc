@@ -1,6 +1,7 @@
 #include "ingest/frame_buffer.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "ingest/media_segmenter.h"
 #include "ingest/stream_position.h"
@@ -9,6 +10,11 @@ namespace vmesh::ingest {
 namespace {
 
 constexpr std::size_t kIndexEntrySize = 64;
+// source::Timeline moves the audio of each of two connections by up to 60 ms.
+constexpr std::int64_t kAudioDriftTolerance =
+    120 * codec::kTicksPerMillisecond + FrameBuffer::kTimeTolerance;
+// Bounds the search among packets with very short durations.
+constexpr int kMaxAudioCandidateCount = 64;
 
 std::size_t get_size(const FrameBuffer::Frame& frame) {
   return sizeof(frame) + frame.payload.size() + kIndexEntrySize * (1 + frame.audio_packet_count);
@@ -67,21 +73,37 @@ std::optional<std::uint64_t> FrameBuffer::find_picture(const pb::StreamPosition&
   return matches ? std::optional(index) : std::nullopt;
 }
 
+std::optional<std::int64_t> FrameBuffer::find_audio_drift(const pb::StreamPosition& position,
+                                                          std::int64_t time_shift) const {
+  const std::int64_t time = convert_to_ticks(position.audio_end_pts(), position) + time_shift;
+  auto packet = std::ranges::partition_point(audio_digests_, [&](const AudioDigest& entry) {
+    return entry.end_time < time - kAudioDriftTolerance;
+  });
+  std::optional<std::int64_t> min_drift;
+  for (int count = 0; packet != audio_digests_.end() && count < kMaxAudioCandidateCount;
+       ++packet, ++count) {
+    const std::int64_t drift = time - packet->end_time;
+    if (drift < -kAudioDriftTolerance) break;
+    if (packet->digest == position.audio_digest() &&
+        (!min_drift || std::abs(drift) < std::abs(*min_drift))) {
+      min_drift = drift;
+    }
+  }
+  return min_drift;
+}
+
 std::optional<bool> FrameBuffer::compare_audio(const pb::StreamPosition& position,
                                                std::int64_t time_shift) const {
+  if (position.audio_digest() == 0 || audio_digests_.empty()) return std::nullopt;
+  if (find_audio_drift(position, time_shift)) return true;
   const std::int64_t time = convert_to_ticks(position.audio_end_pts(), position) + time_shift;
   const std::int64_t tolerance =
       convert_to_ticks(position.audio_sample_count() / 2, position) + kTimeTolerance;
-  auto packet = std::ranges::partition_point(
-      audio_digests_, [&](const AudioDigest& entry) { return entry.end_time < time - tolerance; });
-  if (position.audio_digest() == 0 || packet == audio_digests_.end() ||
+  if (audio_digests_.back().end_time < time + kAudioDriftTolerance ||
       audio_digests_.front().end_time > time + tolerance) {
     return std::nullopt;
   }
-  // Two packets can be within the tolerance.
-  if (packet->digest != position.audio_digest() && std::next(packet) != audio_digests_.end())
-    ++packet;
-  return packet->digest == position.audio_digest() && packet->end_time <= time + tolerance;
+  return false;
 }
 
 std::vector<std::int64_t> FrameBuffer::list_picture_times(std::uint64_t digest,

@@ -51,6 +51,9 @@ class FrameBuffer {
   // Returns the index of its picture.
   [[nodiscard]] std::optional<std::uint64_t> find_picture(const pb::StreamPosition& position,
                                                           std::int64_t time_shift) const;
+  // Returns the time of its audio packet minus that of the buffer's nearest equal packet.
+  [[nodiscard]] std::optional<std::int64_t> find_audio_drift(const pb::StreamPosition& position,
+                                                             std::int64_t time_shift) const;
   // Returns whether its audio packet equals the buffer's, or nothing if either has none that early
   // or late.
   [[nodiscard]] std::optional<bool> compare_audio(const pb::StreamPosition& position,

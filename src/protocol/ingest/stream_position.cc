@@ -48,14 +48,16 @@ void advance_position(pb::StreamPosition& position, const pb::MediaFrame& frame)
   position.set_picture_time(position.frame_time());
 }
 
-Splicer::Splicer(const pb::StreamPosition& position, const pb::FrameState& state)
+Splicer::Splicer(const pb::StreamPosition& position, const pb::FrameState& state,
+                 std::int64_t audio_drift)
     : end_(state.stream_position()),
       audio_specific_config_(state.media().config().audio().audio_specific_config()),
       time_shift_(end_.picture_time() - position.picture_time()) {
   if (end_.audio_sample_count() == 0 || position.audio_sample_count() == 0) return;
+  sample_correction_ = audio_drift * end_.audio_sample_rate() / kTicksPerSecond;
   const std::int64_t distance =
       end_.audio_end_pts() - shift_pts(position.audio_end_pts(), end_.audio_sample_rate());
-  sample_correction_ =
+  sample_correction_ +=
       std::llround(std::remainder(static_cast<double>(distance), end_.audio_sample_count()));
 }
 

@@ -17,8 +17,10 @@ void advance_position(pb::StreamPosition& position, const pb::MediaFrame& frame)
 // Rewrites a publisher's frames so that they continue the frame log's session.
 class Splicer {
  public:
-  // `position` is the publisher's at the same picture as `state`.
-  Splicer(const pb::StreamPosition& position, const pb::FrameState& state);
+  // `position` is the publisher's at the same picture as `state`. Relative to the pictures, the
+  // log's audio is `audio_drift` ticks later than the publisher's.
+  Splicer(const pb::StreamPosition& position, const pb::FrameState& state,
+          std::int64_t audio_drift);
 
   // The publisher's time of the log's last frame.
   [[nodiscard]] std::int64_t get_end_time() const { return end_.frame_time() - time_shift_; }
@@ -35,7 +37,7 @@ class Splicer {
   pb::StreamPosition end_;  // Of the log.
   std::string audio_specific_config_;
   std::int64_t time_shift_;
-  std::int64_t sample_correction_ = 0;  // Undoes the rounding of timestamps to milliseconds.
+  std::int64_t sample_correction_ = 0;  // Undoes audio drift and the rounding to milliseconds.
 };
 
 }  // namespace vmesh::ingest

@@ -18,6 +18,7 @@ constexpr Duration kMismatchTimeout = 3s;
 constexpr Duration kProvisionalMatchDuration = 3s;
 // Bounds the work for a bitstream whose pictures are all equal.
 constexpr std::size_t kMaxCandidateCount = 512;
+constexpr int kMaxSampleCount = 16;
 
 }  // namespace
 
@@ -71,7 +72,6 @@ std::optional<std::int64_t> TakeoverPolicy::find_time_offset(MonotonicTime now) 
 
 // Compares the newest sample that the publisher has reached, and older ones if its audio has not.
 bool TakeoverPolicy::matches_log(std::int64_t time_offset) const {
-  constexpr int kMaxSampleCount = 16;
   const auto& samples = history_.get_samples();
   auto entry = samples.upper_bound(buffer_.get_position().picture_time() + time_offset +
                                    FrameBuffer::kTimeTolerance);
@@ -114,6 +114,18 @@ bool TakeoverPolicy::should_take_over(const pb::FrameState& state, bool is_lease
          find_entry(state);
 }
 
+std::int64_t TakeoverPolicy::measure_audio_drift() const {
+  if (!time_offset_) return 0;
+  const auto& samples = history_.get_samples();
+  auto entry = samples.rbegin();
+  for (int count = 0; entry != samples.rend() && count < kMaxSampleCount; ++entry, ++count) {
+    const log::PositionHistory::Sample& sample = entry->second;
+    const std::int64_t time_shift = sample.time_offset - *time_offset_;
+    if (const auto drift = buffer_.find_audio_drift(sample.position, time_shift)) return *drift;
+  }
+  return 0;
+}
+
 bool TakeoverPolicy::can_continue(const pb::FrameState& state) const {
   const std::optional<Entry> entry = find_entry(state);
   return entry && entry->splicer;
@@ -122,7 +134,7 @@ bool TakeoverPolicy::can_continue(const pb::FrameState& state) const {
 std::optional<Entry> TakeoverPolicy::find_entry(const pb::FrameState& state) const {
   std::optional<std::uint64_t> keyframe;
   if (const std::optional<std::uint64_t> picture = find_last_picture(state)) {
-    const Splicer splicer(buffer_.get_frame(*picture).position, state);
+    const Splicer splicer(buffer_.get_frame(*picture).position, state, measure_audio_drift());
     const std::uint64_t index =
         std::max(*picture + 1, buffer_.find_frame_after(splicer.get_end_time()));
     // The log has hold frames for the pictures that its publisher lost. Later ones refer to those.

@@ -47,6 +47,8 @@ class TakeoverPolicy {
  private:
   [[nodiscard]] std::optional<std::int64_t> find_time_offset(MonotonicTime now) const;
   [[nodiscard]] bool matches_log(std::int64_t time_offset) const;
+  // Returns the drift at the log's newest audio packet that the buffer has, or 0.
+  [[nodiscard]] std::int64_t measure_audio_drift() const;
   // The time over which frames have arrived since the log's last progress.
   [[nodiscard]] Duration get_stall_duration() const;
 
