@@ -720,6 +720,22 @@ TEST(BackupPublisherTest, IntactBackupReplacesAPublisherThatLosesPictures) {
   }
 }
 
+TEST(BackupPublisherTest, LossesOfBothPublishersInOneGopDropNoAudio) {
+  for (const auto& [main_loss, backup_loss] : {std::pair(125, 108), {108, 125}, {148, 108}}) {
+    for (const int delay : {0, 8, 50}) {
+      SCOPED_TRACE(fmt::format("main_loss={}, delay={}", main_loss, delay));
+      PublisherCluster cluster;
+      cluster.connect({.node = "d", .lost_picture = main_loss});
+      cluster.connect({.node = "y", .role = "backup", .delay = delay, .lost_picture = backup_loss});
+      cluster.run_event(11s);
+      const Output output = cluster.read_log();
+      EXPECT_GT(output.packets.size(), 400);
+      EXPECT_EQ(output.packets, create_range(0, static_cast<int>(output.packets.size())));
+      EXPECT_EQ(output.state.discontinuity_sequence(), 0);
+    }
+  }
+}
+
 TEST(BackupPublisherTest, LossWithoutAnIntactBackupCostsOnlyItsGop) {
   for (const bool has_backup : {false, true}) {
     PublisherCluster cluster;

@@ -6,6 +6,8 @@ namespace vmesh::ingest {
 namespace {
 
 constexpr Duration kStallTimeout = 600ms;
+// A publisher has this long to reclaim the log from a waiting one that cannot continue it.
+constexpr Duration kReclaimTimeout = 1200ms;
 // A connected publisher has this long for its first frame. It exceeds the commit timeout, so that
 // publishers do not replace each other while the replicas are full.
 constexpr Duration kFirstFrameTimeout = 3s;
@@ -90,7 +92,7 @@ bool TakeoverPolicy::matches_log(std::int64_t time_offset) const {
 
 bool TakeoverPolicy::is_late() const {
   return time_offset_ &&
-         buffer_.get_position().picture_time() + *time_offset_ + FrameBuffer::kTimeTolerance <
+         buffer_.get_position().frame_time() + *time_offset_ + FrameBuffer::kTimeTolerance <
              history_.get_samples().rbegin()->first;
 }
 
@@ -108,6 +110,8 @@ Duration TakeoverPolicy::get_stall_duration() const {
 
 bool TakeoverPolicy::should_take_over(const pb::FrameState& state, bool is_lease_vacant) const {
   if (is_lease_vacant && can_continue(state)) return true;
+  const bool lacks_last_picture = state.open() && has_same_bitstream() && !find_last_picture(state);
+  if (lacks_last_picture && get_stall_duration() < kReclaimTimeout) return false;
   const bool is_starting =
       !is_lease_vacant && state.next_frame_index() == state.takeover().first_frame_index();
   return get_stall_duration() >= (is_starting ? kFirstFrameTimeout : kStallTimeout) &&

@@ -32,7 +32,7 @@ class TakeoverPolicy {
 
   // True if the publisher carries the log's bitstream, however early or late.
   [[nodiscard]] bool has_same_bitstream() const { return time_offset_.has_value(); }
-  // True if it does, and has not yet received the log's last picture.
+  // True if it does, and has not yet reached the time of the log's last picture.
   [[nodiscard]] bool is_late() const;
   // Returns the publisher's index of the last picture of `state`.
   [[nodiscard]] std::optional<std::uint64_t> find_last_picture(const pb::FrameState& state) const;
