@@ -224,6 +224,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Commands accepted a node's certificate as a controller's](bug-node-certificate-accepted-as-controller.md)
 - [A dead disk was never replaced while its channels were off air](bug-off-air-failed-disk-undetected.md)
 - [A channel whose replicas lacked space stayed refused](bug-off-air-replica-without-space-never-moves.md)
+- [A splice of regular open GOPs gives corrupt pictures in every rendition](bug-open-gop-splice-corrupts-pictures.md)
 - [A paused publisher was closed for silence](bug-paced-rtmp-outage-disconnect.md)
 - [The page's rewind button moved, and native errors named the wrong cause](bug-page-controls-and-native-errors.md)
 - [A paused page resumed in the next broadcast](bug-page-resumes-in-next-broadcast.md)
