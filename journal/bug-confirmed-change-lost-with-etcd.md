@@ -17,7 +17,7 @@ A node answers only in its own era, and not during an upload, whose pages would 
 
 ## Cost
 
-Each change takes one more round trip, and a write of the whole directory on three nodes. With fewer than two cabinets that can write, it gets 503, although etcd has it. That includes `channel delete` with two of three disks full. The delay was not measured.
+Each change takes one more round trip, and a write of the whole directory on three nodes. With fewer than two cabinets that can write, it gets 503, although etcd has it. That first included [full disks](bug-delete-fails-with-full-disks.md). The delay was not measured.
 
 ## Mistakes on the way
 

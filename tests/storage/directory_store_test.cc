@@ -29,6 +29,31 @@ TEST_F(DirectoryStoreTest, RetriesAfterDiskWasFull) {
   EXPECT_TRUE(test::wait_until([&] { return store.load_snapshot() == "snapshot"; }));
 }
 
+TEST_F(DirectoryStoreTest, SavesGrowingSnapshotsWhileDiskIsFull) {
+  for (const char* snapshot : {"first", "second"}) {
+    DirectoryStore(disk, create_handlers()).execute({snapshot});
+  }
+  disk.set_faults({.disk_full = true});
+  for (const std::size_t size : {3000, 6000, 10, 9000}) {
+    DirectoryStore(disk, create_handlers()).execute({std::string(size, 'x')});
+    EXPECT_EQ(load_snapshot().size(), size);
+  }
+  EXPECT_EQ(disk.get_used_bytes(), Disk(root, 0).get_used_bytes());
+}
+
+TEST_F(DirectoryStoreTest, KeepsPreviousSnapshotIfSaveFails) {
+  DirectoryStore(disk, create_handlers()).execute({"first"});
+  const std::string large_snapshot(20'000, 'x');
+  disk.set_faults({.disk_full = true});
+  DirectoryStore(disk, create_handlers()).execute({large_snapshot});
+  disk.set_faults({.disk_fails_sync = true});
+  DirectoryStore(disk, create_handlers()).execute({"second"});
+  EXPECT_EQ(load_snapshot(), "first");
+  disk.set_faults({});
+  DirectoryStore(disk, create_handlers()).execute({large_snapshot});
+  EXPECT_EQ(load_snapshot().size(), large_snapshot.size());
+}
+
 TEST_F(DirectoryStoreTest, IgnoresCorruptFile) {
   DirectoryStore(disk, create_handlers()).execute({"snapshot"});
   flip_bit(root / "directory", 18);

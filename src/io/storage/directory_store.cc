@@ -1,9 +1,18 @@
 #include "storage/directory_store.h"
 
+#include <fcntl.h>
+
+#include <cstdio>
+
 #include "core/error.h"
 #include "storage/file_format.h"
 
 namespace vmesh::storage {
+namespace {
+
+constexpr std::size_t kMinPaddingSize = 16 << 10;
+
+}  // namespace
 
 DirectoryStore::DirectoryStore(Disk& disk, Handlers handlers, Duration retry_interval)
     : disk_(disk),
@@ -63,12 +72,45 @@ void DirectoryStore::run_writer() {
 
 bool DirectoryStore::try_write_snapshot(const std::string& snapshot) {
   try {
-    disk_.replace_file(path_, {encode_file_header(kDirectoryMagic, snapshot)});
+    write_snapshot(snapshot);
     return true;
   } catch (const Error& error) {
     handlers_.on_event(
         {.severity = Severity::kWarning, .name = "directory_save_failed", .detail = error.what()});
     return false;
+  }
+}
+
+void DirectoryStore::write_snapshot(const std::string& snapshot) {
+  const std::string bytes = encode_file_header(kDirectoryMagic, snapshot);
+  const std::filesystem::path spare_path = path_.string() + ".spare";
+  ensure_directory(disk_.get_root());
+  // After an exchange that is not durable, a power loss could make the spare the current file.
+  if (!std::exchange(are_names_synced_, false)) disk_.sync_directory(disk_.get_root());
+  reserve_space(spare_path, bytes.size(), /*min_size=*/bytes.size());
+  const File spare(spare_path, O_WRONLY);
+  spare.write_bytes({bytes});
+  disk_.sync_file(spare);
+  // The exchange fails for the first snapshot, and on a file system that does not support it.
+  if (::renameat2(AT_FDCWD, spare_path.c_str(), AT_FDCWD, path_.c_str(), RENAME_EXCHANGE) != 0) {
+    disk_.replace_file(path_, {bytes});
+  } else {
+    disk_.sync_directory(disk_.get_root());
+  }
+  are_names_synced_ = true;
+  reserve_space(spare_path, bytes.size(), /*min_size=*/0);
+}
+
+void DirectoryStore::reserve_space(const std::filesystem::path& path, std::size_t size,
+                                   std::size_t min_size) {
+  const std::size_t padded_size = size + size / 8 + kMinPaddingSize;
+  try {
+    const File file(path, O_WRONLY | O_CREAT | O_APPEND);
+    const std::uint64_t file_size = file.get_size();
+    if (file_size >= padded_size) return;
+    disk_.append_bytes(file, {std::string(padded_size - file_size, '\0')});
+  } catch (const Error&) {
+    if (get_file_size(path) < min_size) throw;
   }
 }
 

@@ -13,6 +13,9 @@ namespace vmesh::storage {
 
 // Persists the directory snapshot on its own thread. Only the newest waiting snapshot is written,
 // and a failed write is retried. The destructor makes one last attempt.
+//
+// An operator's change waits for this write, also the deletion that frees a full disk. A snapshot
+// therefore overwrites a preallocated spare file, which then exchanges names with the current one.
 class DirectoryStore {
  public:
   DirectoryStore(Disk& disk, Handlers handlers, Duration retry_interval = 5s);
@@ -30,11 +33,15 @@ class DirectoryStore {
  private:
   void run_writer();
   [[nodiscard]] bool try_write_snapshot(const std::string& snapshot);
+  void write_snapshot(const std::string& snapshot);
+  // Pads `path` beyond `size` if the disk has space. Throws Error if it stays below `min_size`.
+  void reserve_space(const std::filesystem::path& path, std::size_t size, std::size_t min_size);
 
   Disk& disk_;
   const Handlers handlers_;
   const Duration retry_interval_;
   const std::filesystem::path path_;
+  bool are_names_synced_ = false;  // Used only by thread_.
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::optional<SaveDirectory> pending_snapshot_;
