@@ -16,8 +16,7 @@ lacked a later revocation. The revoked controller was first in the address list.
 | The command asks several controllers for their lists | Kept |
 
 **Fix.** Before its first request, and every 10 s, a command asks all listed controllers for their lists, and waits for a majority, at
-most three, or 2 s. It sends nothing to an id in their union. A stolen controller can name the honest ones in its list. Commands
-then fail until its address is left out, which is the safe direction.
+most three, or 2 s. It sends nothing to an id in their union. At first that [believed a revoked controller's list](bug-revoked-controller-list-blocks-commands.md) too.
 
 **Remains.** A command that reaches only the holder of a stolen controller key has nobody to learn the revocation from.
 

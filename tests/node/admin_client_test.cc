@@ -85,6 +85,24 @@ TEST_F(AdminClientTest, SkipsARevokedControllerThatDeniesItsRevocation) {
   EXPECT_NE(admin.create_channel(Json::object()).at("server"), "c1");
 }
 
+TEST_F(AdminClientTest, IgnoresTheListOfAControllerThatMostOthersHaveRevoked) {
+  const std::vector<net::HttpAddress> addresses{
+      start_server({.id = "c1", .revoked_ids = {"c2", "c3"}}),
+      start_server({.id = "c2", .revoked_ids = {"c1"}}),
+      start_server({.id = "c3", .revoked_ids = {"c1"}})};
+  for (int round = 0; round < 5; ++round) {  // The order of the answers varies.
+    const Json backup = create_client(addresses).get_backup();
+    EXPECT_NE(backup.at("server"), "c1");
+    EXPECT_EQ(backup.at("revoked_ids"), Json::array({"c1"}));
+  }
+}
+
+TEST_F(AdminClientTest, UsesNeitherOfTwoControllersThatRevokeEachOther) {
+  const AdminClient admin = create_client({start_server({.id = "c1", .revoked_ids = {"c2"}}),
+                                           start_server({.id = "c2", .revoked_ids = {"c1"}})});
+  EXPECT_THROW(std::ignore = admin.get_overview(), Error);
+}
+
 TEST_F(AdminClientTest, TakesTheOverviewOfAControllerThatHearsTheFleetAndReadsItsStore) {
   const AdminClient admin =
       create_client({start_server({.id = "c1", .overview_changes = {{"store_fenced", true}}}),

@@ -10,6 +10,10 @@ constexpr Duration kFetchInterval = 10s;
 constexpr Duration kFetchTimeout = 2s;
 constexpr std::size_t kMaxListCount = 3;
 
+std::ptrdiff_t count_revocations(const std::map<std::string, IdSet>& lists, const std::string& id) {
+  return std::ranges::count_if(lists, [&](const auto& list) { return list.second.contains(id); });
+}
+
 }  // namespace
 
 std::map<std::string, IdSet> fetch_revocation_lists(const std::vector<net::HttpAddress>& addresses,
@@ -23,7 +27,9 @@ std::map<std::string, IdSet> fetch_revocation_lists(const std::vector<net::HttpA
     for (const nlohmann::json& id : body["revoked_ids"]) {
       if (id.is_string()) ids.insert(id.get<std::string>());
     }
-    return lists.size() >= sufficient_count;
+    return lists.size() >= sufficient_count && std::ranges::any_of(lists, [&](const auto& list) {
+             return count_revocations(lists, list.first) == 0;
+           });
   };
   std::ignore = net::send_hedged_request(
       addresses, {.target = "/v1/revocations", .timeout = timeout, .server_role = role}, 0s,
@@ -37,7 +43,14 @@ IdSet RevokedIdCache::get_ids(const std::vector<net::HttpAddress>& controllers) 
   const std::size_t list_count = std::min(controllers.size() / 2 + 1, kMaxListCount);
   for (auto& [server_id, ids] : fetch_revocation_lists(controllers, security::Role::kController,
                                                        kFetchTimeout, list_count)) {
-    ids_.merge(ids);
+    lists_[server_id].merge(ids);
+  }
+  ids_.clear();
+  for (const auto& [server_id, ids] : lists_) {
+    const std::ptrdiff_t min_count = count_revocations(lists_, server_id);
+    for (const std::string& id : ids) {
+      if (count_revocations(lists_, id) >= min_count) ids_.insert(id);
+    }
   }
   return ids_;
 }

@@ -16,13 +16,14 @@ namespace vmesh::client {
 using IdSet = std::set<std::string>;
 
 // Returns the list of each process with `role` at `addresses` that answers within `timeout`, by its
-// id. Stops once it has `sufficient_count` lists.
+// id. Stops once it has `sufficient_count` lists, unless they revoke each of their senders.
 [[nodiscard]] std::map<std::string, IdSet> fetch_revocation_lists(
     const std::vector<net::HttpAddress>& addresses, security::Role role, Duration timeout,
     std::size_t sufficient_count);
 
 // The union of some controllers' lists, which names a revoked controller even if that one denies
-// it. Thread-safe.
+// it. It omits an id if each list with that id is from a controller that more lists name.
+// Thread-safe.
 class RevokedIdCache {
  public:
   // Blocks while it renews an outdated union.
@@ -31,6 +32,7 @@ class RevokedIdCache {
  private:
   std::mutex mutex_;
   Throttle fetch_throttle_;
+  std::map<std::string, IdSet> lists_;  // By controller.
   IdSet ids_;
 };
 
