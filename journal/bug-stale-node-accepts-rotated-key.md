@@ -19,7 +19,6 @@ stay off the media path.
 
 `SessionTest.NodeThatMissedARotationGetsNoLease` failed before.
 
-## Cost and alternatives
+## What remained
 
-The old key still works if the node and two of the three replicas have all missed the rotation, and hear from nobody who has not. `rotate-key` could
-wait for a quorum of the channel's replicas to close that; it was not tried.
+Two replicas that had [both missed the rotation](bug-isolated-replicas-accept-rotated-key.md) still granted the lease.

@@ -44,6 +44,13 @@ class StoreOrderTest : public testing::Test {
   void rotate_key(const std::string& name, const std::string& key) {
     execute_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
   }
+  // The rotation takes effect, but is not confirmed if two of the channel's replicas are isolated.
+  void store_key(const std::string& name, const std::string& key) {
+    const TestCluster::Reply reply =
+        send_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
+    if (reply.status == 200) return;
+    EXPECT_THAT(reply.body["message"], HasSubstr("etcd has the new key"));
+  }
   void delete_channel(const std::string& name) {
     execute_request({.kind = Kind::kDeleteChannel, .channel = name});
   }
@@ -115,7 +122,7 @@ class StoreOrderTest : public testing::Test {
 TEST_F(StoreOrderTest, RepairOfStaleRecordsUndoesNoChange) {
   for (const char* name : {"rotated", "recreated", "deleted"}) create_channel(name);
   create_stale_nodes();
-  rotate_key("rotated", "second");
+  store_key("rotated", "second");
   delete_channel("deleted");
   delete_channel("recreated");
   create_channel("recreated", "second");
@@ -135,7 +142,7 @@ TEST_F(StoreOrderTest, RepairOfStaleRecordsUndoesNoChange) {
 TEST_F(StoreOrderTest, MergesChangesOfBothStoresAlthoughClockWentBack) {
   for (const char* name : {"rotated", "recreated", "deleted"}) create_channel(name);
   create_stale_nodes();
-  for (const char* key : {"second", "third"}) rotate_key("rotated", key);
+  for (const char* key : {"second", "third"}) store_key("rotated", key);
   for (const char* name : {"recreated", "deleted"}) {
     delete_channel(name);
     create_channel(name, "second");
@@ -144,7 +151,7 @@ TEST_F(StoreOrderTest, MergesChangesOfBothStoresAlthoughClockWentBack) {
   rebuild_store_from_stale_nodes();
   cluster.set_clock_offset(-24h);
   rotate_key("rotated", "last");
-  rotate_key("recreated", "last");
+  store_key("recreated", "last");
   delete_channel("deleted");
   reconnect_nodes();
 
@@ -379,6 +386,31 @@ TEST_F(StoreOrderTest, RefusesBackupThatNoControllerCanHaveWritten) {
   EXPECT_EQ(send_request({.kind = Kind::kRestoreBackup, .body = valid.dump()}).status, 400);
 }
 
+TEST_F(StoreOrderTest, RefusesBackupWithUnusableAddressKeyOrCounter) {
+  create_channel("final");
+  const json valid = execute_request({.kind = Kind::kGetBackup});
+  const json candidate = valid["channels"][0]["renditions"][0]["candidates"][0];
+  const std::string max_integer = std::to_string(UINT64_MAX);
+  for (const auto& [pointer, value] : std::vector<std::pair<std::string, json>>{
+           {"/nodes/-", valid["nodes"][0]},
+           {"/nodes/0/id", "c1-controller"},
+           {"/nodes/0/host", "a host\r\n"},
+           {"/nodes/0/http_port", 65536},
+           {"/nodes/0/cabinet_version", max_integer},
+           {"/nodes/0/lifecycle_stamp/version", max_integer},
+           {"/channels/0/stream_key_hash", ""},
+           {"/channels/0/renditions/0/candidates/1", candidate},
+           {"/channels/0/key_stamp/version", max_integer},
+           {"/channels/0/end_count", UINT32_MAX},
+           {"/channels/0/membership/number", max_integer}}) {
+    json backup = valid;
+    backup[json::json_pointer(pointer)] = value;
+    EXPECT_EQ(send_request({.kind = Kind::kRestoreBackup, .body = backup.dump()}).status, 400)
+        << pointer;
+  }
+  EXPECT_EQ(execute_request({.kind = Kind::kGetBackup}), valid);
+}
+
 TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
   create_channel("final");
   cluster.run_for(2s);
@@ -429,6 +461,23 @@ TEST_F(StoreOrderTest, ConfirmsNoChangeThatOnlyOneCabinetHasSynced) {
   const TestCluster::Reply reply = send_request({.kind = Kind::kRotateKey, .channel = "final"});
   ASSERT_EQ(reply.status, 503);
   EXPECT_THAT(reply.body["message"], HasSubstr("two cabinets"));
+}
+
+TEST_F(StoreOrderTest, ConfirmsRotationOnlyOnceQuorumOfReplicasHasSyncedIt) {
+  create_channel("final");
+  const pb::Membership membership = cluster.get_stored_config("final").membership();
+  for (const int index : {0, 1}) cluster.set_isolated(membership.replicas(index), true);
+  const TestCluster::Reply reply =
+      send_request({.kind = Kind::kRotateKey, .channel = "final", .stream_key = "second"});
+  ASSERT_EQ(reply.status, 503);
+  EXPECT_THAT(reply.body["message"], HasSubstr("previous key"));
+
+  cluster.set_isolated(membership.replicas(0), false);
+  rotate_key("final", "third");
+  for (const int index : {0, 2}) {
+    EXPECT_THAT(cluster.get_node(membership.replicas(index)).snapshot,
+                HasSubstr(hash_stream_key("third")));
+  }
 }
 
 TEST_F(StoreOrderTest, RebuiltStoreRepeatsKeyOfIdempotentRequest) {

@@ -309,6 +309,45 @@ TEST(StoreVerifierTest, KeepsStoreWhenNodeReportsToAnotherThatIsBehind) {
   EXPECT_EQ(send_with_retries(cluster, create_creation("added")).status, 200);
 }
 
+class EraCountTest : public testing::Test {
+ protected:
+  // Each time, a node learns of a higher era than the store's.
+  void overtake_eras(int count) {
+    for (int index = 0; index < count; ++index) {
+      Directory& directory = cluster.get_node("c1-n1").context->get_directory();
+      pb::NodeInfo node = *directory.find_node("c1-n1");
+      node.set_version(directory.get_highest_version() +
+                       create_version(4 << kRandomEraBitCount, 0));
+      directory.update_node(node);
+      cluster.run_for(15s);
+    }
+  }
+  [[nodiscard]] bool is_verified() const {
+    return cluster.get_controller("c1-controller").is_store_verified();
+  }
+
+  TestCluster cluster{3, 1, 1};
+};
+
+TEST_F(EraCountTest, RestartsAfterStableEra) {
+  overtake_eras(4);
+  cluster.run_for(1h);
+  overtake_eras(5);
+  EXPECT_TRUE(is_verified());
+  overtake_eras(1);
+  EXPECT_EQ(cluster.get_event_count("store_fenced"), 1);
+}
+
+TEST_F(EraCountTest, RestartsWhenStoreLosesWrites) {
+  overtake_eras(4);
+  cluster.set_store({});
+  cluster.run_for(15s);
+  overtake_eras(3);
+  EXPECT_TRUE(is_verified());
+  overtake_eras(1);
+  EXPECT_EQ(cluster.get_event_count("store_fenced"), 1);
+}
+
 class BackupTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -352,7 +391,9 @@ TEST_F(BackupTest, GivesKeysAndGenerationsToRebuiltCluster) {
   ASSERT_EQ(recovery.status, 200);
   EXPECT_EQ(recovery.body.at("generation"), rebuilt.get_stored_config("kept").generation());
   // The backup's absent nodes may know later generations, so a whole range is skipped.
-  EXPECT_GE(rebuilt.get_stored_config("kept").generation(), 2000);
+  const StoreEra era = get_version_era(rebuilt.get_stored_config("kept").version());
+  ASSERT_EQ(get_era_count(era), 16);
+  EXPECT_EQ(rebuilt.get_stored_config("kept").generation(), 32'000 + era % 1000);
   EXPECT_EQ(rebuilt.get_stored_config("kept").stream_key_hash(), config.stream_key_hash());
 }
 

@@ -218,10 +218,21 @@ std::optional<AdminService::Reply> AdminService::advance_until_synced(Operation&
     std::optional<pb::DirectoryEntries> entries = find_changed_entries(operation);
     if (!entries) return reply;
     operation.synced_reply = *std::move(reply);
-    operation.sync.emplace(context_, state_, *std::move(entries));
+    // Replicas grant leases without a controller, so every quorum needs one that has the new key.
+    std::optional<pb::Membership> membership;
+    if (operation.request.kind == Kind::kRotateKey) membership = entries->channels(0).membership();
+    operation.sync.emplace(context_, state_, *std::move(entries), std::move(membership));
   }
   if (operation.sync->advance_requests()) return operation.synced_reply;
   if (context_.get_time() - operation.start_time < kOperationTimeout) return std::nullopt;
+  if (!operation.sync->lacks_cabinets()) {
+    return Reply{
+        503, format_error(Error(
+                 "unavailable",
+                 "etcd has the new key, but two replicas of channel={} did not save it, and "
+                 "may still accept the previous key; if they are lost, run `vmesh channel recover`",
+                 operation.request.channel))};
+  }
   return Reply{
       503, format_error(
                Error("unavailable",

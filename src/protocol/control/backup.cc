@@ -2,12 +2,15 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <vector>
 
 #include "control/record_merge.h"
 #include "control/store_import.h"
+#include "core/channel.h"
+#include "core/host.h"
 
 namespace vmesh::control {
 namespace {
@@ -15,12 +18,44 @@ namespace {
 // These leave room for later eras and changes.
 constexpr StoreEra kMaxBackupEraCount = kMaxEraCount - 100;
 constexpr std::uint64_t kMaxStampTimeMs = std::uint64_t{1} << 62U;
+constexpr std::uint32_t kMaxEndCount = 1U << 31U;
 
 void check_order_fields(const std::string& name, Version version, Stamp stamp) {
   if (get_era_count(get_version_era(version)) > kMaxBackupEraCount ||
       stamp.first > kMaxStampTimeMs) {
     throw Error("bad_backup", "version={} or time_ms={} of {:?} is too high", version, stamp.first,
                 name);
+  }
+}
+
+void require_field(bool is_valid, const std::string& name, std::string_view field) {
+  if (!is_valid) throw Error("bad_backup", "{:?} has an invalid {}", name, field);
+}
+
+void check_fields(const pb::NodeInfo& node) {
+  const Stamp stamp = get_lifecycle_stamp(node);
+  check_order_fields(node.id(), std::max({node.version(), node.cabinet_version(), stamp.second}),
+                     stamp);
+  require_field(node.host().empty() || is_valid_host(node.host().substr(0, node.host().find('%'))),
+                node.id(), "host");
+  require_field(std::max({node.peer_port(), node.http_port(), node.https_port(), node.ingest_port(),
+                          node.rtmp_port(), node.srt_port(), node.ingest_tls_port(),
+                          node.rtmps_port(), node.admin_port()}) <= UINT16_MAX,
+                node.id(), "port");
+}
+
+void check_fields(const pb::ChannelConfig& config) {
+  const std::string& name = config.name();
+  for (const Stamp& stamp : {get_identity_stamp(config), get_key_stamp(config)}) {
+    check_order_fields(
+        name, std::max({config.version(), config.membership().number(), stamp.second}), stamp);
+  }
+  require_field(config.deleted() || config.stream_key_hash().size() == hash_stream_key("").size(),
+                name, "stream_key_hash");
+  require_field(config.end_count() <= kMaxEndCount, name, "end_count");
+  for (const pb::RenditionConfig& rendition : config.renditions()) {
+    const std::set<NodeId> ids(rendition.candidates().begin(), rendition.candidates().end());
+    require_field(std::ssize(ids) == rendition.candidates_size(), name, "list of candidates");
   }
 }
 
@@ -67,13 +102,16 @@ Restoration::Restoration(const std::string& body) {
     if (!names.insert(config.name()).second) {
       throw Error("bad_backup", "channel={:?} appears twice", config.name());
     }
-    check_order_fields(config.name(), config.version(),
-                       std::max(get_identity_stamp(config), get_key_stamp(config)));
+    check_fields(config);
   }
+  std::set<NodeId> node_ids;
   for (const pb::NodeInfo& node : backup_.nodes()) {
     if (const auto error = find_entry_error(node))
       throw Error("bad_backup", "{}", error->get_message());
-    check_order_fields(node.id(), node.version(), get_lifecycle_stamp(node));
+    if (!node_ids.insert(node.id()).second) {
+      throw Error("bad_backup", "node={} appears twice", node.id());
+    }
+    check_fields(node);
   }
 }
 
@@ -87,6 +125,11 @@ std::optional<std::string> Restoration::advance_writes(ClusterState& state,
 
 bool Restoration::restore_nodes(ClusterState& state, StoreVerifier& verifier) {
   const StoreMirror& mirror = state.get_mirror();
+  for (const pb::NodeInfo& node : backup_.nodes()) {
+    if (mirror.get_controllers().contains(node.id()) && mirror.find_node(node.id()) == nullptr) {
+      throw Error("bad_backup", "node={} has the id of a controller", node.id());
+    }
+  }
   bool is_complete = true;
   for (pb::NodeInfo& node : *backup_.mutable_nodes()) {
     const auto* stored = mirror.find_node(node.id());

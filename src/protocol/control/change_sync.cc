@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/channel.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -15,8 +17,8 @@ constexpr std::size_t kAskedCabinetCount = kSyncCabinetCount + 1;
 }  // namespace
 
 ChangeSync::ChangeSync(ControllerContext& context, const ClusterState& state,
-                       pb::DirectoryEntries entries)
-    : context_(context), state_(state) {
+                       pb::DirectoryEntries entries, std::optional<pb::Membership> membership)
+    : context_(context), state_(state), membership_(std::move(membership)) {
   pb::DirectorySync& request = *request_.mutable_sync_request();
   request.set_store_era(state.get_mirror().get_era());
   request.set_token(context.generate_token());
@@ -24,8 +26,15 @@ ChangeSync::ChangeSync(ControllerContext& context, const ClusterState& state,
 }
 
 bool ChangeSync::advance_requests() {
-  if (synced_cabinets_.size() >= kSyncCabinetCount) return true;
+  const auto is_synced = [&](const NodeId& id) { return synced_ids_.contains(id); };
+  if (!lacks_cabinets() && (!membership_ || has_quorum(*membership_, is_synced))) return true;
   if (!request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) return false;
+  if (membership_) {
+    for (const NodeId& node_id : get_members(*membership_)) {
+      if (!is_synced(node_id)) context_.send(node_id, request_);
+    }
+  }
+  if (!lacks_cabinets()) return false;
   std::vector<const pb::NodeInfo*> nodes;
   for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
     // The disk of a node that is being removed is about to leave the cluster.
@@ -45,7 +54,9 @@ bool ChangeSync::advance_requests() {
 
 void ChangeSync::handle_response(const NodeId& source, const pb::DirectorySync& response) {
   if (response.token() != request_.sync_request().token()) return;
-  if (const auto* node = state_.get_mirror().find_node(source)) {
+  synced_ids_.insert(source);
+  const auto* node = state_.get_mirror().find_node(source);
+  if (node != nullptr && node->record.info().lifecycle() < pb::LIFECYCLE_REMOVING) {
     synced_cabinets_.insert(node->record.info().cabinet());
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -12,17 +13,22 @@ namespace vmesh::control {
 // power loss in which etcd is lost.
 class ChangeSync {
  public:
-  ChangeSync(ControllerContext& context, const ClusterState& state, pb::DirectoryEntries entries);
+  // With `membership`, those nodes must also include a quorum of it.
+  ChangeSync(ControllerContext& context, const ClusterState& state, pb::DirectoryEntries entries,
+             std::optional<pb::Membership> membership);
 
   // Asks further nodes at intervals. Returns true once enough have answered.
   [[nodiscard]] bool advance_requests();
   void handle_response(const NodeId& source, const pb::DirectorySync& response);
+  [[nodiscard]] bool lacks_cabinets() const { return synced_cabinets_.size() < kSyncCabinetCount; }
 
  private:
   ControllerContext& context_;
   const ClusterState& state_;
   pb::ControlMessage request_;
   std::set<std::string> synced_cabinets_;
+  std::optional<pb::Membership> membership_;
+  std::set<NodeId> synced_ids_;
   Throttle request_throttle_;
 };
 

@@ -118,7 +118,8 @@ void StoreVerifier::fence_store(std::string_view cause) {
 void StoreVerifier::start_era(Version fleet_version) {
   StoreMirror& mirror = state_.get_mirror();
   mirror.set_verified(false);
-  if (started_era_count_ >= kMaxStartedEraCount) return mirror.write_fence();
+  const bool is_stable = context_.get_time() - start_time_ >= kStableEraDuration;
+  if (started_era_count_ >= kMaxStartedEraCount && !is_stable) return mirror.write_fence();
   if (!std::exchange(has_found_rollback_, true)) {
     context_.emit(Event{.severity = Severity::kWarning,
                         .name = "store_rolled_back",

@@ -6,6 +6,7 @@ Trigger: two of six nodes were off during earlier changes, and start 20 s before
 Control: all six start together. Neither run uses `accept-store` or a backup.
 """
 
+import json
 import shutil
 import time
 
@@ -24,7 +25,11 @@ def check_promise(program, root_directory, is_control):
     for node_id in STALE_IDS:
         cluster.kill_process(node_id)
     time.sleep(8)
-    new_key = cluster.run_json_command("channel", "rotate-key", "rotated")["stream_key"]
+    # If both stale nodes are replicas, only a repetition after their return prints the new key.
+    rotation = ("channel", "rotate-key", "rotated", "--idempotency-key", "rotation-without-nodes")
+    result = cluster.run_command(*rotation, "--json", check=False)
+    is_unconfirmed = "etcd has the new key" in result.stderr
+    new_key = None if is_unconfirmed else json.loads(result.stdout)["stream_key"]
     cluster.run_command("channel", "delete", "final")
     publish_frames(node, "final", cluster.create_channel("final"), 180)
     wait_until(lambda: len(list_segments(node, "final/source")) == 3, "three segments")
@@ -49,8 +54,9 @@ def check_promise(program, root_directory, is_control):
     got = {
         "served_segment_count": sum(served[path] == digests[path] for path in digests),
         "replaced_key": publish_frames(node, "rotated", old_key, 60),
-        "new_key": publish_frames(node, "rotated", new_key, 60),
     }
+    new_key = new_key or cluster.run_json_command(*rotation)["stream_key"]
+    got["new_key"] = publish_frames(node, "rotated", new_key, 60)
     cluster.run_command("channel", "recover", "final", check=False)  # Refused with a quorum.
     stream_key = cluster.run_json_command("channel", "rotate-key", "final")["stream_key"]
     poll_until(lambda: publish_frames(node, "final", stream_key, 180) == "accepted", 10)
