@@ -15,7 +15,7 @@
 2. Decreases were provisional, and shed nothing, until links lost 10%, sockets held 1.5 s of data, or a response waited 2.2 s. They were reverted if the delay remained at 70% of the rate.
 
 The script then had no refusal (one run). The attempt also had the [changes for a surge](bug-known-slow-uplink-surge.md#an-attempt).
-It was not merged, because `uplink_below_setting` and `uplink_overload` failed with it. The machine was short of CPU, and the unchanged build failed the first there too, so a regression is neither shown nor excluded.
+It was not merged, because `uplink_below_setting` and `uplink_overload` failed with it. The first missed P9 at the start of its surge in three runs (4.02 to 4.55 s), and the unchanged build passed beside the last. The unchanged build also failed the second, on two cores of a busy machine.
 
 - In a model whose intermittent jitter also delays the viewers, 2.3% of the samples still had a confirmed limit below the demand divided by 0.7.
 - **Wrong guess:** that probing may speed up once the uplink carries 1.3 times the rate at which it queued. That kept a queue of 1 s in `FollowsUplinkWhoseRateChanges`.
