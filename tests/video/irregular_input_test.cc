@@ -389,6 +389,34 @@ TEST_F(IrregularInputTest, ClockJumpAtARecoveryPointLosesNoPicture) {
   }
 }
 
+TEST_F(IrregularInputTest, RecoveryPointAfterAMissingGopIsAKeyframe) {
+  // Each GOP of 64 pictures starts with the same counters. Without a jump, the gap is a pause.
+  for (const auto& [gop_size, jump_s] : {std::pair(64, 60), std::pair(64, 0), std::pair(60, 0)}) {
+    SCOPED_TRACE(fmt::format("gop_size={} jump_s={}", gop_size, jump_s));
+    encode_input(
+        create_video_input(8, "30") +
+            fmt::format("-g {} -x264-params scenecut=0:open-gop=1:b-adapt=0:bframes=3", gop_size),
+        "in.flv");
+    Frames frames;
+    int recovery_point_count = 0;
+    for (pb::MediaFrame& frame : demux_file("in.flv")) {
+      if (frame.video().recovery_point()) ++recovery_point_count;
+      if (recovery_point_count > 2) {
+        frame.mutable_video()->set_dts(frame.video().dts() + source::kTicksPerSecond * jump_s);
+      }
+      if (recovery_point_count != 2) frames.push_back(frame);
+    }
+    ASSERT_EQ(recovery_point_count, 3);
+    const Frames output = repacketize_video(frames, [&](std::size_t index, source::Normalizer&) {
+      return Units{frames[index].video().data()};
+    });
+    EXPECT_EQ(
+        std::ranges::count_if(output, [](const auto& frame) { return frame.video().keyframe(); }),
+        2);
+    EXPECT_EQ(output.size(), frames.size() - 3);  // Its leading pictures refer to the missing GOP.
+  }
+}
+
 TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceChangesAtItsKeyframe) {
   const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
   encode_input(input);

@@ -237,6 +237,14 @@ bool H264Reader::update_counters(std::string_view slice, const SequenceParameter
   const bool is_reference = (static_cast<std::uint8_t>(slice.front()) & 0x60U) != 0;
   if (is_reference) reference_frame_number_ = counters->frame_number;
   if (is_presented_last || is_random_access_point) max_order_count_ = counters->order_count;
+  if (is_random_access_point) {
+    const PictureCounters previous = std::exchange(random_access_counters_, *counters);
+    if (previous.frame_number == counters->frame_number &&
+        previous.order_count == counters->order_count &&
+        find_slice_header(slice).value_or(SliceHeader()).is_intra) {
+      return false;
+    }
+  }
   return frame_step == 1 && is_presented_last;
 }
 

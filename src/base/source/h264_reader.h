@@ -19,7 +19,8 @@ struct Picture {
   // known.
   std::optional<pb::VideoConfig> config;
   bool is_idr = false;
-  // Its frame_num is the next one, and it is presented after all previous pictures.
+  // Its frame_num is the next one, and it is presented after all previous pictures. False if an
+  // intra picture has the previous GOP's first counters, which also continue across missing GOPs.
   bool continues_counters = false;
   bool is_keyframe = false;      // It has `config`, and is an IDR picture or has a new SPS.
   bool is_continuation = false;  // Only `data` is set: further slices of the previous picture.
@@ -73,6 +74,7 @@ class H264Reader {
   std::uint32_t remaining_recovery_count_ = 0;
   std::uint32_t reference_frame_number_ = 0;  // Of the last reference picture.
   std::uint32_t max_order_count_ = 0;
+  PictureCounters random_access_counters_;  // Of the last IDR picture or recovery point.
   std::optional<pb::Display> orientation_;
 };
 
