@@ -7,6 +7,10 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr std::size_t kMaxFetchCount = 512;
+// Of one rendition's old segments. A link queues 32 MiB, which a ladder's renditions share.
+constexpr std::size_t kMaxRequestedSize = std::size_t{6} << 20;
+// A player starts three segments before the live edge.
+constexpr Sequence kJoinSegmentCount = 3;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kProbeDelay = 50ms;
 // For a source whose health no subscription monitors, or that was already unhealthy.
@@ -28,8 +32,10 @@ bool SegmentFetcher::start_fetch(MediaId media_id, bool is_live) {
   }
   if (fetches_.size() >= kMaxFetchCount && !is_live) return false;
   const MonotonicTime now = context_.get_time();
+  const bool is_queued = !is_live && is_old_segment(media_id) && count_free_slots() <= 0;
   Fetch& fetch = fetches_[media_id];
-  fetch = {.start_time = now, .is_live = is_live, .attempt_time = now};
+  fetch = {.start_time = now, .is_live = is_live, .is_queued = is_queued, .attempt_time = now};
+  if (is_queued) return true;
   for (const Upstream::Link& link : upstream_.get_links()) {
     if (is_live && Upstream::will_push(link, media_id) && upstream_.is_healthy(link)) {
       fetch.token = link.token;
@@ -50,6 +56,7 @@ void SegmentFetcher::handle_segment(const SegmentPointer& segment) {
   const auto entry = fetches_.find(get_media_id(segment->info()));
   if (entry == fetches_.end()) return;
   transfer_duration_ = context_.get_time() - entry->second.start_time;
+  if (!entry->first.is_part()) segment_size_ = std::max<std::size_t>(segment->body().size(), 1);
   finish_fetch({.media_id = entry->first, .segment = segment});
 }
 
@@ -71,15 +78,34 @@ void SegmentFetcher::handle_incomplete_push(MediaId media_id, std::uint64_t toke
 
 void SegmentFetcher::send_due_requests() {
   const MonotonicTime now = context_.get_time();
+  std::ptrdiff_t free_slot_count = count_free_slots();
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
     auto& [media_id, fetch] = *entry++;
-    if (now - fetch.start_time >= kFetchTimeout ||
-        (has_attempt_failed(media_id, fetch) && !start_attempt(media_id, fetch))) {
+    const bool has_timed_out = now - fetch.start_time >= kFetchTimeout;
+    if (fetch.is_queued && !has_timed_out) {
+      if (is_old_segment(media_id) && free_slot_count-- <= 0) continue;
+      fetch.is_queued = false;
+      fetch.start_time = now;
+      start_attempt(media_id, fetch);
+    } else if (has_timed_out ||
+               (has_attempt_failed(media_id, fetch) && !start_attempt(media_id, fetch))) {
       finish_fetch({.media_id = media_id});
     } else if (now - fetch.attempt_time >= kProbeDelay) {
       upstream_.probe_link(fetch.token);
     }
   }
+}
+
+bool SegmentFetcher::is_old_segment(MediaId media_id) const {
+  return !media_id.is_part() &&
+         (!next_sequence_ || media_id.sequence + kJoinSegmentCount < *next_sequence_);
+}
+
+std::ptrdiff_t SegmentFetcher::count_free_slots() const {
+  return static_cast<std::ptrdiff_t>(kMaxRequestedSize / segment_size_ + 1) -
+         std::ranges::count_if(fetches_, [&](const auto& entry) {
+           return !entry.second.is_queued && is_old_segment(entry.first);
+         });
 }
 
 bool SegmentFetcher::has_attempt_failed(MediaId media_id, const Fetch& fetch) const {

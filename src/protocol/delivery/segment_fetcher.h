@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct FetchResult {
 // Obtains one rendition's missing segments and parts. Concurrent requests for a segment share one
 // fetch. A fetch waits for a promised push or asks the best source, and asks the next source when
 // that one refuses, becomes unhealthy or times out. Each started fetch yields one FetchResult.
+//
+// A source drops the replies that exceed its link's queue, so fetches of old segments are queued
+// here, and only a limited number of bytes is requested at a time.
 class SegmentFetcher {
  public:
   SegmentFetcher(Context& context, Upstream& upstream) : context_(context), upstream_(upstream) {}
@@ -36,6 +40,8 @@ class SegmentFetcher {
   void handle_refusal(MediaId media_id, std::uint64_t token);
   // The push of link `token` omitted chunks that never arrived, so the source must be asked.
   void handle_incomplete_push(MediaId media_id, std::uint64_t token);
+  // The segments just before `sequence` are never queued, since a joining viewer needs them.
+  void set_next_sequence(Sequence sequence) { next_sequence_ = sequence; }
   void send_due_requests();
 
   [[nodiscard]] std::vector<FetchResult> take_results() { return std::exchange(results_, {}); }
@@ -46,6 +52,7 @@ class SegmentFetcher {
   struct Fetch {
     MonotonicTime start_time;
     bool is_live = false;
+    bool is_queued = false;
     std::uint64_t token = 0;  // The link of the current attempt.
     bool awaits_push = false;
     bool link_was_healthy = true;  // At attempt_time.
@@ -54,6 +61,9 @@ class SegmentFetcher {
     std::set<std::uint64_t> refused_tokens;
   };
 
+  [[nodiscard]] bool is_old_segment(MediaId media_id) const;
+  // Returns how many more old segments may be requested now.
+  [[nodiscard]] std::ptrdiff_t count_free_slots() const;
   [[nodiscard]] bool has_attempt_failed(MediaId media_id, const Fetch& fetch) const;
   // Returns the sources that `fetch` may ask now, best first.
   [[nodiscard]] std::vector<const Upstream::Link*> list_candidates(const Fetch& fetch) const;
@@ -65,7 +75,9 @@ class SegmentFetcher {
   Upstream& upstream_;
   std::map<MediaId, Fetch> fetches_;
   std::vector<FetchResult> results_;
-  Duration transfer_duration_{};  // Of the last successful fetch.
+  Duration transfer_duration_{};                     // Of the last successful fetch.
+  std::size_t segment_size_ = std::size_t{2} << 20;  // Of the last fetched segment, or an estimate.
+  std::optional<Sequence> next_sequence_;
 };
 
 }  // namespace vmesh::delivery

@@ -125,6 +125,7 @@ std::vector<FetchResult> Stream::run_timers() {
     }
   }
   barrier_.send_due_requests();
+  if (live_edge_) fetcher_.set_next_sequence(live_edge_->next_sequence());
   fetcher_.send_due_requests();
   answer_barrier_waiters();
   std::vector<FetchResult> results = fetcher_.take_results();
