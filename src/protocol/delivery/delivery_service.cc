@@ -119,6 +119,9 @@ void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
 }
 
 void DeliveryService::handle_tick() {
+  if (context_.is_stopping() && !responder_.is_stopping()) {
+    for (const ViewerRequest& request : responder_.begin_stop()) handle_request(request);
+  }
   const bool sweep = sweep_throttle_.try_acquire(context_.get_time(), kSweepInterval);
   const std::set<LogId> busy_streams = std::exchange(busy_streams_, {});
   if (sweep) {

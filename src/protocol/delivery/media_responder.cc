@@ -21,6 +21,8 @@ namespace {
 
 constexpr std::size_t kMaxHeldCount = 65536;
 constexpr Duration kBlockingTimeout = 3 * kTargetDuration;
+// Below the time for which a stopping node redirects its clients.
+constexpr Duration kStopBlockingTimeout = 2s;
 constexpr Duration kSegmentTimeout = 4s;
 // A polling player that gets an empty playlist waits a whole target duration for the next one.
 constexpr Duration kFirstSegmentTimeout = 400ms;
@@ -223,6 +225,19 @@ void MediaResponder::abort_obsolete_requests() {
   });
 }
 
+std::vector<ViewerRequest> MediaResponder::begin_stop() {
+  blocking_deadline_ = context_.get_time() + kStopBlockingTimeout;
+  std::vector<ViewerRequest> requests;
+  for (auto& [log_id, held_requests] : held_requests_) {
+    held_count_ -= std::erase_if(held_requests, [&](const HeldRequest& held) {
+      if (held.request.kind != ViewerRequest::Kind::kPlaylist) return false;
+      requests.push_back(held.request);
+      return true;
+    });
+  }
+  return requests;
+}
+
 MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stream& stream,
                                                          const std::vector<FetchResult>& results) {
   const pb::ChannelConfig& config =
@@ -313,7 +328,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   if (request.sequence &&
       !answers_reload(next_sequence, part_counts, *request.sequence, part_index)) {
-    return check_timeout(held, kBlockingTimeout, "no such segment within 3 target durations");
+    return check_blocking_timeout(held, "no such segment within 3 target durations");
   }
   if (live_edge->window().empty() && part_counts.open_segment == 0 &&
       context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
@@ -430,7 +445,7 @@ MediaResponder::Decision MediaResponder::decide_open_part(HeldRequest& held, Str
   } else if (live_edge->broadcast().ended()) {
     return create_not_found(held.request, "unknown_segment");
   }
-  return check_timeout(held, kBlockingTimeout, "no such part within 3 target durations");
+  return check_blocking_timeout(held, "no such part within 3 target durations");
 }
 
 MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream& stream) {
@@ -466,6 +481,14 @@ MediaResponder::Decision MediaResponder::check_timeout(const HeldRequest& held, 
                                                        std::string_view reason) const {
   if (context_.get_time() - held.arrival_time < timeout) return std::nullopt;
   return create_unavailable(held.request, "unavailable", reason);
+}
+
+MediaResponder::Decision MediaResponder::check_blocking_timeout(const HeldRequest& held,
+                                                                std::string_view reason) const {
+  if (context_.get_time() >= blocking_deadline_) {
+    return create_unavailable(held.request, "unavailable", "the node is stopping");
+  }
+  return check_timeout(held, kBlockingTimeout, reason);
 }
 
 }  // namespace vmesh::delivery

@@ -24,6 +24,10 @@ class MediaResponder {
   void answer_held_requests(Stream& stream, const std::vector<FetchResult>& results);
   // Answers 503 to the held requests whose channel was deleted or has a new generation.
   void abort_obsolete_requests();
+  // Returns the held playlist requests, which the caller must answer or submit again. The process
+  // exits soon, so later blocking requests get 503 before it does.
+  [[nodiscard]] std::vector<ViewerRequest> begin_stop();
+  [[nodiscard]] bool is_stopping() const { return blocking_deadline_ != MonotonicTime::max(); }
 
  private:
   struct HeldRequest {
@@ -57,12 +61,16 @@ class MediaResponder {
   // Returns 503 if `held` arrived `timeout` or longer ago.
   [[nodiscard]] Decision check_timeout(const HeldRequest& held, Duration timeout,
                                        std::string_view reason) const;
+  // The same, for a request that waits for a future segment or part.
+  [[nodiscard]] Decision check_blocking_timeout(const HeldRequest& held,
+                                                std::string_view reason) const;
 
   Context& context_;
   StreamTable& streams_;
   OverloadController& overload_;
   std::map<LogId, std::vector<HeldRequest>> held_requests_;
   std::size_t held_count_ = 0;
+  MonotonicTime blocking_deadline_ = MonotonicTime::max();
 };
 
 }  // namespace vmesh::delivery
