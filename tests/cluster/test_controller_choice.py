@@ -1,6 +1,7 @@
 """What commands get from controllers that are revoked, or hear no node."""
 
 import json
+import time
 
 from support.cluster import drop_packets
 from support.waiting import wait_until
@@ -26,3 +27,19 @@ def test_commands_report_that_no_controller_hears_the_nodes(unstarted_cluster):
         wait_until(lambda: list_node_health() == ["unknown"] * 3, "nodes of unknown health")
         error = cluster.run_command("node", "drain", "c1-n1", "--timeout", "2s", expected_status=1)
         assert "does not hear most cabinets" in error
+
+
+def test_removal_reports_unknown_progress_once_no_controller_hears_the_nodes(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1,1")
+    removed, stopped, _ = cluster.get_replicas(cluster.create_channel("final"))
+    # With another replica down, the removal cannot finish.
+    cluster.run_command("fault", "kill", "--node", stopped["id"])
+    command = cluster.vmesh.start_command(
+        "node", "remove", removed["id"], "--timeout", "12s", "--dir", cluster.directory
+    )
+    controller = cluster.get_process("c1-controller")
+    wait_until(lambda: b"removing" in cluster.fetch_admin(controller, "/v1/cluster").body,
+               "the accepted removal")
+    time.sleep(3)  # Two nodes must save the request before the command gets its answer.
+    with drop_packets({node["host"] for node in cluster.nodes}):
+        assert "progress is unknown" in cluster.vmesh.wait_for_command(command, expected_status=1)

@@ -40,6 +40,13 @@ TEST_F(StoreMirrorTest, WritesNothingToStoreThatWasRestoredAfterItsLastRead) {
   EXPECT_FALSE(write_channel("second"));
 }
 
+TEST_F(StoreMirrorTest, DetectsAnotherStoreWithEqualRevision) {
+  read_store();
+  store = MemoryStore(mirror.get_store_id() + 1);
+  read_store();
+  EXPECT_TRUE(mirror.has_diverged());
+}
+
 TEST_F(StoreMirrorTest, DetectsLostOwnWriteWhoseRevisionAnotherControllerRepeated) {
   read_store();
   const MemoryStore old_store = store;
