@@ -148,14 +148,15 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [One lost transport packet stopped Chromium in every rendition](bug-damaged-aac-frame-stops-players.md)
 - [Without etcd, the dashboard waited for a silent controller](bug-dashboard-waits-for-silent-controller.md)
 - [The dashboard counted false failovers, and hid a missing replica](bug-dashboard-wrong-failovers.md)
-- [`channel delete` fails if two of three cabinets have full disks](bug-delete-fails-with-full-disks.md)
+- [`channel delete` failed if two of three cabinets had full disks](bug-delete-fails-with-full-disks.md)
 - [A deleted channel's ended playlist replaced the live one](bug-deleted-playlist-returns.md)
+- [A drain silently cancels a removal, and `node remove` says that it stays in effect](bug-drain-cancels-removal.md)
 - [Two stopping cabinets redirected a viewer in a loop](bug-drain-redirect-loop.md)
 - [`node drain` believed a controller that heard nobody](bug-drain-returns-early.md)
 - [A drained node accepts an s=KEY SRT caller, and closes it without any reason](bug-drained-node-accepts-srt-caller.md)
 - [An early backup turned a 4 s outage into 10 s of lost frames](bug-early-backup-loses-frames.md)
 - [Start codes inside a length-prefixed unit gave a black broadcast](bug-embedded-start-codes-black.md)
-- [A node with an empty disk accepts a revoked id](bug-empty-node-accepts-revoked-id.md)
+- [A node with an empty disk accepted a revoked id](bug-empty-node-accepts-revoked-id.md)
 - [One node with a new disk verified an emptied etcd](bug-empty-node-verifies-empty-etcd.md)
 - [`last_end` is wrong after a killed encoder](bug-end-cause-after-encoder-kill.md)
 - [`last_end` is wrong after a lost quorum](bug-end-cause-after-quorum-loss.md)
@@ -166,6 +167,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An ended playlist listed expired segments](bug-ended-playlist-lists-expired.md)
 - [Re-creation and recovery reused playlist URLs](bug-ended-playlist-reopens.md)
 - [A reload lost `EXT-X-ENDLIST` again](bug-endlist-disappears.md)
+- [Three erased cabinets pass as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
 - [etcd's NOSPACE alarm was not reported](bug-etcd-nospace-unreported.md)
 - [An idempotency key did not survive a rebuild of etcd](bug-etcd-rebuild-loses-idempotency.md)
 - [A clock that was behind kept controllers out of etcd](bug-etcd-rejects-certificate-when-clock-is-behind.md)
@@ -173,6 +175,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An excluded replica deleted the last copy of listed segments](bug-excluded-replica-deletes-last-copy.md)
 - [Segments stayed on disk after a brief I/O error](bug-failed-deletion-never-retried.md)
 - [A replica with a full disk acquired an off-air frame log 40 times a second](bug-failed-disk-lease-churn.md)
+- [Another cluster's backup adds its entries](bug-foreign-backup-adds-entries.md)
 - [Another cluster's data directory overwrote channels](bug-foreign-directory-overwrites-cluster.md)
 - [A session that the replicas had forgotten began again at frame 0](bug-forgotten-session-restarts.md)
 - [A large gzip playlist got status 200 and no body](bug-gzip-rewind-wrong-offset.md)
@@ -184,6 +187,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A hung disk was never reported or replaced](bug-hung-disk-undetected.md)
 - [Idle backups stalled another channel](bug-idle-backups-stall-channels.md)
 - [A replay of an intra refresh committed corrupt pictures](bug-intra-refresh-replay-corrupts.md)
+- [Two isolated replicas accepted a rotated key](bug-isolated-replicas-accept-rotated-key.md)
 - [Off air, a join offered a variant without segments](bug-join-offers-empty-variant.md)
 - [A join during a live broadcast led to an ended one](bug-join-offers-ended-broadcast.md)
 - [Joins at the start of a later broadcast got only the lowest rendition](bug-join-offers-lowest-only.md)
@@ -203,6 +207,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A late backup lost frames when the main publisher disconnected](bug-late-backup-loses-frames.md)
 - [The switch to a late backup removes source from joins (partly fixed)](bug-late-backup-unlists-source.md)
 - [Concurrent drains passed the cabinet guard](bug-lifecycle-guard-race.md)
+- [Live fragmented MP4 loses audio if its audio fragments are longer than its video's](bug-long-audio-fragments-become-silence.md)
 - [A looped open-GOP excerpt lost pictures at each repetition](bug-loop-open-gop-freezes.md)
 - [A handover to a lossy backup dropped audio](bug-lossy-backup-drops-audio.md)
 - [One lossy cabinet disabled repair everywhere](bug-lossy-cabinet-disables-repair.md)
@@ -210,6 +215,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Parts' durations are wrong at 2 fps and below](bug-low-frame-rate-part-durations.md)
 - [A reload with a low `_HLS_msn` can go backwards](bug-low-msn-goes-backwards.md)
 - [A reconnecting main publisher discarded a late backup's frames](bug-main-reconnect-defeats-late-backup.md)
+- [Two parsers of untrusted input were unconfined](bug-media-processes-unconfined.md)
 - [After a merge of two intact disks, the old playlist stays at 503 if the third disk was replaced](bug-merge-blocks-retained-playlists.md)
 - [After a merge, a channel lacked its third copy for the retention period](bug-merge-delays-third-copy.md)
 - [A merge off air still empties rewind if nobody ran `channel end`](bug-merge-empties-rewind-without-end.md)
@@ -224,6 +230,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Commands accepted a node's certificate as a controller's](bug-node-certificate-accepted-as-controller.md)
 - [A dead disk was never replaced while its channels were off air](bug-off-air-failed-disk-undetected.md)
 - [A channel whose replicas lacked space stayed refused](bug-off-air-replica-without-space-never-moves.md)
+- [Four old eras fenced the only etcd](bug-old-eras-fence-etcd.md)
 - [A splice of regular open GOPs gives corrupt pictures in every rendition](bug-open-gop-splice-corrupts-pictures.md)
 - [A paused publisher was closed for silence](bug-paced-rtmp-outage-disconnect.md)
 - [The page's rewind button moved, and native errors named the wrong cause](bug-page-controls-and-native-errors.md)
@@ -249,11 +256,13 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
 - [An immediate RTMP reconnection loses the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
+- [A rebuilt etcd revives a deleted channel while its witnesses are off](bug-rebuilt-etcd-revives-deleted-channel.md)
 - [After `channel recover` on air, listed parts of the unfinished segment answer 503](bug-recover-open-parts-503.md)
 - [After `channel recover`, listed parts answered 503](bug-recover-parts-503.md)
 - [Recovery was refused without end after accept-store](bug-recover-refused-after-accept-store.md)
 - [With two dead disks, `channel recover` said that the channel had a quorum](bug-recover-refused-with-dead-disks.md)
 - [After `channel recover`, the survivor's segments answered 503](bug-recover-segments-503.md)
+- [After `channel recover`, retained segments keep one copy, and "Replace a disk" loses them](bug-recovered-segments-keep-one-copy.md)
 - [A replica that missed a deletion and a re-creation kept the deleted segments](bug-recreation-keeps-deleted-segments.md)
 - [A node deleted files before it refused a later format](bug-refused-format-changes-files.md)
 - [A refused SRT caller took the channel off air](bug-refused-srt-caller-fences.md)
@@ -268,6 +277,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Repair chose the same unusable node each time](bug-repair-retries-unreachable-target.md)
 - [A replaced session lost its last B-frames in transcoded renditions](bug-replaced-publisher-loses-pictures.md)
 - [A rolling restart stopped expiry for a whole retention period](bug-restart-resets-retention.md)
+- [A restore accepted unusable addresses, keys and counters](bug-restore-accepts-unusable-fields.md)
 - [A restore accepted a merge without logs](bug-restore-bad-merges-crashes-nodes.md)
 - [A local restore left a cluster that could not start](bug-restore-destroys-healthy-etcd.md)
 - [A local restore failed if the backup had a revoked id](bug-restore-fails-with-revocations.md)
@@ -280,7 +290,8 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [`credentials revoke` needed etcd after the controllers had restarted](bug-revoke-needs-etcd.md)
 - [A revoked backup stayed on air](bug-revoked-backup-stays-on-air.md)
 - [A revoked controller still answered commands](bug-revoked-controller-answers-cli.md)
-- [A revoked controller can write to etcd](bug-revoked-controller-writes-etcd.md)
+- [A revoked controller's list blocked every command](bug-revoked-controller-list-blocks-commands.md)
+- [A revoked controller could write to etcd](bug-revoked-controller-writes-etcd.md)
 - [A rewind playlist changed entries that it still listed](bug-rewind-entry-changes.md)
 - [Off air, rewind omitted retained segments, and listed expired ones](bug-rewind-omits-retained.md)
 - [A rewind playlist's start went backwards between nodes](bug-rewind-start-goes-backwards.md)
@@ -292,9 +303,11 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A replica that could not write segment files stayed active](bug-segment-write-failure-undetected.md)
 - [RTMP tags without a slice expired another channel's lease](bug-sei-prefix-freezes-node.md)
 - [A rate limit on all links moves leases](bug-shared-rate-limit-moves-leases.md)
+- [Segments shorter than 2 s remove an ended playlist before its retention ends](bug-short-gop-drops-ended-playlist.md)
 - [SIGTERM closes a held blocking reload without a redirect](bug-sigterm-cuts-held-reload.md)
 - [A viewer that reads slowly is disconnected](bug-slow-viewer-disconnected.md)
 - [B-frames were misordered if only some pictures had timestamps](bug-sparse-timestamps-misorder-bframes.md)
+- [Sparse MPEG-TS timestamps misorder pictures if the SPS has no frame rate](bug-sparse-timestamps-without-frame-rate.md)
 - [Sound drifted behind the picture at each splice](bug-splice-audio-drift.md)
 - [SRT above 21 Mbit/s did not survive a 4 s outage](bug-srt-high-bitrate-outage.md)
 - [The SRT gateway exited under a new publisher](bug-srt-idle-exit-race.md)
@@ -307,12 +320,14 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Stale nodes verified an emptied etcd](bug-stale-nodes-verify-empty-etcd.md)
 - [With a still picture, a backup repeated 4 s](bug-still-picture-backup-repeats.md)
 - [A successor with another x264 changed the initialization segment](bug-successor-with-other-x264.md)
+- [After a merge, the loss of one survivor stalls the channel, although the third replica is back](bug-survivor-loss-after-merge-stalls.md)
 - [A takeover acknowledged frames that were dropped](bug-takeover-acknowledges-dropped-frames.md)
 - [A timed-out session's last segment has no audio (1db1e7f reopens audio-hole-at-session-end)](bug-timed-out-session-lacks-audio.md)
 - [One burst of timestamps pauses a rendition without overload](bug-timestamp-burst-pauses-rendition.md)
 - [One wrong timestamp delayed the video permanently](bug-timestamp-outlier-desynchronizes.md)
 - [Tiny frames stalled a node](bug-tiny-frames-move-leases.md)
 - [Two cabinets that reach only each other are ready](bug-two-cabinets-are-ready.md)
+- [Two etcd clusters confirm conflicting changes](bug-two-etcd-clusters-confirm-conflict.md)
 - [Unacknowledged frames that outages still cost](bug-unacknowledged-frames-in-outages.md)
 - [Unbounded waits, and wrong assumptions about etcd](bug-unbounded-waits-and-etcd-mismatches.md)
 - [An undetected rollback made all of a controller's writes fail](bug-undetected-etcd-rollback.md)
