@@ -202,6 +202,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A rendition that was paused at `channel end` never ended](bug-known-paused-rendition-never-ends.md)
 - [A merge with a rolled-back disk dropped acknowledged frames](bug-known-rolled-back-merge.md)
 - [A surge on slow uplinks stalls another channel](bug-known-slow-uplink-surge.md)
+- [A late cookie request delayed a peer handshake](bug-late-cookie-request-delays-handshake.md)
 - [Piped fragmented MP4 lost a third of its audio](bug-late-audio-becomes-silence.md)
 - [With a late backup, transcoded renditions omit a session's last pictures](bug-late-backup-drops-last-pictures.md)
 - [A late backup lost frames when the main publisher disconnected](bug-late-backup-loses-frames.md)

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "net/association_table.h"
 #include "net/test_peer.h"
 #include "net/udp_relay.h"
@@ -224,6 +226,18 @@ TEST_F(PeerSecurityTest, KeepsNoStateWithoutCookieWhileHandshakesAccumulate) {
     session->continue_handshake(receive_records());
   }
   EXPECT_EQ(session->get_peer_identity().id, "b");
+}
+
+TEST_F(PeerSecurityTest, AnswersALateCookieRequestOnlyWithTheNewHello) {
+  DtlsSession client(*credentials, DtlsSession::Side::kClient, kMaxHelloSize);
+  DtlsSession server(*credentials, DtlsSession::Side::kServer, kMaxHelloSize);
+  client.continue_handshake({});
+  ASSERT_FALSE(server.verify_cookie(client.take_datagrams().at(0), "cookie"));
+  std::this_thread::sleep_for(client.get_retransmission_timeout());
+  client.continue_handshake(server.take_datagrams().at(0));
+  const auto datagrams = client.take_datagrams();
+  ASSERT_EQ(datagrams.size(), 1);
+  EXPECT_TRUE(server.verify_cookie(datagrams[0], "cookie"));
 }
 
 TEST_F(PeerSecurityTest, ResumesDatagramsAfterReceiverRestarts) {

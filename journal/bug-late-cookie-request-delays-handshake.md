@@ -1,0 +1,12 @@
+# A late cookie request delayed a peer handshake
+
+CI found it: `KeepsNoStateWithoutCookieWhileHandshakesAccumulate` failed once under ThreadSanitizer on a busy machine, and in 10 of 10 runs that shared one core.
+
+## Cause
+
+If the client's timer has expired when it reads a HelloVerifyRequest, OpenSSL first repeats the old ClientHello, and then writes the one with the cookie. `DtlsSession` packed both into one datagram,
+and `DTLSv1_listen` reads only the first record. The test never retransmits, so it failed; a node waits for its next retransmission. The first guess, an overflow of the test's socket buffer, was wrong.
+
+## Fix and test
+
+The ClientHello with a cookie replaces an unsent one without. `AnswersALateCookieRequestOnlyWithTheNewHello` failed before. The fix has no cost.
