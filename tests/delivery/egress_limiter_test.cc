@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
+#include <random>
+#include <utility>
 
 namespace vmesh::delivery {
 namespace {
@@ -76,6 +79,82 @@ TEST_F(EgressLimiterTest, RecoversTenfoldWithinThreeSecondsOfSingleDecrease) {
   ASSERT_LT(decreased_bps, 4e6);
   for (int index = 0; index < 12; ++index) add_sample(1e6, 0, 0ms);
   EXPECT_GT(limiter.get_limit_bps(), 10 * decreased_bps);
+}
+
+TEST_F(EgressLimiterTest, ConfirmsAnOverflowAtItsFirstSample) {
+  for (int index = 0; index < 4; ++index) add_sample(3e6, 0, 0ms);
+  sample.time += kInterval;
+  sample.viewer_bits_total += 3e6;
+  sample.uplink_delay = 100ms;
+  sample.loss_ratio = 0.2;
+  limiter.add_sample(sample);
+  EXPECT_LE(limiter.get_confirmed_limit_bps(), 12e6);
+}
+
+constexpr int kSampleCount = 480;
+
+// An extra delay in [min_s, max_s], for the first on_count of every period_count samples.
+struct DelayPattern {
+  double min_s = 0;
+  double max_s = 0;
+  int on_count = 1;
+  int period_count = 1;
+};
+
+// Returns the number of samples in which a demand of 20 Mbit/s on an unlimited uplink exceeds 70%
+// of the confirmed limit. The viewers request their segments in one of every `burst_period`
+// samples.
+int count_overloaded_samples(const DelayPattern& pattern, int burst_period, unsigned seed) {
+  constexpr double kDemandBps = 20e6;
+  const double seconds = to_seconds(kInterval);
+  std::mt19937 random(seed);
+  std::uniform_real_distribution<double> distribution(pattern.min_s, pattern.max_s);
+  EgressLimiter limiter(kCeilingBps);
+  EgressLimiter::Sample sample;
+  const double burst_bits = burst_period * kDemandBps * seconds;
+  double waiting_bits = 0;
+  int overloaded_count = 0;
+  for (int index = -20; index < kSampleCount; ++index) {
+    const int phase = (index + 24 + static_cast<int>(seed)) % burst_period;
+    if (phase == 0) waiting_bits += burst_bits;
+    const double bits = std::min(waiting_bits, 0.94 * limiter.get_limit_bps() * seconds);
+    waiting_bits -= bits;
+    sample.time += kInterval;
+    sample.viewer_bits_total += bits;
+    sample.are_viewers_waiting = waiting_bits > 0;
+    // Requests are served in order of arrival.
+    const int burst_count = static_cast<int>(std::ceil(waiting_bits / burst_bits));
+    sample.viewer_queue_delay =
+        burst_count == 0 ? 0s : ((burst_count - 1) * burst_period + phase + 1) * kInterval;
+    const bool is_delayed = index >= 0 && index % pattern.period_count < pattern.on_count;
+    sample.uplink_delay = from_seconds(is_delayed ? distribution(random) : 0);
+    limiter.add_sample(sample);
+    if (kDemandBps > 0.7 * limiter.get_confirmed_limit_bps()) ++overloaded_count;
+  }
+  return overloaded_count;
+}
+
+TEST(EgressLimiterDelayTest, ConfirmsNoLimitForALastingDelayThatIsIndependentOfTheRate) {
+  for (const DelayPattern pattern : {DelayPattern{0.06, 0.06}, {0.25, 0.25}, {0.06, 0.08}}) {
+    for (unsigned seed = 0; seed < 8; ++seed) {
+      EXPECT_EQ(count_overloaded_samples(pattern, 1, seed), 0) << pattern.max_s;
+    }
+  }
+}
+
+TEST(EgressLimiterDelayTest, RarelyConfirmsALimitForIntermittentJitter) {
+  int overloaded_count = 0;
+  int sample_count = 0;
+  for (const auto& [min_s, max_s] : {std::pair(0.01, 0.06), {0.02, 0.12}, {0, 0.4}, {0.25, 0.25}}) {
+    for (const auto& [on_count, period_count] :
+         {std::pair(1, 1), {2, 4}, {2, 7}, {4, 9}, {4, 16}, {8, 20}, {12, 40}}) {
+      for (unsigned seed = 0; seed < 32; ++seed, sample_count += kSampleCount) {
+        overloaded_count += count_overloaded_samples({min_s, max_s, on_count, period_count},
+                                                     seed < 16 ? 1 : 8, seed);
+      }
+    }
+  }
+  EXPECT_LT(overloaded_count, sample_count / 20);
 }
 
 }  // namespace

@@ -196,16 +196,25 @@ void NodeHost::sample_resources() {
                               .viewer_active_time_total = viewers.active_time_total,
                               .viewer_cpu_time_total = viewers.cpu_time_total,
                               .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
-                              .unix_time_ms = read_unix_time_ms()});
+                              .unix_time_ms = read_unix_time_ms(),
+                              .viewer_sockets = viewers.sockets});
   const delivery::OverloadController& overload = core_.get_overload_controller();
   viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
                              .cores = overload.get_monitor().get_cpu_limit_cores(),
                              .is_short_of_cpu = overload.is_short_of_cpu(),
-                             .deflects_viewers = overload.is_deflecting_viewers()});
-  sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
-                                                           : kIdleSampleInterval);
+                             .deflects_viewers = overload.is_deflecting_viewers(),
+                             .has_uplink_queue = overload.get_monitor().has_uplink_queue(),
+                             .viewer_bps = overload.get_monitor().get_viewer_limit_bps()});
+  sample_time_ = MonotonicClock::now();
+  schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);
+}
+
+void NodeHost::schedule_sample(Duration interval) {
+  if (sample_timer_.expiry() == sample_time_ + interval) return;
+  sample_timer_.expires_at(sample_time_ + interval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) sample_resources();
+    // A timer that has already expired cannot be cancelled.
+    if (!error && MonotonicClock::now() >= sample_timer_.expiry()) sample_resources();
   });
 }
 
@@ -218,6 +227,8 @@ void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
     message->unix_time_ms = read_unix_time_ms();
   }
+  // The first viewers of a surge can fill the uplink within kIdleSampleInterval.
+  if (std::holds_alternative<ViewerRequest>(input)) schedule_sample(kBusySampleInterval);
   input_time_ = MonotonicClock::now();
   for (Effect& effect : core_.handle(std::move(input), input_time_)) {
     execute_effect(std::move(effect));

@@ -38,6 +38,7 @@ class ClientSocket {
 
   void shut_down_output() const;
 
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] bool is_readable() const { return !closed_ && (readable_ || input_ended_); }
   [[nodiscard]] bool is_writable() const { return !closed_ && writable_; }
   // True once the client has closed its side, even if input remains.

@@ -62,6 +62,10 @@ Connection::Progress Connection::process_io() {
                                         context_.options.tls.key_usage_limit);
   }
   if (tls_) tls_->set_socket(socket_);
+  // A closed socket would send its backlog without pacing.
+  if (state_ == State::kDraining && context_.backlog.is_paced(get_descriptor())) {
+    deadline_ = context_.now + kDrainTimeout;
+  }
   int step_count = 0;
   while (step_count < kMaxStepsPerTurn && run_step()) {
     // Reading a batch of requests before composing its responses saves about 4% of the CPU time.
@@ -241,6 +245,7 @@ bool Connection::write_response(std::string_view header) {
   body_file_.offset += size - header_size;
   granted_size_ -= std::min(granted_size_, size - header_size);
   if (size > 0) charge_write(size);
+  if (size > 0 && is_paced_) context_.backlog.record_write(get_descriptor(), size, context_.now);
   // A full socket gives up its position, and asks again after its next event.
   if (!is_queued && (size == 0 || unsent_body_.empty())) leave_scheduler();
   if (unsent_header_.empty() && unsent_body_.empty() && (!tls_ || tls_->is_flushed())) {

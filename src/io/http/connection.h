@@ -14,6 +14,7 @@
 #include "http/egress_scheduler.h"
 #include "http/heap_trimmer.h"
 #include "http/request_coalescer.h"
+#include "http/socket_backlog.h"
 #include "http/tls_session.h"
 #include "http/viewer_server.h"
 
@@ -22,6 +23,9 @@ namespace vmesh::http {
 // Written by one worker, read by any thread.
 struct WorkerCounters {
   std::atomic<std::uint64_t> bytes_total = 0;
+  std::atomic<std::uint64_t> acknowledged_bytes_total = 0;
+  std::atomic<std::uint64_t> unsent_bytes = 0;
+  std::atomic<std::uint64_t> in_flight_bytes = 0;
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> core_requests_total = 0;
   std::atomic<std::uint64_t> start_total = 0;
@@ -41,6 +45,8 @@ struct SharedServerState {
   BodyBudget held_bodies;
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<double> cores_per_thread = 1;
+  std::atomic<double> viewer_bps = 0;
+  std::atomic<bool> has_uplink_queue = false;
   std::atomic<bool> deflects_viewers = false;
   std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
@@ -54,6 +60,7 @@ struct ConnectionContext {
   std::shared_ptr<SharedServerState> shared;
   RequestCoalescer coalescer;
   EgressScheduler scheduler{shared->pacer};
+  SocketBacklog backlog;
   WorkerCounters counters;
   MonotonicTime now;
   std::string date_field;
@@ -77,6 +84,7 @@ class Connection {
   Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor, bool secure);
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
   // True once the client has requested a segment.
   [[nodiscard]] bool is_playing() const { return is_playing_; }

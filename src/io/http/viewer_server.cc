@@ -98,6 +98,8 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
   shared_->is_short_of_cpu = limits.is_short_of_cpu;
   shared_->deflects_viewers = limits.deflects_viewers;
+  shared_->viewer_bps = limits.viewer_bps;
+  shared_->has_uplink_queue = limits.has_uplink_queue;
 }
 
 void ViewerServer::set_frozen(bool frozen) {
@@ -111,6 +113,9 @@ ViewerStatistics ViewerServer::get_statistics() const {
   for (const auto& worker : workers_) {
     const WorkerCounters& counters = worker->get_counters();
     statistics.bytes_total += counters.bytes_total;
+    statistics.sockets.acknowledged_bytes_total += counters.acknowledged_bytes_total;
+    statistics.sockets.unsent_bytes += counters.unsent_bytes;
+    statistics.sockets.in_flight_bytes += counters.in_flight_bytes;
     statistics.connection_count += counters.connection_count;
     statistics.queue_delay = std::max(statistics.queue_delay, counters.queue_delay.load());
     statistics.playing_time_total += counters.playing_time_total.load() / std::ssize(workers_);

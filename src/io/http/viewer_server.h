@@ -10,6 +10,7 @@
 
 #include "core/time.h"
 #include "http/tls_context.h"
+#include "runtime/inputs.h"
 #include "runtime/viewer.h"
 
 namespace vmesh::http {
@@ -36,6 +37,7 @@ struct ViewerServerOptions {
 
 struct ViewerStatistics {
   std::uint64_t bytes_total = 0;  // Bytes of responses, counted when sent.
+  ViewerSocketSample sockets;
   std::uint64_t connection_count = 0;
   Duration queue_delay{};  // How long the oldest paced response has been waiting.
   Duration cpu_time_total{};
@@ -57,6 +59,10 @@ struct ViewerLimits {
   // The first media playlist request of a connection that has not joined gets 503, so that its
   // player tries another node. A retry on that connection, or a request through a proxy, is served.
   bool deflects_viewers = false;
+  // While set, the sockets' backlog is paced at viewer_bps, the part of egress_bps that peers
+  // leave.
+  bool has_uplink_queue = false;
+  double viewer_bps = 0;
 };
 
 struct SharedServerState;

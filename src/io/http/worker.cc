@@ -34,6 +34,8 @@ constexpr Duration kHandshakeTimeSlice = 4ms;
 // none.
 constexpr std::size_t kMaxOrderedHandshakeCount = 256;
 constexpr Duration kMaxOrderedHandshakeDelay = 1s;
+// The share of the viewers' rate for the sockets' backlog, while other responses wait.
+constexpr double kBacklogShare = 0.75;
 
 Duration get_tick_interval(const ViewerServerOptions& options) {
   const Duration shortest_timeout =
@@ -127,6 +129,7 @@ void Worker::run_loop() {
       handle_event(event);
     }
     if (context_.now >= next_tick_time_) handle_tick();
+    if (context_.now >= context_.backlog.get_next_measurement_time()) review_backlog();
     context_.coalescer.expire_waiters(context_.now);
     distribute_responses();
     if (join_budget_.may_run_joins()) run_joins();
@@ -148,15 +151,16 @@ void Worker::run_loop() {
 int Worker::get_wait_timeout_ms() const {
   if (!playing_queue_.empty() || has_join_work()) return 0;
   if (!needs_ticks()) return -1;
-  const MonotonicTime wake_time =
-      std::min({next_tick_time_, context_.scheduler.get_next_grant_time(),
-                context_.coalescer.get_next_deadline()});
+  const MonotonicTime wake_time = std::min(
+      {next_tick_time_, context_.scheduler.get_next_grant_time(),
+       context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time()});
   const Duration remaining = std::max(wake_time - MonotonicClock::now(), Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
 }
 
 bool Worker::needs_ticks() const {
   return !slots_.empty() || !context_.coalescer.is_idle() || has_body_files_ ||
+         context_.backlog.get_next_measurement_time() != MonotonicTime::max() ||
          has_listener(Listener::State::kFailed) ||
          context_.shared->heap_trimmer.is_due(context_.shared->connection_count);
 }
@@ -342,6 +346,7 @@ void Worker::run_connection(SlotKey key) {
     --context_.shared->connection_count;
     --context_.counters.connection_count;
     context_.scheduler.remove_waiter(connection.get_id());
+    context_.backlog.remove_socket(connection.get_descriptor());
     slots_.remove_value(key);
   }
   if (context_.send_batch.is_full()) send_batched_responses();
@@ -360,6 +365,22 @@ void Worker::send_batched_responses() {
   if (playing_count > 0) {
     playing_time_ += (context_.now - start_time) * playing_count / std::ssize(entries);
   }
+}
+
+void Worker::review_backlog() {
+  const SocketBacklog::Measurement measurement = context_.backlog.measure_sockets(context_.now);
+  WorkerCounters& counters = context_.counters;
+  const std::uint64_t bytes_total = counters.bytes_total;
+  // Unlike bytes_total, the backlog includes the overhead of TLS.
+  counters.acknowledged_bytes_total = bytes_total - std::min(bytes_total, measurement.total_size);
+  counters.unsent_bytes = measurement.unsent_size;
+  counters.in_flight_bytes = measurement.in_flight_size;
+  SharedServerState& shared = *context_.shared;
+  if (measurement.paced_size > 0)
+    shared.pacer.charge_peer_bytes(measurement.paced_size, context_.now);
+  const double share = (context_.scheduler.has_waiters() ? kBacklogShare : 1) /
+                       static_cast<double>(context_.options.thread_count);
+  context_.backlog.pace_sockets(share * shared.viewer_bps / 8, shared.has_uplink_queue);
 }
 
 void Worker::publish_load(MonotonicTime wake_time) {

@@ -86,6 +86,7 @@ class Worker {
   void run_connection(SlotKey key);
   void send_batched_responses();
   void send_requests();
+  void review_backlog();
   void publish_load(MonotonicTime wake_time);
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events, std::uint64_t tag);
   void wake_thread() const;

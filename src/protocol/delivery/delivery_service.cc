@@ -116,6 +116,7 @@ void DeliveryService::handle_channel_change(ChannelId channel_id) {
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
   overload_.handle_resource_sample(sample);
   sender_.handle_resource_sample(sample);
+  sender_.set_egress_limit(overload_.get_monitor().get_egress_limit_bps());
 }
 
 void DeliveryService::handle_tick() {

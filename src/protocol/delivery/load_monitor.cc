@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "delivery/playlist.h"
 
@@ -19,6 +18,24 @@ constexpr double kBusyUtilization = 0.85;
 constexpr Duration kSaturationLifetime = 1s;
 // A lower utilization is mostly fixed costs and preemption, and says little about the capacity.
 constexpr double kMinMeasurableUtilization = 0.25;
+constexpr double kMinViewerShare = 0.25;  // Of the egress limit, as in http::UplinkPacer.
+constexpr double kHarmfulLossRatio = 0.1;
+constexpr Duration kHarmfulDelay = 300ms;
+constexpr Duration kMinBacklogWait = 250ms;
+// The viewers' round trip is estimated from one instant's bytes in flight.
+constexpr double kRoundTripTolerance = 2;
+
+struct LinkMinimum {
+  int link_count = 0;
+  Duration delay = Duration::max();
+  double loss_ratio = 1;
+
+  void add_link(Duration link_delay, double link_loss_ratio) {
+    ++link_count;
+    delay = std::min(delay, link_delay);
+    loss_ratio = std::min(loss_ratio, link_loss_ratio);
+  }
+};
 
 double get_ceiling_bps(const Settings& settings) {
   const auto uplink_bps = static_cast<double>(settings.self.uplink_bps());
@@ -36,11 +53,17 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   const double peer_bits = 8 * static_cast<double>(sample.peer_bytes_total);
   const double bits = viewer_bits + peer_bits;
   uplink_seconds_total_ +=
-      (bits - std::exchange(egress_bits_total_, bits)) / egress_limiter_.get_limit_bps();
+      (bits - std::exchange(egress_bits_total_, bits)) / egress_limiter_.get_confirmed_limit_bps();
+  const Duration waiting_time_total =
+      sample.viewer_busy_time_total - sample.viewer_playing_time_total;
+  const Duration waiting_time =
+      waiting_time_total - std::exchange(waiting_time_total_, waiting_time_total);
+  if (egress_limiter_.is_provisional()) provisional_waiting_time_total_ += waiting_time;
   egress_.add_sample(now, bits);
   peer_egress_.add_sample(now, peer_bits);
   uplink_time_.add_sample(now, uplink_seconds_total_);
-  server_time_.add_sample(now, to_seconds(sample.viewer_busy_time_total));
+  server_time_.add_sample(
+      now, to_seconds(sample.viewer_busy_time_total - provisional_waiting_time_total_));
   playing_time_.add_sample(now, to_seconds(sample.viewer_playing_time_total));
   active_time_.add_sample(now, to_seconds(sample.viewer_active_time_total));
   cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
@@ -50,8 +73,44 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
     saturation_time_ = now;
   }
   cpu_limiter_.add_sample(now, sample, context_.get_link(context_.get_node_id()).processing_delay);
-  egress_limiter_.add_sample(
-      {now, viewer_bits, peer_bits, sample.viewer_queue_delay > 0s, measure_uplink_delay()});
+  update_egress_limit(sample);
+}
+
+void LoadMonitor::update_egress_limit(const ResourceSample& sample) {
+  const ViewerSocketSample sockets =
+      sample.viewer_sockets.value_or(ViewerSocketSample{sample.viewer_bytes_total});
+  EgressLimiter::Sample next{
+      .time = context_.get_time(),
+      .viewer_bits_total = 8 * static_cast<double>(sockets.acknowledged_bytes_total),
+      .peer_bits_total = 8 * static_cast<double>(sample.peer_bytes_total),
+      .are_viewers_waiting = sample.viewer_queue_delay > 0s,
+      .viewer_queue_delay = sample.viewer_queue_delay,
+      .unsent_viewer_bits = 8 * static_cast<double>(sockets.unsent_bytes)};
+  next.are_viewers_waiting |=
+      next.unsent_viewer_bits > get_viewer_limit_bps() * to_seconds(kMinBacklogWait);
+  measure_uplink(next);
+  is_peer_delay_external_ = false;
+  if (sample.viewer_sockets && next.uplink_delay) {
+    // Little's law gives the viewers' mean round trip, which includes any queue of the uplink.
+    const double bits = std::max(next.viewer_bits_total - egress_sample_.viewer_bits_total, 1.0);
+    const double round_trip_s = to_seconds(next.time - egress_sample_.time) * 8 *
+                                static_cast<double>(sockets.in_flight_bytes) / bits;
+    const double max_delay_s = kRoundTripTolerance * round_trip_s;
+    is_peer_delay_external_ = max_delay_s < to_seconds(*next.uplink_delay);
+    if (is_peer_delay_external_) next.uplink_delay = from_seconds(max_delay_s);
+  }
+  egress_limiter_.add_sample(next);
+  egress_sample_ = next;
+}
+
+bool LoadMonitor::has_uplink_queue() const {
+  return egress_limiter_.is_draining() && (egress_sample_.loss_ratio >= kHarmfulLossRatio ||
+                                           egress_sample_.uplink_delay >= kHarmfulDelay);
+}
+
+double LoadMonitor::get_viewer_limit_bps() const {
+  const double limit_bps = get_egress_limit_bps();
+  return std::max(limit_bps - peer_egress_.get_rate(), kMinViewerShare * limit_bps);
 }
 
 void LoadMonitor::record_peer(const NodeId& peer) {
@@ -77,7 +136,7 @@ double LoadMonitor::get_sustained_playing_utilization() const {
 }
 
 double LoadMonitor::get_peer_utilization() const {
-  return is_cpu_bound() ? 0 : peer_egress_.get_rate() / get_egress_limit_bps();
+  return is_cpu_bound() ? 0 : peer_egress_.get_rate() / egress_limiter_.get_confirmed_limit_bps();
 }
 
 bool LoadMonitor::is_saturated() const {
@@ -95,27 +154,29 @@ double LoadMonitor::get_capacity_cores() const {
 
 double LoadMonitor::get_capacity_bps() const {
   const double utilization = get_utilization();
+  const double limit_bps = egress_limiter_.get_confirmed_limit_bps();
   return utilization < kMinMeasurableUtilization || get_egress_bps() == 0
-             ? egress_limiter_.get_limit_bps()
-             : std::min(get_egress_bps() / utilization, egress_limiter_.get_limit_bps());
+             ? limit_bps
+             : std::min(get_egress_bps() / utilization, limit_bps);
 }
 
-std::optional<Duration> LoadMonitor::measure_uplink_delay() {
-  std::vector<Duration> delays;
-  std::vector<Duration> remote_delays;
+void LoadMonitor::measure_uplink(EgressLimiter::Sample& sample) {
+  LinkMinimum all_links;
+  LinkMinimum remote_links;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const LinkEstimate link = context_.get_link(entry->first);
     const pb::NodeInfo* node = context_.get_directory().find_node(entry->first);
     Peer& peer = entry->second;
     if (peer.base_round_trip == 0s || link.base_round_trip < peer.base_round_trip ||
-        egress_limiter_.is_delay_external()) {
+        is_peer_delay_external_ || egress_limiter_.is_delay_external()) {
       peer.base_round_trip = link.base_round_trip;
     }
     // An idle link keeps its last estimate.
     if (std::exchange(peer.round_trip, link.round_trip) != link.round_trip && node != nullptr) {
-      delays.push_back(link.network_queue_delay + link.base_round_trip - peer.base_round_trip);
+      const Duration delay = link.network_queue_delay + link.base_round_trip - peer.base_round_trip;
+      all_links.add_link(delay, link.loss_ratio);
       if (node->cabinet() != context_.get_settings().self.cabinet()) {
-        remote_delays.push_back(delays.back());
+        remote_links.add_link(delay, link.loss_ratio);
       }
     }
     const bool is_silent = context_.get_time() - link.last_ack_time > kPeerLifetime;
@@ -123,9 +184,10 @@ std::optional<Duration> LoadMonitor::measure_uplink_delay() {
   }
   // A single link cannot tell this node's queue from its peer's, and one inside the cabinet may
   // bypass the uplink.
-  if (remote_delays.size() >= 2) return std::ranges::min(remote_delays);
-  if (delays.size() >= 2) return std::ranges::min(delays);
-  return std::nullopt;
+  const LinkMinimum& links = remote_links.link_count >= 2 ? remote_links : all_links;
+  if (links.link_count < 2) return;
+  sample.uplink_delay = links.delay;
+  sample.loss_ratio = links.loss_ratio;
 }
 
 }  // namespace vmesh::delivery

@@ -44,6 +44,10 @@ class LoadMonitor {
   [[nodiscard]] double get_capacity_bps() const;
   [[nodiscard]] double get_egress_bps() const { return egress_.get_rate(); }
   [[nodiscard]] double get_egress_limit_bps() const { return egress_limiter_.get_limit_bps(); }
+  // The part of that limit that the egress to peers leaves.
+  [[nodiscard]] double get_viewer_limit_bps() const;
+  // True while viewers fill the uplink's queue so far that it drops or long delays peers' packets.
+  [[nodiscard]] bool has_uplink_queue() const;
   [[nodiscard]] double get_cpu_limit_cores() const { return cpu_limiter_.get_limit_cores(); }
 
  private:
@@ -53,15 +57,20 @@ class LoadMonitor {
     Duration base_round_trip{};
   };
 
-  // Returns the queueing delay that all links with a new measurement share.
-  [[nodiscard]] std::optional<Duration> measure_uplink_delay();
+  void update_egress_limit(const ResourceSample& sample);
+  // Sets the queueing delay and the loss that all links with a new measurement share.
+  void measure_uplink(EgressLimiter::Sample& sample);
 
   Context& context_;
   EgressLimiter egress_limiter_;
   CpuLimiter cpu_limiter_;
   std::map<NodeId, Peer> peers_;
   double egress_bits_total_ = 0;
-  double uplink_seconds_total_ = 0;  // The time that the egress takes at the limit.
+  double uplink_seconds_total_ = 0;      // The time that the egress takes at the limit.
+  EgressLimiter::Sample egress_sample_;  // The last one.
+  bool is_peer_delay_external_ = false;  // In that sample, viewers did not have the peers' delay.
+  Duration waiting_time_total_{};        // With segments waiting, and no work for them.
+  Duration provisional_waiting_time_total_{};  // The part of it under a provisional limit.
   RateMeter egress_;
   RateMeter peer_egress_;
   RateMeter uplink_time_;

@@ -134,11 +134,10 @@ void SegmentSender::charge_uplink(std::size_t size) {
 }
 
 Duration SegmentSender::compute_duration(std::size_t size) const {
-  const auto uplink_bps = static_cast<double>(context_.get_settings().self.uplink_bps());
-  if (uplink_bps == 0) return {};
+  if (egress_limit_bps_ == 0) return {};
   const double share =
-      std::clamp(kPeerShare - unpaced_bps_ / uplink_bps, kMinSegmentShare, kPeerShare);
-  return from_seconds(8 * static_cast<double>(size) / (share * uplink_bps));
+      std::clamp(kPeerShare - unpaced_bps_ / egress_limit_bps_, kMinSegmentShare, kPeerShare);
+  return from_seconds(8 * static_cast<double>(size) / (share * egress_limit_bps_));
 }
 
 }  // namespace vmesh::delivery

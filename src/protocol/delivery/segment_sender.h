@@ -34,6 +34,8 @@ class SegmentSender {
                         const SegmentPointer& segment, bool expired);
   // Measures the other peer traffic, which lowers the rate for segments.
   void handle_resource_sample(const ResourceSample& sample);
+  // Sets the measured rate of the uplink, which is at most Settings::self.uplink_bps.
+  void set_egress_limit(double limit_bps) { egress_limit_bps_ = limit_bps; }
   // Sends the segments that are due, and requests a tick for the next one.
   void handle_tick();
 
@@ -68,6 +70,7 @@ class SegmentSender {
   [[nodiscard]] Duration compute_duration(std::size_t size) const;
 
   Context& context_;
+  double egress_limit_bps_ = static_cast<double>(context_.get_settings().self.uplink_bps());
   TransferMap transfers_;
   std::multimap<MonotonicTime, TransferMap::iterator> schedule_;  // Earliest deadline first.
   MonotonicTime drain_time_ = kDistantPast;  // When the segments sent so far have used their time.

@@ -87,7 +87,7 @@ void Link::handle_loss(const SentPacket& packet) {
   if (packet.size > kBasePacketSize) passes_large_packets_ = false;
   if (packet.state == SentPacket::State::kOvertaken) {
     ++group_.statistics.lost_packet_count;
-    rate_controller_.record_loss(packet.send_time, packet.follows_delivery);
+    rate_controller_.record_loss(packet.send_time, packet.size, packet.follows_delivery);
   }
   for (const ShardId& shard : packet.shards) {
     senders_[get_lane_index(shard.lane)].handle_loss(shard);

@@ -49,12 +49,14 @@ double RateController::get_live_rate(MonotonicTime now) const {
 }
 
 void RateController::record_delivery(std::size_t size) {
+  overflow_window_.record_delivery(size);
   ++round_.delivered_count;
   round_.delivered_bytes += static_cast<double>(size);
 }
 
-void RateController::record_loss(MonotonicTime send_time, bool begins_run) {
+void RateController::record_loss(MonotonicTime send_time, std::size_t size, bool begins_run) {
   if (send_time < decrease_time_) return;
+  overflow_window_.record_loss(size);
   ++round_.lost_count;
   if (begins_run) ++round_.loss_run_count;
 }
@@ -73,9 +75,12 @@ void RateController::record_round_trip(Duration round_trip, const Traffic& traff
     if (!follows_decrease) finish_round(traffic, now);
     round_ = {.start_time = now};
   }
+  overflow_window_.update_size(
+      {*base_round_trip_, queue_delay_ > kMaxQueueDelay, kReservationFactor * live_rate_}, now);
 }
 
 void RateController::discard_round(MonotonicTime now) {
+  overflow_window_.discard_interval(now);
   decrease_time_ = now;
   round_ = {.start_time = now};
 }
@@ -128,7 +133,7 @@ void RateController::update_base_round_trip(MonotonicTime now) {
 
 void RateController::record_transmission(std::size_t size, MonotonicTime now) {
   next_send_time_ = std::max(next_send_time_, now - (is_waiting_ ? kMaxLateness : kBurstDuration)) +
-                    from_seconds(static_cast<double>(size) / rate_);
+                    from_seconds(static_cast<double>(size) / get_rate());
   if (next_send_time_ > now) limit_time_ = now;
 }
 
@@ -136,9 +141,16 @@ MonotonicTime RateController::get_resume_time() const {
   return next_send_time_ + kBurstDuration / 2;
 }
 
+// A queue that has overflowed must not get a whole window in one burst.
+double RateController::get_rate() const {
+  const std::optional<double> window = overflow_window_.get_size();
+  return window ? std::min(rate_, *window / to_seconds(kMinRoundDuration)) : rate_;
+}
+
 std::size_t RateController::get_window() const {
   const Duration round_trip = base_round_trip_.value_or(kMinRoundDuration);
-  return static_cast<std::size_t>(std::max(kMinWindow, 2 * rate_ * to_seconds(round_trip)));
+  const double window = std::max(kMinWindow, 2 * rate_ * to_seconds(round_trip));
+  return static_cast<std::size_t>(std::min(window, overflow_window_.get_size().value_or(window)));
 }
 
 // On a short path, the window limits the rate instead.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/time.h"
+#include "link/overflow_window.h"
 
 namespace vmesh::link {
 
@@ -22,7 +23,7 @@ class RateController {
   void record_demand(std::size_t size, MonotonicTime now);
   void record_delivery(std::size_t size);
   // `begins_run` is true if the preceding packet was delivered.
-  void record_loss(MonotonicTime send_time, bool begins_run);
+  void record_loss(MonotonicTime send_time, std::size_t size, bool begins_run);
   void record_round_trip(Duration round_trip, const Traffic& traffic, MonotonicTime now);
   // Disregards the fate of the packets sent so far, as after an outage.
   void discard_round(MonotonicTime now);
@@ -33,7 +34,7 @@ class RateController {
   [[nodiscard]] bool can_send(MonotonicTime now) const { return next_send_time_ <= now; }
   // When to continue after can_send was false. Several packets are due by then.
   [[nodiscard]] MonotonicTime get_resume_time() const;
-  [[nodiscard]] double get_rate() const { return rate_; }
+  [[nodiscard]] double get_rate() const;
   [[nodiscard]] std::size_t get_window() const;  // The most bytes in flight.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   [[nodiscard]] Duration get_base_round_trip() const {
@@ -63,6 +64,7 @@ class RateController {
   MonotonicTime limit_time_ = kDistantPast;  // When the pacer last held a packet back.
   bool is_waiting_ = false;
   Round round_;
+  OverflowWindow overflow_window_;
   MonotonicTime decrease_time_ = kDistantPast;  // Earlier packets say nothing about rate_.
   Duration queue_delay_{};
   Duration decrease_queue_delay_{};  // At the last decrease, while the congestion lasts.

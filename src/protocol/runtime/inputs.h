@@ -93,6 +93,14 @@ struct ChannelStatusRequest {
   std::string channel;
 };
 
+// The state of the bytes that were written to viewers' sockets.
+struct ViewerSocketSample {
+  std::uint64_t acknowledged_bytes_total = 0;
+  // Both without the sockets of viewers that do not read.
+  std::uint64_t unsent_bytes = 0;
+  std::uint64_t in_flight_bytes = 0;
+};
+
 // Measurements of the host, taken every 250 ms while it has viewers and every second otherwise.
 struct ResourceSample {
   std::uint64_t disk_free_bytes = std::numeric_limits<std::uint64_t>::max();
@@ -108,6 +116,7 @@ struct ResourceSample {
   Duration viewer_cpu_time_total{};      // Of all viewer threads.
   Duration protocol_cpu_time_total{};
   std::int64_t unix_time_ms = 0;  // Wall-clock time. See Context::get_unix_time_ms.
+  std::optional<ViewerSocketSample> viewer_sockets;  // Empty if the host has no sockets.
 };
 
 // Asks the node to hand over its work. The host exits once NodeCore::can_exit.
