@@ -45,6 +45,19 @@ TEST_F(FrameRateTest, AveragesBurstsOfTimestamps) {
   EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
 }
 
+TEST_F(FrameRateTest, IgnoresTheBurstAfterAStall) {
+  add_frames({33}, 100);
+  for (const int frame_count : {15, 60, 150, 30, 30}) {
+    add_frames({32U * frame_count + 33}, 1);
+    EXPECT_THAT(add_frames({1}, frame_count), Each(AllOf(Ge(25), Le(33))));
+  }
+}
+
+TEST_F(FrameRateTest, IgnoresABurstAtTheStartOfASession) {
+  EXPECT_THAT(add_frames({1}, 30), Each(Le(33)));
+  EXPECT_NEAR(add_frames({20}, 200).back(), 50, 2);
+}
+
 TEST_F(FrameRateTest, FollowsARiseWithinTwoSecondsAndAFallWithinFour) {
   EXPECT_EQ(add_frames({500}, 10).back(), 2);
   EXPECT_NEAR(add_frames({20}, 100).back(), 50, 2);

@@ -273,7 +273,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   void handle_message(const security::Identity& source, const std::string& bytes,
                       MonotonicTime arrival_time) {
     const MonotonicTime now = MonotonicClock::now();
-    link_group_.processing_delay.record_wait(now - arrival_time, now);
+    // A datagram overtakes the inbox, so its own wait understates the delay.
+    link_group_.processing_delay.record_wait(std::max(now - arrival_time, inbox_.get_wait(now)),
+                                             now);
     const auto peer = peers_.find(source.id);
     if (peer == peers_.end() || is_revoked(source.id)) return;
     pb::Message message;

@@ -74,6 +74,11 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     refuse_join(request, "overloaded", "too many joins are waiting");
     return;
   }
+  if (context_.is_saturated() && streams_.find_stream({config.id(), kSourceLog}) == nullptr &&
+      !has_admission_token(request.query, config)) {
+    return refuse_join(request, "overloaded", "the node has no CPU time for another channel",
+                       context_.get_time() + kRefusalDelay);
+  }
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     streams_.get_stream(config, number).demand_live_edge();
   }

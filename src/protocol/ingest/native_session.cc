@@ -127,8 +127,8 @@ void NativeSession::update_state() {
 void NativeSession::advance_acquisition(const log::Candidate& candidate) {
   if (const std::optional<std::uint64_t> end = candidate.get_session_end()) {
     refuse_closed(*end);
-  } else if (!candidate.is_probing() && candidate.is_quorum_full()) {
-    refuse(create_full_error());
+  } else if (const std::optional<Error> error = find_overload_error(candidate)) {
+    refuse(*error);
   } else if (!candidate.is_probing()) {
     refuse(Error("unavailable", "no quorum of replicas granted channel {} to attempt={}: {}",
                  get_hello().channel, get_hello().attempt, candidate.describe_replies()));
@@ -191,7 +191,7 @@ void NativeSession::check_writer(const log::Writer& writer) {
   } else if (status == log::Writer::Status::kExpired) {
     refuse(Error("unavailable", "this node lost its quorum of replicas of channel {}",
                  get_hello().channel));
-  } else if (writer.get_stall_duration() < kCommitTimeout) {
+  } else if (!is_commit_overdue()) {
     return;
   } else if (writer.is_replica_full()) {
     refuse(create_full_error());

@@ -3,12 +3,15 @@
 #include "core/defects.h"
 #include "ingest/authorization.h"
 #include "ingest/media_segmenter.h"
+#include "log/link_delay.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
 namespace {
 
 constexpr Duration kDrainTimeout = 2500ms;  // Exceeds a segment.
+constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;
+constexpr Duration kMaxBatchDuration = 300ms;
 
 void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
   state.set_segment_byte_count(state.segment_byte_count() + size);
@@ -110,11 +113,19 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
 // Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
 // time has finished them when the last frame arrives (journal/channel-cost.md).
 Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame_interval) const {
-  if (state.segment_frame_count() == 0 || get_config().low_latency() || needs_single_frames())
-    return {};
+  if (state.segment_frame_count() == 0) return {};
+  // Most CPU time is spent per message, so nodes that lack it get fewer and larger ones.
+  const Duration excess_delay =
+      log::get_quorum_processing_delay(get_context(), get_config().membership()) -
+      kMaxUnbatchedProcessingDelay;
+  const Duration min_duration = get_context().is_saturated()
+                                    ? kMaxBatchDuration
+                                    : std::clamp(4 * excess_delay, {}, kMaxBatchDuration);
+  if (get_config().low_latency() || needs_single_frames()) return min_duration;
   const Duration remaining =
       std::chrono::seconds(kSegmentSeconds) - state.segment_frame_count() * frame_interval;
-  return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);
+  return std::max(min_duration,
+                  std::min(get_context().get_settings().frame_batch_duration, remaining / 5));
 }
 
 void Session::append_end() {
@@ -133,6 +144,13 @@ void Session::append_end() {
       log::allow_continuation(state, find_writer()->get_epoch());
   }
   find_writer()->append(std::move(record));
+}
+
+bool Session::is_commit_overdue() {
+  const Duration overdue_duration = find_writer()->get_stall_duration() - kCommitTimeout;
+  return overdue_duration >= Duration::zero() &&
+         overdue_duration >=
+             log::get_quorum_processing_delay(get_context(), get_config().membership());
 }
 
 const pb::FrameState* Session::find_committed_state() {
@@ -188,6 +206,15 @@ void Session::advance_drain(const pb::FrameState& committed) {
 
 Error Session::create_full_error() const {
   return Error("overloaded", "the replicas of channel {} have no disk space or memory for frames",
+               hello_.channel);
+}
+
+std::optional<Error> Session::find_overload_error(const log::Candidate& candidate) const {
+  if (!candidate.is_probing() && candidate.is_quorum_full()) return create_full_error();
+  if (candidate.is_requesting() || !candidate.is_refused(pb::LeaseReply::RESULT_SATURATED))
+    return std::nullopt;
+  return Error("overloaded",
+               "this node or the replicas of channel {} have no CPU time for a new broadcast",
                hello_.channel);
 }
 

@@ -60,6 +60,8 @@ class Session : public FrameLogOwner {
   void advance_drain(const pb::FrameState& committed);
   void refuse_closed(std::uint64_t next_frame_index);
   [[nodiscard]] Error create_full_error() const;
+  // Returns the error for a `candidate` that the replicas refuse for lack of space or CPU time.
+  [[nodiscard]] std::optional<Error> find_overload_error(const log::Candidate& candidate) const;
 
   // Call before the first frame after `state`. See Pacer for `is_retry`.
   void start_pacing(const pb::FrameState& state, bool is_retry) {
@@ -70,6 +72,8 @@ class Session : public FrameLogOwner {
   // These require a writer. append_frame throws Error for an invalid payload.
   void append_frame(std::string payload, std::int64_t unix_time_ms);
   void append_end();
+  // True if no record has been committed for kCommitTimeout, besides waits for protocol threads.
+  [[nodiscard]] bool is_commit_overdue();
   // Null until the writer's first record is committed.
   [[nodiscard]] const pb::FrameState* find_committed_state();
 

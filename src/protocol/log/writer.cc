@@ -315,8 +315,11 @@ void Writer::release(pb::Cause cause, const NodeId& successor, Duration move_pen
 
 Writer::Status Writer::get_status() const {
   if (final_status_) return *final_status_;
-  const bool renewed =
-      context_.get_time() < renewal_time_ + context_.get_settings().lease_duration - kExpiryMargin;
+  const Duration overdue_duration = context_.get_time() + kExpiryMargin -
+                                    (renewal_time_ + context_.get_settings().lease_duration);
+  // Replicas extend the lease by the processing delay, which also ages each of their renewals.
+  const bool renewed = overdue_duration < Duration::zero() ||
+                       overdue_duration < get_quorum_processing_delay(context_, get_membership());
   return renewed || ignores_deposition() ? Status::kLeading : Status::kSuspended;
 }
 

@@ -255,6 +255,7 @@ class NodeCore::Services {
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
     context_.clear_tick_request();
+    context_.update_saturation();
     // Ticks and their heartbeats overtake waiting messages, so a backlog makes them rarer.
     min_tick_interval_ = std::max(
         kMinTickInterval, std::min(context_.get_link(context_.get_node_id()).processing_delay,
