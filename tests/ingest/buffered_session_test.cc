@@ -270,6 +270,68 @@ TEST_F(BufferedSessionTest, ChannelEndSavesEveryFrameAndClosesBothPublishers) {
   EXPECT_EQ(read_log().state.broadcast().number(), 1);
 }
 
+TEST(ClosedSessionTest, ImmediateReconnectionLosesNoFrame) {
+  for (const char* node_id : {"d", "y"}) {
+    PublisherCluster cluster;
+    Publisher& closed = cluster.connect({"d"});
+    cluster.send_burst(closed, 3 * kFrameInterval);
+    cluster.send(closed, ingest::kEnd);
+    const Publisher& next = cluster.connect({node_id});
+    cluster.advance_time(500ms);
+    EXPECT_EQ(cluster.read_log().pictures, create_range(0, 3)) << node_id;
+    EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
+  }
+}
+
+TEST(ClosedSessionTest, ReconnectionAfterAnOutageLosesNoFrame) {
+  PublisherCluster cluster;
+  const Publisher& closed = cluster.connect({"d"});
+  cluster.run_event(1s);
+  cluster.isolated_nodes = {"d"};
+  cluster.run_event(3s);
+  cluster.send(closed, ingest::kEnd);
+  cluster.isolated_nodes.clear();
+  const Publisher& next = cluster.connect({"d"});
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.read_log().pictures, create_range(0, 100));
+  EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
+}
+
+TEST_F(BufferedSessionTest, ChannelEndInAnOutageSavesTheBuffer) {
+  const Publisher& publisher = connect({"d"});
+  run_event(1s);
+  isolated_nodes = {"d"};
+  run_event(2s);
+  config.set_end_count(1);
+  publish_config();
+  advance_time(2s);
+  isolated_nodes.clear();
+  advance_time(1s);
+  expect_seamless_log();
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+  EXPECT_THAT(get_last_reply(publisher).body, HasSubstr("vmesh channel end"));
+}
+
+TEST_F(BufferedSessionTest, LastEndNamesALostIngestNode) {
+  Publisher& publisher = connect({"d"});
+  run_event(1s);
+  lose_node(publisher);
+  advance_time(13s);
+  EXPECT_THAT(show_channel(), HasSubstr("ingest_lost"));
+}
+
+TEST(ClosedSessionTest, LastEndNamesAKeyRotation) {
+  for (const char* role : {"", "main"}) {
+    PublisherCluster cluster;
+    cluster.connect({"d", role});
+    cluster.run_event(1s);
+    cluster.config.set_stream_key_hash(hash_stream_key("other"));
+    cluster.publish_config();
+    cluster.advance_time(13s);
+    EXPECT_THAT(cluster.show_channel(), HasSubstr("key_rotated"));
+  }
+}
+
 TEST_F(BufferedSessionTest, GivesUpAfterTheSessionTimeout) {
   const Publisher& publisher = connect({"d"});
   run_event(1s);

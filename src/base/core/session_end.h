@@ -11,6 +11,8 @@ namespace vmesh {
   const char* cause = end.cause() == pb::SessionEnd::CAUSE_SILENT         ? "broadcaster_silent"
                       : end.cause() == pb::SessionEnd::CAUSE_DISCONNECTED ? "broadcaster_gone"
                       : end.cause() == pb::SessionEnd::CAUSE_OPERATOR     ? "operator_ended"
+                      : end.cause() == pb::SessionEnd::CAUSE_KEY_ROTATED ? "key_rotated"
+                      : end.cause() == pb::SessionEnd::CAUSE_INGEST_LOST ? "ingest_lost"
                                                                           : "broadcaster_ended";
   return {{"cause", cause}, {"unix_time_ms", end.unix_time_ms()}};
 }

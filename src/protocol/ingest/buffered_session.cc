@@ -1,6 +1,7 @@
 #include "ingest/buffered_session.h"
 
 #include "core/cause.h"
+#include "core/merges.h"
 #include "ingest/media_segmenter.h"
 #include "log/sessions.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kLateSilenceTimeout = 3s;
 constexpr Duration kOfferInterval = 2s;
 // `channel end` waits this long for buffered frames that the pacer delays.
 constexpr Duration kEndTimeout = 2s;
+// A new publisher waits this long for a closing session to save its frames.
+constexpr Duration kReplacementTimeout = 1500ms;
 // A waiting publisher keeps its frames for this long even if it must then be paused.
 constexpr Duration kMinBufferDuration = 3s;
 
@@ -64,6 +67,11 @@ void BufferedSession::handle_message(const NodeId& source, const pb::Message& me
 
 bool BufferedSession::has_input_ended() {
   return !get_client().is_open() || get_phase() == Phase::kEnded;
+}
+
+bool BufferedSession::is_closing() {
+  return !is_finished() && log_session_ && has_input_ended() &&
+         (find_writer() != nullptr || !handover_start_time_);
 }
 
 void BufferedSession::update_state() {
@@ -126,6 +134,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   }
   discard_unwanted_frames(writer.get_state().frames());
   append_frames(writer);
+  if (has_input_ended()) writer.flush_batch();  // Another node may be about to claim the log.
   const pb::FrameState* committed = find_committed_state();
   if (committed == nullptr) return;
   contact_time_ = get_context().get_time() - writer.get_stall_duration();
@@ -269,7 +278,11 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   }
   if (!watcher.has_quorum()) return;
   const std::uint32_t end_count = std::max(get_config().end_count(), state.broadcast().end_count());
-  if (end_count_.value_or(end_count) < end_count) {
+  if (is_own_session(state) && state.open() && log::must_end_broadcast(get_config(), state)) {
+    // Replicas grant no claim now. The writer saves the buffer, and then ends the broadcast.
+    claimed_tail_ = log::get_position(watcher.get_tail());
+    acquire(std::nullopt);
+  } else if (end_count_.value_or(end_count) < end_count) {
     abort_session(create_ended_error());
   } else if (is_own_session(state)) {
     if (!state.open() || !awaits_handover(watcher) || must_end_segment(state))
@@ -305,12 +318,23 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
     send_ready(0);
     return advance_wait(watcher);
   }
+  if (awaits_closing_session()) return;
   main_session_id_ = get_hello().session_id;
   claimed_tail_.reset();
   pb::SessionClaim claim;
   claim.set_session_id(get_hello().session_id);
   claim.set_attempt(get_hello().attempt + attempt_count_++);
   acquire(claim);
+}
+
+bool BufferedSession::awaits_closing_session() {
+  if (!has_closing_session_(get_channel_id())) return false;
+  const MonotonicTime now = get_context().get_time();
+  if (!replacement_deadline_) {
+    replacement_deadline_ = now + kReplacementTimeout;
+    contact_time_ = now;
+  }
+  return now < *replacement_deadline_;
 }
 
 void BufferedSession::advance_wait(const TailWatcher& watcher) {
@@ -353,6 +377,7 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
   const pb::FrameState& state = grant.tail.state().frames();
   pb::Cause cause = pb::CAUSE_TAIL_RECOVERY;
   if (takeover_) takeover_->align_streams(get_context().get_time());
+  if (is_session_open_at_merge(get_config(), grant.tail.epoch(), state)) log_session_.reset();
   if (is_own_session(state)) {
     cause = pb::CAUSE_PUBLISHER_RESUMED;
   } else if (!claimed_tail_ && !log::find_session_end(grant.tail, get_hello().session_id)) {

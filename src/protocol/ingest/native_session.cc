@@ -21,6 +21,16 @@ std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& 
   return std::nullopt;
 }
 
+// The session stays open, because its client may resume it with the new key.
+void record_revocation(log::Writer& writer) {
+  if (writer.get_state().frames().has_end()) return;
+  pb::Record record;
+  *record.mutable_state() = writer.get_state();
+  record.mutable_state()->mutable_frames()->mutable_end()->set_cause(
+      pb::SessionEnd::CAUSE_KEY_ROTATED);
+  writer.append(std::move(record));
+}
+
 }  // namespace
 
 void NativeSession::start_session(const pb::ChannelConfig& config) {
@@ -91,6 +101,7 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
   if (state.open() && state.session_id() == get_hello().session_id) {
     // A BufferedSession that began the session lacks this client's frames, and must not resume it.
     record.mutable_state()->mutable_frames()->clear_takeover();
+    record.mutable_state()->mutable_frames()->clear_end();
     record.mutable_state()->mutable_frames()->set_resume_count(state.resume_count() + 1);
     return record;
   }
@@ -119,6 +130,8 @@ void NativeSession::update_state() {
     if (const pb::FrameState* committed = find_committed_state()) advance_stream(*committed);
   }
   if (find_writer() != nullptr) check_writer(*find_writer());
+  if (find_writer() != nullptr && is_revoked() && get_phase() == Phase::kStreaming)
+    record_revocation(*find_writer());
   if (!get_client().is_open() && (find_writer() == nullptr || find_writer()->is_all_committed()))
     finish();
   get_client().send_keepalive();

@@ -25,7 +25,8 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   const bool is_merged =
       is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
   const bool ends_session = is_expired || is_merged;
-  if (log::must_end_broadcast(config, grant.tail.state().frames())) {
+  if (log::must_end_broadcast(config, grant.tail.state().frames()) &&
+      (ends_session || !grant.tail.state().frames().open())) {
     log::end_broadcast(config, *record.mutable_state()->mutable_frames(),
                        get_context().get_unix_time_ms());
     record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_CHANNEL_ENDED));
@@ -33,7 +34,10 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   }
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
   if (ends_session && state.open()) {
-    log::end_session(state, pb::SessionEnd::CAUSE_DISCONNECTED, get_context().get_unix_time_ms());
+    // A BufferedSession with a quorum ends its session itself when the publisher disconnects.
+    const auto cause = state.has_end() ? state.end().cause() : is_merged || state.has_takeover() ? pb::SessionEnd::CAUSE_INGEST_LOST
+                                                         : pb::SessionEnd::CAUSE_DISCONNECTED;
+    log::end_session(state, cause, get_context().get_unix_time_ms());
     if (!is_merged && !state.has_takeover()) log::allow_continuation(state, grant.epoch);
   } else if (ends_session) {
     state.clear_timeout_epoch();  // After log::kContinuationTimeout.

@@ -29,6 +29,9 @@ class Session : public FrameLogOwner {
   // Refuses the broadcaster unless its key is that of `config`.
   void check_stream_key(const pb::ChannelConfig& config);
 
+  // True while the session saves the rest of an input that has ended, which nobody will resend.
+  [[nodiscard]] virtual bool is_closing() { return false; }
+
   // Sends ERROR and closes the connection.
   void refuse(const Error& error, std::optional<std::uint64_t> next_frame_index = {});
 
@@ -80,6 +83,7 @@ class Session : public FrameLogOwner {
   virtual void handle_frame(std::string payload, std::int64_t unix_time_ms) = 0;
 
   void parse_frame(IngestMessage message);
+  [[nodiscard]] pb::SessionEnd::Cause get_end_cause() const;
   // Returns the duration of the longest batch that may begin with the last frame of `state`.
   [[nodiscard]] Duration get_batch_duration(const pb::FrameState& state,
                                             Duration frame_interval) const;
@@ -93,6 +97,7 @@ class Session : public FrameLogOwner {
   MonotonicTime frame_time_;                 // Of the last frame, or of READY.
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
   bool is_revoked_ = false;
+  bool is_end_implied_ = false;  // END had kImpliedEndBody.
   std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };

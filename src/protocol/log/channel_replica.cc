@@ -421,8 +421,12 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   const RecordLog& frames = log.get_records();
   const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
   const Duration overdue = time - last_frame_time_ - context_.get_settings().session_timeout;
+  // An ingest node in an outage may hold frames that it received before `channel end`.
+  const bool awaits_ingest = state.open() &&
+                             !is_session_open_at_merge(config_, frames.get_tail().epoch, state) &&
+                             (state.has_takeover() || !log.get_lease().is_released());
   const bool session_expired =
-      must_end_session() || (state.open() && overdue >= Duration::zero()) ||
+      (must_end_session() && !awaits_ingest) || (state.open() && overdue >= Duration::zero()) ||
       (state.timeout_epoch() != 0 && state.has_media() && overdue >= kContinuationTimeout);
   const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
                            time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
