@@ -70,9 +70,16 @@ std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config, 
 
 bool is_end_proven(const pb::ChannelConfig& config, LogNumber number, const pb::LiveEdge& ended) {
   const pb::Merge* merge = find_next_merge(config, number, ended.generation());
-  return merge == nullptr || merge->outcome() == pb::MERGE_OUTCOME_COMPLETE ||
-         ended.broadcast().ended() ||
-         ended.next_sequence() < merge->logs(static_cast<int>(number)).first_renamed_sequence();
+  if (merge == nullptr || ended.broadcast().ended()) return true;
+  const pb::MergedLog& log = merge->logs(static_cast<int>(number));
+  return (merge->outcome() == pb::MERGE_OUTCOME_COMPLETE && !log.has_renamed_commit()) ||
+         ended.next_sequence() < log.first_renamed_sequence();
+}
+
+bool is_renamed_by_merge(const pb::ChannelConfig& config, LogNumber number,
+                         std::uint32_t generation, std::uint64_t merge_number) {
+  const pb::Merge* merge = find_next_merge(config, number, generation);
+  return merge != nullptr && merge->number() <= merge_number;
 }
 
 }  // namespace vmesh

@@ -138,9 +138,19 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
                                                const ChannelReports& reports) {
   for (pb::Merge& merge : *config.mutable_merges()) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), merge.excluded_replica());
-    if (merge.outcome() != pb::MERGE_OUTCOME_UNKNOWN ||
-        report.excluding_merge_number() != merge.number())
-      continue;
+    if (merge.outcome() != pb::MERGE_OUTCOME_UNKNOWN) continue;
+    const std::string detail = fmt::format("merge_number={}, excluded_replica={}", merge.number(),
+                                           merge.excluded_replica());
+    if (report.excluding_merge_number() != merge.number()) {
+      if (!is_voting(config, report)) continue;
+      // Its node votes again without the excluded logs, so no further commit can be proven.
+      merge.set_outcome(pb::MERGE_OUTCOME_COMPLETE);
+      return RepairStep{"excluded_logs_lost", detail};
+    }
+    for (int number = 0; number < merge.logs_size(); ++number) {
+      merge.mutable_logs(number)->set_has_renamed_commit(
+          std::ranges::count(report.renamed_commit_log_numbers(), static_cast<LogNumber>(number)) > 0);
+    }
     const bool needs_archive = report.has_unmerged_commits();
     merge.set_outcome(needs_archive ? pb::MERGE_OUTCOME_ARCHIVED : pb::MERGE_OUTCOME_COMPLETE);
     // A lower tail may lack a record that the survivors have listed.
@@ -148,9 +158,7 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
       merge.mutable_logs(number)->set_is_archived(
           std::ranges::count(report.current_log_numbers(), static_cast<LogNumber>(number)) > 0);
     }
-    return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified",
-                      fmt::format("merge_number={}, excluded_replica={}", merge.number(),
-                                  merge.excluded_replica())};
+    return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified", detail};
   }
   return std::nullopt;
 }

@@ -128,6 +128,27 @@ ViewerResponse create_ended_playlist(const ViewerRequest& request, const pb::Cha
   return response;
 }
 
+// After a merge, the excluded replica may have listed more than `playlist`. Only a blocking reload
+// for one of its entries shows that the viewer has not seen that.
+ViewerResponse create_unproven_playlist(const ViewerRequest& request,
+                                        const pb::ChannelConfig& config, Stream& stream,
+                                        const pb::LiveEdge& playlist) {
+  const bool has_parts = lists_parts(request, config);
+  const PartCounts part_counts = has_parts ? get_part_counts(playlist) : PartCounts();
+  if (!request.sequence || !answers_reload(playlist.next_sequence(), part_counts, *request.sequence,
+                                           request.part_index)) {
+    return create_shed(request);
+  }
+  if (request.rewind) {
+    return create_rewind_playlist(request, config, stream, playlist, /*is_ended=*/false);
+  }
+  ViewerResponse response = create_text_response(
+      request, format_media_playlist(playlist, playlist.next_sequence(), config.codec(), has_parts));
+  response.next_sequence = playlist.next_sequence();
+  response.part_counts = part_counts;
+  return response;
+}
+
 bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
   return sequence < live_edge.next_sequence() - static_cast<Sequence>(live_edge.window_size());
 }
@@ -267,8 +288,14 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   const bool has_parts = lists_parts(request, config);
   const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation);
-  if (!is_end_proven(config, stream.get_log_id().number, ended != nullptr ? *ended : *live_edge)) {
-    return create_shed(request);
+  const pb::LiveEdge& playlist = ended != nullptr ? *ended : *live_edge;
+  const bool has_joined_after_merge =
+      ended != nullptr && request.rewind &&
+      is_renamed_by_merge(config, stream.get_log_id().number, held.generation,
+                          request.rewind->merge_number);
+  if (!has_joined_after_merge && !is_end_proven(config, stream.get_log_id().number, playlist)) {
+    if (playlist.generation() != held.generation) return create_shed(request);
+    return create_unproven_playlist(request, config, stream, playlist);
   }
   if (ended != nullptr) {
     // The viewer has seen media that the merge lacks, so this playlist would go backwards.
@@ -373,7 +400,6 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
   }
-  // Without a live edge, as in an archive, a part can only come from its saved segment.
   if (request.part_index && live_edge != nullptr && sequence >= live_edge->next_sequence()) {
     return decide_open_part(held, stream, {sequence, *request.part_index}, results);
   }
@@ -394,7 +420,14 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     }
     return create_segment_response(request, held.generation, segment);
   };
+  // The archive of a recovery has no live edge, and holds only parts of its last segment.
+  const bool is_archived_part = request.part_index && config.membership().replicas().empty();
+  const MediaId part(sequence, request.part_index.value_or(0));
   for (const FetchResult& result : results) {
+    if (is_archived_part && result.media_id == part && result.segment &&
+        (held.is_renamed || result.segment->info().generation() == held.generation)) {
+      return create_body_response(request, result.segment);
+    }
     if (result.media_id != MediaId(sequence)) continue;
     if (result.segment) return respond(result.segment);
     if (result.expired) return create_expired(request);
@@ -403,6 +436,9 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     }
   }
   if (const SegmentPointer segment = stream.find_segment(sequence)) return respond(segment);
+  if (is_archived_part && !held.fetching && !overload_.is_refusing_rewind()) {
+    stream.get_fetcher().start_fetch(part, false);
+  }
   return fetch_segment(held, stream);
 }
 

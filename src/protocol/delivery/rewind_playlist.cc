@@ -118,11 +118,11 @@ ViewerResponse RewindPlaylists::create_response(const ViewerRequest& request,
   RewindQuery query = request.rewind.value_or(RewindQuery());
   query.first_sequence = clamp_start(live_edge, query.first_sequence);
   std::erase_if(responses_, [&](const auto& entry) {
-    const auto& [generation, first_sequence, is_delta] = entry.first;
+    const auto& [generation, first_sequence, is_delta, has_end_tag] = entry.first;
     return generation == live_edge.generation() && first_sequence != query.first_sequence;
   });
   ViewerResponse& cached =
-      responses_[{live_edge.generation(), query.first_sequence, query.is_delta}];
+      responses_[{live_edge.generation(), query.first_sequence, query.is_delta, is_ended}];
   if (!cached.body) {
     std::string text = format_playlist(live_edge, query, config);
     if (is_ended) text += kEndTag;

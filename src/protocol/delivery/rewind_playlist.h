@@ -22,8 +22,8 @@ class RewindPlaylists {
   void clear() { responses_.clear(); }
 
  private:
-  // By generation, RewindQuery.first_sequence and is_delta. Two entries for each generation.
-  std::map<std::tuple<std::uint32_t, Sequence, bool>, ViewerResponse> responses_;
+  // By generation, RewindQuery.first_sequence, is_delta and is_ended.
+  std::map<std::tuple<std::uint32_t, Sequence, bool, bool>, ViewerResponse> responses_;
 };
 
 }  // namespace vmesh::delivery

@@ -407,7 +407,10 @@ const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
 }
 
 SegmentPointer ReplicaService::find_open_part(LogId log_id, MediaId media_id) const {
-  const RenditionStore* store = find_active_store(log_id);
+  // No replica of a recovery's archive is active, and nothing finishes its open segment.
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(log_id.channel_id);
+  const bool is_archive = config != nullptr && config->membership().replicas().empty();
+  const RenditionStore* store = is_archive ? find_store(log_id) : find_active_store(log_id);
   return store == nullptr ? nullptr : store->find_open_part(media_id);
 }
 

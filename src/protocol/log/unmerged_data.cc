@@ -1,6 +1,7 @@
 #include "log/unmerged_data.h"
 
 #include "core/channel.h"
+#include "core/parts.h"
 #include "log/commit_record.h"
 
 namespace vmesh::log {
@@ -29,9 +30,15 @@ void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
     if (!log.header) continue;
     RecordLog records(log.header->base());
     for (const auto& [index, record] : log.records) records.append(record);
-    const Position merged_tail = get_position(merge.logs(static_cast<int>(number)).tail());
+    const pb::MergedLog& merged = merge.logs(static_cast<int>(number));
+    const Position merged_tail = get_position(merged.tail());
     if (records.get_tail() >= merged_tail) report.add_current_log_numbers(number);
     const LogIndex commit_index = get_durable_commit_index(records, records.get_tail().index);
+    const pb::Checkpoint& checkpoint = records.get_state(commit_index).checkpoint();
+    if (MediaId(checkpoint.next_sequence(), checkpoint.parts().count()) >
+        MediaId(merged.first_renamed_sequence(), merged.saved_part_count())) {
+      report.add_renamed_commit_log_numbers(number);
+    }
     if (Position{records.get_epoch(commit_index), commit_index} > merged_tail &&
         has_unmerged_media(records.get_state(commit_index), merge, number)) {
       report.set_has_unmerged_commits(true);
