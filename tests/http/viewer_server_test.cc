@@ -358,22 +358,6 @@ TEST_F(ViewerServerTest, ClosesStalledClientAndReleasesBody) {
   EXPECT_TRUE(test::wait_until([&] { return body.use_count() == 1; }));
 }
 
-TEST_F(ViewerServerTest, KeepsClientThatReadsLessThanTheSendBufferPerTimeout) {
-  constexpr std::size_t kReadSize = 32768;
-  constexpr std::size_t kReadCount = 40;
-  TcpClient client(start_server({.write_timeout = 2s}));
-  const auto body = create_large_body();
-  client.send_request("GET", kHeldSegment);
-  answer_held_request({.status = 200, .body = body});
-  ASSERT_EQ(client.read_response_header().status, 200);
-  for (std::size_t count = 0; count < kReadCount; ++count) {
-    client.read_bytes(kReadSize);
-    std::this_thread::sleep_for(100ms);
-  }
-  const std::string expected = body->substr(kReadCount * kReadSize);
-  EXPECT_TRUE(client.read_bytes(expected.size()) == expected);
-}
-
 TEST_F(ViewerServerTest, ClosesIdleConnection) {
   EXPECT_EQ(TcpClient(start_server({.idle_timeout = 20ms})).read_until_closed(), "");
 }

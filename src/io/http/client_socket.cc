@@ -2,8 +2,6 @@
 
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -87,13 +85,6 @@ std::size_t ClientSocket::query_send_capacity(std::size_t max_unsent_size) {
   available_size = std::min(available_size,
                             max_unsent_size - std::min<std::size_t>(unsent_size, max_unsent_size));
   return std::max<std::size_t>(available_size, 1);
-}
-
-Duration ClientSocket::query_stall_duration() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(descriptor_.get_value(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv));
 }
 
 std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t requested_size) {

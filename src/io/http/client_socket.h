@@ -6,7 +6,6 @@
 #include <string_view>
 #include <utility>
 
-#include "core/time.h"
 #include "http/send_batch.h"
 #include "system/file_descriptor.h"
 
@@ -36,9 +35,6 @@ class ClientSocket {
   // Estimates how many bytes a write would transfer, up to `max_unsent_size`, which is the socket's
   // TCP_NOTSENT_LOWAT. After 0, wait for an event.
   [[nodiscard]] std::size_t query_send_capacity(std::size_t max_unsent_size);
-
-  // Returns the time for which the kernel has sent no data, or the client has acknowledged nothing.
-  [[nodiscard]] Duration query_stall_duration() const;
 
   void shut_down_output() const;
 

@@ -74,10 +74,6 @@ Connection::Progress Connection::process_io() {
       step_count == kMaxStepsPerTurn || (tls_ && tls_->take_yielded() && !is_overdue());
   if (is_overdue() && state_ == State::kDraining) return Progress::kFinished;
   if (is_runnable) return Progress::kRunnable;
-  // A socket becomes writable only after a slow client has received much of the send buffer.
-  if (is_overdue() && !socket_.is_writable()) {
-    deadline_ = context_.now - socket_.query_stall_duration() + context_.options.write_timeout;
-  }
   if (!is_overdue()) return Progress::kBlocked;
   if (state_ != State::kReading || input_.empty()) return Progress::kFinished;
   reject_input(408, {"request_timeout", "request header is incomplete after {} s",
