@@ -101,9 +101,9 @@ void check_revocable_process(const std::vector<cluster::Process>& processes,
                 id);
   }
   if (process->role == cluster::kEtcdRole) {
-    throw Error(
-        "bad_option",
-        "id={} is an etcd member; stop it, wait for its replacement, and add --unregistered", id);
+    throw Error("bad_option",
+                "id={} is an etcd member; stop it, wait for its replacement, and add --unregistered",
+                id);
   }
 }
 

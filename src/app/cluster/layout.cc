@@ -104,8 +104,7 @@ std::vector<std::string> create_etcd_argv(const Process& member,
       "--log-outputs=stderr"};  // etcd would parse a path as a list of URLs.
   std::ranges::copy(security::create_etcd_tls_flags(member.get_credentials_directory()),
                     std::back_inserter(argv));
-  std::ranges::copy(security::create_etcd_crl_flags(get_crl_path(member)),
-                    std::back_inserter(argv));
+  std::ranges::copy(security::create_etcd_crl_flags(get_crl_path(member)), std::back_inserter(argv));
   return argv;
 }
 

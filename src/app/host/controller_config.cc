@@ -51,8 +51,7 @@ ControllerConfig read_controller_config(TomlTable& table) {
   settings.rebalance_delay = table.get_duration("rebalance_delay", settings.rebalance_delay);
   config.etcd = read_etcd_config(table);
   config.etcd.crl_file = table.get_path("etcd_crl_file");
-  if (config.etcd.crl_file.empty())
-    config.etcd.crl_file = config.process.data_directory / "etcd.crl";
+  if (config.etcd.crl_file.empty()) config.etcd.crl_file = config.process.data_directory / "etcd.crl";
   table.reject_unknown_keys();
   return config;
 }

@@ -2,11 +2,8 @@
 
 #include <sys/types.h>
 
-#include <optional>
 #include <string>
 #include <vector>
-
-#include "system/file_descriptor.h"
 
 namespace vmesh::codec {
 
@@ -29,7 +26,6 @@ class MediaProcess {
 
  private:
   pid_t pid_ = 0;
-  std::optional<http::FileDescriptor> supervisor_;  // Replaces pid_. See media_launcher.h.
   int output_ = -1;
 };
 

@@ -339,8 +339,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   // Nodes report and controllers exchange summaries every second, so a lost list is sent again.
   void send_missing_revocations(Peer& peer, std::uint64_t peer_digest) {
     const security::RevocationList& revocations = *options_.revocations;
-    if (peer_digest != revocations.get_digest() && !revocations.get_ids().empty() &&
-        is_controller()) {
+    if (peer_digest != revocations.get_digest() && !revocations.get_ids().empty() && is_controller()) {
       send_revocations(peer);
     }
   }

@@ -18,8 +18,8 @@ enum class RevocationState : std::uint8_t {
 };
 
 // Until a controller has confirmed a node's revocation list, the node requests the list of each
-// node with which it exchanges messages, and refuses those ids too. That ends with the
-// confirmation, so no node can revoke another for good. Performs no I/O.
+// node with which it exchanges messages, and refuses those ids too. That ends with the confirmation,
+// so no node can revoke another for good. Performs no I/O.
 class RevocationBootstrap {
  public:
   RevocationBootstrap(security::RevocationList& list, RevocationState state)

@@ -42,8 +42,7 @@ struct CertificateRequest {
                                             const CertificateRequest& request);
 
 // Returns a certificate revocation list in DER, of the derived serial numbers of `common_names`. It
-// is signed by a temporary key: etcd reads only the serial numbers. Throws
-// Error("bad_certificate").
+// is signed by a temporary key: etcd reads only the serial numbers. Throws Error("bad_certificate").
 [[nodiscard]] std::string create_crl(const std::vector<std::string>& common_names);
 
 struct FileOptions {
