@@ -12,7 +12,6 @@
 
 #include "core/error.h"
 #include "security/cluster_credentials.h"
-#include "security/etcd_crl.h"
 #include "security/secret.h"
 
 namespace vmesh::cluster {
@@ -33,7 +32,7 @@ constexpr int kHttpThreadCount = 2;
 constexpr auto kAssignedKeys = std::to_array<std::string_view>(
     {"id", "cabinet", "slot", "host", "advertise_host", "data_directory", "peer_port", "http_port",
      "https_port", "ingest_port", "ingest_tls_port", "rtmp_port", "rtmps_port", "srt_port",
-     "admin_port", "etcd_crl_file"});
+     "admin_port"});
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);
@@ -65,11 +64,6 @@ std::string find_etcd() {
 
 fs::path get_config_path(const Process& process) {
   return process.get_directory() / (process.role + ".toml");
-}
-
-// A cabinet's controller writes this file for its etcd member.
-fs::path get_crl_path(const Process& process) {
-  return process.get_directory().parent_path() / (process.cabinet + "-etcd.crl");
 }
 
 // Node n of a cabinet has slot n - 1.
@@ -104,7 +98,6 @@ std::vector<std::string> create_etcd_argv(const Process& member,
       "--log-outputs=stderr"};  // etcd would parse a path as a list of URLs.
   std::ranges::copy(security::create_etcd_tls_flags(member.get_credentials_directory()),
                     std::back_inserter(argv));
-  std::ranges::copy(security::create_etcd_crl_flags(get_crl_path(member)), std::back_inserter(argv));
   return argv;
 }
 
@@ -251,13 +244,10 @@ void write_configuration(const fs::path& directory, const Manifest& manifest) {
   const toml::table controller_table = create_controller_table(manifest);
   const toml::array controllers = list_controllers(manifest);
   for (const Process& process : manifest.processes) {
-    if (process.role == kEtcdRole) security::write_etcd_crl(get_crl_path(process));
     if (!fs::create_directories(process.get_directory())) continue;
     write_cluster_credentials(directory, process);
     if (process.role == kControllerRole) {
-      toml::table table = controller_table;
-      table.insert("etcd_crl_file", get_crl_path(process).string());
-      write_process_config(process, std::move(table), manifest.spec.controller_options);
+      write_process_config(process, controller_table, manifest.spec.controller_options);
     } else if (process.role == kNodeRole) {
       write_node_files(process, https_authority, controllers, manifest.spec.node_options);
     }
@@ -288,7 +278,6 @@ void configure_new_etcd(const fs::path& directory, Manifest& manifest) {
   for (const Process& controller : controllers) {
     toml::table table = toml::parse_file(get_config_path(controller).string());
     table.insert_or_assign("etcd_endpoints", controller_table["etcd_endpoints"]);
-    table.insert_or_assign("etcd_crl_file", get_crl_path(controller).string());
     write_config_file(controller, table);
   }
 }

@@ -40,9 +40,7 @@ CertificateRequest create_certificate_request(const CredentialRequest& request) 
 void issue_for_domain(const fs::path& authority_directory, TrustDomain domain,
                       const CredentialRequest& request, const fs::path& output_directory) {
   const Credentials authority = read_credentials(get_authority_paths(authority_directory, domain));
-  CertificateRequest certificate_request = create_certificate_request(request);
-  certificate_request.has_derived_serial = domain == TrustDomain::kEtcd;  // See etcd_crl.h.
-  const Credentials issued = issue_certificate(authority, certificate_request);
+  const Credentials issued = issue_certificate(authority, create_certificate_request(request));
   const CredentialFiles files = get_credential_files(output_directory, domain);
   fs::create_directories(output_directory);
   // They can be issued again, and a cluster of 1,000 nodes would wait for 2,000 syncs.
