@@ -156,7 +156,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A drained node accepts an s=KEY SRT caller, and closes it without any reason](bug-drained-node-accepts-srt-caller.md)
 - [An early backup turned a 4 s outage into 10 s of lost frames](bug-early-backup-loses-frames.md)
 - [Start codes inside a length-prefixed unit gave a black broadcast](bug-embedded-start-codes-black.md)
-- [A node with an empty disk accepted a revoked id](bug-empty-node-accepts-revoked-id.md)
+- [A node with an empty disk accepts a revoked id](bug-empty-node-accepts-revoked-id.md)
 - [One node with a new disk verified an emptied etcd](bug-empty-node-verifies-empty-etcd.md)
 - [`last_end` is wrong after a killed encoder](bug-end-cause-after-encoder-kill.md)
 - [`last_end` is wrong after a lost quorum](bug-end-cause-after-quorum-loss.md)
@@ -167,7 +167,6 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An ended playlist listed expired segments](bug-ended-playlist-lists-expired.md)
 - [Re-creation and recovery reused playlist URLs](bug-ended-playlist-reopens.md)
 - [A reload lost `EXT-X-ENDLIST` again](bug-endlist-disappears.md)
-- [Three erased cabinets pass as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
 - [etcd's NOSPACE alarm was not reported](bug-etcd-nospace-unreported.md)
 - [An idempotency key did not survive a rebuild of etcd](bug-etcd-rebuild-loses-idempotency.md)
 - [A clock that was behind kept controllers out of etcd](bug-etcd-rejects-certificate-when-clock-is-behind.md)
@@ -175,7 +174,6 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An excluded replica deleted the last copy of listed segments](bug-excluded-replica-deletes-last-copy.md)
 - [Segments stayed on disk after a brief I/O error](bug-failed-deletion-never-retried.md)
 - [A replica with a full disk acquired an off-air frame log 40 times a second](bug-failed-disk-lease-churn.md)
-- [Another cluster's backup adds its entries](bug-foreign-backup-adds-entries.md)
 - [Another cluster's data directory overwrote channels](bug-foreign-directory-overwrites-cluster.md)
 - [A session that the replicas had forgotten began again at frame 0](bug-forgotten-session-restarts.md)
 - [A large gzip playlist got status 200 and no body](bug-gzip-rewind-wrong-offset.md)
@@ -202,11 +200,11 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A rendition that was paused at `channel end` never ended](bug-known-paused-rendition-never-ends.md)
 - [A merge with a rolled-back disk dropped acknowledged frames](bug-known-rolled-back-merge.md)
 - [A surge on slow uplinks stalls another channel](bug-known-slow-uplink-surge.md)
-- [A late cookie request delayed a peer handshake](bug-late-cookie-request-delays-handshake.md)
 - [Piped fragmented MP4 lost a third of its audio](bug-late-audio-becomes-silence.md)
 - [With a late backup, transcoded renditions omit a session's last pictures](bug-late-backup-drops-last-pictures.md)
 - [A late backup lost frames when the main publisher disconnected](bug-late-backup-loses-frames.md)
 - [The switch to a late backup removes source from joins (partly fixed)](bug-late-backup-unlists-source.md)
+- [A late cookie request delayed a peer handshake](bug-late-cookie-request-delays-handshake.md)
 - [Concurrent drains passed the cabinet guard](bug-lifecycle-guard-race.md)
 - [Live fragmented MP4 loses audio if its audio fragments are longer than its video's](bug-long-audio-fragments-become-silence.md)
 - [A looped open-GOP excerpt lost pictures at each repetition](bug-loop-open-gop-freezes.md)
@@ -216,7 +214,6 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Parts' durations are wrong at 2 fps and below](bug-low-frame-rate-part-durations.md)
 - [A reload with a low `_HLS_msn` can go backwards](bug-low-msn-goes-backwards.md)
 - [A reconnecting main publisher discarded a late backup's frames](bug-main-reconnect-defeats-late-backup.md)
-- [Two parsers of untrusted input were unconfined](bug-media-processes-unconfined.md)
 - [After a merge of two intact disks, the old playlist stays at 503 if the third disk was replaced](bug-merge-blocks-retained-playlists.md)
 - [After a merge, a channel lacked its third copy for the retention period](bug-merge-delays-third-copy.md)
 - [A merge off air still empties rewind if nobody ran `channel end`](bug-merge-empties-rewind-without-end.md)
@@ -257,7 +254,6 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
 - [An immediate RTMP reconnection loses the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
-- [A rebuilt etcd revives a deleted channel while its witnesses are off](bug-rebuilt-etcd-revives-deleted-channel.md)
 - [After `channel recover` on air, listed parts of the unfinished segment answer 503](bug-recover-open-parts-503.md)
 - [After `channel recover`, listed parts answered 503](bug-recover-parts-503.md)
 - [Recovery was refused without end after accept-store](bug-recover-refused-after-accept-store.md)
@@ -292,7 +288,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A revoked backup stayed on air](bug-revoked-backup-stays-on-air.md)
 - [A revoked controller still answered commands](bug-revoked-controller-answers-cli.md)
 - [A revoked controller's list blocked every command](bug-revoked-controller-list-blocks-commands.md)
-- [A revoked controller could write to etcd](bug-revoked-controller-writes-etcd.md)
+- [A revoked controller can write to etcd](bug-revoked-controller-writes-etcd.md)
 - [A rewind playlist changed entries that it still listed](bug-rewind-entry-changes.md)
 - [Off air, rewind omitted retained segments, and listed expired ones](bug-rewind-omits-retained.md)
 - [A rewind playlist's start went backwards between nodes](bug-rewind-start-goes-backwards.md)
@@ -328,10 +324,10 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [One wrong timestamp delayed the video permanently](bug-timestamp-outlier-desynchronizes.md)
 - [Tiny frames stalled a node](bug-tiny-frames-move-leases.md)
 - [Two cabinets that reach only each other are ready](bug-two-cabinets-are-ready.md)
-- [Two etcd clusters confirm conflicting changes](bug-two-etcd-clusters-confirm-conflict.md)
 - [Unacknowledged frames that outages still cost](bug-unacknowledged-frames-in-outages.md)
 - [Unbounded waits, and wrong assumptions about etcd](bug-unbounded-waits-and-etcd-mismatches.md)
 - [An undetected rollback made all of a controller's writes fail](bug-undetected-etcd-rollback.md)
+- [Unfinished attempts](bug-unfinished-attempts.md)
 - [One unreadable segment blocked the backfill of all older ones](bug-unreadable-segment-blocks-backfill.md)
 - [A local cluster could not restart after an interrupted removal](bug-up-fails-after-interrupted-remove.md)
 - [A local cluster could not restart after a revocation](bug-up-fails-after-revoke.md)
@@ -340,7 +336,6 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Upgraded nodes deleted segments after 600 s](bug-upgrade-shortens-retention.md)
 - [A node that is down during the upgrade from 0.2.0 stalls its channels until a merge](bug-upgrade-with-node-down-stalls.md)
 - [Viewers could multiply the work of the protocol thread](bug-viewers-multiply-rewind-playlists.md)
-- [Unfinished attempts](bug-unfinished-attempts.md)
 - [One waiting backup saturated the protocol thread](bug-waiting-backup-freezes-node.md)
 - [`vmesh watch` verified nothing after a `channel end`](bug-watch-after-channel-end.md)
 - [One crash of a worker committed black pictures](bug-worker-crash-commits-black.md)

@@ -13,3 +13,5 @@ Only a successful write renewed the 30 s timeout, and a socket becomes writable 
 
 The guess that this was the script's cause was wrong: it still gets 705,257 bytes, at 16 and at 32 kbit/s. The client's receive window probably stays closed for over 30 s, which the server cannot tell
 from a client that has stopped. No capture has confirmed that.
+
+The change was reverted, because its test failed once under ThreadSanitizer on a saturated machine.

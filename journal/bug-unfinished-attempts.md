@@ -8,3 +8,4 @@ These commits are in the history, but their changes are not in the tree.
 | 0a17114 | CPU saturation, `--cpu-quota` seeds, a pause beside an idle node, timestamp bursts | Seed 98 newly fails P15. Its last edit was not compiled, and no cluster test ran |
 | 6aae618 | Closed, ended and forgotten sessions | Unfinished, with no recorded test result |
 | 9913306 | Playlists after a merge or a recovery, and a moved replica | Incomplete, and never compiled |
+| ffe071a, 5448849, 1387b9f | Revocations at etcd and at an empty node; confinement of media processes | Reverted. Four release tests found an unexpected directory after a refused command, and at least four cluster tests failed under each sanitizer, undiagnosed |
