@@ -167,6 +167,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An ended playlist listed expired segments](bug-ended-playlist-lists-expired.md)
 - [Re-creation and recovery reused playlist URLs](bug-ended-playlist-reopens.md)
 - [A reload lost `EXT-X-ENDLIST` again](bug-endlist-disappears.md)
+- [Three erased cabinets pass as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
 - [etcd's NOSPACE alarm was not reported](bug-etcd-nospace-unreported.md)
 - [An idempotency key did not survive a rebuild of etcd](bug-etcd-rebuild-loses-idempotency.md)
 - [A clock that was behind kept controllers out of etcd](bug-etcd-rejects-certificate-when-clock-is-behind.md)
@@ -174,6 +175,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An excluded replica deleted the last copy of listed segments](bug-excluded-replica-deletes-last-copy.md)
 - [Segments stayed on disk after a brief I/O error](bug-failed-deletion-never-retried.md)
 - [A replica with a full disk acquired an off-air frame log 40 times a second](bug-failed-disk-lease-churn.md)
+- [Another cluster's backup adds its entries](bug-foreign-backup-adds-entries.md)
 - [Another cluster's data directory overwrote channels](bug-foreign-directory-overwrites-cluster.md)
 - [A session that the replicas had forgotten began again at frame 0](bug-forgotten-session-restarts.md)
 - [A large gzip playlist got status 200 and no body](bug-gzip-rewind-wrong-offset.md)
@@ -254,6 +256,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
 - [An immediate RTMP reconnection loses the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
+- [A rebuilt etcd revives a deleted channel while its witnesses are off](bug-rebuilt-etcd-revives-deleted-channel.md)
 - [After `channel recover` on air, listed parts of the unfinished segment answer 503](bug-recover-open-parts-503.md)
 - [After `channel recover`, listed parts answered 503](bug-recover-parts-503.md)
 - [Recovery was refused without end after accept-store](bug-recover-refused-after-accept-store.md)

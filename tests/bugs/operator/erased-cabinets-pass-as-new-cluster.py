@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""OPS-5: `channel list` must fail or list a channel that an intact node still has.
+
+Trigger: three cabinets lose every disk, and start without the fourth. Control: all four start.
+"""
+
+import shutil
+
+from harness import Cluster, run_test, wait_until
+
+
+def check_promise(program, root_directory, is_control):
+    cluster = Cluster(program, root_directory / "mesh").start_cluster("1,1,1,1")
+    cluster.create_channel("final")
+    path = cluster.directory / "c4-n1/data/directory"
+    wait_until(lambda: path.exists() and b"final" in path.read_bytes(), "the saved directory")
+    cluster.run_command("cluster", "down")
+    for process in cluster.list_processes():
+        if process["cabinet"] != "c4":
+            shutil.rmtree(process["data_directory"])
+        if process["role"] == "etcd":
+            cluster.start_process(process, "--initial-cluster-token=second")
+        elif process["cabinet"] != "c4" or is_control:
+            cluster.start_process(process)
+    wait_until(lambda: cluster.run_command("channel", "list", check=False).returncode == 0, "etcd")
+    return {"is_listed": True}, {"is_listed": "final" in cluster.list_channels()}
+
+
+if __name__ == "__main__":
+    run_test(check_promise)

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""P23: after etcd is emptied, a deleted channel's key must not publish.
+
+Trigger: the channel's replicas were off during the deletion, and the nodes that know it stay off.
+Control: all nodes start.
+"""
+
+import shutil
+import time
+
+from harness import Cluster, poll_until, publish_frames, run_test, wait_until
+
+
+def check_promise(program, root_directory, is_control):
+    cluster = Cluster(program, root_directory / "mesh").start_cluster("2,2,2")
+    key = cluster.create_channel("final")
+    replica_ids = cluster.run_json_command("channel", "show", "final")["replicas"]
+    node = cluster.get_process(replica_ids[0])
+    wait_until(lambda: publish_frames(node, "final", key, 60) == "accepted", "a broadcast")
+    key = cluster.run_json_command("channel", "rotate-key", "final")["stream_key"]  # Syncs them.
+    for node_id in replica_ids:
+        cluster.kill_process(node_id)
+    cluster.run_command("channel", "delete", "final")
+    cluster.run_command("cluster", "down")
+    for process in cluster.list_processes():
+        if process["role"] == "etcd":
+            shutil.rmtree(process["data_directory"])
+            cluster.start_process(process, "--initial-cluster-token=second")
+        elif process["role"] == "controller" or process["id"] in replica_ids or is_control:
+            cluster.start_process(process)
+    wait_until(lambda: cluster.run_command("channel", "list", check=False).returncode == 0, "etcd")
+    time.sleep(3)  # A node gets changes with its next report.
+    is_accepted = poll_until(lambda: publish_frames(node, "final", key, 60) == "accepted", 10)
+    return {"is_accepted": False}, {"is_accepted": bool(is_accepted)}
+
+
+if __name__ == "__main__":
+    run_test(check_promise)
