@@ -19,3 +19,6 @@ A pure clock jump or pause exactly at such a GOP's start now loses its leading B
 
 The first version also covered intra refresh, and failed `ClockJumpAtARecoveryPointLosesNoPicture`: a wrong guess there loses a whole refresh period. So two cases remain: intra refresh with
 repeating counters, and a splice that removes exactly a period of the counters, such as eight GOPs of 60.
+
+The check at pauses was undone, with its two test cases. A model that tested the fix showed that a 300 ms pause before such a GOP then lost its intact leading pictures. A missing GOP without a jump thus remains open.
+Next: at a pause, use only counters that do not continue.

@@ -205,9 +205,9 @@ bool Timeline::restores_synchronization(const Track& track, const Track& other, 
 Timeline::Timing Timeline::map_video(const Packet& packet, Ticks time, bool has_new_offset) {
   const PictureTime input{time, packet.composition_offset};
   min_composition_offset_ = std::min(min_composition_offset_, packet.composition_offset);
-  const Ticks step = time - video_.next_time.value_or(time);
   if (video_.next_time) {
     // A real pause reaches the presentation times first, or has audio.
+    const Ticks step = time - *video_.next_time;
     const bool follows_pause =
         time <= max_presentation_time_ + kMaxRoundingError ||
         audio_.next_time.value_or(0) - audio_.gap_duration > *video_.next_time + kMaxSkew;
@@ -225,7 +225,7 @@ Timeline::Timing Timeline::map_video(const Packet& packet, Ticks time, bool has_
   const PictureTime output = retimer_.map_picture(input, packet.is_keyframe);
   return {.time = output.time,
           .composition_offset = output.composition_offset,
-          .follows_jump = has_new_offset || std::abs(step) > kMinStep};
+          .follows_jump = has_new_offset};
 }
 
 // The estimate is the mean of the intervals near the median, so a dropped frame does not affect it.

@@ -43,7 +43,7 @@ class Timeline {
     Ticks composition_offset = 0;
     // Audio is timed by sample count, and dropped while that is over 60 ms ahead of the timestamps.
     bool is_dropped = false;
-    bool follows_jump = false;  // Video only. A pause or a step back counts too.
+    bool follows_jump = false;  // Video only.
   };
   // Removes the oldest packet, which must exist. With `may_wait`, returns nothing instead if its
   // time depends on later packets.
