@@ -70,6 +70,18 @@ TEST_F(PlaylistLifetimeTest, EndedPlaylistExpiresBeforeItsSegments) {
   EXPECT_EQ(fetch_playlist("source").status, 410);
 }
 
+TEST_F(PlaylistLifetimeTest, EndedPlaylistStaysForTheRetentionBesideShortSegments) {
+  config.set_retention_ms(60'000);
+  start_stream();
+  end_broadcast();
+  for (int index = 0; index < 75; ++index) {
+    begin_session(1);  // With the request, 1.2 s for each segment.
+    const int status = fetch_playlist("source").status;
+    ASSERT_THAT(status, testing::AnyOf(200, index < 49 ? 200 : 410)) << index;
+  }
+  EXPECT_EQ(fetch_playlist("source").status, 410);
+}
+
 TEST_F(PlaylistLifetimeTest, CachedSegmentExpires) {
   config.set_retention_ms(10'000);
   start_stream();

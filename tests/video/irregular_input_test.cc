@@ -86,6 +86,38 @@ std::string create_srt_payloads(const std::string& stream, int lost_picture_inde
   return payloads;
 }
 
+// Keeps the timestamps of every picture whose index is a multiple of `interval`.
+std::string remove_timestamps(std::string stream, std::size_t interval) {
+  for (std::size_t offset = 0, count = 0; offset < stream.size(); offset += kPacketSize) {
+    if (stream.compare(offset, 3, "\x47\x41\0"s) != 0 || count++ % interval == 0) continue;
+    const std::size_t header = stream.find("\0\0\1\xe0"s, offset);
+    stream[header + 7] = 0;
+    std::fill_n(&stream[header + 9], stream[header + 8], '\xff');
+  }
+  return stream;
+}
+
+// Removes timing_info from each SPS that libx264 wrote, and pads the SPS with zero bytes.
+std::string remove_timing_info(std::string stream, int fps) {
+  const std::string timing_info = fmt::format("1{:032b}{:032b}", 1, 2 * fps);
+  const std::string start_code = "\0\0\1\x67"s;
+  for (auto start = stream.find(start_code); start != std::string::npos;
+       start = stream.find(start_code, start)) {
+    start += start_code.size();
+    const std::size_t size = stream.find("\0\0\0\1"s, start) - start;
+    std::string bits;
+    for (std::size_t index = start; index < start + size; ++index) {
+      if (stream.compare(index - 2, 3, "\0\0\3"s) == 0) continue;
+      bits += fmt::format("{:08b}", static_cast<std::uint8_t>(stream[index]));
+    }
+    bits.replace(bits.find(timing_info), timing_info.size() + 1, "0").resize(8 * size, '0');
+    for (std::size_t index = 0; index < size; ++index) {
+      stream[start + index] = static_cast<char>(std::stoi(bits.substr(8 * index, 8), nullptr, 2));
+    }
+  }
+  return stream;
+}
+
 class IrregularInputTest : public PipelineTest {
  protected:
   // Returns the frames of about three loops of the file `name`.
@@ -128,6 +160,34 @@ TEST_F(IrregularInputTest, FragmentedMp4KeepsAllItsAudio) {
     run_ffmpeg("-i in.flv -c copy -movflags frag_keyframe+empty_moov" + flags + " in.mp4");
     Pipeline channel;
     channel.publish_session(demux_file("in.mp4"));
+    expect_sound(write_segments(channel.encode_rendition(kSource)), "in.mp4");
+  }
+}
+
+TEST_F(IrregularInputTest, LiveMp4WaitsForTheTrackWithLongerFragments) {
+  encode_input(create_video_input(4) + create_audio_input(4) + "-g 15 -sc_threshold 0", "in.flv");
+  run_ffmpeg(
+      "-i in.flv -c copy -movflags frag_keyframe+empty_moov+separate_moof+default_base_moof "
+      "in.mp4");
+  const std::string file = run_command("cat in.mp4");
+  for (const char late_track_id : {'\1', '\2'}) {
+    std::string early;
+    std::string late;
+    std::string* output = &early;
+    for (std::string_view rest = file; !rest.empty();) {
+      const std::string_view box = rest.substr(0, ByteReader(rest, "a box").read_integer(4));
+      if (box.substr(4).starts_with("moof")) {
+        output = box[box.find("tfhd") + 11] == late_track_id ? &late : &early;
+      }
+      *output += box;
+      rest.remove_prefix(box.size());
+    }
+    write_input("early", early);
+    write_input("late", late);
+    const Frames frames = demux_output("cat early; sleep 1.5; cat late", "");
+    expect_video(frames, "in.mp4");
+    Pipeline channel;
+    channel.publish_session(frames);
     expect_sound(write_segments(channel.encode_rendition(kSource)), "in.mp4");
   }
 }
@@ -436,17 +496,27 @@ TEST_F(IrregularInputTest, SegmentThatEndsAtAPartBoundaryOverlapsNoDecodingTime)
 
 TEST_F(IrregularInputTest, BFramesKeepTheirOrderIfOnlySomePicturesHaveTimestamps) {
   encode_input(create_video_input(3) + "-g 20 -sc_threshold 0 -b_strategy 0");
-  std::string stream = run_command("cat in.ts");
-  for (std::size_t offset = 0, count = 0; offset < stream.size(); offset += kPacketSize) {
-    if (stream.compare(offset, 3, "\x47\x41\0"s) != 0 || count++ % 5 == 0) continue;
-    const std::size_t header = stream.find("\0\0\1\xe0"s, offset);
-    stream[header + 7] = 0;
-    std::fill_n(&stream[header + 9], stream[header + 8], '\xff');
-  }
-  write_input("sparse.ts", stream);
+  write_input("sparse.ts", remove_timestamps(run_command("cat in.ts"), 5));
   EXPECT_NO_THROW(expect_video(demux_file("sparse.ts"), "in.ts"));
   run_ffmpeg("-i in.ts -c copy -f vob in.vob");
   EXPECT_NO_THROW(expect_video(demux_file("in.vob"), "in.ts"));
+}
+
+TEST_F(IrregularInputTest, SparseTimestampsGiveTheFrameRateIfTheSpsHasNone) {
+  for (const int fps : {10, 60}) {
+    encode_input(create_video_input(2, std::to_string(fps)) +
+                 "-g 20 -sc_threshold 0 -b_strategy 0");
+    const std::string stream = remove_timing_info(run_command("cat in.ts"), fps);
+    write_input("sparse.ts", remove_timestamps(stream, 6));
+    const Frames expected = demux_file("in.ts");
+    const Frames frames = demux_file("sparse.ts");
+    ASSERT_EQ(frames.size(), expected.size());
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      const pb::VideoPacket& video = expected[index].video();
+      ASSERT_EQ(frames[index].video().dts(), video.dts()) << fps << ' ' << index;
+      ASSERT_EQ(frames[index].video().composition_offset(), video.composition_offset()) << index;
+    }
+  }
 }
 
 }  // namespace

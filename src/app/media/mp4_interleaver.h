@@ -22,7 +22,7 @@ class Mp4Interleaver {
 
   // `packet` is of a selected stream. All packets have the same time base.
   void add_packet(Packet packet);
-  // Returns null if there is no packet, or if an earlier one may follow. May block for 100 ms.
+  // Returns null if there is no packet, or if an earlier one may follow. May block for 5 s.
   [[nodiscard]] Packet pop_packet(bool is_finished);
 
  private:
@@ -32,12 +32,13 @@ class Mp4Interleaver {
   };
   struct Track {
     std::deque<Entry> entries;
-    std::int64_t position = -1;  // Of the last packet in the input.
+    std::int64_t position = -1;         // Of the last packet in the input.
+    std::int64_t dts = AV_NOPTS_VALUE;  // Of that packet.
+    bool is_paused = false;             // It has had no packet since a wait for it timed out.
   };
 
-  // `track` has no entry, and the other one has had one since `wait_start_time`.
-  [[nodiscard]] bool awaits_packet(AVStream& stream, const Track& track,
-                                   MonotonicTime wait_start_time);
+  // `track` has no entry, and the other one starts with `next`.
+  [[nodiscard]] bool awaits_packet(AVStream& stream, Track& track, const Entry& next);
 
   const AVFormatContext& context_;
   const StreamInput* input_;

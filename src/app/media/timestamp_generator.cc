@@ -5,6 +5,8 @@ extern "C" {
 }
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "codec/media_config.h"
 
@@ -12,6 +14,9 @@ namespace vmesh::media {
 namespace {
 
 constexpr std::size_t kMaxReorderDepth = 16;
+// MPEG-TS requires a timestamp every 0.7 s. A longer interval is a pause or a jump.
+constexpr std::int64_t kMaxTimestampInterval = 2 * codec::kTicksPerSecond;
+constexpr std::size_t kMaxUntimedCount = 256;
 
 std::int64_t get_duration(const AVPacket& packet) {
   return packet.duration > 0 ? std::min(packet.duration, codec::kMaxCompositionOffset)
@@ -32,6 +37,38 @@ TimestampGenerator::TimestampGenerator(const AVInputFormat& format, const AVCode
 }
 
 std::vector<Packet> TimestampGenerator::add_packet(Packet packet) {
+  if (has_time_ && packet->pts == AV_NOPTS_VALUE && packet->duration <= 0 &&
+      untimed_packets_.size() < kMaxUntimedCount) {
+    untimed_packets_.push_back(std::move(packet));
+    return {};
+  }
+  std::vector<Packet> packets =
+      release_untimed_packets(packet->dts != AV_NOPTS_VALUE ? packet->dts : packet->pts);
+  std::ranges::move(assign_times(std::move(packet)), std::back_inserter(packets));
+  return packets;
+}
+
+std::vector<Packet> TimestampGenerator::flush_packets() {
+  std::vector<Packet> packets = release_untimed_packets(AV_NOPTS_VALUE);
+  std::ranges::move(release_packets(0), std::back_inserter(packets));
+  return packets;
+}
+
+std::vector<Packet> TimestampGenerator::release_untimed_packets(std::int64_t next_dts) {
+  if (untimed_packets_.empty()) return {};
+  if (next_dts > last_time_ && next_dts <= last_time_ + kMaxTimestampInterval) {
+    measured_duration_ = (next_dts - last_time_) / (std::ssize(untimed_packets_) + 1);
+  }
+  if (measured_duration_ > 0) next_time_ = last_time_ + measured_duration_;
+  std::vector<Packet> packets;
+  for (Packet& packet : std::exchange(untimed_packets_, {})) {
+    packet->duration = measured_duration_;
+    std::ranges::move(assign_times(std::move(packet)), std::back_inserter(packets));
+  }
+  return packets;
+}
+
+std::vector<Packet> TimestampGenerator::assign_times(Packet packet) {
   const bool is_idr = (packet->flags & AV_PKT_FLAG_KEY) != 0 && read_keyframe(*packet);
   if (!is_sparse_) {
     lacks_pts_ |= is_raw_ || packet->pts == AV_NOPTS_VALUE;
@@ -48,6 +85,7 @@ std::vector<Packet> TimestampGenerator::add_packet(Packet packet) {
   }
   if (!is_raw_ && packet->dts != AV_NOPTS_VALUE) next_time_ = packet->dts;
   if (lacks_pts_ || is_sparse_) read_picture_order(*packet, is_idr);
+  last_time_ = next_time_;
   next_time_ += get_duration(*packet);
   packets_.push_back(std::move(packet));
   // Damaged order counts must not hold one picture, and all that follow it, without bound.

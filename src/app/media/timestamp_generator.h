@@ -26,9 +26,12 @@ class TimestampGenerator {
   // Returns the packets whose times are now known, in decoding order. Throws H264Reader's errors.
   [[nodiscard]] std::vector<Packet> add_packet(Packet packet);
   // Returns the remaining packets.
-  [[nodiscard]] std::vector<Packet> flush_packets() { return release_packets(0); }
+  [[nodiscard]] std::vector<Packet> flush_packets();
 
  private:
+  // Spaces untimed_packets_ evenly before `next_dts`, which may be AV_NOPTS_VALUE.
+  [[nodiscard]] std::vector<Packet> release_untimed_packets(std::int64_t next_dts);
+  [[nodiscard]] std::vector<Packet> assign_times(Packet packet);
   // Returns true for an IDR picture.
   bool read_keyframe(const AVPacket& packet);
   void read_picture_order(AVPacket& packet, bool is_idr);
@@ -56,6 +59,10 @@ class TimestampGenerator {
   std::int64_t next_time_ = 0;
   std::int64_t presentation_delay_ = 0;
   bool has_time_ = false;  // A sparse stream has had a timestamp.
+  // Packets of a sparse stream without a frame rate, which wait for the next timestamp.
+  std::vector<Packet> untimed_packets_;
+  std::int64_t last_time_ = 0;          // The decoding time of the packet before them.
+  std::int64_t measured_duration_ = 0;  // Of a packet between the last two timestamps, or 0.
 
   std::multiset<std::int64_t> future_dts_;
   std::optional<std::int64_t> last_dts_;

@@ -126,6 +126,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
     add_to_window(step.segment->info());
+    remove_expired_playlists(step.segment->info().sequence(), record.chunk().retention_floor());
     trim_history(*live_edge_.mutable_history(), get_retention(get_config()),
                  record.chunk().retention_floor());
   }
@@ -246,15 +247,21 @@ void SegmentAssembler::add_skipped_range(Sequence end) {
   if (ranges.size() > kMaxSkippedRangeCount) ranges.DeleteSubrange(0, 1);
 }
 
+void SegmentAssembler::remove_expired_playlists(Sequence sequence, Sequence retention_floor) {
+  const Sequence min_segment_count = kWindowSegmentCount + get_retention(get_config()) / 2s;
+  for (auto& ended = *live_edge_.mutable_ended(); !ended.empty(); ended.DeleteSubrange(0, 1)) {
+    // Segments can be short, so only the floor proves that the retention has passed.
+    const pb::LiveEdge& successor = ended.size() > 1 ? ended[1] : live_edge_;
+    if (sequence < ended[0].next_sequence() + min_segment_count ||
+        retention_floor <= successor.first_sequence()) {
+      return;
+    }
+  }
+}
+
 void SegmentAssembler::add_to_window(const pb::SegmentInfo& info) {
-  const Duration retention = get_retention(get_config());
   auto& window = *live_edge_.mutable_window();
   *window.Add() = info;
-  while (!live_edge_.ended().empty() && info.sequence() >= live_edge_.ended(0).next_sequence() +
-                                                               kWindowSegmentCount +
-                                                               retention / 2s) {
-    live_edge_.mutable_ended()->DeleteSubrange(0, 1);
-  }
   std::uint64_t duration_us = 0;
   for (const pb::SegmentInfo& entry : window) duration_us += entry.duration_us();
   while (window.size() > kMaxWindowSegmentCount ||

@@ -53,6 +53,8 @@ class SegmentAssembler {
   void add_skipped_range(Sequence end);
   void add_ended_playlist(bool is_paused);
   void end_paused_playlists();
+  // `sequence` is of the newest segment.
+  void remove_expired_playlists(Sequence sequence, Sequence retention_floor);
   void add_to_window(const pb::SegmentInfo& info);
 
   const Directory* directory_;
