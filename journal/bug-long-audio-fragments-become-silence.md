@@ -1,8 +1,15 @@
-# Live fragmented MP4 loses audio if its audio fragments are longer than its video's
+# Live fragmented MP4 lost audio if its tracks had fragments of different lengths
 
-- **A user sees:** 52 audio packets (1.1 s of 12 s) are missing. `vmesh publish --input -` exits 0.
-- **Promise:** P26, VID-1, and "The tracks of a fragment are interleaved". The open `late_rtmp_audio_becomes_silence` names only RTMP and SRT.
-- **Trigger:** video fragments every 2 s and audio fragments every 3 s, in real time. Stock GStreamer 1.22 (`mp4mux streamable=true fragment-duration=3000`, 2 s GOP) lost 51 packets at the same positions; `fragment-duration=1000` did not.
-- **Cause (read):** `Mp4Interleaver::awaits_packet` waits for the other track only until the pipe is idle for 100 ms, or 500 ms in all. Silence then replaces the late audio.
-- **Frequency:** 2 of 2 runs. **Control:** both tracks every 2 s, holds.
-- **0.3.0:** the same. **Rank:** 2.
+Found by a model that tested clients; 0.3.0 has it too. GStreamer's `mp4mux fragment-duration=3000` with a 2 s GOP lost 51 audio packets in 12 s. The reverse case, 4 s of video with 1 s of audio,
+turned up during the fix: it gave 18 black pictures and a repeated one.
+
+**Cause.** `Mp4Interleaver` waited for the other track only until the pipe was idle for 100 ms. The packager then filled the gap, and the late packets had no place.
+
+**Fix.** A packet that leads the other track by over 0.5 s waits up to 5 s for it. After that timeout the track counts as paused until its next packet. Unlike RTMP, MP4 declares its tracks and is sent in fragments, so a late track is
+far likelier than a pause.
+
+**Test.** `IrregularInputTest.LiveMp4WaitsForTheTrackWithLongerFragments`, for each track, fails with the earlier program. `video/long-audio-fragments-become-silence` passes.
+
+**Cost.** A real pause of one track in piped MP4 stalls the other once, for 5 s. Fragments whose lengths differ by more than that still lose media.
+
+**Mistakes.** The first test passed without the fix, because the fixture's `-movflags faststart` overrode its fragmentation. The second compared serialized frames, but the grouping of audio packets may differ with timing.

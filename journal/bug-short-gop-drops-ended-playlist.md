@@ -1,17 +1,11 @@
-# Segments shorter than 2 s remove an ended playlist before its retention ends
+# Segments shorter than 2 s removed an ended playlist before its retention ended
 
-**What a user sees.** With no fault, the replay of an ended broadcast answers 503 `rendition_shed` while its segments still answer 200. With `--retention 70s` that starts 63 s into the next broadcast. By the formula below, it is 459 s with the default of 600 s.
+Found by a model that checked a recorded history; 0.3.0 has it too. With `--retention 70s` and a next broadcast with 1.5 s GOPs, the ended playlist answered 503 `rendition_shed` after 63 s, while its segments answered 200.
 
-**Promise.** `docs/playback.md`: "An ended playlist stays for the retention after the next broadcast begins, and then gets 410" (PLAY-10, PLAY-4, REW-1).
+**Cause.** `SegmentAssembler` removed an ended playlist after `retention / 2s` later segments, whatever their duration.
 
-**Trigger.** `channel end`, and then a broadcast whose segments are shorter than 2 s; here, RTMP with a keyframe every 1.5 s.
+**Fix.** It also waits until the retention floor in the log has passed the first segment of the next name. The count stays as a second condition: the log's floor rises 2.5 s before the one that makes the playlist answer 410, so the floor alone could leave a gap of 503.
 
-**Cause.** `SegmentAssembler::add_to_window` (`src/protocol/log/segment_assembler.cc`) deletes `ended(0)` after `kWindowSegmentCount + retention / 2s` later segments, whatever their duration. `is_playlist_expired` is still false, so `decide_playlist` answers as for a shed rendition.
+**Test.** `PlaylistLifetimeTest.EndedPlaylistStaysForTheRetentionBesideShortSegments` failed before the fix. `ingest/short_gop_drops_ended_playlist` passes.
 
-**Frequency.** 2 of 2 runs.
-
-**Control.** With a keyframe every 2 s, the playlist answers 200 for the whole retention.
-
-**Release 0.3.0.** Has it too (one run).
-
-**Rank.** 2.
+**Cost.** Notices carry such a playlist for longer.

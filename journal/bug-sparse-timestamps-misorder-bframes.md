@@ -20,4 +20,4 @@ One parsed slice header per picture. Only a picture without a timestamp waits.
 
 ## Alternatives, mistakes and what remains
 
-Without a frame rate in the SPS, the interval between two timestamps is filled at 30 fps.
+Without a frame rate in the SPS, it filled the interval between two timestamps at 30 fps, which was [another bug](bug-sparse-timestamps-without-frame-rate.md).

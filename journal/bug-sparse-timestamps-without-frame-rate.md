@@ -1,8 +1,13 @@
-# Sparse MPEG-TS timestamps misorder pictures if the SPS has no frame rate
+# Sparse MPEG-TS timestamps misordered pictures if the SPS had no frame rate
 
-- **A user sees:** transcoded renditions show frames `0-7 12-13 8 14 9 15 ...` throughout. `vmesh publish` exits 0.
-- **Promise:** P26, VID-8. This is `sparse-timestamps-misorder-bframes` by another route.
-- **Trigger:** 60 fps with B-frames, a timestamp every 0.2 s, and no `timing_info` (optional) in the SPS. The script edits ffmpeg's output to get this.
-- **Cause (read):** `get_duration` in `timestamp_generator.cc` assumes 1/30 s, and never learns the rate from the timestamps that are present. Derived times pass the next real one. In `vmesh-media demux` alone, 25 fps field pictures are misordered too.
-- **Frequency:** 2 of 2 runs. **Control:** with `timing_info`, holds.
-- **0.3.0:** fails too. **Rank:** 2.
+Found by a model that tested clients; 0.3.0 has it too. At 60 fps with B-frames, a timestamp every 0.2 s and no `timing_info`, transcoded renditions showed `0-7 12-13 8 14 9 15`.
+
+**Cause.** `TimestampGenerator` assumed 1/30 s for a picture without a duration, so derived times passed the next real one.
+
+**Fix.** A picture with neither a timestamp nor a duration waits for the next timestamp, and the waiting pictures divide the interval evenly. At a jump, after 256 pictures and at the end, they take the last measured duration.
+
+**Test.** `IrregularInputTest.SparseTimestampsGiveTheFrameRateIfTheSpsHasNone`, at 10 and 60 fps, failed before the fix. `video/sparse-timestamps-without-frame-rate` passes.
+
+**Cost.** Only such streams are delayed, by one interval between timestamps (at most 0.7 s in valid MPEG-TS).
+
+**Rejected.** Learning the rate without waiting would still misorder the pictures before the second timestamp.
