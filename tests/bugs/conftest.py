@@ -3,6 +3,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).parent
 LIBRARY_NAMES = {
     "check_history",
+    "etcd_access",
     "generate_history",
     "harness",
     "ingest_harness",

@@ -163,3 +163,26 @@ def test_new_cluster_restores_a_backup_of_release_0_3_0(unstarted_cluster):
     cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
     cluster.run_command("cluster", "restore", "--from", RELEASE_0_3_0 / "backup.json")
     check_state_of_release_0_3_0(cluster)
+
+
+def test_up_adds_the_revocation_list_of_etcd_to_an_earlier_directory(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+    cluster.stop()
+    manifest_path = cluster.directory / "cluster.json"
+    manifest = json.loads(manifest_path.read_text())
+    for process in manifest["processes"]:
+        process["argv"] = [text for text in process["argv"] if "-crl-file=" not in text]
+    manifest_path.write_text(json.dumps(manifest))
+    for path in cluster.directory.glob("*/controller.toml"):
+        lines = path.read_text().splitlines(keepends=True)
+        path.write_text("".join(line for line in lines if "etcd_crl_file" not in line))
+        path.with_name("etcd.crl").unlink()
+
+    cluster.start(cabinet_sizes="1,1,1")
+    crl_path = cluster.directory.resolve() / "c2-controller/etcd.crl"
+    member = next(process for process in cluster.processes if process["id"] == "c2-etcd")
+    argv = Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")
+    assert {f"--client-crl-file={crl_path}", f"--peer-crl-file={crl_path}"} <= set(argv)
+    cluster.run_command("credentials", "revoke", "c1-controller")
+    serial = hashlib.sha256(b"c1-controller").digest()[:16]
+    wait_until(lambda: serial in crl_path.read_bytes(), "the serial number of c1-controller")

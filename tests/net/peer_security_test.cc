@@ -288,5 +288,68 @@ TEST_F(PeerSecurityTest, ControllerSendsRevocationsToNodeThatLacksThem) {
             controller_revocations.get_digest());
 }
 
+// The receiver has just started, and reaches no controller. Only "stolen" lacks its own revocation.
+class RevocationBootstrapTest : public PeerSecurityTest {
+ public:
+  void start_nodes(RevocationState state) {
+    PeerTransportOptions options = create_peer_options("b", test::kLoopbackHost);
+    options.revocations = &revocations;
+    options.revocation_state = state;
+    receiver = std::make_unique<TestPeer>(io_context, options);
+    fleet_revocations.add_id("stolen");
+    nodes["stolen"] = create_sender("stolen");
+    for (const char* id : {"first", "second"}) {
+      options = create_peer_options(id, test::kLoopbackHost);
+      options.revocations = &fleet_revocations;
+      nodes[id] = create_sender(options);
+    }
+  }
+  // Sends in both directions until a message passes in either, or until `timeout`.
+  bool exchange_messages(const NodeId& id, Duration timeout) {
+    TestPeer& node = *nodes.at(id);
+    return run_until(
+        io_context,
+        [&] {
+          node.transport.send("b", Lane::kDatagram, create_numbered_message(1));
+          receiver->transport.send(id, Lane::kDatagram, create_numbered_message(2));
+          io_context.run_for(10ms);
+          return receiver->last_input.source == id || !node.numbers.empty();
+        },
+        timeout);
+  }
+  bool learn_revocation() {
+    return run_until(io_context, [&] {
+      exchange_messages("first", 10ms);
+      return revocations.contains("stolen");
+    });
+  }
+
+  security::RevocationList fleet_revocations;
+  std::map<NodeId, std::unique_ptr<TestPeer>> nodes;
+};
+
+TEST_F(RevocationBootstrapTest, NodeWithNewDiskAcceptsOnlyNodesThatAnotherHasNotRevoked) {
+  start_nodes(RevocationState::kUnknown);
+  EXPECT_FALSE(exchange_messages("stolen", 300ms));
+  ASSERT_TRUE(learn_revocation());
+  EXPECT_TRUE(exchange_messages("second", 10s));
+  EXPECT_FALSE(exchange_messages("stolen", 300ms));
+}
+
+TEST_F(RevocationBootstrapTest, ListOfAnotherNodeAppliesOnlyUntilControllerAnswers) {
+  start_nodes(RevocationState::kSaved);
+  EXPECT_TRUE(exchange_messages("first", 10s));
+  ASSERT_TRUE(learn_revocation());
+  EXPECT_THAT(revocations.get_ids(), IsEmpty());
+  const auto controller = create_sender("c", Role::kController);
+  pb::Message response;
+  response.mutable_control()->mutable_report_response()->set_degraded(true);
+  controller->transport.send("b", Lane::kStream, response);
+  EXPECT_FALSE(exchange_messages("stolen", 300ms));
+  response.mutable_control()->mutable_report_response()->set_degraded(false);
+  controller->transport.send("b", Lane::kStream, response);
+  EXPECT_TRUE(exchange_messages("stolen", 10s));
+}
+
 }  // namespace
 }  // namespace vmesh::net

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "security/cluster_credentials.h"
+#include "security/etcd_crl.h"
 #include "security/mutual_tls_context.h"
 
 namespace vmesh::cli {
@@ -23,6 +24,14 @@ void add_create_authority_command(CLI::App& parent) {
     security::create_cluster_authority(*directory);
     fmt::print("Created the authority in {}. Keep it off the cluster's hosts.\n", *directory);
   });
+}
+
+void add_create_crl_command(CLI::App& parent) {
+  const auto path = std::make_shared<std::string>();
+  CLI::App& command = *parent.add_subcommand(
+      "create-crl", "Create an empty revocation list for etcd, unless the file exists");
+  command.add_option("--out", *path, "The controller's etcd_crl_file")->required();
+  command.callback([path] { security::write_etcd_crl(*path); });
 }
 
 void add_issue_command(CLI::App& parent) {
@@ -92,9 +101,9 @@ void check_revocable_process(const std::vector<cluster::Process>& processes,
                 id);
   }
   if (process->role == cluster::kEtcdRole) {
-    throw Error("bad_option",
-                "id={} is an etcd member, and etcd does not read revocations; see docs/security.md",
-                id);
+    throw Error(
+        "bad_option",
+        "id={} is an etcd member; stop it, wait for its replacement, and add --unregistered", id);
   }
 }
 
@@ -132,6 +141,7 @@ void add_credentials_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("credentials", "Issue and revoke credentials");
   command.require_subcommand(1);
   add_create_authority_command(command);
+  add_create_crl_command(command);
   add_issue_command(command);
   add_revoke_command(command);
 }

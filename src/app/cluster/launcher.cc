@@ -131,6 +131,7 @@ void spawn_stopped_processes(const fs::path& directory, Manifest& manifest,
     } else if (is_selected(process)) {
       check_address_is_free(process);
       if (process.role != kEtcdRole) process.argv.at(0) = get_executable_path();
+      configure_etcd_revocations(directory, process);
       process.pid = spawn_process(process);
       started.push_back(process);
     }

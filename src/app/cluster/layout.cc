@@ -12,6 +12,7 @@
 
 #include "core/error.h"
 #include "security/cluster_credentials.h"
+#include "security/etcd_crl.h"
 #include "security/secret.h"
 
 namespace vmesh::cluster {
@@ -32,7 +33,7 @@ constexpr int kHttpThreadCount = 2;
 constexpr auto kAssignedKeys = std::to_array<std::string_view>(
     {"id", "cabinet", "slot", "host", "advertise_host", "data_directory", "peer_port", "http_port",
      "https_port", "ingest_port", "ingest_tls_port", "rtmp_port", "rtmps_port", "srt_port",
-     "admin_port"});
+     "admin_port", "etcd_crl_file"});
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);
@@ -159,10 +160,14 @@ void create_authorities(const fs::path& directory) {
                               security::create_authority("vmesh local cluster HTTPS"));
 }
 
-void write_cluster_credentials(const fs::path& directory, const Process& process) {
+security::CredentialRequest create_credential_request(const Process& process) {
   const auto role = security::parse_role(process.role).value_or(security::Role::kNode);
+  return {{role, process.id}, {process.host}};
+}
+
+void write_cluster_credentials(const fs::path& directory, const Process& process) {
   security::issue_cluster_credentials(get_authority_directory(directory),
-                                      {{role, process.id}, {process.host}},
+                                      create_credential_request(process),
                                       process.get_credentials_directory());
 }
 
@@ -200,6 +205,37 @@ void write_node_files(const Process& node, const security::Credentials& https_au
                   {"https_private_key_file", https_paths.private_key_file.string()},
                   {"controllers", controllers}},
       options);
+}
+
+// A cabinet's controller writes this file for the cabinet's etcd member. It is outside the
+// controller's data directory, because etcd refuses every connection while it is missing.
+fs::path get_crl_path(const Process& process) {
+  return process.get_directory().parent_path() /
+         fmt::format("{}-{}", process.cabinet, kControllerRole) / "etcd.crl";
+}
+
+// Returns false if the controller already has the setting.
+bool add_crl_setting(const Process& controller) {
+  toml::table table;
+  try {
+    table = toml::parse_file(get_config_path(controller).string());
+  } catch (const toml::parse_error&) {
+    return false;  // The controller reports the error.
+  }
+  if (!table.insert("etcd_crl_file", get_crl_path(controller).string()).second) return false;
+  write_config_file(controller, table);
+  return true;
+}
+
+// Returns false if the member already has the flags.
+bool add_crl_flags(Process& member) {
+  const fs::path path = get_crl_path(member);
+  fs::create_directories(path.parent_path());
+  security::write_etcd_crl(path);
+  const std::vector<std::string> flags = security::create_etcd_crl_flags(path);
+  if (std::ranges::count(member.argv, flags.front()) > 0) return false;
+  std::ranges::copy(flags, std::back_inserter(member.argv));
+  return true;
 }
 
 }  // namespace
@@ -251,6 +287,16 @@ void write_configuration(const fs::path& directory, const Manifest& manifest) {
     } else if (process.role == kNodeRole) {
       write_node_files(process, https_authority, controllers, manifest.spec.node_options);
     }
+  }
+}
+
+void configure_etcd_revocations(const fs::path& directory, Process& process) {
+  if (process.role == kNodeRole) return;
+  if (process.role == kEtcdRole ? add_crl_flags(process) : add_crl_setting(process)) {
+    // A certificate of release 0.3.0 has a random serial number, which no list covers.
+    security::renew_etcd_credentials(get_authority_directory(directory),
+                                     create_credential_request(process),
+                                     process.get_credentials_directory());
   }
 }
 

@@ -24,6 +24,11 @@ inline constexpr std::uint16_t kEtcdClientPort = 2379;
 // "bad_option", or as storage::File does.
 void write_configuration(const std::filesystem::path& directory, const Manifest& manifest);
 
+// Call it before each start of `process`. Makes a controller write, and an etcd member read, their
+// cabinet's revocation list, also in the directory of an earlier release. Throws as storage::File
+// does.
+void configure_etcd_revocations(const std::filesystem::path& directory, Process& process);
+
 // Gives `manifest` three etcd members with a new token, and the controllers their endpoints. Adds
 // members in place of those of removed cabinets.
 void configure_new_etcd(const std::filesystem::path& directory, Manifest& manifest);

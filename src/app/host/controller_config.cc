@@ -50,6 +50,9 @@ ControllerConfig read_controller_config(TomlTable& table) {
   settings.archive_retention = table.get_duration("archive_retention", settings.archive_retention);
   settings.rebalance_delay = table.get_duration("rebalance_delay", settings.rebalance_delay);
   config.etcd = read_etcd_config(table);
+  config.etcd.crl_file = table.get_path("etcd_crl_file");
+  if (config.etcd.crl_file.empty())
+    config.etcd.crl_file = config.process.data_directory / "etcd.crl";
   table.reject_unknown_keys();
   return config;
 }

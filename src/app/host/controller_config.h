@@ -15,6 +15,7 @@ struct EtcdConfig {
   std::vector<net::HttpAddress> endpoints;
   // The etcd executable. If it is empty, this controller never replaces a member.
   std::filesystem::path command;
+  std::filesystem::path crl_file;  // For the etcd member on this controller's host.
   std::uint16_t client_port = 2379;
   std::uint16_t peer_port = 2380;
   std::size_t member_count = 3;

@@ -8,6 +8,7 @@
 #include "core/session_end.h"
 #include "host/data_directory.h"
 #include "host/process_routes.h"
+#include "security/etcd_crl.h"
 #include "security/secret.h"
 #include "system/system.h"
 
@@ -18,6 +19,7 @@ using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
 constexpr Duration kStoreWarningInterval = 10s;
+constexpr Duration kCrlWriteInterval = 1s;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void ControllerServer::run() {
   process_.run([this] {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
     handle_input(Tick{});
+    update_etcd_crl();
     etcd_members_.handle_tick(core_.can_declare_failures());
   });
 }
@@ -195,6 +198,21 @@ void ControllerServer::execute_effect(ControllerEffect& effect) {
           [&](Event& event) { process_.report_event(event); },
       },
       effect);
+}
+
+void ControllerServer::update_etcd_crl() {
+  const security::RevocationList& list = process_.get_revocations().get_list();
+  if (crl_digest_ == list.get_digest() ||
+      !crl_throttle_.try_acquire(MonotonicClock::now(), kCrlWriteInterval)) {
+    return;
+  }
+  try {
+    security::write_etcd_crl(config_.etcd.crl_file, list.get_ids());
+    crl_digest_ = list.get_digest();
+  } catch (const std::exception& error) {
+    process_.report_event(
+        {.severity = Severity::kWarning, .name = "revocations_not_saved", .detail = error.what()});
+  }
 }
 
 void ControllerServer::report_store_result(const std::string& error) {

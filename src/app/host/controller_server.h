@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "control/controller_core.h"
 #include "etcd/etcd_client.h"
@@ -30,6 +31,7 @@ class ControllerServer {
   void handle_input(ControllerInput input);
   void execute_effect(ControllerEffect& effect);
   void report_store_result(const std::string& error);
+  void update_etcd_crl();
 
   const ControllerConfig config_;
   const security::MutualTlsPointer credentials_;
@@ -43,6 +45,8 @@ class ControllerServer {
   std::map<RequestId, net::AdminResponder> responders_;
   bool is_store_available_ = true;
   Throttle store_warning_throttle_;
+  std::optional<std::uint64_t> crl_digest_;  // Of the list in etcd_crl_file.
+  Throttle crl_throttle_;
 };
 
 }  // namespace vmesh::control

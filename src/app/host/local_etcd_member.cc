@@ -6,6 +6,8 @@
 #include <charconv>
 #include <utility>
 
+#include "security/etcd_crl.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -90,6 +92,8 @@ void LocalEtcdMember::start_process(const std::vector<EtcdMember>& members) {
       "--logger=zap",
       "--log-level=error"};
   std::ranges::copy(security::create_etcd_tls_flags(config_.process.credentials_directory),
+                    std::back_inserter(argv));
+  std::ranges::copy(security::create_etcd_crl_flags(config_.etcd.crl_file),
                     std::back_inserter(argv));
   const ChildProcess& process = process_.emplace(argv);
   report_event_({.name = "etcd_member_started",

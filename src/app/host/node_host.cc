@@ -49,6 +49,9 @@ NodeHost::NodeHost(const NodeConfig& config)
            .bind_host = config.process.bind_host,
            .credentials = credentials_,
            .revocations = &process_.get_revocations().get_list(),
+           // Only a controller registers a node, and it sends its revocations first.
+           .revocation_state =
+               core_.is_ready() ? net::RevocationState::kSaved : net::RevocationState::kUnknown,
            .on_handshake_started =
                [this](const NodeId& peer) { handle_input(PeerHandshakeStarted{peer}); }},
           [this](const NodeId& source, pb::Message message) {

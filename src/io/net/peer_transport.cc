@@ -84,7 +84,11 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       post_action([this, message] { on_message_(options_.self.id(), message); });
       return;
     }
-    if (is_revoked(destination)) return;
+    if (is_revoked(destination) || (!message.has_control() && !admit_node(destination))) return;
+    queue_message(destination, lane, message);
+  }
+
+  void queue_message(const NodeId& destination, Lane lane, const pb::Message& message) {
     std::string bytes = encode_message(message);
     if (lane == Lane::kDatagram && bytes.size() > kMaxDatagramMessageSize) lane = Lane::kStream;
     const std::size_t max_size = link::get_max_message_size(lane);
@@ -147,6 +151,21 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
  private:
   [[nodiscard]] bool is_revoked(std::string_view id) const {
     return options_.revocations->contains(id);
+  }
+
+  // Returns false while it is unknown whether `id` is revoked. Between nodes, a probe requests the
+  // receiver's revocations.
+  bool admit_node(const NodeId& id) {
+    if (bootstrap_.start_request(id)) {
+      pb::Message request;
+      request.mutable_control()->mutable_probe();
+      queue_message(id, Lane::kDatagram, request);
+    }
+    return bootstrap_.can_check_node(id);
+  }
+
+  [[nodiscard]] bool is_controller() const {
+    return options_.credentials->get_identity().role == security::Role::kController;
   }
 
   Peer& find_or_add_peer(const NodeId& id, const Endpoint& endpoint) {
@@ -282,6 +301,11 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return reject_input("peer_datagram_rejected", source,
                           fmt::format("bad_message: {} bytes are not a Message", bytes.size()));
     }
+    if (source.role == security::Role::kController) {
+      bootstrap_.handle_controller_message(message);
+    } else if (!is_controller() && !filter_node_message(peer->second, message)) {
+      return;
+    }
     if (!is_authorized(source.role, message)) {
       return reject_input("peer_message_unauthorized", source,
                           fmt::format("control_field={} needs a controller's certificate",
@@ -290,6 +314,16 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     if (message.has_revocations()) return merge_revocations(message.revocations());
     if (message.has_control()) send_missing_revocations(peer->second, message.revocation_digest());
     on_message_(source.id, std::move(message));
+  }
+
+  // For a message between two nodes. Returns false if it is consumed or dropped.
+  bool filter_node_message(Peer& peer, const pb::Message& message) {
+    if (message.has_revocations()) {
+      return !bootstrap_.handle_node_list(peer.id, message.revocations());
+    }
+    if (!message.control().has_probe()) return admit_node(peer.id);
+    if (bootstrap_.has_list()) send_revocations(peer);
+    return false;
   }
 
   [[nodiscard]] std::string encode_message(const pb::Message& message) const {
@@ -305,14 +339,18 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   // Nodes report and controllers exchange summaries every second, so a lost list is sent again.
   void send_missing_revocations(Peer& peer, std::uint64_t peer_digest) {
     const security::RevocationList& revocations = *options_.revocations;
-    if (peer_digest == revocations.get_digest() || revocations.get_ids().empty() ||
-        options_.credentials->get_identity().role != security::Role::kController ||
-        !peer.revocation_throttle.try_acquire(peer.last_use_time, kRevocationInterval)) {
-      return;
+    if (peer_digest != revocations.get_digest() && !revocations.get_ids().empty() &&
+        is_controller()) {
+      send_revocations(peer);
     }
+  }
+
+  void send_revocations(Peer& peer) {
+    if (!peer.revocation_throttle.try_acquire(peer.last_use_time, kRevocationInterval)) return;
+    const security::RevocationList::IdSet& ids = options_.revocations->get_ids();
     pb::Message message;
-    for (const std::string& id : revocations.get_ids()) message.mutable_revocations()->add_ids(id);
-    send(peer.id, Lane::kStream, message);
+    message.mutable_revocations()->mutable_ids()->Add(ids.begin(), ids.end());
+    queue_message(peer.id, Lane::kStream, message);
   }
 
   void merge_revocations(const pb::Revocations& revocations) {
@@ -365,6 +403,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   asio::io_context& io_context_;
   security::RevocationList default_revocations_;
   const PeerTransportOptions options_;
+  RevocationBootstrap bootstrap_{*options_.revocations, options_.revocation_state};
   const MessageHandler on_message_;
   const EventHandler on_event_;
   PeerStatistics statistics_;

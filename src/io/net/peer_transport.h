@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "net/revocation_bootstrap.h"
 #include "runtime/effects.h"
 #include "runtime/link_estimate.h"
 #include "security/mutual_tls_context.h"
@@ -22,6 +23,7 @@ struct PeerTransportOptions {
   // No traffic is exchanged with these ids. The transport adds those that controllers send it, and
   // on a controller sends them to each peer that has others. Outlives the transport. May be null.
   security::RevocationList* revocations = nullptr;
+  RevocationState revocation_state = RevocationState::kCurrent;
   Duration idle_timeout = 60s;
   // A new handshake then replaces the keys. AES-GCM is safe for 2^24.5 records of 16 KiB.
   std::uint64_t max_packets_per_key = std::uint64_t{1} << 23;

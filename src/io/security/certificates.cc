@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <string_view>
 
+#include "core/digest.h"
 #include "core/error.h"
 #include "security/openssl.h"
 #include "storage/file.h"
@@ -61,6 +62,19 @@ OpenSslPointer<X509> create_certificate(const std::string& common_name, EVP_PKEY
           X509_set_pubkey(value, key) == 1 && add_subject_entry(value, "CN", common_name),
       fmt::format("create a certificate for common_name={}", common_name));
   return certificate;
+}
+
+using SerialPointer = std::unique_ptr<ASN1_INTEGER, decltype(&ASN1_INTEGER_free)>;
+
+SerialPointer derive_serial(const std::string& common_name) {
+  constexpr int kSerialByteCount = 16;
+  const std::string digest = compute_sha256(common_name);
+  const OpenSslPointer<BIGNUM> number(
+      BN_bin2bn(reinterpret_cast<const unsigned char*>(digest.data()), kSerialByteCount, nullptr));
+  SerialPointer serial(number ? BN_to_ASN1_INTEGER(number.get(), nullptr) : nullptr,
+                       ASN1_INTEGER_free);
+  check_result(serial != nullptr, "derive a serial number");
+  return serial;
 }
 
 // `value` has the syntax of x509v3_config(5).
@@ -143,6 +157,9 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
   const auto key = generate_key();
   const auto certificate = create_certificate(request.common_name, key.get(), request.validity);
   X509* value = certificate.get();
+  check_result(!request.has_derived_serial ||
+                   X509_set_serialNumber(value, derive_serial(request.common_name).get()) == 1,
+               "set the serial number");
   const std::string& unit = request.organizational_unit;
   check_result(unit.empty() || add_subject_entry(value, "OU", unit), "set the subject");
   add_extension(value, issuer.get(), NID_basic_constraints, "critical,CA:FALSE");
@@ -152,6 +169,33 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
     add_extension(value, issuer.get(), NID_subject_alt_name, names);
   }
   return sign_certificate(value, key.get(), issuer.get(), issuer_key.get());
+}
+
+std::string create_crl(const std::vector<std::string>& common_names) {
+  const auto key = generate_key();
+  const auto issuer = create_certificate("vmesh revocations", key.get(), kAuthorityValidity);
+  ASN1_TIME* start_time = X509_getm_notBefore(issuer.get());
+  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> crl(X509_CRL_new(), X509_CRL_free);
+  check_result(crl && X509_CRL_set_version(crl.get(), X509_CRL_VERSION_2) == 1 &&
+                   X509_CRL_set_issuer_name(crl.get(), X509_get_subject_name(issuer.get())) == 1 &&
+                   X509_CRL_set1_lastUpdate(crl.get(), start_time) == 1 &&
+                   X509_CRL_set1_nextUpdate(crl.get(), X509_get0_notAfter(issuer.get())) == 1,
+               "create a revocation list");
+  for (const std::string& common_name : common_names) {
+    const SerialPointer serial = derive_serial(common_name);
+    X509_REVOKED* entry = X509_REVOKED_new();
+    const bool is_added = entry != nullptr &&
+                          X509_REVOKED_set_serialNumber(entry, serial.get()) == 1 &&
+                          X509_REVOKED_set_revocationDate(entry, start_time) == 1 &&
+                          X509_CRL_add0_revoked(crl.get(), entry) == 1;
+    if (!is_added) X509_REVOKED_free(entry);
+    check_result(is_added, "extend a revocation list");
+  }
+  const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
+  check_result(X509_CRL_sign(crl.get(), key.get(), EVP_sha256()) > 0 &&
+                   i2d_X509_CRL_bio(output.get(), crl.get()) == 1,
+               "sign a revocation list");
+  return get_text(output.get());
 }
 
 void write_credentials(const CredentialPaths& paths, const Credentials& credentials) {

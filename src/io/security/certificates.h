@@ -28,6 +28,8 @@ struct CertificateRequest {
   // From now. Validity starts one day in the past, which tolerates clock offsets.
   std::chrono::days validity{825};
   std::string organizational_unit;  // Empty: none.
+  // The serial number is a digest of common_name, so that create_crl covers each such certificate.
+  bool has_derived_serial = false;
 };
 
 // Returns a self-signed certificate authority that is valid for ten years. Throws
@@ -38,6 +40,11 @@ struct CertificateRequest {
 // Error("bad_certificate").
 [[nodiscard]] Credentials issue_certificate(const Credentials& authority,
                                             const CertificateRequest& request);
+
+// Returns a certificate revocation list in DER, of the derived serial numbers of `common_names`. It
+// is signed by a temporary key: etcd reads only the serial numbers. Throws
+// Error("bad_certificate").
+[[nodiscard]] std::string create_crl(const std::vector<std::string>& common_names);
 
 struct FileOptions {
   bool is_private = false;  // Mode 0600 instead of 0644.

@@ -40,7 +40,9 @@ CertificateRequest create_certificate_request(const CredentialRequest& request) 
 void issue_for_domain(const fs::path& authority_directory, TrustDomain domain,
                       const CredentialRequest& request, const fs::path& output_directory) {
   const Credentials authority = read_credentials(get_authority_paths(authority_directory, domain));
-  const Credentials issued = issue_certificate(authority, create_certificate_request(request));
+  CertificateRequest certificate_request = create_certificate_request(request);
+  certificate_request.has_derived_serial = domain == TrustDomain::kEtcd;  // See etcd_crl.h.
+  const Credentials issued = issue_certificate(authority, certificate_request);
   const CredentialFiles files = get_credential_files(output_directory, domain);
   fs::create_directories(output_directory);
   // They can be issued again, and a cluster of 1,000 nodes would wait for 2,000 syncs.
@@ -105,6 +107,17 @@ void issue_cluster_credentials(const fs::path& authority_directory,
   }
   if (uses_etcd) {
     issue_for_domain(authority_directory, TrustDomain::kEtcd, request, output_directory);
+  }
+}
+
+void renew_etcd_credentials(const fs::path& authority_directory, const CredentialRequest& request,
+                            const fs::path& credentials_directory) {
+  const CredentialPaths authority = get_authority_paths(authority_directory, TrustDomain::kEtcd);
+  const fs::path trusted_file =
+      get_credential_files(credentials_directory, TrustDomain::kEtcd).authority_file;
+  if (fs::exists(authority.private_key_file) && fs::exists(trusted_file) &&
+      storage::read_file(trusted_file) == storage::read_file(authority.certificate_file)) {
+    issue_for_domain(authority_directory, TrustDomain::kEtcd, request, credentials_directory);
   }
 }
 

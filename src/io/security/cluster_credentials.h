@@ -57,4 +57,10 @@ void issue_cluster_credentials(const std::filesystem::path& authority_directory,
                                const CredentialRequest& request,
                                const std::filesystem::path& output_directory);
 
+// Issues only the identity for etcd again. Does nothing unless `credentials_directory` trusts
+// exactly this authority, and the authority's key is present. Throws as issue_cluster_credentials.
+void renew_etcd_credentials(const std::filesystem::path& authority_directory,
+                            const CredentialRequest& request,
+                            const std::filesystem::path& credentials_directory);
+
 }  // namespace vmesh::security

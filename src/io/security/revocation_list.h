@@ -22,7 +22,14 @@ class RevocationList {
   // Throws Error "bad_name" or "too_many_revocations".
   void add_id(const std::string& id);
 
-  [[nodiscard]] bool contains(std::string_view id) const { return ids_.contains(id); }
+  // Only `contains` includes a provisional id, so it is neither saved nor passed on. An invalid or
+  // excess one is ignored.
+  void add_provisional_id(const std::string& id);
+  void clear_provisional_ids() { provisional_ids_.clear(); }
+
+  [[nodiscard]] bool contains(std::string_view id) const {
+    return ids_.contains(id) || provisional_ids_.contains(id);
+  }
   [[nodiscard]] const IdSet& get_ids() const { return ids_; }
   // Equal for equal lists, and 0 for an empty one.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
@@ -30,6 +37,7 @@ class RevocationList {
  private:
   std::function<void(const std::string&)> on_added_;
   IdSet ids_;
+  IdSet provisional_ids_;
   std::uint64_t digest_ = 0;
 };
 

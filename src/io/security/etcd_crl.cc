@@ -1,0 +1,16 @@
+#include "security/etcd_crl.h"
+
+#include "security/certificates.h"
+
+namespace vmesh::security {
+
+void write_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids) {
+  if (ids.empty() && std::filesystem::exists(path)) return;
+  replace_file(path, create_crl({ids.begin(), ids.end()}), {});
+}
+
+std::vector<std::string> create_etcd_crl_flags(const std::filesystem::path& path) {
+  return {"--client-crl-file=" + path.string(), "--peer-crl-file=" + path.string()};
+}
+
+}  // namespace vmesh::security
