@@ -41,6 +41,15 @@ TEST_F(DirectoryStoreTest, SavesGrowingSnapshotsWhileDiskIsFull) {
   EXPECT_EQ(disk.get_used_bytes(), Disk(root, 0).get_used_bytes());
 }
 
+TEST_F(DirectoryStoreTest, ReservesSpaceOnLoadingASnapshotWithoutASpare) {
+  ensure_directory(root);
+  disk.replace_file(root / "directory", {encode_file_header(kDirectoryMagic, "of 0.3.0")});
+  EXPECT_EQ(load_snapshot(), "of 0.3.0");
+  disk.set_faults({.disk_full = true});
+  DirectoryStore(disk, create_handlers()).execute({"after a deletion"});
+  EXPECT_EQ(load_snapshot(), "after a deletion");
+}
+
 TEST_F(DirectoryStoreTest, KeepsPreviousSnapshotIfSaveFails) {
   DirectoryStore(disk, create_handlers()).execute({"first"});
   const std::string large_snapshot(20'000, 'x');

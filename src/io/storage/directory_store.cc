@@ -19,6 +19,7 @@ DirectoryStore::DirectoryStore(Disk& disk, Handlers handlers, Duration retry_int
       handlers_(std::move(handlers)),
       retry_interval_(retry_interval),
       path_(disk.get_root() / "directory"),
+      spare_path_(disk.get_root() / "directory.spare"),
       thread_([this] { run_writer(); }) {}
 
 DirectoryStore::~DirectoryStore() {
@@ -30,11 +31,13 @@ DirectoryStore::~DirectoryStore() {
   thread_.join();
 }
 
-std::string DirectoryStore::load_snapshot() const {
+std::string DirectoryStore::load_snapshot() {
   const std::optional<std::string> file = read_optional_file(path_);
   if (!file) return {};
   try {
-    return std::string(decode_file_header(kDirectoryMagic, *file).payload);
+    std::string snapshot(decode_file_header(kDirectoryMagic, *file).payload);
+    reserve_space(spare_path_, snapshot.size(), /*min_size=*/0);
+    return snapshot;
   } catch (const Error& error) {
     const std::string cause = fmt::format("{}: {}", path_.string(), error.get_message());
     if (error.get_code() != "corrupt_file") throw Error(error.get_code(), "{}", cause);
@@ -83,22 +86,21 @@ bool DirectoryStore::try_write_snapshot(const std::string& snapshot) {
 
 void DirectoryStore::write_snapshot(const std::string& snapshot) {
   const std::string bytes = encode_file_header(kDirectoryMagic, snapshot);
-  const std::filesystem::path spare_path = path_.string() + ".spare";
   ensure_directory(disk_.get_root());
   // After an exchange that is not durable, a power loss could make the spare the current file.
   if (!std::exchange(are_names_synced_, false)) disk_.sync_directory(disk_.get_root());
-  reserve_space(spare_path, bytes.size(), /*min_size=*/bytes.size());
-  const File spare(spare_path, O_WRONLY);
+  reserve_space(spare_path_, bytes.size(), /*min_size=*/bytes.size());
+  const File spare(spare_path_, O_WRONLY);
   spare.write_bytes({bytes});
   disk_.sync_file(spare);
   // The exchange fails for the first snapshot, and on a file system that does not support it.
-  if (::renameat2(AT_FDCWD, spare_path.c_str(), AT_FDCWD, path_.c_str(), RENAME_EXCHANGE) != 0) {
+  if (::renameat2(AT_FDCWD, spare_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_EXCHANGE) != 0) {
     disk_.replace_file(path_, {bytes});
   } else {
     disk_.sync_directory(disk_.get_root());
   }
   are_names_synced_ = true;
-  reserve_space(spare_path, bytes.size(), /*min_size=*/0);
+  reserve_space(spare_path_, bytes.size(), /*min_size=*/0);
 }
 
 void DirectoryStore::reserve_space(const std::filesystem::path& path, std::size_t size,

@@ -24,8 +24,8 @@ class DirectoryStore {
   DirectoryStore& operator=(const DirectoryStore&) = delete;
 
   // Returns an empty string if the file is missing, or corrupt and now quarantined. Throws Error if
-  // it has an unsupported version or cannot be read.
-  [[nodiscard]] std::string load_snapshot() const;
+  // it has an unsupported version or cannot be read. Reserves space for the next save.
+  [[nodiscard]] std::string load_snapshot();
 
   // Does not wait for the disk. Reports DirectorySaved once the snapshot is durable.
   void execute(SaveDirectory effect);
@@ -41,6 +41,7 @@ class DirectoryStore {
   const Handlers handlers_;
   const Duration retry_interval_;
   const std::filesystem::path path_;
+  const std::filesystem::path spare_path_;
   bool are_names_synced_ = false;  // Used only by thread_.
   std::mutex mutex_;
   std::condition_variable state_changed_;
