@@ -54,9 +54,9 @@ void set_media_id(Message& message, MediaId media_id) {
 // Returns the total size of the first `count` parts of `info`, which has at least that many.
 [[nodiscard]] std::size_t get_parts_size(const pb::SegmentInfo& info, PartIndex count);
 
-// A part has no generation: only a live edge that lists its digest gives it a name.
+// The result has no generation: a live edge that lists its digest gives it a name.
 [[nodiscard]] std::shared_ptr<const pb::Segment> create_part(MediaId media_id, std::string body);
-// Returns a copy of part `index` of `segment`, or null if it has none.
+// Returns a copy of part `index` of `segment`, with its generation, or null if it has none.
 [[nodiscard]] std::shared_ptr<const pb::Segment> extract_part(const pb::Segment& segment,
                                                               PartIndex index);
 

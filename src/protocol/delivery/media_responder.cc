@@ -388,7 +388,6 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
     return create_not_found(request, "unknown_segment");
   }
-  // Without a live edge, as in an archive, a part can only come from its saved segment.
   if (request.part_index && live_edge != nullptr && sequence >= live_edge->next_sequence()) {
     return decide_open_part(held, stream, {sequence, *request.part_index}, results);
   }
@@ -409,7 +408,15 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     }
     return create_segment_response(request, held.generation, segment);
   };
+  // The archive of a recovery has no live edge, and only parts of its last segment.
+  const bool is_archived_part = request.part_index && config.membership().replicas().empty();
+  const MediaId part(sequence, request.part_index.value_or(0));
   for (const FetchResult& result : results) {
+    if (is_archived_part && result.media_id == part && result.segment &&
+        resolve_generation(config, stream.get_log_id().number, result.segment->info().generation(),
+                           part) == held.generation) {
+      return create_body_response(request, result.segment);
+    }
     if (result.media_id != MediaId(sequence)) continue;
     if (result.segment) return respond(result.segment);
     if (result.expired) return create_expired(request);
@@ -418,6 +425,9 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     }
   }
   if (const SegmentPointer segment = stream.find_segment(sequence)) return respond(segment);
+  if (is_archived_part && !held.fetching && !overload_.is_refusing_rewind()) {
+    stream.get_fetcher().start_fetch(part, false);
+  }
   return fetch_segment(held, stream);
 }
 

@@ -1,6 +1,7 @@
 #include "log/backfill.h"
 
 #include <algorithm>
+#include <limits>
 #include <memory>
 
 #include "core/channel.h"
@@ -104,11 +105,12 @@ std::optional<Backfill::MissingSegment> Backfill::find_missing(LogNumber number,
                                                                std::uint64_t random_value) const {
   const RenditionStore& store = logs_[number]->get_store();
   std::vector<MissingSegment> candidates;
+  // Later segments arrive through the log, unless it is an archive's, which no replica may hold.
+  const Sequence limit = environment_.active ? Sequence{store.get_live_edge().next_sequence()}
+                                             : Sequence{std::numeric_limits<std::uint64_t>::max()};
   for (const auto& [peer, inventory] : inventories_) {
-    // Later segments arrive through the log.
-    if (const auto sequence =
-            store.get_archive().find_missing(inventory.status.logs(static_cast<int>(number)),
-                                             store.get_live_edge().next_sequence())) {
+    if (const auto sequence = store.get_archive().find_missing(
+            inventory.status.logs(static_cast<int>(number)), limit)) {
       candidates.push_back({peer, *sequence});
     }
   }
@@ -192,6 +194,27 @@ bool Backfill::is_in_progress(const pb::Membership& membership) const {
     if (!store.get_archive().is_synced_below(trimmed_end) ||
         (has_gap(store) && (awaits_inventory || has_outdated_inventory(membership, number) ||
                             find_missing(number, 0)))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Backfill::is_archive_in_progress(const pb::Membership& membership) const {
+  const bool awaits_inventory =
+      (!inventory_deadline_ || context_.get_time() < *inventory_deadline_) &&
+      std::ranges::any_of(membership.retiring_replicas(), [&](const NodeId& peer) {
+        return peer != context_.get_node_id() && !inventories_.contains(peer);
+      });
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    const RenditionStore& store = logs_[number]->get_store();
+    const Position tail = logs_[number]->get_records().get_tail();
+    const auto has_greater_tail = [&](const auto& entry) {
+      return get_position(entry.second.status.logs(static_cast<int>(number)).tail()) > tail;
+    };
+    if (store.get_archive().get_unsynced_count() > 0 || find_missing(number, 0) ||
+        std::ranges::any_of(inventories_, has_greater_tail) ||
+        (awaits_inventory && (tail.index == 0 || has_gap(store)))) {
       return true;
     }
   }

@@ -48,6 +48,8 @@ class Backfill {
   // True if a peer holds a retained segment that this replica has not synced, or has not had time
   // to say whether it does.
   [[nodiscard]] bool is_in_progress(const pb::Membership& membership) const;
+  // The same for the archive of a recovery, whose records are copied as well.
+  [[nodiscard]] bool is_archive_in_progress(const pb::Membership& membership) const;
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
   // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "core/channel.h"
 #include "core/defects.h"
@@ -67,9 +68,10 @@ bool has_unreadable_segments(const ReplicaLogs& logs) {
 }  // namespace
 
 ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
-                               const SavedSegments::Listener& listener,
+                               const SavedSegments::Listener& listener, ReplicaFinder find_replica,
                                const pb::ChannelConfig& config, StoredChannel stored)
     : context_(context),
+      find_replica_(std::move(find_replica)),
       environment_{context, wal, listener},
       logs_(create_logs(environment_, config, stored)),
       lifecycle_(environment_, logs_, config.id(), stored.header),
@@ -129,6 +131,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_lease_release()) {
     handle_release(source, number, body.lease_release(), /*is_withdrawal=*/true);
   } else if (message.membership_number() == config_.membership().number()) {
+    if (is_recovery_archive()) return handle_archive_message(source, message);
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (is_active()) delay_tracker_.observe_logs();
@@ -173,6 +176,57 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   } else if (body.has_copy_reply() && lifecycle_.accepts_copies()) {
     logs_[message.log_number()]->handle_copy_reply(source, body.copy_reply());
   }
+}
+
+// A former holder may have the only copy, so `source` need not be assigned. Nothing reads the frame
+// log of an archive.
+void ChannelReplica::handle_archive_message(const NodeId& source, const pb::Message& message) {
+  const pb::LogMessage& body = message.log();
+  if (body.has_copy_request()) {
+    logs_[message.log_number()]->handle_copy_request(source, body.copy_request());
+  } else if (body.has_copy_reply()) {
+    logs_[message.log_number()]->handle_copy_reply(source, body.copy_reply());
+  } else if (std::cmp_equal(body.peer_status().logs_size(), logs_.size())) {
+    backfill_.handle_peer_status(source, body.peer_status());
+    for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+      const pb::LogStatus& status = body.peer_status().logs(static_cast<int>(number));
+      logs_[number]->handle_peer_status(status);
+      if (get_position(status.tail()) > logs_[number]->get_records().get_tail() &&
+          environment_.disk_share.allows_backfill) {
+        logs_[number]->request_copy(source);
+      }
+    }
+  }
+}
+
+void ChannelReplica::advance_archive() {
+  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
+    logs_[number]->apply_proven_records();
+  }
+  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
+    const auto& holders = config_.membership().retiring_replicas();
+    send_peer_status({holders.begin(), holders.end()});
+  }
+  if (!lifecycle_.is_former()) backfill_.handle_tick();
+}
+
+bool ChannelReplica::is_backfilling() const {
+  return backfill_.is_in_progress(config_.membership()) || is_backfilling_archive();
+}
+
+bool ChannelReplica::is_backfilling_archive() const {
+  const auto is_in_progress = [&](ChannelId archive_id) {
+    const ChannelReplica* archive = find_replica_(archive_id);
+    if (archive == nullptr || archive->lifecycle_.is_stopped()) return false;
+    const pb::Membership& holders = archive->config_.membership();
+    return archive->is_recovery_archive()
+               ? archive->backfill_.is_archive_in_progress(holders)
+               : archive->is_active() && archive->backfill_.is_in_progress(holders);
+  };
+  return std::ranges::any_of(config_.archives(), is_in_progress, &pb::ArchivedGeneration::id) ||
+         std::ranges::any_of(config_.merges(), [&](const pb::Merge& merge) {
+           return is_in_progress(get_merge_archive_id(config_, merge));
+         });
 }
 
 void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Message& message) {
@@ -279,6 +333,7 @@ void ChannelReplica::handle_tick() {
   advance_lifecycle();
   if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
+  if (is_recovery_archive()) return advance_archive();
   if (is_idle_) return;
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
     send_peer_status(get_members(config_.membership()));
@@ -290,8 +345,7 @@ void ChannelReplica::handle_tick() {
   track_session();
   delay_tracker_.observe_logs();
   backfill_.handle_tick();
-  needs_initial_backfill_ =
-      needs_initial_backfill_ && backfill_.is_in_progress(config_.membership());
+  needs_initial_backfill_ = needs_initial_backfill_ && is_backfilling();
   is_idle_ = can_idle();
 }
 
@@ -303,7 +357,7 @@ bool ChannelReplica::is_recovering() const {
   // A backfill that lacks disk space does not end, and must not keep viewers from the node.
   const DiskShare& share = environment_.disk_share;
   return !is_active() || (needs_initial_backfill_ && share.allows_backfill &&
-                          !share.is_exhausted() && backfill_.is_in_progress(config_.membership()));
+                          !share.is_exhausted() && is_backfilling());
 }
 
 bool ChannelReplica::can_idle() const {
@@ -470,7 +524,7 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
     }
   } else if (is_active()) {
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
-    status.set_backfilling(backfill_.is_in_progress(config_.membership()));
+    status.set_backfilling(is_backfilling());
   }
   if (request_token != 0) publishers_.fill_status(status);
   if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
@@ -534,7 +588,8 @@ std::deque<SegmentKey> ChannelReplica::list_renamed_segments(const pb::Merge& me
 pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
   lifecycle_.fill_report(report);
-  report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()));
+  report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()) &&
+                        !is_backfilling_archive());
   const DiskUsage usage = get_disk_usage();
   const DiskShare& share = environment_.disk_share;
   report.set_stored_bytes(usage.get_short_term_bytes());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -24,9 +25,12 @@ struct OrphanedFrameLog {
 // One node's replica of all logs of one channel.
 class ChannelReplica {
  public:
+  // `find_replica` returns this node's replica of another channel id, or null.
+  using ReplicaFinder = std::function<const ChannelReplica*(ChannelId)>;
+
   ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
-                 const SavedSegments::Listener& listener, const pb::ChannelConfig& config,
-                 StoredChannel stored);
+                 const SavedSegments::Listener& listener, ReplicaFinder find_replica,
+                 const pb::ChannelConfig& config, StoredChannel stored);
   ChannelReplica(const ChannelReplica&) = delete;
   ChannelReplica& operator=(const ChannelReplica&) = delete;
 
@@ -53,6 +57,8 @@ class ChannelReplica {
   [[nodiscard]] StoredChannel release_data();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
+  // The archive of a recovery has no members. Its holders only copy what another one has.
+  [[nodiscard]] bool is_recovery_archive() const { return config_.membership().replicas().empty(); }
   // True from the start of a member until it votes, and has copied the segments that it lacked.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {
@@ -76,6 +82,12 @@ class ChannelReplica {
   void handle_writer_message(const NodeId& source, const pb::Message& message);
   void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
   void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
+  void handle_archive_message(const NodeId& source, const pb::Message& message);
+  void advance_archive();
+  // True if this replica, or this node's replica of an archive of the channel, lacks segments that
+  // a peer holds.
+  [[nodiscard]] bool is_backfilling() const;
+  [[nodiscard]] bool is_backfilling_archive() const;
   void advance_lifecycle();
   [[nodiscard]] bool must_end_session() const;
   void supervise_primary(LogNumber number);
@@ -88,6 +100,7 @@ class ChannelReplica {
   [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
 
   Context& context_;
+  ReplicaFinder find_replica_;
   ReplicaEnvironment environment_;
   ReplicaLogs logs_;
   ReplicaLifecycle lifecycle_;

@@ -8,6 +8,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "log/commit_record.h"
 #include "runtime/cabinet_conflict.h"
 
 namespace vmesh::log {
@@ -226,6 +227,12 @@ void ReplicaLog::advance_commit(Position committed) {
   static const SavedSegments::Listener kNoListener;
   records_.advance_commit(committed);
   if (store_) store_->apply_committed(environment_.active ? environment_.listener : kNoListener);
+}
+
+void ReplicaLog::apply_proven_records() {
+  const LogIndex index = get_durable_commit_index(records_, records_.get_tail().index);
+  store_->observe_listed_index(index);
+  advance_commit({records_.get_epoch(index), index});
 }
 
 void ReplicaLog::request_copy(const NodeId& peer) {

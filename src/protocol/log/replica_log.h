@@ -61,6 +61,8 @@ class ReplicaLog {
   // Adopts what a peer knows to be committed or expired.
   void handle_peer_status(const pb::LogStatus& status);
   void merge_fence(const pb::Fence& fence);
+  // Applies every record whose commit a stored record proves. For a log that has no more writers.
+  void apply_proven_records();
   void handle_tick();
 
   // A write-ahead log file can be deleted once write_snapshot has repeated its live content.

@@ -1,6 +1,7 @@
 #include "log/replica_service.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "control/store.h"
 #include "core/channel.h"
@@ -80,8 +81,9 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
 }
 
 void ReplicaService::start_replica(const pb::ChannelConfig& config, StoredChannel stored) {
-  replicas_[config.id()] = std::make_unique<ChannelReplica>(context_, wal_, repair_budget_,
-                                                            listener_, config, std::move(stored));
+  replicas_[config.id()] = std::make_unique<ChannelReplica>(
+      context_, wal_, repair_budget_, listener_,
+      std::bind_front(&ReplicaService::find_replica, this), config, std::move(stored));
   assign_disk_shares(list_disk_usages());  // Before its first frame.
 }
 
@@ -407,8 +409,15 @@ const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
 }
 
 SegmentPointer ReplicaService::find_open_part(LogId log_id, MediaId media_id) const {
-  const RenditionStore* store = find_active_store(log_id);
-  return store == nullptr ? nullptr : store->find_open_part(media_id);
+  const RenditionStore* store = find_store(log_id);
+  SegmentPointer part = store == nullptr ? nullptr : store->find_open_part(media_id);
+  if (!part) return nullptr;
+  const ChannelReplica& replica = *find_replica(log_id.channel_id);
+  if (!replica.is_recovery_archive()) return replica.is_active() ? part : nullptr;
+  // An archive publishes no live edge that would name the part.
+  auto named_part = std::make_shared<pb::Segment>(*part);
+  named_part->mutable_info()->set_generation(store->get_live_edge().generation());
+  return named_part;
 }
 
 void ReplicaService::confirm_live_edge(LogId log_id,

@@ -16,6 +16,26 @@ std::vector<Value> take_all(std::set<Value>& values) {
   return result;
 }
 
+// The nodes of later generations hold copies of an archive, so it is repaired with its channel.
+void add_archive_holders(const pb::ChannelConfig& config, const pb::ArchivedGeneration& archive,
+                         pb::Membership& membership) {
+  const auto add_holders = [&](const auto& node_ids) {
+    for (const NodeId& node_id : node_ids) {
+      if (!contains_node(membership.retiring_replicas(), node_id)) {
+        membership.add_retiring_replicas(node_id);
+      }
+    }
+  };
+  for (const pb::ArchivedGeneration& later : config.archives()) {
+    if (later.generation() > archive.generation()) {
+      add_holders(later.membership().retiring_replicas());
+    }
+  }
+  if (!config.initialized()) return;  // Its replicas may still change.
+  add_holders(get_members(config.membership()));
+  add_holders(config.membership().retiring_replicas());
+}
+
 // Has no members, candidates or stream key, so nothing can write its logs.
 pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
                                         const pb::ArchivedGeneration& archive) {
@@ -34,6 +54,7 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   result.set_retention_ms(is_extended ? archive.retention_ms() : config.retention_ms());
   result.set_slot(config.slot());
   *result.mutable_membership() = archive.membership();
+  add_archive_holders(config, archive, *result.mutable_membership());
   *result.mutable_renditions() = config.renditions();
   for (pb::RenditionConfig& rendition : *result.mutable_renditions()) rendition.clear_candidates();
   return result;
