@@ -1,11 +1,26 @@
-# After `channel recover`, retained segments keep one copy, and "Replace a disk" loses them
+# After `channel recover`, retained segments kept one copy, and "Replace a disk" lost them
 
-- **Seen:** 125 s after a recovery, the survivor has 9 segment files and the other replicas have none. Every `/readyz` is 200, and `channel show` lists no problem. After the survivor's disk is replaced by the runbook, the segments answer 503 within their retention, and no node has a file.
-- **Promise:** the runbook's "wait until `/readyz` is 200 and `channel show` lists no problem: the node then has every retained segment" and "The survivor's segments stay available"; OPS-19, P19. P3 itself excludes the earlier loss of two disks.
-- **Trigger:** two replicas lose their disks, `channel recover`, and then the third disk is replaced within the retention period.
-- **Cause (from reading):** `create_recovery_record` in `admin_service.cc` gives the archive only retiring replicas, so no node copies its segments. No problem is reported for the single copy.
-- **Frequency:** 2 of 2 runs, and once more with a wait of 30 s. The script takes about 150 s, because it waits out P19's 120 s.
-- **Control:** the same three disks are replaced one at a time, without a recovery; every segment is served (1 of 1).
-- **0.3.0:** not run.
-- **Rank:** 1 (lost data), but only after the loss of two disks.
-- A fix that only reports a problem makes the script exit 2 in `wait_until_healthy`.
+Found by a model that tested the operator's tools (`operator/recovered-segments-keep-one-copy`).
+
+## How it showed
+
+125 s after a recovery, only the survivor had the 9 segment files. Every `/readyz` was 200, and `channel show` listed no problem. After the survivor's disk was replaced by the runbook, the segments answered 503.
+
+## Cause
+
+A recovery's archive had only retiring replicas, which copy nothing, and no report covered it.
+
+## Fix
+
+Each node derives the archive's holders from the channel's record: its old replicas, and those of all later generations. So the archive follows every replacement of a replica, with no record or repair of its own.
+Holders exchange statuses, copy the greater tail of each rendition log, and backfill segments. `replica_backfilling`, `/readyz` and the release of a retiring replica wait for that, and for the backfill of a merge's archive.
+
+Giving the archive three voting members was rejected: it would need its own reconciliation and replacement, although nothing writes it.
+
+## Test
+
+`RecoveryArchiveTest`, which failed before the fix.
+
+## Cost
+
+Up to five more copies until the archive expires, and two statuses a second between its holders. A holder does not wait over 2 s for a silent one, so `channel show` does not report segments that only an unreachable survivor holds.
