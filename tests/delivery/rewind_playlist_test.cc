@@ -124,11 +124,76 @@ TEST_F(RewindPlaylistTest, ADayOfSegmentsFitsASmallNoticeAndIsCompressedOnce) {
             response.gzip_body);
 }
 
-TEST_F(RewindPlaylistTest, BoundsTheHistoryOfIrregularDurations) {
+TEST_F(RewindPlaylistTest, ListsEveryRetainedSegmentOfIrregularDurations) {
   config.set_retention_ms(24 * 3600 * 1000);
   for (int index = 0; index < 4500; ++index) add_segments(1, 1'990'000 + index % 2 * 20'000);
-  EXPECT_LE(live_edge.history(0).ByteSizeLong(), log::kMaxHistoryByteCount);
+  EXPECT_EQ(get_first_sequence(), 0);
   EXPECT_THAT(format_playlist(), HasSubstr("#EXTINF:1.990,\n500.seg\n#EXTINF:2.010,\n501.seg\n"));
+}
+
+TEST_F(RewindPlaylistTest, EachSessionKeepsItsInitializationSegment) {
+  config.set_codec(pb::CODEC_H264);
+  for (const char* record : {"a", "a", "b", "b", "b", "a", "a"}) {
+    pb::SegmentInfo info;
+    info.set_sequence(live_edge.next_sequence());
+    info.set_discontinuity_sequence(info.sequence());
+    info.set_duration_us(2'000'000);
+    pb::MediaConfig& media_config = *info.mutable_media()->mutable_config();
+    media_config.mutable_video()->set_avc_decoder_configuration(record);
+    *live_edge.add_window() = info;
+    live_edge.set_next_sequence(info.sequence() + 1);
+  }
+  const auto list_maps = [](const std::string& text) {
+    std::string maps;
+    for (auto start = text.find("#EXT-X-MAP"); start != std::string::npos;
+         start = text.find("#EXT-X-MAP", start + 1)) {
+      maps += text.substr(start, text.find('\n', start) - start);
+    }
+    return maps;
+  };
+  EXPECT_EQ(list_maps(format_playlist()),
+            list_maps(format_media_playlist(live_edge, 7, config.codec())));
+  EXPECT_THAT(format_playlist(), HasSubstr("#EXT-X-MAP"));
+}
+
+TEST(SegmentHistoryTest, RepeatedConfigurationIsStoredOnceAndSurvivesTrimming) {
+  log::History history;
+  pb::SegmentInfo info;
+  info.set_duration_us(1'000'000);
+  pb::MediaConfig& media_config = *info.mutable_media()->mutable_config();
+  media_config.mutable_video()->set_avc_decoder_configuration(std::string(300, 'x'));
+  for (Sequence sequence = 0; sequence < 700; ++sequence) {
+    info.set_sequence(sequence);
+    info.set_discontinuity_sequence(sequence);
+    log::append_to_history(history, info);
+    log::trim_history(history, 600s);
+  }
+  ASSERT_EQ(history.size(), 600);
+  EXPECT_EQ(history[0].config().SerializeAsString(), media_config.SerializeAsString());
+}
+
+TEST(SegmentHistoryTest, HoldsADayOfIrregularDurationsAndBoundsCraftedInput) {
+  log::History history;
+  pb::HistorySpan& span = *history.Add();
+  for (int index = 0; index < 43'200; ++index) {
+    span.add_durations_us(1'990'000 + index % 2 * 20'000);
+    span.add_segment_counts(1);
+  }
+  log::trim_history(history, 24h);
+  EXPECT_EQ(history[0].sequence(), 0);
+
+  for (int index = 0; index < 1000; ++index) {
+    pb::SegmentInfo info;
+    info.mutable_media()->mutable_config()->mutable_video()->set_avc_decoder_configuration(
+        std::to_string(index) + std::string(1000, 'x'));
+    log::append_to_history(history, info);
+  }
+  history.DeleteSubrange(0, 1);
+  for (const auto& [retention, byte_count] :
+       {std::pair(24h, 256 << 10), std::pair(1h, 128 << 10)}) {
+    log::trim_history(history, retention);
+    EXPECT_LE(history.size() * 1000, byte_count);
+  }
 }
 
 }  // namespace

@@ -20,18 +20,22 @@ constexpr std::chrono::seconds kSkipBoundary = 6 * kTargetDuration;  // The leas
 struct Entry {
   std::uint32_t duration_us = 0;
   std::uint64_t discontinuity_sequence = 0;
-  const pb::MediaConfig* config = nullptr;  // Equal within a span. Null for synthetic segments.
+  const pb::MediaConfig* config = nullptr;  // Null for synthetic segments.
+  const pb::HistorySpan* span = nullptr;
   std::int64_t date_us = 0;
 };
 
 std::vector<Entry> list_entries(const log::History& history) {
   std::vector<Entry> entries;
+  const pb::MediaConfig* config = nullptr;
   for (const pb::HistorySpan& span : history) {
+    if (config == nullptr || !log::repeats_config(span)) {
+      config = span.has_config() ? &span.config() : nullptr;
+    }
     std::int64_t offset_us = 0;
     for (int run = 0; run < span.durations_us_size(); ++run) {
       for (std::uint32_t index = 0; index < span.segment_counts(run); ++index) {
-        entries.push_back({span.durations_us(run), span.discontinuity_sequence(),
-                           span.has_config() ? &span.config() : nullptr,
+        entries.push_back({span.durations_us(run), span.discontinuity_sequence(), config, &span,
                            span.date_us() + offset_us});
         offset_us += span.durations_us(run);
       }
@@ -83,7 +87,7 @@ std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& qu
     for (; discontinuity_sequence < entry.discontinuity_sequence; ++discontinuity_sequence) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
-    if (entry.config != nullptr && (previous == nullptr || entry.config != previous->config)) {
+    if (entry.config != nullptr && (previous == nullptr || entry.span != previous->span)) {
       text += format_media_tags(*entry.config, entry.date_us / 1000, map_name);
     }
     if (previous == nullptr || entry.duration_us != previous->duration_us) {

@@ -23,10 +23,15 @@ std::size_t get_byte_count(const History& history) {
   return byte_count;
 }
 
+bool has_last_config(const History& history, const pb::MediaConfig& config) {
+  const auto last = std::find_if_not(history.rbegin(), history.rend(), repeats_config);
+  return last != history.rend() && last->config().SerializeAsString() == config.SerializeAsString();
+}
+
 bool continues_span(const pb::HistorySpan& span, const pb::HistorySpan& next) {
   const std::int64_t duration_us = get_duration_us(span);
   return span.discontinuity_sequence() == next.discontinuity_sequence() &&
-         span.config().SerializeAsString() == next.config().SerializeAsString() &&
+         next.config().ByteSizeLong() == 0 &&
          (!span.has_config() ||
           std::abs(span.date_us() + duration_us - next.date_us()) <= kMaxDateErrorUs);
 }
@@ -40,7 +45,10 @@ void remove_segments(History& history, std::int64_t count) {
   if (span.segment_counts(0) > 0) return;
   span.mutable_durations_us()->erase(span.durations_us().begin());
   span.mutable_segment_counts()->erase(span.segment_counts().begin());
-  if (span.durations_us().empty()) history.DeleteSubrange(0, 1);
+  if (!span.durations_us().empty()) return;
+  if (history.size() > 1 && repeats_config(history[1]))
+    *history[1].mutable_config() = span.config();
+  history.DeleteSubrange(0, 1);
 }
 
 }  // namespace
@@ -50,7 +58,10 @@ void append_to_history(History& history, const pb::SegmentInfo& info) {
   next.set_sequence(info.sequence());
   next.set_discontinuity_sequence(info.discontinuity_sequence());
   next.set_date_us(info.media().unix_time_ms() * 1000);
-  if (info.has_media()) *next.mutable_config() = info.media().config();
+  if (info.has_media()) {
+    const pb::MediaConfig& config = info.media().config();
+    *next.mutable_config() = has_last_config(history, config) ? pb::MediaConfig() : config;
+  }
   if (history.empty() || !continues_span(*history.rbegin(), next)) *history.Add() = std::move(next);
   pb::HistorySpan& span = *history.rbegin();
   if (span.durations_us().empty() || *span.durations_us().rbegin() != info.duration_us()) {
@@ -67,10 +78,12 @@ void trim_history(History& history, Duration retention, Sequence floor) {
   }
   std::int64_t duration_us = 0;
   for (const pb::HistorySpan& span : history) duration_us += get_duration_us(span);
+  const std::size_t byte_limit = std::min<std::size_t>(
+      kMinHistoryByteLimit + retention / 1s * kHistoryBytesPerSecond, kMaxHistoryByteLimit);
   while (!history.empty()) {
     const std::int64_t first_duration_us = history[0].durations_us(0);
     const std::int64_t excess_us = duration_us - std::min(retention, kMaxHistoryDuration) / 1us;
-    if (excess_us <= 0 && get_byte_count(history) <= kMaxHistoryByteCount) return;
+    if (excess_us <= 0 && get_byte_count(history) <= byte_limit) return;
     const std::int64_t count = std::clamp<std::int64_t>(
         excess_us / std::max<std::int64_t>(first_duration_us, 1), 1, history[0].segment_counts(0));
     duration_us -= count * first_duration_us;

@@ -15,12 +15,19 @@ using History = google::protobuf::RepeatedPtrField<pb::HistorySpan>;
 
 // Bounds the text of a playlist to about 1.2 MB.
 inline constexpr Duration kMaxHistoryDuration = std::chrono::hours(24);
-// Every notice carries the history. A session of equal durations takes under 150 bytes, and each
-// change of the duration 4 more.
-inline constexpr std::size_t kMaxHistoryByteCount = 16384;
+// Every notice carries the history. A session takes about 30 bytes, a new format 100, and each
+// change of the duration 4. The limit rises with the retention, and holds a day of such changes.
+inline constexpr std::size_t kMinHistoryByteLimit = 16 << 10;
+inline constexpr std::size_t kHistoryBytesPerSecond = 30;
+inline constexpr std::size_t kMaxHistoryByteLimit = 256 << 10;
 
 // Of LiveEdge.ended, which every notice carries too.
 inline constexpr int kMaxEndedCount = 32;
+
+// True if `span` has the format of the span before it.
+[[nodiscard]] inline bool repeats_config(const pb::HistorySpan& span) {
+  return span.has_config() && span.config().ByteSizeLong() == 0;
+}
 
 // Adds the segment after the last one.
 void append_to_history(History& history, const pb::SegmentInfo& info);
