@@ -1,7 +1,15 @@
-# The history's 16 KiB limit shortens rewind
+# The history's 16 KiB limit shortened rewind
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. No fix has been tried yet. `tests/bugs/ingest/history_limit_shortens_rewind.py` shows it, as an expected failure.
+Known from earlier runs; a model that tested the known limits reproduced it. After 80 short RTMP sessions, rewind listed segments 29 to 87, although segment 0 was served. A variable frame rate reached the limit after 2.3 hours.
 
-- **Trigger:** 80 short RTMP sessions with large parameter sets. They reach `kMaxHistoryByteCount`, as a variable frame rate does after 2.3 h, which was not run.
-- **Got:** Rewind lists segments 29 to 87, although segment 0 is served.
-- **Runs:** 3 of 3, several at a time. The control (20 sessions) holds.
+**Cause.** The limit was one constant for any retention, and each session stored its parameter sets again.
+
+**Fix.** A span whose format equals the previous one's stores an empty `config`, and gets the full one when it becomes the first. The limit rises with the retention, up to 256 KiB, which holds a day in which every duration differs.
+Stored histories of 0.3.0 have no empty `config`, and read as before.
+
+**Tests.** `RewindPlaylistTest.ListsEveryRetainedSegmentOfIrregularDurations` and two cases of `SegmentHistoryTest` failed before the fix. The first replaces a test that asserted the old limit; the new bound is asserted too.
+`ingest/history_limit_shortens_rewind` passes.
+
+**Cost.** Every notice carries the history: by calculation, 173 kB for a day at a variable frame rate, or 0.7 Mbit/s for each subscriber. Regular channels are unchanged.
+
+**Remains.** A limit must bound crafted input. With a retention of a day, about 8,000 sessions reach it.

@@ -16,7 +16,7 @@ These were compared on paper; only the last was built.
 | Pages of 256 entries in the header of every 256th segment | Durable and repaired for free, but a day is 170 fetches of whole segments |
 | **Run-length encoding in the live edge** | Chosen. No new message, and durable with the log's base. A day of equal synthetic segments is a live edge of under 200 bytes |
 
-A source with a variable frame rate costs 4 bytes for each segment. The limit of 16 KiB then ends the history after 2.3 hours.
+A source with a variable frame rate costs 4 bytes for each segment. The limit of 16 KiB then ended the history after 2.3 hours, [until it was raised](bug-history-limit-shortens-rewind.md).
 
 ## Where the playlist starts
 

@@ -227,7 +227,8 @@ void add_channel_command(CLI::App& app) {
       ->check(CLI::IsMember({"synthetic", "h264"}))
       ->capture_default_str();
   add_duration_option(*create, "--retention", options->retention,
-                      "How long a segment stays after it leaves the playlist (default: 600s)");
+                      "How long a segment stays after it leaves the playlist (default: the "
+                      "median of the nodes' `retention`, normally 600s)");
   create->add_flag("--low-latency", options->low_latency,
                    "Also list each segment's parts as they are saved (low-latency HLS)");
   create->add_flag("--divergent", options->divergent,
