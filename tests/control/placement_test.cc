@@ -148,6 +148,27 @@ TEST(PlacementTest, SpreadsTakeoversOfThousandNodesEvenly) {
   EXPECT_EQ(fleet.repair_candidates(), 0);
 }
 
+TEST(PlacementTest, GivesPausedRenditionAStandbyWithSpareCores) {
+  Fleet fleet(4, 1);
+  ASSERT_TRUE(fleet.add_channels(24));
+  pb::ChannelRecord& record = fleet.records.front();
+  const auto& candidates = record.config().renditions(1).candidates();
+  pb::PrimaryReport report;
+  report.set_channel_id(record.config().id());
+  report.set_log_number(kSourceLog + 1);
+  report.set_paused(true);
+  report.set_on_air(true);
+  ChannelReports reports;
+  reports.add_primary(candidates[0], report, {});
+  EXPECT_FALSE(replace_full_standby(record, fleet.model, reports));
+
+  fleet.set_cabinet(5, NodeHealth::kHealthy);
+  EXPECT_FALSE(replace_full_standby(record, fleet.model, fleet.report_holders()));
+  EXPECT_TRUE(replace_full_standby(record, fleet.model, reports));
+  EXPECT_EQ(candidates[2], create_node_info(5, 1).id());
+  EXPECT_FALSE(replace_full_standby(record, fleet.model, reports));
+}
+
 TEST(PlacementTest, KeepsTakeoverBoundAndConvergesAfterLossInRandomFleets) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
     std::mt19937_64 random(seed);

@@ -9,8 +9,6 @@
 namespace vmesh::control {
 namespace {
 
-// The rest of a node's CPU is for replicas and viewers.
-constexpr double kEncoderBudgetFraction = 0.75;
 // What a primary costs besides its encoder. It also spreads source renditions evenly.
 constexpr Microcores kPrimaryOverhead = 10'000;
 

@@ -14,6 +14,8 @@ namespace vmesh::control {
 using Microcores = std::int64_t;  // CPU microseconds per second.
 
 inline constexpr double kDefaultFramesPerSecond = 30;
+// The rest of a node's CPU is for replicas and viewers.
+inline constexpr double kEncoderBudgetFraction = 0.75;
 
 // Ordered from best to worst for receiving a role.
 enum class NodeHealth : std::uint8_t {

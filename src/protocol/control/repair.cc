@@ -29,6 +29,7 @@ constexpr Duration kJointPhaseTimeout = 40s;
 constexpr int kMaxFailedReplicaCount = 16;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
+constexpr double kHandoverUtilization = 0.8;  // Of the cores that CpuGovernor asks a standby for.
 
 using NodeIds = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -227,6 +228,27 @@ std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
   return RepairStep{"standby_rebalanced", format_candidates(rendition)};
 }
 
+// True if `node` would offer the cores that a primary asks for a rendition of `cost`.
+bool accepts_handover(const LoadModel::Node& node, Microcores cost) {
+  return node.health == NodeHealth::kHealthy && !node.is_draining &&
+         static_cast<double>(node.primary_load) +
+                 static_cast<double>(cost) / kHandoverUtilization <=
+             static_cast<double>(node.budget) / kEncoderBudgetFraction;
+}
+
+// Returns null if a standby of `rendition` accepts a handover, or no other node does.
+const LoadModel::Node* find_handover_target(const pb::RenditionConfig& rendition, Microcores cost,
+                                            const LoadModel& model) {
+  const LoadModel::Node* primary = model.find_node(rendition.candidates(0));
+  const LoadModel::Node* target = nullptr;
+  for (const LoadModel::Node& node : model.get_nodes()) {
+    if (node.cabinet_index == primary->cabinet_index || !accepts_handover(node, cost)) continue;
+    if (contains_node(rendition.candidates(), node.id)) return nullptr;
+    if (target == nullptr || get_utilization(node) < get_utilization(*target)) target = &node;
+  }
+  return target;
+}
+
 }  // namespace
 
 void increment_membership_number(pb::Membership& membership) {
@@ -414,6 +436,29 @@ std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber
     return std::nullopt;
   }
   return replace_first_standby(record, rendition, model);
+}
+
+std::optional<RepairStep> replace_full_standby(pb::ChannelRecord& record, const LoadModel& model,
+                                               const ChannelReports& reports) {
+  LogId log_id{record.config().id(), kFrameLog};
+  for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
+    ++log_id.number;
+    const ChannelReports::Primary* primary = reports.find_primary(log_id);
+    if (primary == nullptr || !primary->report.paused() || !primary->report.on_air() ||
+        rendition.has_handover() || rendition.candidates_size() != kCandidateCount ||
+        rendition.candidates(0) != primary->node_id ||
+        model.get_health(primary->node_id) == NodeHealth::kDown) {
+      continue;
+    }
+    const LoadModel::Node* target =
+        find_handover_target(rendition, get_rendition_cost(record, rendition), model);
+    if (target == nullptr) continue;
+    const LoadModel::Node* first = model.find_node(rendition.candidates(1));
+    const bool replaces_first = first == nullptr || first->cabinet_index == target->cabinet_index;
+    rendition.set_candidates(replaces_first ? 1 : 2, target->id);
+    return RepairStep{"candidates_changed", format_candidates(rendition)};
+  }
+  return std::nullopt;
 }
 
 std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record, LoadModel& model) {

@@ -90,6 +90,12 @@ struct MembershipObservation {
                                                           const LoadModel& model,
                                                           const ChannelReports& reports);
 
+// Replaces a standby of a paused rendition, if neither has the cores for it and another node does.
+// The primary then hands the rendition over.
+[[nodiscard]] std::optional<RepairStep> replace_full_standby(pb::ChannelRecord& record,
+                                                             const LoadModel& model,
+                                                             const ChannelReports& reports);
+
 // Replaces the first standbys of a newly placed channel that exceed the takeover bound, because
 // other controllers placed channels at the same time. Updates `model`.
 [[nodiscard]] std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record,
