@@ -1,3 +1,5 @@
+#include "ingest/frame_rate.h"
+
 #include <gmock/gmock.h>
 
 #include "ingest/media_segmenter.h"
@@ -43,6 +45,34 @@ TEST_F(FrameRateTest, IgnoresLatePictures) {
 TEST_F(FrameRateTest, AveragesBurstsOfTimestamps) {
   EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 10), Each(Le(40)));
   EXPECT_THAT(add_frames({195, 1, 1, 1, 1, 1}, 50), Each(AllOf(Ge(22), Le(40))));
+}
+
+TEST_F(FrameRateTest, IgnoresTheBurstAfterAStall) {
+  add_frames({33}, 100);
+  for (const int frame_count : {15, 60, 150, 30, 30}) {
+    add_frames({32U * frame_count + 33}, 1);
+    EXPECT_THAT(add_frames({1}, frame_count), Each(AllOf(Ge(25), Le(33))));
+  }
+}
+
+TEST(UpdateFrameRateTest, IgnoresTheBurstAfterHoldFrames) {
+  pb::FrameState state;
+  const auto add_frames = [&](std::int64_t interval_ms, int count, bool is_hold_frame) {
+    for (const std::int64_t interval = interval_ms * kTicksPerMillisecond; count > 0; --count) {
+      update_frame_rate(state, interval, interval, is_hold_frame);
+      state.set_next_frame_index(state.next_frame_index() + 1);
+      ASSERT_THAT(state.fps(), AllOf(Ge(25), Le(36)));
+    }
+  };
+  add_frames(33, 100, false);
+  add_frames(33, 60, true);
+  add_frames(1, 60, false);
+  add_frames(33, 100, false);
+}
+
+TEST_F(FrameRateTest, IgnoresABurstAtTheStartOfASession) {
+  EXPECT_THAT(add_frames({1}, 30), Each(Le(33)));
+  EXPECT_NEAR(add_frames({20}, 200).back(), 50, 2);
 }
 
 TEST_F(FrameRateTest, FollowsARiseWithinTwoSecondsAndAFallWithinFour) {

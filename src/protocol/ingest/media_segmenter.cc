@@ -374,7 +374,7 @@ class FrameStep {
       media_.set_segment_audio_packet_count(0);
     }
     media_.set_keyframe_tolerance(get_keyframe_tolerance());
-    update_frame_rate(state_, time_ - media_.frame_time(), duration_);
+    update_frame_rate(state_, time_ - media_.frame_time(), duration_, frame_.has_hold_time());
     media_.set_frame_time(time_);
     set_end_time(time_ + duration_);
     count_frame();
