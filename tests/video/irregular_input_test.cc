@@ -450,8 +450,9 @@ TEST_F(IrregularInputTest, ClockJumpAtARecoveryPointLosesNoPicture) {
 }
 
 TEST_F(IrregularInputTest, RecoveryPointAfterAMissingGopIsAKeyframe) {
-  // Each GOP of 64 pictures starts with the same counters.
-  for (const auto& [gop_size, jump_s] : {std::pair(64, 60), std::pair(60, 60)}) {
+  // Each GOP of 64 pictures starts with the same counters. A negative jump closes the gap.
+  for (const auto& [gop_size, jump_s] :
+       {std::pair(64, 60), std::pair(60, 60), std::pair(60, 0), std::pair(60, -2)}) {
     SCOPED_TRACE(fmt::format("gop_size={} jump_s={}", gop_size, jump_s));
     encode_input(
         create_video_input(8, "30") +

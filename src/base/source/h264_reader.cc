@@ -186,7 +186,7 @@ std::optional<Picture> H264Reader::read_picture(std::string_view bytes) {
   Picture picture{.is_idr = is_idr};
   if (const Units sets = list_parameter_sets(slices.front()); !sets.empty()) {
     const SequenceParameters sps = parse_sps(sets.front());
-    picture.continues_counters = update_counters(slices.front(), sps, is_idr || is_recovery_point);
+    update_counters(slices.front(), sps, is_idr || is_recovery_point, picture);
     picture.field = find_slice_field(slices.front(), sps);
     if (picture.field != find_slice_field(slices.back(), sps)) picture.field.reset();
     if (is_idr || is_recovery_point) {
@@ -224,10 +224,10 @@ bool H264Reader::accept_recovery_point(std::optional<std::uint32_t> recovery_fra
 }
 
 // ITU-T H.264, 7.4.3 and 8.2.1.1.
-bool H264Reader::update_counters(std::string_view slice, const SequenceParameters& sps,
-                                 bool is_random_access_point) {
+void H264Reader::update_counters(std::string_view slice, const SequenceParameters& sps,
+                                 bool is_random_access_point, Picture& picture) {
   const std::optional<PictureCounters> counters = find_picture_counters(slice, sps);
-  if (!counters) return false;
+  if (!counters) return;
   const std::uint32_t frame_step =
       (counters->frame_number - reference_frame_number_) % (1U << sps.frame_number_bit_count);
   const std::uint32_t order_period = 1U << sps.order_count_bit_count;
@@ -237,15 +237,16 @@ bool H264Reader::update_counters(std::string_view slice, const SequenceParameter
   const bool is_reference = (static_cast<std::uint8_t>(slice.front()) & 0x60U) != 0;
   if (is_reference) reference_frame_number_ = counters->frame_number;
   if (is_presented_last || is_random_access_point) max_order_count_ = counters->order_count;
+  picture.skips_frame_numbers = frame_step > 1;
   if (is_random_access_point) {
     const PictureCounters previous = std::exchange(random_access_counters_, *counters);
     if (previous.frame_number == counters->frame_number &&
         previous.order_count == counters->order_count &&
         find_slice_header(slice).value_or(SliceHeader()).is_intra) {
-      return false;
+      return;
     }
   }
-  return frame_step == 1 && is_presented_last;
+  picture.continues_counters = frame_step == 1 && is_presented_last;
 }
 
 bool H264Reader::store_parameter_set(std::string_view unit) {

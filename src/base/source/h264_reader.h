@@ -22,9 +22,10 @@ struct Picture {
   // Its frame_num is the next one, and it is presented after all previous pictures. False if an
   // intra picture has the previous GOP's first counters, which also continue across missing GOPs.
   bool continues_counters = false;
-  bool is_keyframe = false;      // It has `config`, and is an IDR picture or has a new SPS.
-  bool is_continuation = false;  // Only `data` is set: further slices of the previous picture.
-  std::optional<Field> field;    // Set if `data` is a single field.
+  bool skips_frame_numbers = false;  // Reference pictures before it are missing.
+  bool is_keyframe = false;          // It has `config`, and is an IDR picture or has a new SPS.
+  bool is_continuation = false;      // Only `data` is set: further slices of the previous picture.
+  std::optional<Field> field;        // Set if `data` is a single field.
   std::optional<pb::Display> orientation;  // From an SEI message since the last keyframe.
 };
 
@@ -58,9 +59,9 @@ class H264Reader {
   // Returns the SPS of `slice`, then its PPSs. Empty if they are unknown.
   [[nodiscard]] std::vector<std::string_view> list_parameter_sets(std::string_view slice) const;
   [[nodiscard]] bool accept_recovery_point(std::optional<std::uint32_t> recovery_frame_count);
-  // Returns Picture::continues_counters for the picture that starts with `slice`.
-  [[nodiscard]] bool update_counters(std::string_view slice, const SequenceParameters& sps,
-                                     bool is_random_access_point);
+  // Sets continues_counters and skips_frame_numbers of `picture`, which starts with `slice`.
+  void update_counters(std::string_view slice, const SequenceParameters& sps,
+                       bool is_random_access_point, Picture& picture);
 
   std::size_t length_size_ = 0;  // 0 without an avcC record.
   std::map<std::uint32_t, std::string> sps_by_id_;

@@ -101,8 +101,9 @@ std::vector<Normalizer::Media> Normalizer::take_timed_packets(bool is_finished) 
       video->composition_offset = timing->composition_offset;
       video->duration = timeline_.get_frame_duration();
       // A recovery point after a splice must not refer to the pictures before it.
-      video->picture.is_keyframe |= timing->follows_jump && video->picture.config.has_value() &&
-                                    !video->picture.continues_counters;
+      video->picture.is_keyframe |= video->picture.config.has_value() &&
+                                    (video->picture.skips_frame_numbers ||
+                                     (timing->follows_jump && !video->picture.continues_counters));
     } else {
       std::get<FrameBuilder::Audio>(packet.media).time = timing->time;
     }
