@@ -21,3 +21,6 @@ A fragment's pictures wait for its first audio, within 64 MiB.
 ## Alternatives, mistakes and what remains
 
 Over RTMP and SRT, audio that stops for over 1 s and then arrives late is still replaced. Nothing there tells it from a pause, so keeping it would stall every real pause for as long as audio may be late.
+
+No fix keeps the other promises. A real pause and a delay of 4 s send the same bytes for those 4 s. For the pause, P13 and P7 require the pictures to be saved and listed meanwhile, in segments that have both tracks (VID-6).
+P5 then forbids changing those segments when the audio arrives. `ingest/late_rtmp_audio_becomes_silence` stays an expected failure.

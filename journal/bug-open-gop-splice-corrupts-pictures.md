@@ -20,5 +20,14 @@ A pure clock jump or pause exactly at such a GOP's start now loses its leading B
 The first version also covered intra refresh, and failed `ClockJumpAtARecoveryPointLosesNoPicture`: a wrong guess there loses a whole refresh period. So two cases remain: intra refresh with
 repeating counters, and a splice that removes exactly a period of the counters, such as eight GOPs of 60.
 
-The check at pauses was undone, with its two test cases. A model that tested the fix showed that a 300 ms pause before such a GOP then lost its intact leading pictures. A missing GOP without a jump thus remains open.
-Next: at a pause, use only counters that do not continue.
+The check at pauses was undone, with its two test cases. A model that tested the fix showed that a 300 ms pause before such a GOP then lost its intact leading pictures. `video/open-gop-pause-drops-pictures` guards that.
+
+## Without a jump
+
+A recovery point whose `frame_num` skips a value now becomes a keyframe whatever its timestamp, since that proves a missing reference picture. Two more cases of the unit test, with a pause and with continuous timestamps, failed before.
+
+## Why the rest has no fix
+
+If the counters continue, a spliced stream and an intact one differ only in the pixels that the leading B-frames were predicted from. Both decode without an error, and the stream has no checksum of a picture.
+The timestamps are the only hint, so each guess fails one input: `video/splice-with-continuing-counters` (no jump, taken as intact) and `video/jump-at-recovery-point-loses-pictures` (a jump, taken as a splice) are expected failures.
+The second passed before this fix and on no run since; that went unnoticed because fixed scripts are not in CI.
