@@ -467,6 +467,34 @@ TEST_F(MergeTest, OldPlaylistEndsOnlyOnceTheExcludedReplicaHasProvenItsEnd) {
   EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
 }
 
+TEST_F(MergeTest, BlockingReloadListsTheLastProvenSegmentWithoutAnEndTag) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  EXPECT_THAT(*fetch(ViewerRequest::Kind::kPlaylist, "source", 0).body,
+              testing::EndsWith("\n0.seg\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kPlaylist, "source", 1).status, 503);
+}
+
+TEST_F(MergeTest, RewindUrlThatNamesTheMergeEndsWithTheLastSegmentOfTheSurvivors) {
+  send_frames(25);
+  roll_back_frames(40);
+  merge_tails();
+  const auto fetch_rewind_playlist = [&](std::uint64_t merge_number) {
+    deliver_input("z", ViewerRequest{.kind = ViewerRequest::Kind::kPlaylist,
+                                     .channel = "live",
+                                     .rendition = "source",
+                                     .rewind = RewindQuery{.merge_number = merge_number}});
+    advance_time(1s);
+    return *nodes["z"].viewer_response.body;
+  };
+  EXPECT_THAT(fetch_rewind_playlist(0), HasSubstr("rendition_shed"));
+  const std::string playlist = fetch_rewind_playlist(1);
+  EXPECT_THAT(playlist, testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  return_excluded_replica("unmerged_data_archived");
+  EXPECT_EQ(fetch_rewind_playlist(1), playlist);
+}
+
 TEST_F(MergeTest, ExcludedReplicaServesEveryFrameThatARollbackLostUnderTheOldName) {
   send_frames(25);
   roll_back_frames(40);  // Lists segments 1 and 2.

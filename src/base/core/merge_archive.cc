@@ -75,4 +75,10 @@ bool is_end_proven(const pb::ChannelConfig& config, LogNumber number, const pb::
          ended.next_sequence() < merge->logs(static_cast<int>(number)).first_renamed_sequence();
 }
 
+bool is_renamed_by_merge(const pb::ChannelConfig& config, LogNumber number,
+                         std::uint32_t generation, std::uint64_t merge_number) {
+  const pb::Merge* merge = find_next_merge(config, number, generation);
+  return merge != nullptr && merge->number() <= merge_number;
+}
+
 }  // namespace vmesh

@@ -31,4 +31,8 @@ namespace vmesh {
 [[nodiscard]] bool is_end_proven(const pb::ChannelConfig& config, LogNumber number,
                                  const pb::LiveEdge& ended);
 
+// True if the merge `merge_number`, or an earlier one, followed the name `generation`.
+[[nodiscard]] bool is_renamed_by_merge(const pb::ChannelConfig& config, LogNumber number,
+                                       std::uint32_t generation, std::uint64_t merge_number);
+
 }  // namespace vmesh

@@ -166,6 +166,9 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
   if (resource.is_relative) key_.append(1, 'l');
   if (resource.rewind) key_.append(1, resource.rewind->is_delta ? 'd' : 'r');
+  if (resource.rewind && resource.rewind->merge_number != 0) {
+    key_.append(std::to_string(resource.rewind->merge_number));
+  }
   if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;
 }

@@ -50,6 +50,10 @@ const pb::ChannelConfig* find_archive(const Directory& directory, const pb::Chan
   }
   if (config.merges().empty()) return nullptr;
   const RenditionName name = parse_rendition_name(config, request.rendition);
+  if (request.rewind &&
+      is_renamed_by_merge(config, name.number, name.generation, request.rewind->merge_number)) {
+    return nullptr;  // That playlist has ended with the survivors' last segment.
+  }
   const std::optional<ChannelId> archive_id =
       find_merge_archive_id(config, name.number, name.generation, media_id);
   return archive_id ? directory.find_channel(*archive_id) : nullptr;

@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/digest.h"
 #include "core/merge_archive.h"
+#include "core/merges.h"
 #include "core/rendition_names.h"
 #include "delivery/admission_token.h"
 #include "delivery/messages.h"
@@ -53,7 +54,8 @@ const pb::NodeInfo* select_remote_node_avoiding(Context& context, const ViewerRe
 }
 
 // A merge off air gives a rendition a name without segments. After the end of the broadcast, or for
-// rewind, a join then offers the playlist with the last segments, if that is served.
+// rewind, a join then offers the playlist with the last segments. Unless its end is proven, that is
+// served only under a rewind URL that names the merge.
 const pb::LiveEdge& select_playlist(const pb::ChannelConfig& config, const Stream& stream,
                                     const pb::LiveEdge& live_edge, bool is_rewind) {
   if (!live_edge.window().empty()) return live_edge;
@@ -62,9 +64,15 @@ const pb::LiveEdge& select_playlist(const pb::ChannelConfig& config, const Strea
     return (live_edge.broadcast().ended() || (is_rewind && is_same_broadcast)) &&
            !entry.window().empty() && entry.next_sequence() == live_edge.next_sequence() &&
            stream.get_retention_floor() < entry.next_sequence() &&
-           is_end_proven(config, stream.get_log_id().number, entry);
+           (is_rewind || is_end_proven(config, stream.get_log_id().number, entry));
   });
   return ended != live_edge.ended().end() ? *ended : live_edge;
+}
+
+std::string format_rewind_query(std::uint64_t merge_number) {
+  return merge_number == 0
+             ? std::string(kRewindParameter)
+             : fmt::format("{}&{}={}", kRewindParameter, kMergeParameterName, merge_number);
 }
 
 }  // namespace
@@ -125,7 +133,7 @@ void JoinRouter::send_redirect(const ViewerRequest& request, const pb::NodeInfo&
   response.location = format_channel_url(target, request) + request.rendition + "/playlist.m3u8";
   std::vector<std::string> parameters;
   if (request.omits_parts) parameters.emplace_back(kNoPartsParameter);
-  if (request.rewind) parameters.emplace_back(kRewindParameter);
+  if (request.rewind) parameters.push_back(format_rewind_query(request.rewind->merge_number));
   if (request.sequence) parameters.push_back(fmt::format("_HLS_msn={}", *request.sequence));
   if (request.part_index) parameters.push_back(fmt::format("_HLS_part={}", *request.part_index));
   if (!parameters.empty()) response.location += fmt::format("?{}", fmt::join(parameters, "&"));
@@ -464,7 +472,7 @@ void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig
   std::string query = format_admission_token(config);
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
-  if (request.rewind) query += fmt::format("&{}", kRewindParameter);
+  if (request.rewind) query += '&' + format_rewind_query(get_last_merge(config).number());
   std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
   std::string steering_url;
   if (request.is_relative) {

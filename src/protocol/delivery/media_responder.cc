@@ -130,6 +130,26 @@ ViewerResponse create_ended_playlist(const ViewerRequest& request, const pb::Cha
   return response;
 }
 
+// After a merge, the excluded replica may have listed more than `playlist`. Only a blocking reload
+// for one of its entries shows that the viewer has not seen that.
+ViewerResponse create_unproven_playlist(const ViewerRequest& request,
+                                        const pb::ChannelConfig& config,
+                                        const pb::LiveEdge& playlist) {
+  const bool has_parts = lists_parts(request, config);
+  const PartCounts part_counts = has_parts ? get_part_counts(playlist) : PartCounts();
+  if (request.rewind || !request.sequence ||
+      !answers_reload(playlist.next_sequence(), part_counts, *request.sequence,
+                      has_parts ? request.part_index : std::nullopt)) {
+    return create_shed(request);
+  }
+  ViewerResponse response = create_text_response(
+      request,
+      format_media_playlist(playlist, playlist.next_sequence(), config.codec(), has_parts));
+  response.next_sequence = playlist.next_sequence();
+  response.part_counts = part_counts;
+  return response;
+}
+
 bool is_before_window(const pb::LiveEdge& live_edge, Sequence sequence) {
   return sequence < live_edge.next_sequence() - static_cast<Sequence>(live_edge.window_size());
 }
@@ -282,8 +302,14 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   const bool has_parts = lists_parts(request, config);
   const pb::LiveEdge* ended = find_ended_playlist(*live_edge, held.generation);
-  if (!is_end_proven(config, stream.get_log_id().number, ended != nullptr ? *ended : *live_edge)) {
-    return create_shed(request);
+  const pb::LiveEdge& playlist = ended != nullptr ? *ended : *live_edge;
+  const bool has_joined_after_merge =
+      ended != nullptr && request.rewind &&
+      is_renamed_by_merge(config, stream.get_log_id().number, held.generation,
+                          request.rewind->merge_number);
+  if (!has_joined_after_merge && !is_end_proven(config, stream.get_log_id().number, playlist)) {
+    if (playlist.generation() != held.generation) return create_shed(request);
+    return create_unproven_playlist(request, config, playlist);
   }
   if (ended != nullptr) {
     // The viewer has seen media that the merge lacks, so this playlist would go backwards.

@@ -16,11 +16,14 @@ namespace vmesh {
 inline constexpr std::string_view kNoPartsParameter = "parts=0";
 inline constexpr std::string_view kRewindParameter = "rewind=1";
 inline constexpr std::string_view kRelativeParameter = "relative=1";
+inline constexpr std::string_view kMergeParameterName = "merge";
 
 // The query of a media playlist that lists the retained segments.
 struct RewindQuery {
   Sequence first_sequence = 0;  // Not from the URL: the node sets it to omit expired segments.
   bool is_delta = false;        // _HLS_skip.
+  // The last merge before the join. No viewer has seen under this URL what that merge lacks.
+  std::uint64_t merge_number = 0;
 };
 
 // Each request gets exactly one ViewerResponse, within 7 s.
