@@ -1,9 +1,13 @@
-# A merge off air still empties rewind if nobody ran `channel end`
+# A merge off air emptied rewind if nobody ran `channel end`
 
-**Open.** Found by a model that tested the running system. No fix has been tried yet. `tests/bugs/delivery/merge-empties-rewind-without-end.py` shows it, as an expected failure.
+Found by a model that tested the running system (`delivery/merge-empties-rewind-without-end`).
 
-- **What a user sees:** a rewind join offers `source.2`, `720p.1001` and `360p.1001`, each with no segment, although the segments are retained (`source/0.seg` is 200).
-- **Trigger:** the publisher stops normally, without `channel end`. One replica is lost, and another loses power.
-- **Cause:** `select_playlist` (`src/protocol/delivery/join_router.cc`) falls back to the earlier name only if `broadcast().ended()`.
-- **Frequency:** 3 of 3 at f84e3d5. 0.3.0 has it too (1 of 1).
-- **Control:** with `channel end` before the merge, each variant has its 4 segments.
+**How it showed.** A rewind join offered `source.2`, `720p.1001` and `360p.1001`, each with no segment, although the segments were retained.
+
+**Cause.** A join offered an old playlist only if its end was proven, and [only the excluded replica proves it](bug-merge-blocks-retained-playlists.md).
+
+**Fix.** A rewind join after a merge adds `merge=N` to its playlist URLs. No viewer has seen that URL before the merge, so it can end with the survivors' last segment, whatever the excluded replica holds.
+
+**Test.** `MergeTest.RewindUrlThatNamesTheMergeEndsWithTheLastSegmentOfTheSurvivors`, and the script, which failed before the fix.
+
+**Cost.** If a disk was rolled back, that URL never lists what the excluded replica brings back. The URL without `merge` does.

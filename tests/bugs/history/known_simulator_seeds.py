@@ -6,7 +6,6 @@ import sys
 from pathlib import Path
 
 FAILING_SEEDS = {
-    "--second-failure": (17, 2139, 2306),
     "--second-failure --low-latency": (3074,),
     "--cpu-quota": (9, 19, 110, 120),
     "--maintenance": (539608,),
