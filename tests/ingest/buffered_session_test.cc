@@ -180,7 +180,6 @@ class PublisherCluster : public ScriptedCluster {
     return count;
   }
 
- private:
   void send_frame(Publisher& publisher) {
     const int picture = publisher.next_picture++;
     const int index = picture - publisher.first_picture;
@@ -209,6 +208,7 @@ class PublisherCluster : public ScriptedCluster {
     send(publisher, ingest::kFrame, ingest::encode_frame_index(index) + frame.SerializeAsString());
   }
 
+ private:
   std::list<Publisher> publishers_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, pb::Record> records_;  // By epoch and index.
 };
@@ -268,6 +268,132 @@ TEST_F(BufferedSessionTest, ChannelEndSavesEveryFrameAndClosesBothPublishers) {
   connect({"y", "backup"});
   run_event(4s);
   EXPECT_EQ(read_log().state.broadcast().number(), 1);
+}
+
+TEST(ClosedSessionTest, ImmediateReconnectionLosesNoFrame) {
+  for (const char* node_id : {"d", "y"}) {
+    PublisherCluster cluster;
+    Publisher& closed = cluster.connect({"d"});
+    cluster.send_burst(closed, 3 * kFrameInterval);
+    cluster.send(closed, ingest::kEnd);
+    const Publisher& next = cluster.connect({node_id});
+    cluster.advance_time(500ms);
+    EXPECT_EQ(cluster.read_log().pictures, create_range(0, 3)) << node_id;
+    EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
+  }
+}
+
+TEST(ClosedSessionTest, ReconnectionAfterAnOutageLosesNoFrame) {
+  PublisherCluster cluster;
+  const Publisher& closed = cluster.connect({"d"});
+  cluster.run_event(1s);
+  cluster.isolated_nodes = {"d"};
+  cluster.run_event(3s);
+  cluster.send(closed, ingest::kEnd);
+  cluster.isolated_nodes.clear();
+  const Publisher& next = cluster.connect({"d"});
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.read_log().pictures, create_range(0, 100));
+  EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
+}
+
+TEST(ClosedSessionTest, ReconnectionWaitsForFramesThatThePacerDelays) {
+  PublisherCluster cluster;
+  Publisher& first = cluster.connect({"d"});
+  const int first_count = cluster.send_burst(first, 10s);
+  cluster.send(first, ingest::kEnd);
+  Publisher& closed = cluster.connect({.node = "d", .start_picture = first_count});
+  cluster.advance_time(100ms);
+  // The node has read these before it paused the connection.
+  for (int count = 0; count < 100; ++count) cluster.send_frame(closed);
+  cluster.send(closed, ingest::kEnd);
+  const Publisher& next = cluster.connect({"d"});
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.read_log().pictures, create_range(0, first_count + 100));
+  EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
+}
+
+TEST_F(BufferedSessionTest, ChannelEndInAnOutageSavesTheBuffer) {
+  const Publisher& publisher = connect({"d"});
+  run_event(1s);
+  isolated_nodes = {"d"};
+  run_event(2s);
+  config.set_end_count(1);
+  publish_config();
+  advance_time(2s);
+  isolated_nodes.clear();
+  advance_time(1s);
+  expect_seamless_log();
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+  EXPECT_THAT(get_last_reply(publisher).body, HasSubstr("vmesh channel end"));
+}
+
+TEST_F(BufferedSessionTest, ChannelEndWaitsForTheNodeOfAnUnresumableClient) {
+  connect({.node = "d", .role = "", .hello_fields = R"(,"resumable":false)"});
+  run_event(1s);
+  advance_time(200ms);
+  isolated_nodes = {"d"};
+  config.set_end_count(1);
+  publish_config();
+  advance_time(4s);
+  EXPECT_TRUE(read_log().state.open());
+  advance_time(7s);
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+}
+
+TEST_F(BufferedSessionTest, ChannelEndWithoutTheIngestNodeTakesTheSessionTimeout) {
+  Publisher& publisher = connect({"d"});
+  run_event(1s);
+  lose_node(publisher);
+  config.set_end_count(1);
+  publish_config();
+  advance_time(11s);
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+}
+
+TEST(ClosedSessionTest, LastEndNamesALostQuorum) {
+  for (const char* role : {"", "main"}) {
+    PublisherCluster cluster;
+    cluster.connect({"d", role});
+    cluster.run_event(1s);
+    cluster.isolated_nodes = {"b", "c"};
+    cluster.run_event(12s);
+    cluster.isolated_nodes.clear();
+    cluster.advance_time(13s);
+    EXPECT_THAT(cluster.show_channel(), HasSubstr("ingest_lost")) << role;
+  }
+}
+
+TEST(ClosedSessionTest, LastEndNamesADisconnectedPublisher) {
+  for (const char* role : {"", "main"}) {
+    PublisherCluster cluster;
+    const Publisher& publisher = cluster.connect({"d", role});
+    cluster.run_event(1s);
+    cluster.deliver_input("d", IngestClosed{publisher.connection_id});
+    cluster.advance_time(13s);
+    EXPECT_THAT(cluster.show_channel(), HasSubstr(R"("cause":"broadcaster_gone")")) << role;
+  }
+}
+
+TEST_F(BufferedSessionTest, LastEndDistinguishesAnImpliedEnd) {
+  const Publisher& publisher = connect({"d"});
+  run_event(1s);
+  send(publisher, ingest::kEnd, "disconnected");
+  advance_time(1s);
+  EXPECT_EQ(get_last_reply(publisher).type, ingest::kEnd);
+  EXPECT_THAT(show_channel(), HasSubstr(R"("cause":"broadcaster_gone")"));
+}
+
+TEST(ClosedSessionTest, LastEndNamesAKeyRotation) {
+  for (const char* role : {"", "main"}) {
+    PublisherCluster cluster;
+    cluster.connect({"d", role});
+    cluster.run_event(1s);
+    cluster.config.set_stream_key_hash(hash_stream_key("other"));
+    cluster.publish_config();
+    cluster.advance_time(13s);
+    EXPECT_THAT(cluster.show_channel(), HasSubstr("key_rotated"));
+  }
 }
 
 TEST_F(BufferedSessionTest, GivesUpAfterTheSessionTimeout) {

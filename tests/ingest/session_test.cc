@@ -127,6 +127,17 @@ TEST_F(SrtSessionTest, TokenSelectsThePassphraseWithoutAController) {
   EXPECT_EQ(nodes["d"].passphrase_responses[0].passphrase, credentials.passphrase);
 }
 
+TEST_F(SrtSessionTest, DrainingNodeRefusesTheHandshake) {
+  deliver_input("d", StopRequest{});
+  deliver_input("d", PassphraseRequest{1, "live", credentials.token});
+  deliver_input("d", PassphraseRequest{2, "live", "", kStreamKey});
+  ASSERT_EQ(nodes["d"].passphrase_responses.size(), 2);
+  for (const PassphraseResponse& response : nodes["d"].passphrase_responses) {
+    EXPECT_TRUE(response.refusal && response.refusal->get_code() == "unavailable");
+    EXPECT_FALSE(response.accepts_key);
+  }
+}
+
 TEST_F(SrtSessionTest, WrongTokenRevealsNothing) {
   deliver_input("d", PassphraseRequest{1, "live", credentials.passphrase});
   advance_time(1100ms);

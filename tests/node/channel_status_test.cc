@@ -128,7 +128,7 @@ TEST_F(ChannelStatusTest, NamesLostIngestNodeAsCauseOfEnd) {
   start_stream();
   nodes["d"].core.reset();
   advance_time(14s);
-  EXPECT_EQ(show_channel()["last_end"]["cause"], "broadcaster_gone");
+  EXPECT_EQ(show_channel()["last_end"]["cause"], "ingest_lost");
 }
 
 TEST_F(ChannelStatusTest, MeasuresFailoverFromLastRenewal) {

@@ -49,7 +49,9 @@ TEST(RtmpTranslatorTest, ConvertsASessionAcrossExtendedAndWrappedTimestamps) {
       ASSERT_TRUE(frame.ParseFromString(connection.messages[10].body.substr(8)));
       EXPECT_EQ(frame.video().dts(), 9 * 23 * 90);
       EXPECT_EQ(frame.video().composition_offset(), 46 * 90);
-      EXPECT_EQ(connection.translator.finish_input().at(0).type, ingest::kEnd);
+      const net::FramedMessage end = connection.translator.finish_input().at(0);
+      EXPECT_EQ(end.type, ingest::kEnd);
+      EXPECT_EQ(end.body, ingest::kImpliedEndBody);
     }
   }
 }

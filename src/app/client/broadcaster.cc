@@ -211,7 +211,8 @@ class Broadcaster {
       connection.send_message(ingest::kError,
                               format_error_json(error->get_code(), error->get_message()));
     } else if (*next_index_ == frame_count_) {
-      connection.send_message(ingest::kEnd, "");
+      connection.send_message(ingest::kEnd,
+                              config_.is_input_interrupted() ? ingest::kImpliedEndBody : "");
       is_end_sent_ = true;
     } else if (MonotonicClock::now() >= get_due_time(*next_index_)) {
       const std::uint64_t index = *next_index_ - index_offset_;

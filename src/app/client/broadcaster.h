@@ -39,6 +39,8 @@ struct BroadcastConfig {
 
   // Once this returns true, the session ends after the frames already sent.
   std::function<bool()> should_stop = [] { return false; };
+  // Needs `role`. True if `input` has ended because its sender became unreachable.
+  std::function<bool()> is_input_interrupted = [] { return false; };
   // Receives "ready", "disconnected" and "ended", each with a description.
   std::function<void(const std::string& event, const std::string& detail)> on_event;
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "core/error.h"
@@ -34,7 +35,10 @@ class NodeLink {
 
  private:
   void send_line(const nlohmann::json& message) const;
-  [[nodiscard]] std::string receive_line(MonotonicTime deadline);
+  // These return nothing after a timeout.
+  [[nodiscard]] std::optional<Admission> request_admission(const source::PublishAddress& address,
+                                                           Duration lookup_timeout);
+  [[nodiscard]] std::optional<std::string> receive_line(MonotonicTime deadline);
 
   int socket_;
   std::uint64_t request_id_ = 0;

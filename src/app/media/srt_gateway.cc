@@ -13,6 +13,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "client/broadcaster.h"
 #include "client/media_input.h"
@@ -36,6 +37,10 @@ constexpr int kPollTimeoutMs = 100;
 constexpr int kMaxPublisherCount = 64;
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kAcceptTimeout = 2s;
+// After its latency buffer is empty, a closed connection has this long to end its session.
+constexpr Duration kSessionEndTimeout = 2s;
+// A connection that breaks after this long without data has timed out, and was not closed.
+constexpr Duration kMinInterruptionDuration = std::chrono::milliseconds(kPeerIdleTimeoutMs) - 1s;
 // The listen callback blocks the thread that receives for all publishers, and a node may need a
 // round trip to a controller before it answers.
 constexpr Duration kShortAdmissionTimeout = 10ms;
@@ -74,6 +79,9 @@ bool write_payload(int output, std::string_view payload) {
   return ::write(output, bytes.data(), bytes.size()) == std::ssize(bytes);
 }
 
+class Publisher;
+using PublisherList = std::vector<std::weak_ptr<const Publisher>>;
+
 // One publisher, from its handshake to the end of its session.
 class Publisher {
  public:
@@ -81,9 +89,18 @@ class Publisher {
       : node_(node), socket_(socket), config_(std::move(config)) {}
 
   // libsrt checks the encryption settings after the listen callback. A caller that it then refuses
-  // must not replace the channel's session.
-  void run_after_handshake() {
-    if (wait_for_handshake()) return run();
+  // must not replace the channel's session. `earlier_publishers` are those of every channel.
+  void run_after_handshake(const PublisherList& earlier_publishers) {
+    if (wait_for_handshake()) {
+      run(earlier_publishers);
+    } else {
+      report_handshake_failure();
+    }
+    is_finished_ = true;
+  }
+
+ private:
+  void report_handshake_failure() const {
     node_.report_failure(
         config_.srt_attestation
             ? Error("unauthorized", "the SRT passphrase is missing, or is not that of channel {}",
@@ -93,8 +110,7 @@ class Publisher {
         config_.channel);
   }
 
- private:
-  void run() {
+  void run(const PublisherList& earlier_publishers) {
     std::array<int, 2> ends{};
     if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
       srt_close(socket_);
@@ -108,6 +124,8 @@ class Publisher {
     try {
       client::MediaInput input({"--srt", "-"}, read_end.get_value());
       config_.input = &input;
+      config_.is_input_interrupted = [this] { return is_interrupted_.load(); };
+      for (const auto& publisher : earlier_publishers) wait_for_closed_publisher(publisher);
       client::publish_session(config_);
     } catch (const Error& error) {
       // The node has recorded the refusal of a session itself.
@@ -115,6 +133,16 @@ class Publisher {
                                  describe_client_name(config_.channel)));
     }
     is_finished_ = true;
+  }
+
+  // This publisher's HELLO would replace a session whose last packets are in its latency buffer.
+  void wait_for_closed_publisher(const std::weak_ptr<const Publisher>& publisher) const {
+    const std::shared_ptr<const Publisher> other = publisher.lock();
+    if (!other || other->config_.channel != config_.channel ||
+        srt_getsockstate(other->socket_) < SRTS_BROKEN)
+      return;
+    while (MonotonicClock::now() < other->end_deadline_.load() && !other->is_finished_)
+      std::this_thread::sleep_for(2ms);
   }
 
   // Returns false if the handshake failed.
@@ -136,6 +164,11 @@ class Publisher {
     srt_epoll_add_usock(poll_id, socket_, &events);
     std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
     std::optional<std::int32_t> next_sequence;
+    int latency_ms = 0;
+    int option_size = sizeof(latency_ms);
+    srt_getsockflag(socket_, SRTO_RCVLATENCY, &latency_ms, &option_size);
+    const std::chrono::milliseconds latency(latency_ms);
+    MonotonicTime packet_time = MonotonicClock::now();
     while (!is_finished_) {
       SRT_MSGCTRL control = srt_msgctrl_default;
       const int size = srt_recvmsg2(socket_, packet.data(), packet.size(), &control);
@@ -145,12 +178,18 @@ class Publisher {
         continue;
       }
       if (size <= 0 && wait_for_buffered_packet()) continue;
-      if (size <= 0) break;
+      if (size <= 0) {
+        const Duration silence = MonotonicClock::now() - packet_time;
+        is_interrupted_ = silence > 1s && silence + latency >= kMinInterruptionDuration;
+        break;
+      }
+      packet_time = MonotonicClock::now();
       const bool follows_loss = next_sequence && control.pktseq != *next_sequence;
       next_sequence = control.pktseq == INT32_MAX ? 0 : control.pktseq + 1;
       if (follows_loss && !write_payload(output, {})) break;
       if (!write_payload(output, {packet.data(), static_cast<std::size_t>(size)})) break;
     }
+    end_deadline_ = MonotonicClock::now() + kSessionEndTimeout;
     srt_epoll_release(poll_id);
     srt_close(socket_);
   }
@@ -171,6 +210,8 @@ class Publisher {
   SRTSOCKET socket_;
   client::BroadcastConfig config_;
   std::atomic<bool> is_finished_ = false;
+  std::atomic<bool> is_interrupted_ = false;
+  std::atomic<MonotonicTime> end_deadline_ = MonotonicTime::max();
 };
 
 class Gateway {
@@ -263,10 +304,12 @@ class Gateway {
                                                             .nodes = {node},
                                                             .progress_timeout = 10s});
     add_publisher_count(1);
-    std::thread([this, publisher] {
-      publisher->run_after_handshake();
+    std::erase_if(publishers_, [](const auto& entry) { return entry.expired(); });
+    std::thread([this, publisher, earlier_publishers = publishers_] {
+      publisher->run_after_handshake(earlier_publishers);
       add_publisher_count(-1);
     }).detach();
+    publishers_.push_back(publisher);
   }
 
   void add_publisher_count(int change) {
@@ -281,6 +324,7 @@ class Gateway {
   std::atomic<int> publisher_count_ = 0;
   MonotonicTime count_time_;  // Of the last change of publisher_count_.
   Throttle long_wait_throttle_;
+  PublisherList publishers_;  // Only the listen callback uses it.
 };
 
 }  // namespace

@@ -28,6 +28,8 @@ inline constexpr std::size_t kMaxHelloSize = 4096;
 inline constexpr std::uint32_t kMaxFps = 240;
 inline constexpr std::uint32_t kSegmentSeconds = 2;
 inline constexpr std::size_t kMaxGopSize = std::size_t{250} << 20;
+// The body of an END that stands for a connection which closed without ending its stream.
+inline constexpr std::string_view kImpliedEndBody = "disconnected";
 
 [[nodiscard]] inline std::string encode_frame_index(std::uint64_t index) {
   std::string bytes(kFrameIndexSize, '\0');

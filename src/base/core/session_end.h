@@ -6,13 +6,26 @@
 
 namespace vmesh {
 
+[[nodiscard]] inline const char* get_end_cause_name(pb::SessionEnd::Cause cause) {
+  switch (cause) {
+    case pb::SessionEnd::CAUSE_SILENT:
+      return "broadcaster_silent";
+    case pb::SessionEnd::CAUSE_DISCONNECTED:
+      return "broadcaster_gone";
+    case pb::SessionEnd::CAUSE_OPERATOR:
+      return "operator_ended";
+    case pb::SessionEnd::CAUSE_KEY_ROTATED:
+      return "key_rotated";
+    case pb::SessionEnd::CAUSE_INGEST_LOST:
+      return "ingest_lost";
+    default:
+      return "broadcaster_ended";
+  }
+}
+
 // Returns the value of "last_end" in the admin API.
 [[nodiscard]] inline nlohmann::json describe_session_end(const pb::SessionEnd& end) {
-  const char* cause = end.cause() == pb::SessionEnd::CAUSE_SILENT         ? "broadcaster_silent"
-                      : end.cause() == pb::SessionEnd::CAUSE_DISCONNECTED ? "broadcaster_gone"
-                      : end.cause() == pb::SessionEnd::CAUSE_OPERATOR     ? "operator_ended"
-                                                                          : "broadcaster_ended";
-  return {{"cause", cause}, {"unix_time_ms", end.unix_time_ms()}};
+  return {{"cause", get_end_cause_name(end.cause())}, {"unix_time_ms", end.unix_time_ms()}};
 }
 
 }  // namespace vmesh

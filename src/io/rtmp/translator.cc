@@ -167,7 +167,10 @@ void Translator::end_session() {
 }
 
 std::vector<net::FramedMessage> Translator::finish_input() {
-  end_session();
+  if (phase_ == Phase::kStreaming) {
+    end_session();
+    messages_.back().body = ingest::kImpliedEndBody;
+  }
   return {std::move_iterator(messages_.begin()), std::move_iterator(messages_.end())};
 }
 

@@ -1,6 +1,7 @@
 #include "ingest/buffered_session.h"
 
 #include "core/cause.h"
+#include "core/merges.h"
 #include "ingest/media_segmenter.h"
 #include "log/sessions.h"
 
@@ -66,12 +67,21 @@ bool BufferedSession::has_input_ended() {
   return !get_client().is_open() || get_phase() == Phase::kEnded;
 }
 
+bool BufferedSession::is_closing() {
+  const bool has_handed_over = handover_start_time_ && find_writer() == nullptr;
+  return !is_finished() && log_session_ && has_input_ended() && !has_handed_over;
+}
+
 void BufferedSession::update_state() {
   if (get_phase() == Phase::kStarting && !get_client().is_open() && !log_session_) return finish();
   if (is_revoked() && !log_session_) return finish();
   if (get_channel_id() != 0) {
     if (find_writer() != nullptr) advance_writer(*find_writer());
     if (!is_finished() && find_writer() == nullptr) {
+      if (awaits_closing_session_ && !has_closing_session_(get_channel_id())) {
+        awaits_closing_session_ = false;
+        watcher_.reset();  // Its replies precede that session's end or handover.
+      }
       if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
       advance_watch(*watcher_);
     }
@@ -126,6 +136,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   }
   discard_unwanted_frames(writer.get_state().frames());
   append_frames(writer);
+  if (has_input_ended()) writer.flush_batch();  // Another node may be about to claim the log.
   const pb::FrameState* committed = find_committed_state();
   if (committed == nullptr) return;
   contact_time_ = get_context().get_time() - writer.get_stall_duration();
@@ -269,7 +280,12 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   }
   if (!watcher.has_quorum()) return;
   const std::uint32_t end_count = std::max(get_config().end_count(), state.broadcast().end_count());
-  if (end_count_.value_or(end_count) < end_count) {
+  if (is_own_session(state) && state.open() && log::must_end_broadcast(get_config(), state) &&
+      !is_session_open_at_merge(get_config(), watcher.get_tail().epoch(), state)) {
+    // Replicas grant no claim now. The writer saves the buffer, and then ends the broadcast.
+    claimed_tail_ = log::get_position(watcher.get_tail());
+    acquire(std::nullopt);
+  } else if (end_count_.value_or(end_count) < end_count) {
     abort_session(create_ended_error());
   } else if (is_own_session(state)) {
     if (!state.open() || !awaits_handover(watcher) || must_end_segment(state))
@@ -304,6 +320,12 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
     main_session_id_ = get_main_session_id(state);
     send_ready(0);
     return advance_wait(watcher);
+  }
+  // A claim would discard the last frames of the publisher's previous connection.
+  awaits_closing_session_ = has_closing_session_(get_channel_id());
+  if (awaits_closing_session_) {
+    contact_time_ = get_context().get_time();
+    return;
   }
   main_session_id_ = get_hello().session_id;
   claimed_tail_.reset();
@@ -353,6 +375,8 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
   const pb::FrameState& state = grant.tail.state().frames();
   pb::Cause cause = pb::CAUSE_TAIL_RECOVERY;
   if (takeover_) takeover_->align_streams(get_context().get_time());
+  // A request without a claim is also granted after a merge, which ends the session.
+  if (is_session_open_at_merge(get_config(), grant.tail.epoch(), state)) log_session_.reset();
   if (is_own_session(state)) {
     cause = pb::CAUSE_PUBLISHER_RESUMED;
   } else if (!claimed_tail_ && !log::find_session_end(grant.tail, get_hello().session_id)) {

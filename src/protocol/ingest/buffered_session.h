@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ingest/session.h"
 #include "ingest/tail_watcher.h"
 #include "ingest/takeover_policy.h"
@@ -11,13 +13,16 @@ namespace vmesh::ingest {
 // after an outage, takes over from a publisher that has stalled, or is fenced by a newer one.
 class BufferedSession : public Session {
  public:
+  // `has_closing_session` returns whether Session::is_closing holds for a channel at this node.
   BufferedSession(const ClientConnection& client, Context& context, RefusalReporter& refusals,
-                  Hello hello)
+                  Hello hello, std::function<bool(ChannelId)> has_closing_session)
       : Session(client, context, refusals, std::move(hello)),
+        has_closing_session_(std::move(has_closing_session)),
         input_pacer_(context, {}, /*is_retry=*/false),
         contact_time_(context.get_time()) {}
 
   void handle_message(const NodeId& source, const pb::Message& message) override;
+  [[nodiscard]] bool is_closing() override;
 
  private:
   // This publisher's session in the frame log.
@@ -68,6 +73,8 @@ class BufferedSession : public Session {
   void close_session();
   void abort_session(const Error& error);
 
+  std::function<bool(ChannelId)> has_closing_session_;
+  bool awaits_closing_session_ = false;
   FrameBuffer buffer_;
   Pacer input_pacer_;  // Limits the frames that enter buffer_, with or without a writer.
   std::optional<LogSession> log_session_;      // Empty while another publisher has the log.

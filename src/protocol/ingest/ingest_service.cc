@@ -42,8 +42,13 @@ void IngestService::open_session(const IngestMessage& message) {
   } else {
     // Such a session never resumes on another connection, even one that repeats its session_id.
     hello.session_id = derive_session_id(context_.generate_token());
+    const auto has_closing_session = [this](ChannelId channel_id) {
+      return std::ranges::any_of(sessions_, [&](const auto& entry) {
+        return entry.second->get_channel_id() == channel_id && entry.second->is_closing();
+      });
+    };
     sessions_[message.connection_id] =
-        std::make_unique<BufferedSession>(client, context_, refusals_, hello);
+        std::make_unique<BufferedSession>(client, context_, refusals_, hello, has_closing_session);
   }
   resolve_channel(hello, [this, connection_id = message.connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
@@ -79,6 +84,9 @@ void IngestService::handle_passphrase_request(const PassphraseRequest& request) 
   resolve_channel(hello, [=, this](Resolution resolution) {
     PassphraseResponse response{.request_id = request.request_id,
                                 .refusal = find_refusal(hello, resolution, find_channel())};
+    // The HELLO of a caller with s=KEY can wait longer for a controller than its handshake.
+    if (resolution == Resolution::kUnavailable && !hello.srt_attestation) response.refusal.reset();
+    if (!response.refusal && context_.is_draining()) response.refusal = create_draining_error();
     response.accepts_key = !response.refusal && !hello.srt_attestation;
     if (!response.refusal && hello.srt_attestation)
       response.passphrase = find_channel()->srt_passphrase();

@@ -87,11 +87,14 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
   record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_PUBLISH));
   const pb::FrameState& state = grant.tail.state().frames();
+  pb::FrameState& next_state = *record.mutable_state()->mutable_frames();
   session_end_ = log::find_session_end(grant.tail, get_hello().session_id);
   if (state.open() && state.session_id() == get_hello().session_id) {
     // A BufferedSession that began the session lacks this client's frames, and must not resume it.
-    record.mutable_state()->mutable_frames()->clear_takeover();
-    record.mutable_state()->mutable_frames()->set_resume_count(state.resume_count() + 1);
+    next_state.clear_takeover();
+    next_state.clear_disconnect_cause();
+    next_state.set_resume_count(state.resume_count() + 1);
+    next_state.set_is_unresumable(!get_hello().resumable);
     return record;
   }
   const std::optional<std::uint64_t> previous_id = get_hello().previous_session_id;
@@ -103,6 +106,7 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
   } else {
     log::begin_session(record, get_hello().session_id, std::max(get_hello().fps, 1U));
   }
+  next_state.set_is_unresumable(!get_hello().resumable);
   return record;
 }
 
@@ -119,9 +123,20 @@ void NativeSession::update_state() {
     if (const pb::FrameState* committed = find_committed_state()) advance_stream(*committed);
   }
   if (find_writer() != nullptr) check_writer(*find_writer());
+  if (!get_client().is_open() && find_writer() != nullptr) record_disconnect(*find_writer());
   if (!get_client().is_open() && (find_writer() == nullptr || find_writer()->is_all_committed()))
     finish();
   get_client().send_keepalive();
+}
+
+void NativeSession::record_disconnect(log::Writer& writer) {
+  const pb::FrameState& state = writer.get_state().frames();
+  if (!state.open() || state.session_id() != get_hello().session_id || state.has_disconnect_cause())
+    return;
+  pb::Record record;
+  *record.mutable_state() = writer.get_state();
+  record.mutable_state()->mutable_frames()->set_disconnect_cause(get_end_cause());
+  writer.append(std::move(record));
 }
 
 void NativeSession::advance_acquisition(const log::Candidate& candidate) {

@@ -30,6 +30,8 @@ class NativeSession : public Session {
   void advance_acquisition(const log::Candidate& candidate);
   void advance_stream(const pb::FrameState& committed);
   void begin_stream(const pb::FrameState& committed);
+  // The session stays open for a resumption, so the replica that ends it needs the cause.
+  void record_disconnect(log::Writer& writer);
   void check_writer(const log::Writer& writer);
   // Time by which the next frame is overdue, relative to the frame with the lowest delay.
   [[nodiscard]] Duration compute_input_lag(const log::Writer& writer) const;

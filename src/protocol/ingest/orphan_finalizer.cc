@@ -25,15 +25,17 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   const bool is_merged =
       is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
   const bool ends_session = is_expired || is_merged;
-  if (log::must_end_broadcast(config, grant.tail.state().frames())) {
-    log::end_broadcast(config, *record.mutable_state()->mutable_frames(),
-                       get_context().get_unix_time_ms());
+  pb::FrameState& state = *record.mutable_state()->mutable_frames();
+  if (log::must_end_broadcast(config, state) &&
+      (ends_session || !log::may_receive_frames(state, /*is_lease_released=*/true))) {
+    log::end_broadcast(config, state, get_context().get_unix_time_ms());
     record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_CHANNEL_ENDED));
     return record;
   }
-  pb::FrameState& state = *record.mutable_state()->mutable_frames();
   if (ends_session && state.open()) {
-    log::end_session(state, pb::SessionEnd::CAUSE_DISCONNECTED, get_context().get_unix_time_ms());
+    const pb::SessionEnd::Cause cause =
+        state.has_disconnect_cause() ? state.disconnect_cause() : pb::SessionEnd::CAUSE_INGEST_LOST;
+    log::end_session(state, cause, get_context().get_unix_time_ms());
     if (!is_merged && !state.has_takeover()) log::allow_continuation(state, grant.epoch);
   } else if (ends_session) {
     state.clear_timeout_epoch();  // After log::kContinuationTimeout.

@@ -33,7 +33,10 @@ void Session::handle_client_message(IngestMessage message) {
   try {
     if (is_streaming && message.type == kFrame) {
       parse_frame(std::move(message));
-    } else if (is_streaming && message.type == kEnd && message.body.empty()) {
+    } else if (is_streaming && message.type == kEnd &&
+               (message.body.empty() ||
+                (hello_.role != Role::kNone && message.body == kImpliedEndBody))) {
+      is_end_implied_ = !message.body.empty();
       phase_ = Phase::kEnded;
     } else if (is_streaming && message.type == kError) {
       refusals_.report_refusal(hello_.channel, parse_input_error(message.body));
@@ -117,18 +120,24 @@ Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame
   return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);
 }
 
+pb::SessionEnd::Cause Session::get_end_cause() const {
+  if (phase_ == Phase::kEnded)
+    return is_end_implied_ ? pb::SessionEnd::CAUSE_DISCONNECTED : pb::SessionEnd::CAUSE_ENDED;
+  if (phase_ == Phase::kStopped) return pb::SessionEnd::CAUSE_SILENT;
+  if (is_revoked_) return pb::SessionEnd::CAUSE_KEY_ROTATED;
+  return get_context().is_draining() ? pb::SessionEnd::CAUSE_INGEST_LOST
+                                     : pb::SessionEnd::CAUSE_DISCONNECTED;
+}
+
 void Session::append_end() {
   if (!find_writer()->get_state().frames().open()) return;
   pb::Record record;
   *record.mutable_state() = find_writer()->get_state();
-  const auto cause = phase_ == Phase::kEnded     ? pb::SessionEnd::CAUSE_ENDED
-                     : phase_ == Phase::kStopped ? pb::SessionEnd::CAUSE_SILENT
-                                                 : pb::SessionEnd::CAUSE_DISCONNECTED;
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
   if (log::must_end_broadcast(get_config(), state)) {
     log::end_broadcast(get_config(), state, get_context().get_unix_time_ms());
   } else {
-    log::end_session(state, cause, get_context().get_unix_time_ms());
+    log::end_session(state, get_end_cause(), get_context().get_unix_time_ms());
     if (phase_ == Phase::kStopped && hello_.role == Role::kNone)
       log::allow_continuation(state, find_writer()->get_epoch());
   }

@@ -29,6 +29,9 @@ class Session : public FrameLogOwner {
   // Refuses the broadcaster unless its key is that of `config`.
   void check_stream_key(const pb::ChannelConfig& config);
 
+  // True while the session saves the rest of an input that has ended, which nobody will resend.
+  [[nodiscard]] virtual bool is_closing() { return false; }
+
   // Sends ERROR and closes the connection.
   void refuse(const Error& error, std::optional<std::uint64_t> next_frame_index = {});
 
@@ -60,6 +63,8 @@ class Session : public FrameLogOwner {
   void advance_drain(const pb::FrameState& committed);
   void refuse_closed(std::uint64_t next_frame_index);
   [[nodiscard]] Error create_full_error() const;
+  // Why the input has ended.
+  [[nodiscard]] pb::SessionEnd::Cause get_end_cause() const;
 
   // Call before the first frame after `state`. See Pacer for `is_retry`.
   void start_pacing(const pb::FrameState& state, bool is_retry) {
@@ -93,6 +98,7 @@ class Session : public FrameLogOwner {
   MonotonicTime frame_time_;                 // Of the last frame, or of READY.
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
   bool is_revoked_ = false;
+  bool is_end_implied_ = false;  // END had kImpliedEndBody.
   std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };

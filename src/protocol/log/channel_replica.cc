@@ -475,8 +475,11 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   const RecordLog& frames = log.get_records();
   const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
   const Duration overdue = time - last_frame_time_ - context_.get_settings().session_timeout;
+  // `channel end` saves the frames of an ingest node that returns from an outage in time.
+  const bool awaits_frames = may_receive_frames(state, log.get_lease().is_released()) &&
+                             !is_session_open_at_merge(config_, frames.get_tail().epoch, state);
   const bool session_expired =
-      must_end_session() || (state.open() && overdue >= Duration::zero()) ||
+      (must_end_session() && !awaits_frames) || (state.open() && overdue >= Duration::zero()) ||
       (state.timeout_epoch() != 0 && state.has_media() && overdue >= kContinuationTimeout);
   const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
                            time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;

@@ -40,11 +40,16 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
   state.mutable_end()->set_unix_time_ms(unix_time_ms);
   end_last_segment(state);
   state.set_open(false);
+  state.clear_disconnect_cause();
   state.clear_timeout_epoch();
 }
 
 bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state) {
   return state.broadcast().end_count() < config.end_count();
+}
+
+bool may_receive_frames(const pb::FrameState& state, bool is_lease_released) {
+  return state.open() && (state.has_takeover() || (state.is_unresumable() && !is_lease_released));
 }
 
 void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,
@@ -86,6 +91,8 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   state.set_session_id(session_id);
   state.clear_takeover();
   state.clear_resume_count();
+  state.clear_disconnect_cause();
+  state.clear_is_unresumable();
   state.clear_timeout_epoch();
   state.set_open(true);
   state.clear_end();

@@ -33,6 +33,10 @@ class Writer {
   // deadline.
   void append(pb::Record record, MonotonicTime deadline = kDistantPast,
               MonotonicTime next_record_time = kDistantPast);
+  // Sends the appended records without waiting for their deadline.
+  void flush_batch() {
+    if (!batch_.empty()) send_batch();
+  }
 
   void handle_append_reply(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
