@@ -1,8 +1,7 @@
-# A drained node accepts an s=KEY SRT caller, and closes it without any reason
+# A drained node accepted an SRT caller, and closed it without a reason
 
-**Open.** Found by a model that tested the running system. No fix has been tried yet. `tests/bugs/video/drained-node-accepts-srt-caller.py` shows it, as an expected failure.
+Found by a model that tested the running system: the handshake succeeded, ffmpeg exited 1, and `channel show` had no `last_refusal`.
 
-- **What a user sees:** the handshake succeeds, ffmpeg then exits 1, and `channel show` has no `last_refusal`.
-- **Trigger:** `node drain`, then a caller with a valid key at that node.
-- **Cause (from reading):** `Gateway::admit_publisher` now checks only the key, and `NodeLink::check_stream_key` ignores `unavailable`. The journal admits the late close as a cost.
-- **Runs:** 3 of 3. **Control** (no drain, a wrong key): rejected and recorded, 1 of 1. **0.3.0** rejects the handshake, 2 of 2, and also records no `last_refusal`.
+- **Cause:** the node's answer to the gateway ignored the drain. The gateway also admitted an `s=KEY` caller after any `unavailable`, which it took for an undecided key.
+- **Fix:** a draining node answers `unavailable` for both URL forms, and the gateway rejects the handshake with reason 1503. The node accepts an undecided key explicitly, and `HELLO` decides.
+- **Tests:** `SrtSessionTest.DrainingNodeRefusesTheHandshake` and `tests/bugs/video/drained-node-accepts-srt-caller.py` failed before.

@@ -1,7 +1,8 @@
-# `last_end` is wrong after a lost quorum
+# `last_end` blamed the broadcaster for a lost quorum
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. No fix has been tried yet. `tests/bugs/ingest/end_cause_after_quorum_loss.py` shows it, as an expected failure.
+Known from earlier runs; a model that tested the known limits reproduced it by pausing two replicas under a healthy RTMP publisher.
 
-- **Trigger:** Two replicas are paused until the node disconnects a healthy RTMP publisher.
-- **Got:** `broadcaster_gone`.
-- **Runs:** 3 of 3, several at a time. The control (a 1 s pause, then `channel end`) holds.
+- **Cause:** a replica that ended a session at its timeout always wrote `broadcaster_gone`, although it could not know why the frames had stopped.
+- **Fix:** an ingest node with a quorum records why a native connection closed, in `FrameState.disconnect_cause`, and ends an RTMP or SRT session itself. A session with no such record ends as `ingest_lost`.
+- **Tests:** `ClosedSessionTest.LastEndNamesALostQuorum` failed before. `ChannelStatusTest.NamesLostIngestNodeAsCauseOfEnd` now expects `ingest_lost`.
+- **Cost:** one record for each native disconnection, and a new value in the admin API.

@@ -1,7 +1,8 @@
-# `last_end` is wrong after `rotate-key`
+# `last_end` blamed the broadcaster for `rotate-key`
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. No fix has been tried yet. `tests/bugs/ingest/end_cause_after_rotation.py` shows it, as an expected failure.
+Known from earlier runs; a model that tested the known limits reproduced it with `vmesh publish`.
 
-- **Trigger:** `rotate-key` while `vmesh publish` runs.
-- **Got:** `broadcaster_gone`.
-- **Runs:** 3 of 3, several at a time. The control (`channel end`) holds.
+- **Cause:** every refusal ended the session as `broadcaster_gone`.
+- **Fix:** the cause is `key_rotated`. A native session stays open, since its client may resume with the new key, so the cause [is recorded](bug-end-cause-after-quorum-loss.md) for the replica that ends it.
+- **Test:** `ClosedSessionTest.LastEndNamesAKeyRotation` failed before.
+- **Failed attempt:** a draft stored it in `FrameState.end`, which status reports take for an ended session.

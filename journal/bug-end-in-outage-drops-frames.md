@@ -1,0 +1,24 @@
+# `channel end` in an outage dropped received frames
+
+Known from [channel-end.md](channel-end.md); a model that tested the known limits reproduced it. With the ingest node cut off for 3.5 s, 70 of 100 frames were saved.
+
+## Cause
+
+A replica ended the broadcast as soon as the lease was vacant, which fenced the frames that the ingest node delivered after the outage.
+
+## Fix
+
+If the publisher cannot resume elsewhere (`may_receive_frames`), replicas wait for the session's timeout. A returning `BufferedSession` takes the lease
+without a claim, since claims are refused then, saves its buffer, and ends the broadcast itself.
+
+## Tests
+
+`BufferedSessionTest.ChannelEndInAnOutageSavesTheBuffer` and `tests/bugs/ingest/end_in_outage_drops_frames.py` failed before.
+
+## Cost and alternatives
+
+After the loss of such a publisher's node, `channel end` takes up to 10 s. A first draft waited for every publisher, and failed
+`BroadcastEndTest.EndsWithoutTheIngestNodeAndThePrimary`. A resumable client keeps its frames and leaves a silent node within 600 ms, so nothing waits for it.
+
+A power loss of all cabinets also lost 6.5 s despite a backup. That has no fix in the nodes: none ran to receive those frames, none was acknowledged,
+and RTMP senders do not resend. `vmesh publish` does.
