@@ -52,6 +52,18 @@ TEST_F(LifecycleTest, RefusesBadRequestsAndChangesThatLeaveTooFewCabinets) {
   EXPECT_EQ(set_lifecycle({"c4-n1"}, "drained").body["code"], "insufficient_cabinets");
 }
 
+TEST_F(LifecycleTest, DrainKeepsARunningRemoval) {
+  create_channels(1);
+  const NodeId node_id = cluster.get_stored_config("0").membership().replicas(0);
+  const NodeId other_id = node_id == "c1-n1" ? "c2-n1" : "c1-n1";
+  ASSERT_EQ(set_lifecycle({node_id}, "removing").status, 200);
+  ASSERT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVING);
+  ASSERT_EQ(set_lifecycle({node_id, other_id}, "drained").status, 200);
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVED);
+  EXPECT_EQ(cluster.get_stored_node(other_id).info().lifecycle(), pb::LIFECYCLE_DRAINED);
+}
+
 TEST_F(LifecycleTest, AppliesConcurrentRequestsWhollyOrNotAtAll) {
   const std::vector<std::vector<NodeId>> groups{{"c1-n1", "c2-n1"}, {"c3-n1", "c4-n1"}};
   for (const char* second_controller_id : {"c1-controller", "c2-controller"}) {

@@ -18,6 +18,8 @@ using client::Json;
 
 constexpr Duration kDefaultTimeout = 600s;
 constexpr Duration kPollInterval = 250ms;
+// An authoritative controller has read etcd in the last 3 s.
+constexpr Duration kMaxOverviewAge = 4s;
 
 struct LifecycleOptions : ClusterOptions {
   std::vector<std::string> node_ids;
@@ -37,6 +39,20 @@ std::vector<std::string> list_target_ids(const LifecycleOptions& options,
   return node_ids;
 }
 
+// Returns each target in `overview` whose lifecycle does not include `lifecycle`.
+std::vector<std::string> list_conflicts(const Json& overview,
+                                        const std::vector<std::string>& node_ids,
+                                        const std::string& lifecycle) {
+  std::vector<std::string> conflicts;
+  for (const Json& node : overview.at("nodes")) {
+    const std::string stored = node.at("lifecycle");
+    const bool is_included = stored == lifecycle || (stored == "removing" && lifecycle == "drained");
+    if (is_included || !contains_node(node_ids, node.at("id"))) continue;
+    conflicts.push_back(fmt::format("{} (lifecycle={})", format_value(node.at("id")), stored));
+  }
+  return conflicts;
+}
+
 // Sets `lifecycle`, and waits until no target in GET /v1/cluster satisfies `is_pending`.
 std::vector<std::string> change_lifecycle(const LifecycleOptions& options,
                                           const std::string& lifecycle,
@@ -45,9 +61,11 @@ std::vector<std::string> change_lifecycle(const LifecycleOptions& options,
   const client::AdminClient admin = options.create_client();
   std::vector<std::string> node_ids = list_target_ids(options, admin);
   admin.set_lifecycle(node_ids, lifecycle);
-  const MonotonicTime deadline = MonotonicClock::now() + options.timeout.value_or(kDefaultTimeout);
+  const MonotonicTime start_time = MonotonicClock::now();
+  const MonotonicTime deadline = start_time + options.timeout.value_or(kDefaultTimeout);
   while (true) {
     std::vector<std::string> pending;
+    const bool includes_request = MonotonicClock::now() - start_time >= kMaxOverviewAge;
     const Json overview = admin.get_overview();
     for (const Json& node : overview.at("nodes")) {
       if (!contains_node(node_ids, node.at("id")) || !is_pending(node)) continue;
@@ -56,8 +74,14 @@ std::vector<std::string> change_lifecycle(const LifecycleOptions& options,
                                     node.value("replica_count", 0)));
     }
     const bool is_authoritative = client::is_authoritative(overview);
-    if (pending.empty() && is_authoritative) return node_ids;
-    if (MonotonicClock::now() >= deadline) {
+    const std::vector<std::string> conflicts = list_conflicts(overview, node_ids, lifecycle);
+    if (is_authoritative && pending.empty() && conflicts.empty()) return node_ids;
+    if (is_authoritative && !conflicts.empty()) {
+      if (includes_request) {
+        throw Error("conflict", "a later request replaced lifecycle={} at {}", lifecycle,
+                    fmt::join(conflicts, ", "));
+      }
+    } else if (MonotonicClock::now() >= deadline) {
       if (!is_authoritative) {
         throw Error("timeout",
                     "lifecycle={} stays in effect, but its progress is unknown: no controller that "

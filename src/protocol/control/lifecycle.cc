@@ -60,8 +60,9 @@ std::optional<Error> check_lifecycle_change(const LifecycleChange& change,
 
 std::optional<RepairStep> set_lifecycle(pb::NodeRecord& record, pb::Lifecycle lifecycle) {
   pb::NodeInfo& info = *record.mutable_info();
+  // Each lifecycle includes the lower ones, so only a return to service ends a removal.
   if (info.lifecycle() == lifecycle ||
-      (info.lifecycle() == pb::LIFECYCLE_REMOVED && lifecycle != pb::LIFECYCLE_ACTIVE)) {
+      (info.lifecycle() > lifecycle && lifecycle != pb::LIFECYCLE_ACTIVE)) {
     return std::nullopt;
   }
   info.set_lifecycle(lifecycle);
