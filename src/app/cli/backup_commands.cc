@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/restore_check.h"
 #include "client/backup_file.h"
 #include "cluster/launcher.h"
 #include "core/error.h"
@@ -21,6 +22,7 @@ constexpr Duration kStorePollInterval = 200ms;
 
 struct BackupOptions : ClusterOptions {
   std::string path;
+  bool allows_foreign = false;
 };
 
 std::size_t count_entries(const Json& backup, const char* kind) {
@@ -60,6 +62,7 @@ bool wait_for_store(const client::AdminClient& admin) {
 
 void run_restore(const BackupOptions& options) {
   const Json backup = client::read_backup_file(options.path);
+  const RestoreCheck check(backup);
   const client::AdminClient admin = options.create_client();
   if (!wait_for_store(admin)) {
     if (options.directory.empty()) {
@@ -72,6 +75,7 @@ void run_restore(const BackupOptions& options) {
       cluster::replace_etcd(options.directory);
     }
   }
+  check.check_cluster(admin, options.allows_foreign);
   const Json result = admin.restore_backup(backup);
   if (options.prints_json) return print_json(result);
   fmt::print(
@@ -100,9 +104,11 @@ void add_backup_commands(CLI::App& cluster_command) {
   add_action("backup", "Save the nodes, channels, key hashes and revocations", run_backup)
       ->add_option("--out", options->path, "The file to write")
       ->required();
-  add_action("restore", "Add what a backup has and the cluster lacks", run_restore)
-      ->add_option("--from", options->path, "A file of `cluster backup`")
-      ->required();
+  CLI::App& restore =
+      *add_action("restore", "Add what a backup has and the cluster lacks", run_restore);
+  restore.add_option("--from", options->path, "A file of `cluster backup`")->required();
+  restore.add_flag("--allow-foreign", options->allows_foreign,
+                   "Accept a backup that has nothing in common with the cluster");
   add_action("accept-store", "Use etcd's state although most cabinets are lost", run_accept_store);
 }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/error.h"
+#include "security/key_digests.h"
 #include "security/secret.h"
 
 namespace vmesh::client {
@@ -179,7 +180,19 @@ Json AdminClient::get_backup() const {
   const net::ClientResponse response = net::send_hedged_request(controllers_, request);
   Json backup = parse_controller_response(response, request.target);
   backup["revoked_ids"] = collect_revoked_ids(response.server_id);
+  backup["authorities"] = list_authorities();
   return backup;
+}
+
+Json AdminClient::get_restore_target() const {
+  // Unlike a backup, an empty restore is answered by a store that may be new.
+  const Json result = send_idempotent_mutation({"POST", "/v1/restore", "{}"});
+  if (result.at("stored_channel_count") == 0) return Json::object();
+  return send_idempotent_mutation({.target = "/v1/backup"});
+}
+
+std::vector<std::string> AdminClient::list_authorities() const {
+  return security::list_key_digests(credentials_->get_files().authority_file);
 }
 
 // One controller suffices to confirm a revocation, so any single list may lack it.

@@ -50,8 +50,13 @@ class AdminClient {
   // As create_channel.
   [[nodiscard]] Json rotate_stream_key(const std::string& name,
                                        const std::string& idempotency_key = {}) const;
-  // Returns {"nodes", "channels", "revoked_ids"}.
+  // Returns {"nodes", "channels", "revoked_ids", "authorities"}.
   [[nodiscard]] Json get_backup() const;
+  // Waits for a store that accepts a restore, and returns its {"nodes", "channels"}. Returns an
+  // empty object if it has no channel.
+  [[nodiscard]] Json get_restore_target() const;
+  // Returns the key digests of the authorities that the caller's credentials trust.
+  [[nodiscard]] std::vector<std::string> list_authorities() const;
   // Returns {"restored_nodes", "restored_channels"}.
   [[nodiscard]] Json restore_backup(const Json& backup) const;
   void accept_store() const;

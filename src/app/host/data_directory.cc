@@ -1,16 +1,13 @@
 #include "host/data_directory.h"
 
-#include <openssl/err.h>
-#include <openssl/pem.h>
-
 #include <algorithm>
 #include <optional>
 #include <string>
 
-#include "core/digest.h"
 #include "core/error.h"
 #include "proto/control.pb.h"
 #include "security/certificates.h"
+#include "security/key_digests.h"
 #include "storage/file.h"
 #include "storage/file_format.h"
 
@@ -35,19 +32,10 @@ std::string read_payload(const fs::path& path, std::string_view magic) {
 
 // Returns one line for each trusted authority: the SHA-256 of its public key.
 std::vector<std::string> list_authorities(const ProcessConfig& config) {
-  const std::string pem = storage::read_file(
+  std::vector<std::string> lines = security::list_key_digests(
       security::get_credential_files(config.credentials_directory, security::TrustDomain::kMesh)
           .authority_file);
-  const security::OpenSslPointer<BIO> input(
-      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
-  std::vector<std::string> lines;
-  while (const security::OpenSslPointer<X509> certificate{
-      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)}) {
-    const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate.get());
-    lines.push_back(encode_hex(compute_sha256(std::string(key->data, key->data + key->length))) +
-                    "\n");
-  }
-  ERR_clear_error();  // The end of the file.
+  for (std::string& line : lines) line += '\n';
   return lines;
 }
 

@@ -26,6 +26,7 @@ class MutualTlsContext {
   void check_identity(const Identity& expected) const;
 
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
+  [[nodiscard]] const CredentialFiles& get_files() const { return files_; }
   // Of the certificate or of its authority, whichever is earlier.
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const { return expiry_time_; }
   [[nodiscard]] OpenSslPointer<SSL> create_session() const;

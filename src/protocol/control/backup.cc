@@ -65,11 +65,30 @@ std::vector<ChannelId> list_channel_ids(const pb::ChannelConfig& config) {
   return ids;
 }
 
+// True if `config` can be a later state of `other`.
+bool is_successor(const pb::ChannelConfig& config, const pb::ChannelConfig& other) {
+  return get_first_id(config) == get_first_id(other) ||
+         std::ranges::count(list_channel_ids(config), other.id()) != 0;
+}
+
+const pb::ChannelConfig* find_stored_channel(const StoredRecords& stored, const std::string& name) {
+  const auto channel = stored.channels.find(name);
+  return channel == stored.channels.end() ? nullptr : channel->second;
+}
+
+StoredRecords list_stored_records(const StoreMirror& mirror) {
+  StoredRecords stored;
+  for (const auto& [id, entry] : mirror.get_nodes()) stored.node_ids.insert(id);
+  for (const auto& [id, entry] : mirror.get_controllers()) stored.controller_ids.insert(id);
+  for (const auto& [name, entry] : mirror.get_channels()) {
+    stored.channels.emplace_hint(stored.channels.end(), name, &entry.record.config());
+  }
+  return stored;
+}
+
 // Another cluster's backup may have the same name with later stamps, and must replace nothing.
 bool is_later_entry(const pb::ChannelConfig& config, const pb::ChannelConfig& stored) {
-  return has_later_change(config, stored) &&
-         (get_first_id(config) == get_first_id(stored) ||
-          std::ranges::count(list_channel_ids(config), stored.id()) != 0);
+  return has_later_change(config, stored) && is_successor(config, stored);
 }
 
 bool is_later_entry(const pb::NodeInfo& node, const pb::NodeInfo& stored) {
@@ -94,18 +113,19 @@ std::string format_backup(const StoreMirror& mirror) {
   return json;
 }
 
-Restoration::Restoration(const std::string& body) {
-  const auto status = google::protobuf::util::JsonStringToMessage(body, &backup_);
+pb::Backup parse_backup(const std::string& json) {
+  pb::Backup backup;
+  const auto status = google::protobuf::util::JsonStringToMessage(json, &backup);
   if (!status.ok()) throw Error("bad_backup", "{:.200}", status.ToString());
   std::set<std::string> names;
-  for (const pb::ChannelConfig& config : backup_.channels()) {
+  for (const pb::ChannelConfig& config : backup.channels()) {
     if (!names.insert(config.name()).second) {
       throw Error("bad_backup", "channel={:?} appears twice", config.name());
     }
     check_fields(config);
   }
   std::set<NodeId> node_ids;
-  for (const pb::NodeInfo& node : backup_.nodes()) {
+  for (const pb::NodeInfo& node : backup.nodes()) {
     if (const auto error = find_entry_error(node))
       throw Error("bad_backup", "{}", error->get_message());
     if (!node_ids.insert(node.id()).second) {
@@ -113,30 +133,71 @@ Restoration::Restoration(const std::string& body) {
     }
     check_fields(node);
   }
+  return backup;
 }
+
+void check_backup(const pb::Backup& backup, const StoredRecords& stored) {
+  std::set<NodeId> node_ids = stored.node_ids;
+  for (const pb::NodeInfo& node : backup.nodes()) {
+    if (!node_ids.insert(node.id()).second) continue;
+    if (stored.controller_ids.contains(node.id())) {
+      throw Error("bad_backup", "node={} has the id of a controller", node.id());
+    }
+    if (node_ids.size() > kMaxNodeCount) {
+      throw Error("bad_backup", "the limit is {} nodes", kMaxNodeCount);
+    }
+  }
+  std::size_t name_count = stored.channels.size();
+  std::map<ChannelId, std::string_view> names_by_id;
+  for (const pb::ChannelConfig& config : backup.channels()) {
+    const pb::ChannelConfig* stored_config = find_stored_channel(stored, config.name());
+    const auto error = find_entry_error(config, stored_config,
+                                        [&](const NodeId& id) { return node_ids.contains(id); });
+    if (error) throw Error("bad_backup", "{}", error->get_message());
+    if (stored_config == nullptr && ++name_count > kMaxChannelNameCount) {
+      throw Error("bad_backup", "the limit is {} channel names", kMaxChannelNameCount);
+    }
+    for (const ChannelId id : list_channel_ids(config)) {
+      if (!names_by_id.emplace(id, config.name()).second) {
+        throw Error("bad_backup", "id={} appears twice", id);
+      }
+    }
+  }
+  for (const auto& [name, config] : stored.channels) {
+    for (const ChannelId id : list_channel_ids(*config)) {
+      const auto restored = names_by_id.find(id);
+      if (restored == names_by_id.end() || restored->second == name) continue;
+      throw Error("bad_backup", "id={} of channel={} belongs to channel={}", id, restored->second,
+                  name);
+    }
+  }
+}
+
+bool has_common_channel(const pb::Backup& backup, const StoredRecords& stored) {
+  return std::ranges::any_of(backup.channels(), [&](const pb::ChannelConfig& config) {
+    const pb::ChannelConfig* other = find_stored_channel(stored, config.name());
+    return other != nullptr && (is_successor(config, *other) || is_successor(*other, config));
+  });
+}
+
+Restoration::Restoration(const std::string& body) : backup_(parse_backup(body)) {}
 
 std::optional<std::string> Restoration::advance_writes(ClusterState& state,
                                                        StoreVerifier& verifier) {
+  check_backup(backup_, list_stored_records(state.get_mirror()));
   if (!restore_nodes(state, verifier) || !restore_channels(state, verifier)) return std::nullopt;
   return nlohmann::json{{"restored_nodes", restored_nodes_},
-                        {"restored_channels", restored_channels_}}
+                        {"restored_channels", restored_channels_},
+{"stored_channel_count", state.get_mirror().get_channels().size()}}
       .dump();
 }
 
 bool Restoration::restore_nodes(ClusterState& state, StoreVerifier& verifier) {
   const StoreMirror& mirror = state.get_mirror();
-  for (const pb::NodeInfo& node : backup_.nodes()) {
-    if (mirror.get_controllers().contains(node.id()) && mirror.find_node(node.id()) == nullptr) {
-      throw Error("bad_backup", "node={} has the id of a controller", node.id());
-    }
-  }
   bool is_complete = true;
   for (pb::NodeInfo& node : *backup_.mutable_nodes()) {
     const auto* stored = mirror.find_node(node.id());
     if (stored != nullptr && !is_later_entry(node, stored->record.info())) continue;
-    if (stored == nullptr && mirror.get_nodes().size() >= kMaxNodeCount) {
-      throw Error("bad_backup", "the limit is {} nodes", kMaxNodeCount);
-    }
     if (!verifier.ensure_era_above(node.version())) return false;
     is_complete = false;
     if (!mirror.can_write_node(node.id())) continue;
@@ -147,37 +208,12 @@ bool Restoration::restore_nodes(ClusterState& state, StoreVerifier& verifier) {
   return is_complete;
 }
 
-void Restoration::check_channels(const StoreMirror& mirror) const {
-  std::map<ChannelId, std::string_view> names_by_id;
-  for (const pb::ChannelConfig& config : backup_.channels()) {
-    const auto error = find_entry_error(config, mirror);
-    if (error) throw Error("bad_backup", "{}", error->get_message());
-    for (const ChannelId id : list_channel_ids(config)) {
-      if (!names_by_id.emplace(id, config.name()).second) {
-        throw Error("bad_backup", "id={} appears twice", id);
-      }
-    }
-  }
-  for (const auto& [name, entry] : mirror.get_channels()) {
-    for (const ChannelId id : list_channel_ids(entry.record.config())) {
-      const auto restored = names_by_id.find(id);
-      if (restored == names_by_id.end() || restored->second == name) continue;
-      throw Error("bad_backup", "id={} of channel={} belongs to channel={}", id, restored->second,
-                  name);
-    }
-  }
-}
-
 bool Restoration::restore_channels(ClusterState& state, StoreVerifier& verifier) {
   const StoreMirror& mirror = state.get_mirror();
-  check_channels(mirror);
   bool is_complete = true;
   for (const pb::ChannelConfig& config : backup_.channels()) {
     const pb::ChannelRecord* stored = mirror.find_channel(config.name());
     if (stored != nullptr && !is_later_entry(config, stored->config())) continue;
-    if (stored == nullptr && mirror.get_channels().size() >= kMaxChannelNameCount) {
-      throw Error("bad_backup", "the limit is {} channel names", kMaxChannelNameCount);
-    }
     if (!verifier.ensure_era_above(config.version())) return false;
     is_complete = false;
     if (!mirror.can_write_channel(config.name())) continue;

@@ -2,6 +2,7 @@
 
 // GET /v1/backup and POST /v1/restore.
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,6 +13,22 @@
 namespace vmesh::control {
 
 [[nodiscard]] std::string format_backup(const StoreMirror& mirror);
+
+// Throws Error("bad_backup") if `json` is invalid whatever the store holds.
+[[nodiscard]] pb::Backup parse_backup(const std::string& json);
+
+// What a backup is checked against.
+struct StoredRecords {
+  std::set<NodeId> node_ids;
+  std::set<NodeId> controller_ids;
+  std::map<std::string, const pb::ChannelConfig*> channels;  // By name.
+};
+
+// Throws Error("bad_backup") if the store cannot take all of `backup`.
+void check_backup(const pb::Backup& backup, const StoredRecords& stored);
+
+// True if `backup` and `stored` have a channel in common, and so are of one cluster.
+[[nodiscard]] bool has_common_channel(const pb::Backup& backup, const StoredRecords& stored);
 
 // Adds the nodes, channels and changes that a backup has and the store lacks. An old backup undoes
 // nothing.
@@ -26,7 +43,6 @@ class Restoration {
                                                           StoreVerifier& verifier);
 
  private:
-  void check_channels(const StoreMirror& mirror) const;
   [[nodiscard]] bool restore_nodes(ClusterState& state, StoreVerifier& verifier);
   [[nodiscard]] bool restore_channels(ClusterState& state, StoreVerifier& verifier);
 

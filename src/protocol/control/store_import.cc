@@ -47,9 +47,7 @@ bool has_valid_survivors(const pb::Membership& membership) {
 }
 
 // True if a field differs that is constant for a channel's id.
-bool contradicts_record(const pb::ChannelConfig& config, const pb::ChannelRecord* record) {
-  if (record == nullptr) return false;
-  const pb::ChannelConfig& stored = record->config();
+bool contradicts_record(const pb::ChannelConfig& config, const pb::ChannelConfig& stored) {
   return stored.id() == config.id() && !stored.deleted() &&
          (stored.generation() != config.generation() || stored.codec() != config.codec() ||
           get_log_count(stored) != get_log_count(config));
@@ -79,6 +77,14 @@ std::optional<Error> find_entry_error(const pb::NodeInfo& node) {
 }
 
 std::optional<Error> find_entry_error(const pb::ChannelConfig& config, const StoreMirror& mirror) {
+  const pb::ChannelRecord* record = mirror.find_channel(config.name());
+  return find_entry_error(config, record == nullptr ? nullptr : &record->config(),
+                          [&](const NodeId& id) { return mirror.find_node(id) != nullptr; });
+}
+
+std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
+                                      const pb::ChannelConfig* stored,
+                                      const std::function<bool(const NodeId&)>& is_known_node) {
   if (!is_valid_name(config.name()) || config.id() == 0) {
     return Error("bad_channel", "name={:?} or id={} is invalid", config.name(), config.id());
   }
@@ -104,7 +110,7 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config, const Sto
                  config.name(), kReplicaCount);
   }
   const std::set<NodeId> replicas(membership.replicas().begin(), membership.replicas().end());
-  if (contradicts_record(config, mirror.find_channel(config.name()))) {
+  if (stored != nullptr && contradicts_record(config, *stored)) {
     return Error(
         "bad_channel",
         "channel={} has the stored id, but another generation, codec or number of renditions",
@@ -122,7 +128,7 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config, const Sto
     if (!is_valid) return Error("bad_channel", "channel={} has invalid {}", config.name(), field);
   }
   for (const NodeId& node_id : get_role_nodes(config)) {
-    if (mirror.find_node(node_id) != nullptr) continue;
+    if (is_known_node(node_id)) continue;
     return Error("bad_channel", "channel={} names node={:?}, which is unknown", config.name(),
                  node_id);
   }

@@ -2,6 +2,7 @@
 
 // Rebuilds the store's records from the entries of a node's directory or of a backup.
 
+#include <functional>
 #include <optional>
 
 #include "control/store_mirror.h"
@@ -14,6 +15,10 @@ namespace vmesh::control {
 [[nodiscard]] std::optional<Error> find_entry_error(const pb::NodeInfo& node);
 [[nodiscard]] std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
                                                     const StoreMirror& mirror);
+// The same without a mirror. `stored` is the store's channel of that name, or null.
+[[nodiscard]] std::optional<Error> find_entry_error(
+    const pb::ChannelConfig& config, const pb::ChannelConfig* stored,
+    const std::function<bool(const NodeId&)>& is_known_node);
 
 // Each derives the fields that only the store has.
 [[nodiscard]] pb::NodeRecord create_record(const pb::NodeInfo& node);
