@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
 
 namespace vmesh::node {
@@ -68,11 +69,11 @@ TEST_F(IsolationMonitorTest, SendsNothingWhileAControllerAnswers) {
   EXPECT_TRUE(probed_ids.empty());
 }
 
-TEST_F(IsolationMonitorTest, KeepsProbingOnePeerWithoutControllers) {
+TEST_F(IsolationMonitorTest, KeepsProbingHalfOfTheCabinetsWithoutControllers) {
   advance_time(1s);
   has_controller = false;
   EXPECT_FALSE(advance_time(60s));
-  EXPECT_EQ(probed_ids.size(), 1);
+  EXPECT_EQ(probed_ids.size(), 4);
 }
 
 TEST_F(IsolationMonitorTest, FindsAnotherPeerWhenItsPeersAreLost) {
@@ -80,20 +81,40 @@ TEST_F(IsolationMonitorTest, FindsAnotherPeerWhenItsPeersAreLost) {
   has_controller = false;
   for (int round = 0; round < 5; ++round) {
     EXPECT_FALSE(advance_time(10s));
-    for (const NodeId& node_id : probed_ids) silent_cabinets.insert(node_id.substr(0, 2));
+    const auto peer = std::ranges::find_if(
+        probed_ids, [&](const NodeId& id) { return !silent_cabinets.contains(id.substr(0, 2)); });
+    silent_cabinets.insert(peer->substr(0, 2));
   }
+  EXPECT_FALSE(advance_time(10s));
 }
 
-TEST_F(IsolationMonitorTest, CutOffCabinetIsIsolatedUntilAPeerAnswers) {
+TEST_F(IsolationMonitorTest, MinorityIsIsolatedUntilHalfOfTheCabinetsAnswer) {
   advance_time(1s);
   is_degraded = true;
   for (int index = 1; index < 10; ++index) silent_cabinets.insert(fmt::format("c{}", index));
   advance_time(6s);
   send_reply("c0-n1");
   EXPECT_TRUE(monitor.is_isolated());
-  silent_cabinets.erase("c7");
-  advance_time(5s);
-  EXPECT_FALSE(monitor.is_isolated());
+  for (const char* cabinet : {"c7", "c2", "c5", "c9"}) {
+    EXPECT_TRUE(monitor.is_isolated()) << cabinet;
+    silent_cabinets.erase(cabinet);
+    advance_time(5s);
+  }
+  EXPECT_FALSE(advance_time(30s));
+}
+
+TEST_F(IsolationMonitorTest, CabinetsThatAreMarkedDownDoNotCount) {
+  advance_time(1s);
+  for (int index = 6; index < 20; ++index) {
+    pb::NodeInfo node = *context.get_directory().find_node(fmt::format("c{}-n{}", index / 2, index % 2));
+    node.set_suppressed(true);
+    node.set_version(2);
+    context.get_directory().update_node(node);
+    silent_cabinets.insert(node.cabinet());
+  }
+  has_controller = false;
+  advance_time(10s);
+  EXPECT_FALSE(advance_time(30s));
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ class NodeCore::Services {
     if (context_.is_draining()) return Error("draining", "the node is drained or stopping");
     if (isolation_.is_isolated()) {
       return Error("isolated",
-                   "no other cabinet answers: the node is cut off, or its credentials are revoked");
+                   "most cabinets do not answer: the node is cut off, or its id is revoked");
     }
     if (const std::optional<ChannelId> channel_id = replicas_.find_reconciling_channel()) {
       return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
