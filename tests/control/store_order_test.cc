@@ -411,6 +411,43 @@ TEST_F(StoreOrderTest, RefusesBackupWithUnusableAddressKeyOrCounter) {
   EXPECT_EQ(execute_request({.kind = Kind::kGetBackup}), valid);
 }
 
+TEST_F(StoreOrderTest, ControllersRestoreDeletionsThatEveryRunningNodeMissed) {
+  for (const char* name : {"deleted", "recreated", "kept"}) create_channel(name);
+  create_stale_nodes();
+  for (const char* name : {"deleted", "recreated"}) delete_channel(name);
+  create_channel("recreated", "second");
+  cluster.run_for(2s);
+  isolate_nodes("-n1");
+  cluster.set_store(MemoryStore(++store_id));  // The controllers keep their tombstones.
+  cluster.run_for(10s);
+  execute_request({.kind = Kind::kAcceptStore});
+  cluster.run_for(5s);
+  for (const char* name : {"deleted", "recreated"}) {
+    EXPECT_TRUE(cluster.get_stored_config(name).deleted()) << name;
+    EXPECT_EQ(cluster.get_node("c1-n2").context->get_directory().find_channel(name), nullptr);
+  }
+
+  reconnect_nodes();
+  expect_deleted("deleted");
+  expect_key("recreated", "second");
+  expect_key("kept", "first");
+}
+
+TEST_F(StoreOrderTest, TombstoneOfAnotherClusterDeletesNothing) {
+  create_channel("final");
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  delete_channel("final");
+  pb::ChannelConfig tombstone = cluster.get_stored_config("final");
+  TombstoneCache own_cache;
+  own_cache.add_tombstone(tombstone);
+  EXPECT_NE(own_cache.find_tombstone(config), nullptr);
+  tombstone.set_id(config.id() + 2);
+  tombstone.set_generation(config.generation() + 1);
+  TombstoneCache foreign_cache;
+  foreign_cache.add_tombstone(tombstone);
+  EXPECT_EQ(foreign_cache.find_tombstone(config), nullptr);
+}
+
 TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
   create_channel("final");
   cluster.run_for(2s);

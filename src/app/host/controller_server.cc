@@ -28,6 +28,8 @@ ControllerServer::ControllerServer(ControllerConfig config)
       credentials_(node::load_credentials(config_.process, security::Role::kController)),
       process_(node::check_data_directory(config_.process, {})),
       core_(config_.settings, generate_seed(), MonotonicClock::now()),
+      tombstone_file_(config_.process.data_directory, core_.get_tombstones(),
+                      [this](const Event& event) { process_.report_event(event); }),
       transport_(
           process_.get_io_context(),
           {.self = config_.process.self,
@@ -63,6 +65,7 @@ void ControllerServer::run() {
     update_etcd_crl();
     etcd_members_.handle_tick(core_.can_declare_failures());
   });
+  tombstone_file_.flush_changes();
 }
 
 void ControllerServer::add_routes() {
@@ -174,6 +177,7 @@ void ControllerServer::handle_input(ControllerInput input) {
   for (ControllerEffect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
     execute_effect(effect);
   }
+  tombstone_file_.save_changes();
 }
 
 void ControllerServer::execute_effect(ControllerEffect& effect) {

@@ -8,6 +8,7 @@
 #include "host/controller_config.h"
 #include "host/etcd_member_manager.h"
 #include "host/process.h"
+#include "host/tombstone_file.h"
 #include "net/admin_server.h"
 #include "net/peer_transport.h"
 
@@ -37,6 +38,7 @@ class ControllerServer {
   const security::MutualTlsPointer credentials_;
   node::Process process_;
   ControllerCore core_;
+  TombstoneFile tombstone_file_;
   net::PeerTransport transport_;
   net::AdminServer admin_server_;
   EtcdClient etcd_;

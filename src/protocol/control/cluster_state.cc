@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/store_import.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
@@ -92,6 +93,8 @@ void ClusterState::apply_channel_change(const std::string& name) {
   update_model_channel(*record);
 
   const pb::ChannelConfig& config = record->config();
+  context_.get_tombstones().add_tombstone(config);
+  if (context_.get_tombstones().find_tombstone(config) != nullptr) revived_names_.insert(name);
   ChannelState& state = channels_[name];
   initialized_ids_.erase(state.id);
   if (config.initialized()) initialized_ids_.insert(config.id());
@@ -138,6 +141,17 @@ void ClusterState::restore_channel(const pb::ChannelRecord& record) {
     const pb::ChannelConfig& config = mirror_.find_channel(name)->config();
     context_.emit(Event{.name = "channel_restored", .log_id = {config.id()}, .channel = name});
     push_channel(config, get_role_nodes(config));
+  });
+}
+
+void ClusterState::restore_tombstones() {
+  std::erase_if(revived_names_, [&](const std::string& name) {
+    const pb::ChannelRecord* stored = mirror_.find_channel(name);
+    const pb::ChannelConfig* tombstone =
+        stored == nullptr ? nullptr : context_.get_tombstones().find_tombstone(stored->config());
+    if (tombstone == nullptr) return true;
+    if (mirror_.can_write_channel(name)) restore_channel(create_merged_record(*tombstone, mirror_));
+    return false;
   });
 }
 

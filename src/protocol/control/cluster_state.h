@@ -52,6 +52,8 @@ class ClusterState {
   // The same for a record of a backup, which keeps its stamps.
   void restore_node(const pb::NodeRecord& record);
   void restore_channel(const pb::ChannelRecord& record);
+  // Starts a write for each stored channel of which this controller has read a tombstone.
+  void restore_tombstones();
   // True if the store has every change that the node knew when the store's era started.
   [[nodiscard]] bool has_uploaded(const NodeId& node_id) const;
   // Returns a generation above all that a lost store can have confirmed without this one knowing.
@@ -94,6 +96,7 @@ class ClusterState {
   bool has_loaded_ = false;
   std::map<std::string, ChannelState> channels_;
   std::set<ChannelId> initialized_ids_;
+  std::set<std::string> revived_names_;  // The store has undone their deletion.
   std::map<std::string, Reservation> reservations_;  // Of backfills, by channel name.
   // The end of a backfill can arrive through the store before a disk offer that counts its bytes.
   std::multimap<NodeId, ReleasedReservation> released_reservations_;

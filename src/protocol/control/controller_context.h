@@ -24,6 +24,8 @@ class ControllerContext {
   [[nodiscard]] std::int64_t get_unix_time_ms() const { return unix_time_ms_; }
   void set_unix_time_ms(std::int64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
 
+  [[nodiscard]] TombstoneCache& get_tombstones() { return tombstones_; }
+
   // Returns a non-zero random number.
   [[nodiscard]] std::uint64_t generate_token() { return random_() | 1U; }
 
@@ -39,6 +41,7 @@ class ControllerContext {
 
  private:
   ControllerSettings settings_;
+  TombstoneCache tombstones_;
   std::mt19937_64 random_;
   MonotonicTime now_;
   std::int64_t unix_time_ms_ = 0;

@@ -105,6 +105,7 @@ class ControllerCore::Services {
     if (state_.get_mirror().has_diverged()) return;
     state_.apply_store_changes();
     verifier_.update_verification();
+    state_.restore_tombstones();
     register_controller();
     nodes_.answer_lookups();
     admin_.advance_operations();
@@ -208,6 +209,8 @@ std::map<std::string, ChannelActivity> ControllerCore::list_activities() const {
   }
   return activities;
 }
+
+TombstoneCache& ControllerCore::get_tombstones() { return context_->get_tombstones(); }
 
 bool ControllerCore::can_declare_failures() const {
   return services_->get_state().get_monitor().can_declare_failures();

@@ -9,6 +9,7 @@
 
 #include "control/channel_activity.h"
 #include "control/store.h"
+#include "control/tombstone_cache.h"
 #include "core/time.h"
 #include "runtime/inputs.h"
 
@@ -74,8 +75,8 @@ using ControllerEffect =
 
 class ControllerContext;
 
-// All logic of one controller: registration, directory distribution, placement and repair. It has
-// no durable state outside the store. Performs no I/O and reads no clock; equal seeds and inputs
+// All logic of one controller: registration, directory distribution, placement and repair. Its only
+// durable state outside the store is a TombstoneCache. Performs no I/O and reads no clock; equal seeds and inputs
 // give equal effects. Not thread-safe.
 class ControllerCore {
  public:
@@ -100,6 +101,8 @@ class ControllerCore {
   [[nodiscard]] HealthCounts count_health() const;
   // Of the channels that this controller owns, by name.
   [[nodiscard]] std::map<std::string, ChannelActivity> list_activities() const;
+  // The host adds the saved tombstones before the first input, and saves each change.
+  [[nodiscard]] TombstoneCache& get_tombstones();
 
  private:
   class Services;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "proto/control.pb.h"
+
+namespace vmesh::control {
+
+// The last tombstone that a controller has read under each name. It outlives the store's data: a
+// store that is rebuilt from nodes which missed a deletion has that channel again.
+class TombstoneCache {
+ public:
+  // Ignores a channel that is not deleted.
+  void add_tombstone(const pb::ChannelConfig& config);
+  // Returns the tombstone that deleted `config`, or a later generation of it, or null.
+  [[nodiscard]] const pb::ChannelConfig* find_tombstone(const pb::ChannelConfig& config) const;
+
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  [[nodiscard]] pb::DirectoryEntries create_entries() const;
+
+ private:
+  std::map<std::string, pb::ChannelConfig> tombstones_;
+  std::uint64_t change_count_ = 0;
+};
+
+}  // namespace vmesh::control
