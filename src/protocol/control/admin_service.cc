@@ -307,7 +307,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
     return Reply{503, format_error(Error(
                           "unavailable",
                           "etcd has no channel, and may have lost its data: nodes in {} cabinets "
-                          "must report first; "
+                          "must report first, and so must every configured controller and a node of its cabinet; "
                           "if the cluster is new, start them or run `vmesh cluster accept-store`",
                           kReplicaCount))};
   }

@@ -189,6 +189,11 @@ pb::Message Agent::create_report_message(Revision revision) const {
   *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
   request->mutable_report()->set_registered(is_registered());
   request->set_revision(revision);
+  if (!is_registered()) {
+    for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
+      request->add_controller_ids(controller.id());
+    }
+  }
   return message;
 }
 

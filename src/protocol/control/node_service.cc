@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
 #include <utility>
 
 #include "control/store_import.h"
@@ -11,6 +12,7 @@ namespace vmesh::control {
 namespace {
 
 constexpr std::size_t kMaxPendingLookupCount = 16384;
+constexpr std::size_t kMaxAwaitedControllerCount = 256;
 constexpr Duration kLookupTimeout = 1s;
 // Bounds the writes that two processes with one id can cause.
 constexpr Duration kMinRegistrationInterval = 2s;
@@ -38,7 +40,7 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   if (is_missing) verifier_.report_missing_node(source);
   // A node that is ahead of the store may hold a newer record of itself.
   const bool is_ahead = is_missing || request.report().highest_version() > mirror.get_version();
-  if (!is_ahead) register_node(node);
+  if (!is_ahead) register_node(request);
   state_.get_monitor().handle_report(source, request.report());
   if (is_known) route_channel_reports(source, request.report());
 
@@ -76,7 +78,8 @@ bool NodeService::advance_upload(const NodeId& source, const pb::DirectoryUpload
   return true;
 }
 
-void NodeService::register_node(const pb::NodeInfo& node) {
+void NodeService::register_node(const pb::ReportRequest& request) {
+  const pb::NodeInfo& node = request.node();
   StoreMirror& mirror = state_.get_mirror();
   pb::NodeRecord record;
   pb::NodeInfo info = node;
@@ -95,6 +98,12 @@ void NodeService::register_node(const pb::NodeInfo& node) {
       return;
     }
     record = stored->record;
+  } else if (mirror.get_channels().empty()) {
+    for (const NodeId& id : request.controller_ids() | std::views::take(kMaxAwaitedControllerCount)) {
+      if (is_valid_name(id) && !mirror.get_controllers().contains(id)) {
+        record.add_awaited_controller_ids(id);
+      }
+    }
   }
   if (!mirror.can_write_node(node.id())) return;
   *record.mutable_info() = std::move(info);

@@ -33,7 +33,7 @@ class NodeService {
     MonotonicTime deadline;
   };
 
-  void register_node(const pb::NodeInfo& node);
+  void register_node(const pb::ReportRequest& request);
   // Returns true, after answering it, once the store has every entry of `upload`.
   bool advance_upload(const NodeId& source, const pb::DirectoryUpload& upload);
   void route_channel_reports(const NodeId& source, const pb::NodeReport& report);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -57,15 +58,29 @@ bool StoreVerifier::is_store_behind(const Check& check) const {
          (!check.node_id.empty() && mirror.find_node(check.node_id) == nullptr);
 }
 
+// The settings survive the loss of the data, and each controller in them stands for a cabinet.
+bool StoreVerifier::has_expected_cabinets() const {
+  const StoreMirror& mirror = state_.get_mirror();
+  std::set<std::string_view> cabinets;
+  for (const auto& [id, node] : mirror.get_nodes()) {
+    cabinets.insert(node.record.info().cabinet());
+    for (const NodeId& controller_id : node.record.awaited_controller_ids()) {
+      if (!mirror.get_controllers().contains(controller_id)) return false;
+    }
+  }
+  return cabinets.size() >= kReplicaCount &&
+         std::ranges::all_of(mirror.get_controllers(), [&](const auto& entry) {
+           return cabinets.contains(entry.second.record.cabinet());
+         });
+}
+
 void StoreVerifier::update_bootstrap() {
   const StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
-  if (!bootstrap_deadline_) {
-    std::set<std::string_view> cabinets;
-    for (const auto& [id, node] : mirror.get_nodes()) cabinets.insert(node.record.info().cabinet());
-    if (cabinets.size() >= kReplicaCount) {
-      bootstrap_deadline_ = now + context_.get_settings().node_timeout;
-    }
+  if (mirror.get_channels().empty() && !has_expected_cabinets()) {
+    bootstrap_deadline_.reset();
+  } else if (!bootstrap_deadline_) {
+    bootstrap_deadline_ = now + context_.get_settings().node_timeout;
   }
   is_bootstrapping_ =
       mirror.get_channels().empty() && (!bootstrap_deadline_ || now < *bootstrap_deadline_);

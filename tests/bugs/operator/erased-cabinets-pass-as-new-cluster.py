@@ -6,7 +6,7 @@ Trigger: three cabinets lose every disk, and start without the fourth. Control: 
 
 import shutil
 
-from harness import Cluster, run_test, wait_until
+from harness import Cluster, poll_until, run_test, wait_until
 
 
 def check_promise(program, root_directory, is_control):
@@ -22,7 +22,15 @@ def check_promise(program, root_directory, is_control):
             cluster.start_process(process, "--initial-cluster-token=second")
         elif process["cabinet"] != "c4" or is_control:
             cluster.start_process(process)
-    wait_until(lambda: cluster.run_command("channel", "list", check=False).returncode == 0, "etcd")
+
+    def is_answered():
+        return cluster.run_command("channel", "list", check=False).returncode == 0
+
+    if not poll_until(is_answered, 20):
+        cluster.start_process(cluster.get_process("c4-controller"))
+        if not poll_until(is_answered, 10):
+            cluster.start_process(cluster.get_process("c4-n1"))
+            wait_until(is_answered, "a list, once the intact node runs")
     return {"is_listed": True}, {"is_listed": "final" in cluster.list_channels()}
 
 
