@@ -48,8 +48,14 @@ class StoreOrderTest : public testing::Test {
   void store_key(const std::string& name, const std::string& key) {
     const TestCluster::Reply reply =
         send_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
-    if (reply.status == 200) return;
-    EXPECT_THAT(reply.body["message"], HasSubstr("etcd has the new key"));
+    const pb::ChannelConfig stored = cluster.get_stored_config(name);
+    EXPECT_EQ(stored.stream_key_hash(), hash_stream_key(key));
+    if (has_quorum(stored.membership(), [&](const NodeId& id) { return !cluster.is_isolated(id); })) {
+      EXPECT_EQ(reply.status, 200) << reply.body;
+    } else {
+      ASSERT_EQ(reply.status, 503);
+      EXPECT_THAT(reply.body["message"], HasSubstr("etcd has the new key"));
+    }
   }
   void delete_channel(const std::string& name) {
     execute_request({.kind = Kind::kDeleteChannel, .channel = name});

@@ -56,6 +56,7 @@ class TestCluster {
   void start_controller(const NodeId& controller_id);
   // An isolated process neither sends nor receives, but a controller still reaches the store.
   void set_isolated(const NodeId& id, bool isolated);
+  [[nodiscard]] bool is_isolated(const NodeId& id) const { return isolated_ids_.contains(id); }
   void set_cabinet_isolated(const std::string& cabinet, bool isolated);
   // Drops the messages from `source_cabinet` to `destination_cabinet`.
   void cut_link(const std::string& source_cabinet, const std::string& destination_cabinet) {

@@ -27,8 +27,11 @@ def check_promise(program, root_directory, is_control):
     time.sleep(8)
     # If both stale nodes are replicas, only a repetition after their return prints the new key.
     rotation = ("channel", "rotate-key", "rotated", "--idempotency-key", "rotation-without-nodes")
+    replica_ids = cluster.list_channels()["rotated"]["replicas"]
     result = cluster.run_command(*rotation, "--json", check=False)
-    is_unconfirmed = "etcd has the new key" in result.stderr
+    is_unconfirmed = set(STALE_IDS) <= set(replica_ids)
+    if is_unconfirmed != ("etcd has the new key" in result.stderr):
+        return {"is_unconfirmed": is_unconfirmed}, {"replicas": replica_ids, "error": result.stderr}
     new_key = None if is_unconfirmed else json.loads(result.stdout)["stream_key"]
     cluster.run_command("channel", "delete", "final")
     publish_frames(node, "final", cluster.create_channel("final"), 180)
