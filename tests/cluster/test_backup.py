@@ -1,6 +1,7 @@
 """Backups, a restored or lost etcd, and repeated admin requests."""
 
 import contextlib
+import hashlib
 import json
 import shutil
 
@@ -150,3 +151,41 @@ def test_repeated_creation_and_rotation_return_the_same_key(cluster):
     assert cluster.run_json_command("channel", "rotate-key", "final", option) == rotated
     assert rotated["stream_key"] != created["stream_key"]
     cluster.check_keys_are_secret(created["stream_key"], rotated["stream_key"], option[-16:])
+
+
+def write_backup(path, state):
+    text = json.dumps(state, sort_keys=True, separators=(",", ":"))
+    digest = hashlib.sha256(text.encode()).hexdigest()
+    header = {"format": "vmesh-backup", "format_version": 1, "sha256": digest}
+    path.write_text(json.dumps({**header, "state": state}))
+
+
+def test_refused_backup_adds_no_node_channel_or_revocation(unstarted_cluster, tmp_path):
+    cluster, path = unstarted_cluster.start(cabinet_sizes="1,1,1"), tmp_path / "backup.json"
+    cluster.create_channel("final")
+
+    def read_state():
+        cluster.run_command("cluster", "backup", "--out", path)
+        return json.loads(path.read_text())["state"]
+
+    def list_entries():
+        state = read_state()
+        names = [channel["name"] for channel in state["channels"]]
+        return [node["id"] for node in state["nodes"]] + names + state["revoked_ids"]
+
+    state, entries = read_state(), list_entries()
+    state["nodes"].append({**state["nodes"][0], "id": "c9-n1", "cabinet": "c9"})
+    state["revoked_ids"].append("bob")
+    other = {**state["channels"][0], "name": "other", "id": "3"}
+    foreign_state = {**state, "channels": [other], "authorities": ["0" * 64]}
+    invalid_state = {**state, "channels": [{**other, "renditions": []}]}
+    for refused_state, code in [(invalid_state, "bad_backup"), (foreign_state, "foreign_backup")]:
+        write_backup(path, refused_state)
+        assert code in cluster.run_command("cluster", "restore", "--from", path, expected_status=1)
+        assert list_entries() == entries
+
+    write_backup(path, foreign_state)
+    cluster.run_command("cluster", "restore", "--from", path, "--allow-foreign")
+    assert set(list_entries()) == {*entries, "c9-n1", "other", "bob"}
+    write_backup(path, {**state, "channels": []})  # The cluster's own, before its first channel.
+    cluster.run_command("cluster", "restore", "--from", path)

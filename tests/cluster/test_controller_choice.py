@@ -43,3 +43,19 @@ def test_removal_reports_unknown_progress_once_no_controller_hears_the_nodes(uns
     time.sleep(3)  # Two nodes must save the request before the command gets its answer.
     with drop_packets({node["host"] for node in cluster.nodes}):
         assert "progress is unknown" in cluster.vmesh.wait_for_command(command, expected_status=1)
+
+
+def test_removal_fails_once_an_undrain_has_replaced_it(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1,1")
+    removed, stopped, _ = cluster.get_replicas(cluster.create_channel("final"))
+    # With another replica down, the removal cannot finish.
+    cluster.run_command("fault", "kill", "--node", stopped["id"])
+    command = cluster.vmesh.start_command(
+        "node", "remove", removed["id"], "--timeout", "15s", "--dir", cluster.directory
+    )
+    controller = cluster.get_process("c1-controller")
+    wait_until(lambda: b"removing" in cluster.fetch_admin(controller, "/v1/cluster").body,
+               "the accepted removal")
+    cluster.run_command("node", "undrain", removed["id"])
+    error = cluster.vmesh.wait_for_command(command, expected_status=1)
+    assert f"replaced lifecycle=removing at {removed['id']} (lifecycle=active)" in error

@@ -454,6 +454,24 @@ TEST_F(StoreOrderTest, TombstoneOfAnotherClusterDeletesNothing) {
   EXPECT_EQ(foreign_cache.find_tombstone(config), nullptr);
 }
 
+TEST_F(StoreOrderTest, StoreIsNotNewWhileCabinetOfAConfiguredControllerIsSilent) {
+  create_channel("final");
+  cluster.run_for(2s);
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.set_isolated(id, get_cabinet(id) == "c1");
+    if (get_cabinet(id) != "c1") erase_node(id);
+  }
+  cluster.set_paused("c1-controller", true);
+  replace_store();
+  for (const bool is_paused : {true, false}) {
+    cluster.set_paused("c1-controller", is_paused);
+    cluster.run_for(30s);
+    EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 503) << is_paused;
+  }
+  reconnect_nodes();
+  expect_key("final", "first");
+}
+
 TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
   create_channel("final");
   cluster.run_for(2s);

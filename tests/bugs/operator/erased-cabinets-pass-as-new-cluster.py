@@ -9,8 +9,8 @@ import shutil
 from harness import Cluster, poll_until, run_test, wait_until
 
 
-def check_promise(program, root_directory, is_control):
-    cluster = Cluster(program, root_directory / "mesh").start_cluster("1,1,1,1")
+def check_promise(program, root_directory, is_control, options=()):
+    cluster = Cluster(program, root_directory / "mesh").start_cluster("1,1,1,1", *options)
     cluster.create_channel("final")
     path = cluster.directory / "c4-n1/data/directory"
     wait_until(lambda: path.exists() and b"final" in path.read_bytes(), "the saved directory")

@@ -11,7 +11,7 @@ import time
 from harness import Cluster, poll_until, publish_frames, run_test, wait_until
 
 
-def check_promise(program, root_directory, is_control):
+def check_promise(program, root_directory, is_control, erases_controllers=False):
     cluster = Cluster(program, root_directory / "mesh").start_cluster("2,2,2")
     key = cluster.create_channel("final")
     replica_ids = cluster.run_json_command("channel", "show", "final")["replicas"]
@@ -23,6 +23,8 @@ def check_promise(program, root_directory, is_control):
     cluster.run_command("channel", "delete", "final")
     cluster.run_command("cluster", "down")
     for process in cluster.list_processes():
+        if process["role"] == "controller" and erases_controllers:
+            shutil.rmtree(process["data_directory"])
         if process["role"] == "etcd":
             shutil.rmtree(process["data_directory"])
             cluster.start_process(process, "--initial-cluster-token=second")
