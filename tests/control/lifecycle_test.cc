@@ -59,6 +59,7 @@ TEST_F(LifecycleTest, DrainKeepsARunningRemoval) {
   ASSERT_EQ(set_lifecycle({node_id}, "removing").status, 200);
   ASSERT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVING);
   ASSERT_EQ(set_lifecycle({node_id, other_id}, "drained").status, 200);
+  cluster.set_isolated(node_id, true);  // Its stand-in primaries move only now.
   cluster.run_for(60s);
   EXPECT_EQ(cluster.get_stored_node(node_id).info().lifecycle(), pb::LIFECYCLE_REMOVED);
   EXPECT_EQ(cluster.get_stored_node(other_id).info().lifecycle(), pb::LIFECYCLE_DRAINED);

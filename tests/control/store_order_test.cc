@@ -50,7 +50,8 @@ class StoreOrderTest : public testing::Test {
         send_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
     const pb::ChannelConfig stored = cluster.get_stored_config(name);
     EXPECT_EQ(stored.stream_key_hash(), hash_stream_key(key));
-    if (has_quorum(stored.membership(), [&](const NodeId& id) { return !cluster.is_isolated(id); })) {
+    if (has_quorum(stored.membership(),
+                   [&](const NodeId& id) { return !cluster.is_isolated(id); })) {
       EXPECT_EQ(reply.status, 200) << reply.body;
     } else {
       ASSERT_EQ(reply.status, 503);

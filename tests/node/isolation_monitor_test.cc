@@ -106,7 +106,8 @@ TEST_F(IsolationMonitorTest, MinorityIsIsolatedUntilHalfOfTheCabinetsAnswer) {
 TEST_F(IsolationMonitorTest, CabinetsThatAreMarkedDownDoNotCount) {
   advance_time(1s);
   for (int index = 6; index < 20; ++index) {
-    pb::NodeInfo node = *context.get_directory().find_node(fmt::format("c{}-n{}", index / 2, index % 2));
+    pb::NodeInfo node =
+        *context.get_directory().find_node(fmt::format("c{}-n{}", index / 2, index % 2));
     node.set_suppressed(true);
     node.set_version(2);
     context.get_directory().update_node(node);

@@ -46,7 +46,8 @@ std::vector<std::string> list_conflicts(const Json& overview,
   std::vector<std::string> conflicts;
   for (const Json& node : overview.at("nodes")) {
     const std::string stored = node.at("lifecycle");
-    const bool is_included = stored == lifecycle || (stored == "removing" && lifecycle == "drained");
+    const bool is_included =
+        stored == lifecycle || (stored == "removing" && lifecycle == "drained");
     if (is_included || !contains_node(node_ids, node.at("id"))) continue;
     conflicts.push_back(fmt::format("{} (lifecycle={})", format_value(node.at("id")), stored));
   }

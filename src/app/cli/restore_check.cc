@@ -43,7 +43,8 @@ void RestoreCheck::check_cluster(const client::AdminClient& admin, bool allows_f
   if (!status.ok()) throw Error("bad_response", "GET /v1/backup: {:.200}", status.ToString());
   control::StoredRecords stored;
   for (const pb::NodeInfo& node : target.nodes()) stored.node_ids.insert(node.id());
-  for (const pb::ChannelConfig& config : target.channels()) stored.channels[config.name()] = &config;
+  for (const pb::ChannelConfig& config : target.channels())
+    stored.channels[config.name()] = &config;
   const Json overview = admin.get_overview();
   for (const Json& node : overview.at("nodes")) stored.node_ids.insert(node.value("id", ""));
   for (const Json& controller : overview.at("controllers")) {

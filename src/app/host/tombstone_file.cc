@@ -22,7 +22,8 @@ TombstoneFile::TombstoneFile(const std::filesystem::path& data_directory, Tombst
   if (!bytes) return;
   try {
     pb::DirectoryEntries entries;
-    if (!entries.ParseFromString(std::string(storage::decode_file_header(kMagic, *bytes).payload))) {
+    if (!entries.ParseFromString(
+            std::string(storage::decode_file_header(kMagic, *bytes).payload))) {
       throw Error("corrupt_file", "the payload is not a DirectoryEntries");
     }
     for (const pb::ChannelConfig& config : entries.channels()) cache.add_tombstone(config);
@@ -42,7 +43,8 @@ void TombstoneFile::save_changes() {
   if (change_count == saved_change_count_ || MonotonicClock::now() < retry_time_) return;
   write_ = std::async(
       std::launch::async, [path = path_, entries = cache_.create_entries(), change_count] {
-        security::replace_file(path, storage::encode_file_header(kMagic, entries.SerializeAsString()), {});
+        security::replace_file(
+            path, storage::encode_file_header(kMagic, entries.SerializeAsString()), {});
         return change_count;
       });
 }

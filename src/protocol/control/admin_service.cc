@@ -304,12 +304,14 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
   }
   if (verifier_.is_bootstrapping() && !operation.restoration) {
     if (age < kBarrierTimeout) return std::nullopt;
-    return Reply{503, format_error(Error(
-                          "unavailable",
-                          "etcd has no channel, and may have lost its data: nodes in {} cabinets "
-                          "must report first, and so must every configured controller and a node of its cabinet; "
-                          "if the cluster is new, start them or run `vmesh cluster accept-store`",
-                          kReplicaCount))};
+    return Reply{
+        503,
+        format_error(Error(
+            "unavailable",
+            "etcd has no channel, and may have lost its data: nodes in {} cabinets "
+            "must report first, and so must every configured controller and a node of its cabinet; "
+            "if the cluster is new, start them or run `vmesh cluster accept-store`",
+            kReplicaCount))};
   }
   if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror)};
   if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};

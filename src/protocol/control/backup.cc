@@ -188,7 +188,7 @@ std::optional<std::string> Restoration::advance_writes(ClusterState& state,
   if (!restore_nodes(state, verifier) || !restore_channels(state, verifier)) return std::nullopt;
   return nlohmann::json{{"restored_nodes", restored_nodes_},
                         {"restored_channels", restored_channels_},
-{"stored_channel_count", state.get_mirror().get_channels().size()}}
+                        {"stored_channel_count", state.get_mirror().get_channels().size()}}
       .dump();
 }
 

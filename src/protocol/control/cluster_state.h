@@ -96,7 +96,7 @@ class ClusterState {
   bool has_loaded_ = false;
   std::map<std::string, ChannelState> channels_;
   std::set<ChannelId> initialized_ids_;
-  std::set<std::string> revived_names_;  // The store has undone their deletion.
+  std::set<std::string> revived_names_;              // The store has undone their deletion.
   std::map<std::string, Reservation> reservations_;  // Of backfills, by channel name.
   // The end of a backfill can arrive through the store before a disk offer that counts its bytes.
   std::multimap<NodeId, ReleasedReservation> released_reservations_;

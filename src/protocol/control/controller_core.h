@@ -76,8 +76,8 @@ using ControllerEffect =
 class ControllerContext;
 
 // All logic of one controller: registration, directory distribution, placement and repair. Its only
-// durable state outside the store is a TombstoneCache. Performs no I/O and reads no clock; equal seeds and inputs
-// give equal effects. Not thread-safe.
+// durable state outside the store is a TombstoneCache. Performs no I/O and reads no clock; equal
+// seeds and inputs give equal effects. Not thread-safe.
 class ControllerCore {
  public:
   // `seed` must differ between controllers, and between two starts of one.

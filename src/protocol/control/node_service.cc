@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
 #include <utility>
 
 #include "control/store_import.h"
@@ -12,7 +11,7 @@ namespace vmesh::control {
 namespace {
 
 constexpr std::size_t kMaxPendingLookupCount = 16384;
-constexpr std::size_t kMaxAwaitedControllerCount = 256;
+constexpr int kMaxAwaitedControllerCount = 256;
 constexpr Duration kLookupTimeout = 1s;
 // Bounds the writes that two processes with one id can cause.
 constexpr Duration kMinRegistrationInterval = 2s;
@@ -99,7 +98,8 @@ void NodeService::register_node(const pb::ReportRequest& request) {
     }
     record = stored->record;
   } else if (mirror.get_channels().empty()) {
-    for (const NodeId& id : request.controller_ids() | std::views::take(kMaxAwaitedControllerCount)) {
+    for (const NodeId& id : request.controller_ids()) {
+      if (record.awaited_controller_ids_size() == kMaxAwaitedControllerCount) break;
       if (is_valid_name(id) && !mirror.get_controllers().contains(id)) {
         record.add_awaited_controller_ids(id);
       }

@@ -60,7 +60,9 @@ bool IsolationMonitor::has_replied(const std::string& cabinet, Duration max_age)
 // A silent cabinet does not count once controllers have taken all its nodes out of service.
 std::size_t IsolationMonitor::count_required_cabinets() const {
   const Directory& directory = context_.get_directory();
-  const auto is_in_service = [&](const NodeId& id) { return !directory.find_node(id)->suppressed(); };
+  const auto is_in_service = [&](const NodeId& id) {
+    return !directory.find_node(id)->suppressed();
+  };
   std::size_t other_count = 0;
   for (const auto& [cabinet, node_ids] : directory.get_cabinets()) {
     if (other_count == 2 * kMaxRequiredCabinetCount) break;
