@@ -1,10 +1,19 @@
-# A drain silently cancels a removal, and `node remove` says that it stays in effect
+# A drain cancelled a running removal
 
-- **Seen:** `node remove` waits for its whole timeout (default 10 minutes; 30 s in the script), and prints `lifecycle=removing stays in effect`. The node's lifecycle is `drained`, so it is not removed.
-- **Promise:** OPS-15, and the command's own message.
-- **Trigger:** `node drain ID` or `node drain --cabinet C` covers a node that is being removed. No fault.
-- **Cause (from reading):** `set_lifecycle` in `lifecycle.cc` replaces `removing` with `drained`. `change_lifecycle` in `lifecycle_commands.cc` never checks that the requested lifecycle still applies.
-- **Frequency:** 2 of 2 runs.
-- **Control:** the drain names only the cabinet's other node; the removal finishes (1 of 1).
-- **0.3.0:** has it (1 of 1).
-- **Rank:** 2.
+Found by a model that tested the operator's tools. `node drain --cabinet C` covered a node that was being removed. `node remove` then waited for its whole timeout, and printed that the removal stays in effect.
+
+## Cause
+
+`set_lifecycle` replaced `removing` with `drained`, and the command never checked that its request still applied.
+
+## Fix
+
+A removal includes a drain, so only `node undrain` ends it. `drain`, `undrain` and `remove` fail with `conflict` if a later request has replaced theirs.
+
+## Test
+
+`operator/drain-cancels-removal` and `test_removal_fails_once_an_undrain_has_replaced_it` failed before, and pass. `DrainKeepsARunningRemoval` covers the controller.
+
+## Cost
+
+A conflict is reported 4 s after the request at the earliest, since a controller's view may be 3 s old.

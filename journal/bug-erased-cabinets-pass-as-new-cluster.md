@@ -1,7 +1,25 @@
-# Three erased cabinets pass as a new cluster
+# Three erased cabinets passed as a new cluster
 
-**Open.** It remained from an [earlier fix](bug-empty-node-verifies-empty-etcd.md), and a model reproduced it. `operator/erased-cabinets-pass-as-new-cluster` is the expected failure.
+It remained from an [earlier fix](bug-empty-node-verifies-empty-etcd.md), and a model reproduced it. Three cabinets lost every disk, and started without a fourth that was intact. After 4 s, `channel list` succeeded and was empty.
 
-Three cabinets lose every disk, and start without a fourth that is intact. After 4 s, `channel list` succeeds and is empty.
+## Cause
 
-Their disks, settings and messages are those of a new cluster whose fourth cabinet has not started, and that one must accept commands. Only a new step in every installation could separate the two, so no fix was built.
+Any three cabinets ended the wait of a store without channels, although the nodes' settings named a fourth controller.
+
+## Fix
+
+A node's registration records the configured controllers that the store lacks. The wait lasts until they have registered, and every controller's cabinet has a node.
+
+## Test
+
+`operator/erased-cabinets-pass-as-new-cluster` failed before, and passes. It took a list that keeps failing, which the promise allows, for a failed setup; it now starts the fourth cabinet and checks the list then.
+`StoreIsNotNewWhileCabinetOfAConfiguredControllerIsSilent` covers the controller.
+
+## Cost
+
+A new cluster accepts its first channel once all those processes have started, or after `cluster accept-store`.
+
+## What remains
+
+**Open:** if no running node's settings name the intact cabinet, or its other nodes are erased too, the disks, settings and messages are those of a new cluster. `operator/erased-seed-cabinets-pass-as-new-cluster` is the expected failure.
+Only a new step in every installation could separate the two, and the documented first start would stop working.

@@ -1,9 +1,26 @@
-# Another cluster's backup adds its entries
+# Another cluster's backup, or a refused one, added entries
 
-**Open.** A model found it by reading, and another reproduced it. `operator/foreign-backup-adds-entries` is the expected failure.
+A model found it by reading, and another reproduced it. `cluster restore` added another cluster's channels, nodes and revocations. A backup with an invalid channel added its nodes and revocations before it was refused.
 
-`cluster restore` replaces nothing from such a backup, but adds the channels and nodes that the cluster lacks. By reading, it also applies the backup's revocations, which are permanent.
+## Cause
 
-A cluster that was rebuilt after the loss of every disk shares no id with its own backup, may have a new authority, and may have new channels. It must accept that backup, and cannot tell it from a foreign one.
+The command sent the revocations, and then pages of nodes and channels. Controllers checked one page at a time, and nothing checked the backup's origin.
 
-Left to try: record the authority in the backup, and require a confirming option if it differs and the cluster has channels.
+## Fix
+
+The command first checks the whole file against the store, with the controllers' own function. A backup records the authorities' key digests. A cluster that has had a channel accepts a backup only if
+they share a channel, or an authority and a node's id and host. Otherwise the error is `foreign_backup`.
+
+An earlier note said that no rule exists, because a cluster that was rebuilt after the loss of every disk shares nothing with its backup. But it has no channel at that step of the runbook.
+
+## Test
+
+`operator/foreign-backup-adds-entries` and `test_refused_backup_adds_no_node_channel_or_revocation` failed before, and pass.
+
+## Cost
+
+A restore reads the store once more. A rebuilt cluster with new channels, and a new authority or new nodes, needs `--allow-foreign`.
+
+## What remains
+
+A cluster without channels accepts any backup. A backup of 0.3.0 names no authority, so a common node suffices. `POST /v1/restore` sees one page, and does not check the origin.

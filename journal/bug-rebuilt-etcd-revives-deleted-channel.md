@@ -1,20 +1,32 @@
-# A rebuilt etcd revives a deleted channel while its witnesses are off
+# A rebuilt etcd revived a deleted channel while its witnesses were off
 
-**Open.** A model found the limit by reading, and the one that tried to fix it reproduced it. `operator/rebuilt-etcd-revives-deleted-channel` is the expected failure.
+A model found it by reading, and another reproduced it. A channel was deleted while its replicas were off. etcd was emptied, and only the nodes that had missed the deletion started. The channel's key published again.
 
-A channel is deleted while its replicas are off. etcd is emptied, and only the nodes that missed the deletion start. The channel's key publishes again, until a node that knows of the deletion returns.
+## Cause
 
-## What was fixed
+Only etcd and the nodes kept the tombstone.
 
-A [rotation now needs a quorum of replicas](bug-isolated-replicas-accept-rotated-key.md). By reasoning, a channel then has no quorum while all nodes that know its key are off, so the replaced key cannot publish unless an operator recovers the channel.
+## Fix
 
-## Why the rest stays
+Each controller keeps every tombstone that it reads in the file `tombstones`. If a verified store has that channel again, the controller merges the tombstone with its original stamps, so a later re-creation still wins.
+It needs the channel's id, or its first id, so another cluster's tombstone deletes nothing.
 
-With an old copy of etcd, every running process has exactly the disk and the messages of a run in which the other nodes failed and nothing was deleted. In that run the replicas must publish, even without controllers.
+An earlier proof that no fix exists assumed that controllers store nothing. The runbook's rebuild of etcd keeps their disks.
+
+## Test
+
+`operator/rebuilt-etcd-revives-deleted-channel` failed before, and passes. `ControllersRestoreDeletionsThatEveryRunningNodeMissed` covers a re-created name.
+
+## Cost
+
+Each controller rewrites the file after a deletion, on another thread. The command does not wait for that.
+
+## What remains
+
+**Open:** if the controllers lose their disks too, every running process has exactly the disk and the messages of a run in which the other nodes failed and nothing was deleted. In that run the replicas must publish.
+`operator/erased-controllers-revive-deleted-channel` is the expected failure. Replicas that reach no controller accept the key too, and `channel recover` has the same gap.
 
 | Option, by reasoning | Why not |
 | --- | --- |
 | Verify etcd only if the silent nodes are in one cabinet | The replicas publish anyway, and two dead nodes would stop all repair after a restart of the controllers |
-| A deletion needs a quorum of replicas too | A channel whose replicas are lost could not be deleted. `channel recover`, the way around that, has the same gap |
-
-Even with all nodes started, the first control run published under the deleted key right after `channel list` answered, and did not 3 s later. A stale replica serves until its next report.
+| A deletion needs a quorum of replicas, as a [rotation](bug-isolated-replicas-accept-rotated-key.md) does | A channel whose replicas are lost could not be deleted |

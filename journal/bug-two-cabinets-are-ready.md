@@ -1,8 +1,20 @@
-# Two cabinets that reach only each other are ready
+# Two cabinets that reached only each other were ready
 
-It came from the journal (K20), and is open. No fix was built.
+It came from the journal (K20), and a model reproduced it: `/readyz` was 200 in two of five cabinets, which can serve only the channels with two replicas there.
 
-`IsolationMonitor` asks only whether any other cabinet answers. Two cabinets that are cut off from a running fleet receive exactly the messages of two cabinets that alone survive. So a rule that fails the first
-also fails the second, and a health-checked DNS name would then list no node, although the channels with replicas there still run.
+## Cause
 
-What is left to try: a separate `/readyz` code for a minority, for load balancers that fall back to all nodes when none is healthy.
+`IsolationMonitor` asked only whether any other cabinet answers.
+
+## Fix
+
+Without a controller that hears most cabinets, a node needs answers from half of the cabinets, counting its own. Silent cabinets that controllers have marked down do not count. Eight cabinets always suffice, which bounds the handshakes in a large fleet.
+
+## Test
+
+`storage/minority-cabinets-are-ready` failed before, and passes. Three cases of `IsolationMonitorTest` asserted that one peer suffices, and now assert the new rule.
+
+## Cost
+
+A minority that is cut off receives exactly the messages of one that alone survives, which is why this stayed open before. So after the loss of most cabinets at once, every node fails `/readyz` until `cluster accept-store`. It still serves what it can.
+Without controllers, a node probes up to seven peers every 2 s, instead of one.
