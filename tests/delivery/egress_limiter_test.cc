@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
+#include <random>
+#include <utility>
 
 namespace vmesh::delivery {
 namespace {
@@ -76,6 +79,138 @@ TEST_F(EgressLimiterTest, RecoversTenfoldWithinThreeSecondsOfSingleDecrease) {
   ASSERT_LT(decreased_bps, 4e6);
   for (int index = 0; index < 12; ++index) add_sample(1e6, 0, 0ms);
   EXPECT_GT(limiter.get_limit_bps(), 10 * decreased_bps);
+}
+
+// An extra delay in [min_s, max_s], in the first on_count of every period_count samples.
+struct DelayPattern {
+  double min_s = 0;
+  double max_s = 0;
+  int on_count = 1;
+  int period_count = 1;
+};
+
+// Viewers with a fixed demand, which they request in one of every `burst_period` samples. The extra
+// delay also applies to their acknowledgements. The uplink drops nothing.
+struct AudienceModel {
+  void run_sample(double extra_delay_s) {
+    const double seconds = to_seconds(kInterval);
+    if (sample_index++ % burst_period == 0) {
+      requests.emplace_back(sample.time, burst_period * demand_bps * seconds);
+    }
+    sample.time += kInterval;
+    const double budget_bits = 0.94 * limiter.get_limit_bps() * seconds;
+    double bits = 0;
+    while (!requests.empty() && bits < budget_bits - 1) {
+      const double request_bits = std::min(requests.front().second, budget_bits - bits);
+      bits += request_bits;
+      requests.front().second -= request_bits;
+      if (requests.front().second <= 0) requests.pop_front();
+    }
+    const double carried_bits = std::min(queued_bits + bits, uplink_bps * seconds);
+    queued_bits += bits - carried_bits;
+    sample.viewer_bits_total += bits;
+    sample.unacknowledged_viewer_bits =
+        queued_bits + carried_bits * std::min(extra_delay_s / seconds, 1.0);
+    sample.are_viewers_waiting = !requests.empty();
+    sample.viewer_queue_delay = requests.empty() ? 0s : sample.time - requests.front().first;
+    sample.uplink_delay = from_seconds(extra_delay_s + queued_bits / uplink_bps);
+    limiter.add_sample(sample);
+  }
+
+  double uplink_bps = kCeilingBps;
+  double demand_bps = 20e6;
+  int burst_period = 1;
+  int sample_index = 0;
+  EgressLimiter limiter{kCeilingBps};
+  EgressLimiter::Sample sample;
+  std::deque<std::pair<MonotonicTime, double>> requests;  // The time and the unsent bits.
+  double queued_bits = 0;
+};
+
+void expect_no_overload(const DelayPattern& pattern, int seed) {
+  SCOPED_TRACE(testing::Message() << "max_s=" << pattern.max_s
+                                  << " period_count=" << pattern.period_count << " seed=" << seed);
+  std::mt19937 random(seed);
+  std::uniform_real_distribution<double> distribution(pattern.min_s, pattern.max_s);
+  AudienceModel model{.burst_period = seed < 8 ? 1 : 8, .sample_index = seed};
+  for (int index = -24; index < 480; ++index) {
+    const bool is_delayed = index >= 0 && index % pattern.period_count < pattern.on_count;
+    model.run_sample(is_delayed ? distribution(random) : 0);
+    ASSERT_EQ(model.limiter.get_capacity_bps(), kCeilingBps) << index;
+    ASSERT_LE(model.sample.viewer_queue_delay, 2s + kInterval) << index;
+  }
+}
+
+TEST(EgressLimiterProbeTest, KeepsCapacityUnderDelayThatIsIndependentOfTheRate) {
+  for (const auto& [min_s, max_s] :
+       {std::pair(0.01, 0.06), {0.06, 0.06}, {0.02, 0.12}, {0, 0.4}, {0.25, 0.25}, {0.6, 0.6}}) {
+    for (const auto& [on_count, period_count] :
+         {std::pair(1, 1), {2, 4}, {2, 7}, {4, 9}, {4, 16}, {8, 20}, {12, 40}}) {
+      for (int seed = 0; seed < 16; ++seed) {
+        expect_no_overload({min_s, max_s, on_count, period_count}, seed);
+      }
+    }
+  }
+}
+
+TEST(EgressLimiterProbeTest, ServesTwentyfoldSurgeAfterJitter) {
+  AudienceModel model;
+  for (int index = 0; index < 140; ++index) model.run_sample(index < 80 ? 0.06 : 0);
+  model.demand_bps *= 20;
+  for (int index = 0; index < 60; ++index) {
+    model.run_sample(0);
+    ASSERT_EQ(model.limiter.get_capacity_bps(), kCeilingBps) << index;
+    ASSERT_LE(model.sample.viewer_queue_delay, 2s + kInterval) << index;
+  }
+}
+
+TEST(EgressLimiterProbeTest, TakesDelayThatBeginsInASurgeForAQueueUntilItPersistsAtALowRate) {
+  AudienceModel model;
+  for (int index = 0; index < 40; ++index) model.run_sample(0);
+  model.demand_bps *= 2;
+  for (int index = 0; index < 8; ++index) model.run_sample(index < 6 ? 0 : 0.06);
+  EXPECT_LE(model.limiter.get_capacity_bps(), model.demand_bps);
+  for (int index = 0; index < 10; ++index) model.run_sample(0.06);
+  EXPECT_EQ(model.limiter.get_capacity_bps(), kCeilingBps);
+}
+
+TEST(EgressLimiterProbeTest, KeepsCapacityWhenJitterPrecedesTheViewers) {
+  AudienceModel model{.demand_bps = 0};
+  for (int index = 0; index < 200; ++index) {
+    if (index == 40) model.demand_bps = 20e6;
+    model.run_sample(index % 7 < 2 ? 0.06 : 0);
+    ASSERT_EQ(model.limiter.get_capacity_bps(), kCeilingBps) << index;
+  }
+}
+
+TEST(EgressLimiterProbeTest, ConfirmsSlowUplinkWithoutLossAlsoAfterJitter) {
+  for (const double uplink_bps : {4e6, 10e6, 16e6}) {
+    for (const int burst_period : {1, 8}) {
+      for (const int jitter_count : {0, 60}) {
+        AudienceModel model{.burst_period = burst_period};
+        for (int index = 0; index < jitter_count; ++index) model.run_sample(0.06);
+        model.uplink_bps = uplink_bps;
+        const MonotonicTime start_time = model.sample.time;
+        const Duration timeout = jitter_count == 0 ? 6s : 20s;
+        while (model.limiter.get_capacity_bps() > 1.2 * uplink_bps) {
+          ASSERT_LT(model.sample.time - start_time, timeout) << uplink_bps << " " << burst_period;
+          model.run_sample(0);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(EgressLimiterTest, ConfirmsQueueThatDropsPacketsWithoutProbe) {
+  for (int index = 0; index < 4; ++index) add_sample(3e6, 0, 0ms);
+  sample.uplink_delay = 100ms;
+  sample.loss_ratio = 0.2;
+  for (int index = 0; index < 2; ++index) {
+    sample.time += kInterval;
+    sample.viewer_bits_total += 3e6;
+    limiter.add_sample(sample);
+  }
+  EXPECT_LE(limiter.get_capacity_bps(), 12e6);
 }
 
 }  // namespace

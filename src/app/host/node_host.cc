@@ -190,6 +190,7 @@ void NodeHost::sample_resources() {
   const http::ViewerStatistics viewers = viewer_server_.get_statistics();
   handle_input(ResourceSample{.disk_free_bytes = disk_.get_free_bytes(),
                               .viewer_bytes_total = viewers.bytes_total,
+                              .viewer_unacknowledged_bytes = viewers.unacknowledged_bytes,
                               .peer_bytes_total = transport_.get_statistics().sent_bytes,
                               .viewer_connection_count = viewers.connection_count,
                               .viewer_queue_delay = viewers.queue_delay,

@@ -14,6 +14,12 @@
 
 namespace vmesh::http {
 
+std::size_t query_unacknowledged_size(int descriptor) {
+  unsigned size = 0;
+  ioctl(descriptor, SIOCOUTQ, &size);
+  return size;
+}
+
 void ClientSocket::handle_events(std::uint32_t epoll_events) {
   if ((epoll_events & EPOLLIN) != 0) readable_ = true;
   if ((epoll_events & EPOLLOUT) != 0) writable_ = true;

@@ -11,6 +11,9 @@
 
 namespace vmesh::http {
 
+// The bytes that were written to a TCP socket, and that its peer has not yet acknowledged.
+[[nodiscard]] std::size_t query_unacknowledged_size(int descriptor);
+
 // A non-blocking viewer socket under edge-triggered epoll. It remembers readiness, so it makes no
 // system call that is known to fail with EAGAIN. All I/O with viewers goes through this class.
 class ClientSocket {
@@ -38,6 +41,7 @@ class ClientSocket {
 
   void shut_down_output() const;
 
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] bool is_readable() const { return !closed_ && (readable_ || input_ended_); }
   [[nodiscard]] bool is_writable() const { return !closed_ && writable_; }
   // True once the client has closed its side, even if input remains.

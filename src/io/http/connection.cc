@@ -241,6 +241,10 @@ bool Connection::write_response(std::string_view header) {
   body_file_.offset += size - header_size;
   granted_size_ -= std::min(granted_size_, size - header_size);
   if (size > 0) charge_write(size);
+  if (size > 0 && is_paced_) {
+    context_.counters.unacknowledged_bytes.fetch_add(size, std::memory_order_relaxed);
+    context_.backlog.record_write(get_descriptor(), context_.now);
+  }
   // A full socket gives up its position, and asks again after its next event.
   if (!is_queued && (size == 0 || unsent_body_.empty())) leave_scheduler();
   if (unsent_header_.empty() && unsent_body_.empty() && (!tls_ || tls_->is_flushed())) {

@@ -14,6 +14,7 @@
 #include "http/egress_scheduler.h"
 #include "http/heap_trimmer.h"
 #include "http/request_coalescer.h"
+#include "http/socket_backlog.h"
 #include "http/tls_session.h"
 #include "http/viewer_server.h"
 
@@ -22,6 +23,7 @@ namespace vmesh::http {
 // Written by one worker, read by any thread.
 struct WorkerCounters {
   std::atomic<std::uint64_t> bytes_total = 0;
+  std::atomic<std::uint64_t> unacknowledged_bytes = 0;
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> core_requests_total = 0;
   std::atomic<std::uint64_t> start_total = 0;
@@ -54,6 +56,7 @@ struct ConnectionContext {
   std::shared_ptr<SharedServerState> shared;
   RequestCoalescer coalescer;
   EgressScheduler scheduler{shared->pacer};
+  SocketBacklog backlog;
   WorkerCounters counters;
   MonotonicTime now;
   std::string date_field;
@@ -77,6 +80,7 @@ class Connection {
   Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor, bool secure);
 
   [[nodiscard]] WaiterId get_id() const { return id_; }
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
   // True once the client has requested a segment.
   [[nodiscard]] bool is_playing() const { return is_playing_; }

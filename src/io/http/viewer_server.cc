@@ -111,6 +111,7 @@ ViewerStatistics ViewerServer::get_statistics() const {
   for (const auto& worker : workers_) {
     const WorkerCounters& counters = worker->get_counters();
     statistics.bytes_total += counters.bytes_total;
+    statistics.unacknowledged_bytes += counters.unacknowledged_bytes;
     statistics.connection_count += counters.connection_count;
     statistics.queue_delay = std::max(statistics.queue_delay, counters.queue_delay.load());
     statistics.playing_time_total += counters.playing_time_total.load() / std::ssize(workers_);

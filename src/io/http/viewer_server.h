@@ -35,7 +35,8 @@ struct ViewerServerOptions {
 };
 
 struct ViewerStatistics {
-  std::uint64_t bytes_total = 0;  // Bytes of responses, counted when sent.
+  std::uint64_t bytes_total = 0;           // Bytes of responses, counted when sent.
+  std::uint64_t unacknowledged_bytes = 0;  // The part of them that is still in the sockets.
   std::uint64_t connection_count = 0;
   Duration queue_delay{};  // How long the oldest paced response has been waiting.
   Duration cpu_time_total{};

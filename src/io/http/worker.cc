@@ -127,6 +127,9 @@ void Worker::run_loop() {
       handle_event(event);
     }
     if (context_.now >= next_tick_time_) handle_tick();
+    if (context_.now >= context_.backlog.get_next_measurement_time()) {
+      context_.counters.unacknowledged_bytes = context_.backlog.measure_size(context_.now);
+    }
     context_.coalescer.expire_waiters(context_.now);
     distribute_responses();
     if (join_budget_.may_run_joins()) run_joins();
@@ -148,16 +151,16 @@ void Worker::run_loop() {
 int Worker::get_wait_timeout_ms() const {
   if (!playing_queue_.empty() || has_join_work()) return 0;
   if (!needs_ticks()) return -1;
-  const MonotonicTime wake_time =
-      std::min({next_tick_time_, context_.scheduler.get_next_grant_time(),
-                context_.coalescer.get_next_deadline()});
+  const MonotonicTime wake_time = std::min(
+      {next_tick_time_, context_.scheduler.get_next_grant_time(),
+       context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time()});
   const Duration remaining = std::max(wake_time - MonotonicClock::now(), Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
 }
 
 bool Worker::needs_ticks() const {
   return !slots_.empty() || !context_.coalescer.is_idle() || has_body_files_ ||
-         has_listener(Listener::State::kFailed) ||
+         context_.counters.unacknowledged_bytes > 0 || has_listener(Listener::State::kFailed) ||
          context_.shared->heap_trimmer.is_due(context_.shared->connection_count);
 }
 
@@ -342,6 +345,7 @@ void Worker::run_connection(SlotKey key) {
     --context_.shared->connection_count;
     --context_.counters.connection_count;
     context_.scheduler.remove_waiter(connection.get_id());
+    context_.backlog.remove_socket(connection.get_descriptor());
     slots_.remove_value(key);
   }
   if (context_.send_batch.is_full()) send_batched_responses();

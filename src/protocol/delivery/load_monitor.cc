@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "delivery/playlist.h"
 
@@ -20,6 +19,18 @@ constexpr Duration kSaturationLifetime = 1s;
 // A lower utilization is mostly fixed costs and preemption, and says little about the capacity.
 constexpr double kMinMeasurableUtilization = 0.25;
 
+struct LinkMinimum {
+  int link_count = 0;
+  Duration delay = Duration::max();
+  double loss_ratio = 1;
+
+  void add_link(Duration link_delay, double link_loss_ratio) {
+    ++link_count;
+    delay = std::min(delay, link_delay);
+    loss_ratio = std::min(loss_ratio, link_loss_ratio);
+  }
+};
+
 double get_ceiling_bps(const Settings& settings) {
   const auto uplink_bps = static_cast<double>(settings.self.uplink_bps());
   return uplink_bps == 0 ? kUnlimitedBps : uplink_bps;
@@ -35,12 +46,21 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   const double viewer_bits = 8 * static_cast<double>(sample.viewer_bytes_total);
   const double peer_bits = 8 * static_cast<double>(sample.peer_bytes_total);
   const double bits = viewer_bits + peer_bits;
-  uplink_seconds_total_ +=
-      (bits - std::exchange(egress_bits_total_, bits)) / egress_limiter_.get_limit_bps();
+  const double new_bits = bits - std::exchange(egress_bits_total_, bits);
+  uplink_seconds_total_ += new_bits / egress_limiter_.get_capacity_bps();
+  const Duration waiting_time_total =
+      sample.viewer_busy_time_total - sample.viewer_playing_time_total;
+  const Duration waiting_time =
+      waiting_time_total - std::exchange(waiting_time_total_, waiting_time_total);
+  if (egress_limiter_.is_provisional()) {
+    provisional_waiting_time_total_ +=
+        std::min(waiting_time, from_seconds(new_bits / get_egress_limit_bps()));
+  }
   egress_.add_sample(now, bits);
   peer_egress_.add_sample(now, peer_bits);
   uplink_time_.add_sample(now, uplink_seconds_total_);
-  server_time_.add_sample(now, to_seconds(sample.viewer_busy_time_total));
+  server_time_.add_sample(
+      now, to_seconds(sample.viewer_busy_time_total - provisional_waiting_time_total_));
   playing_time_.add_sample(now, to_seconds(sample.viewer_playing_time_total));
   active_time_.add_sample(now, to_seconds(sample.viewer_active_time_total));
   cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
@@ -50,8 +70,15 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
     saturation_time_ = now;
   }
   cpu_limiter_.add_sample(now, sample, context_.get_link(context_.get_node_id()).processing_delay);
-  egress_limiter_.add_sample(
-      {now, viewer_bits, peer_bits, sample.viewer_queue_delay > 0s, measure_uplink_delay()});
+  EgressLimiter::Sample egress_sample{
+      .time = now,
+      .viewer_bits_total = viewer_bits,
+      .peer_bits_total = peer_bits,
+      .are_viewers_waiting = sample.viewer_queue_delay > 0s,
+      .viewer_queue_delay = sample.viewer_queue_delay,
+      .unacknowledged_viewer_bits = 8 * static_cast<double>(sample.viewer_unacknowledged_bytes)};
+  measure_uplink(egress_sample);
+  egress_limiter_.add_sample(egress_sample);
 }
 
 void LoadMonitor::record_peer(const NodeId& peer) {
@@ -77,7 +104,7 @@ double LoadMonitor::get_sustained_playing_utilization() const {
 }
 
 double LoadMonitor::get_peer_utilization() const {
-  return is_cpu_bound() ? 0 : peer_egress_.get_rate() / get_egress_limit_bps();
+  return is_cpu_bound() ? 0 : peer_egress_.get_rate() / egress_limiter_.get_capacity_bps();
 }
 
 bool LoadMonitor::is_saturated() const {
@@ -96,13 +123,13 @@ double LoadMonitor::get_capacity_cores() const {
 double LoadMonitor::get_capacity_bps() const {
   const double utilization = get_utilization();
   return utilization < kMinMeasurableUtilization || get_egress_bps() == 0
-             ? egress_limiter_.get_limit_bps()
-             : std::min(get_egress_bps() / utilization, egress_limiter_.get_limit_bps());
+             ? egress_limiter_.get_capacity_bps()
+             : std::min(get_egress_bps() / utilization, egress_limiter_.get_capacity_bps());
 }
 
-std::optional<Duration> LoadMonitor::measure_uplink_delay() {
-  std::vector<Duration> delays;
-  std::vector<Duration> remote_delays;
+void LoadMonitor::measure_uplink(EgressLimiter::Sample& sample) {
+  LinkMinimum all_links;
+  LinkMinimum remote_links;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const LinkEstimate link = context_.get_link(entry->first);
     const pb::NodeInfo* node = context_.get_directory().find_node(entry->first);
@@ -113,9 +140,10 @@ std::optional<Duration> LoadMonitor::measure_uplink_delay() {
     }
     // An idle link keeps its last estimate.
     if (std::exchange(peer.round_trip, link.round_trip) != link.round_trip && node != nullptr) {
-      delays.push_back(link.network_queue_delay + link.base_round_trip - peer.base_round_trip);
+      const Duration delay = link.network_queue_delay + link.base_round_trip - peer.base_round_trip;
+      all_links.add_link(delay, link.loss_ratio);
       if (node->cabinet() != context_.get_settings().self.cabinet()) {
-        remote_delays.push_back(delays.back());
+        remote_links.add_link(delay, link.loss_ratio);
       }
     }
     const bool is_silent = context_.get_time() - link.last_ack_time > kPeerLifetime;
@@ -123,9 +151,10 @@ std::optional<Duration> LoadMonitor::measure_uplink_delay() {
   }
   // A single link cannot tell this node's queue from its peer's, and one inside the cabinet may
   // bypass the uplink.
-  if (remote_delays.size() >= 2) return std::ranges::min(remote_delays);
-  if (delays.size() >= 2) return std::ranges::min(delays);
-  return std::nullopt;
+  const LinkMinimum& links = remote_links.link_count >= 2 ? remote_links : all_links;
+  if (links.link_count < 2) return;
+  sample.uplink_delay = links.delay;
+  sample.loss_ratio = links.loss_ratio;
 }
 
 }  // namespace vmesh::delivery

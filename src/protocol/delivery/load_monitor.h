@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "delivery/cpu_limiter.h"
 #include "delivery/egress_limiter.h"
@@ -53,15 +52,17 @@ class LoadMonitor {
     Duration base_round_trip{};
   };
 
-  // Returns the queueing delay that all links with a new measurement share.
-  [[nodiscard]] std::optional<Duration> measure_uplink_delay();
+  // Sets the queueing delay and the loss that all links with a new measurement share.
+  void measure_uplink(EgressLimiter::Sample& sample);
 
   Context& context_;
   EgressLimiter egress_limiter_;
   CpuLimiter cpu_limiter_;
   std::map<NodeId, Peer> peers_;
   double egress_bits_total_ = 0;
-  double uplink_seconds_total_ = 0;  // The time that the egress takes at the limit.
+  double uplink_seconds_total_ = 0;            // The time that the egress takes at the limit.
+  Duration waiting_time_total_{};              // With segments waiting, and no work for them.
+  Duration provisional_waiting_time_total_{};  // The part of it due to a provisional limit.
   RateMeter egress_;
   RateMeter peer_egress_;
   RateMeter uplink_time_;

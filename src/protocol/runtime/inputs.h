@@ -96,8 +96,9 @@ struct ChannelStatusRequest {
 // Measurements of the host, taken every 250 ms while it has viewers and every second otherwise.
 struct ResourceSample {
   std::uint64_t disk_free_bytes = std::numeric_limits<std::uint64_t>::max();
-  std::uint64_t viewer_bytes_total = 0;  // Bytes sent to viewers.
-  std::uint64_t peer_bytes_total = 0;    // Bytes sent to peers.
+  std::uint64_t viewer_bytes_total = 0;           // Bytes sent to viewers.
+  std::uint64_t viewer_unacknowledged_bytes = 0;  // The part of them that is still in the sockets.
+  std::uint64_t peer_bytes_total = 0;             // Bytes sent to peers.
   std::uint64_t viewer_connection_count = 0;
   Duration viewer_queue_delay{};         // How long the oldest response has waited to be sent.
   std::uint64_t viewer_start_total = 0;  // Connections that have requested a segment.
