@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
@@ -356,6 +357,26 @@ TEST_F(ViewerServerTest, ClosesStalledClientAndReleasesBody) {
   answer_held_request({.status = 200, .body = body});
   EXPECT_TRUE(wait_for_connection_count(0));
   EXPECT_TRUE(test::wait_until([&] { return body.use_count() == 1; }));
+}
+
+// To the server, the pause equals a slow read of the client's receive buffer.
+TEST_F(ViewerServerTest, KeepsClientWhoseReceiveWindowStaysClosedForOneWriteTimeout) {
+  TcpClient client(start_server({.write_timeout = 1s}));
+  const auto body = create_large_body();
+  client.send_request("GET", kHeldSegment);
+  answer_held_request({.status = 200, .body = body});
+  std::this_thread::sleep_for(1700ms);
+  EXPECT_TRUE(client.read_response().body == *body);
+}
+
+TEST_F(ViewerServerTest, CountsBytesThatClientHasNotAcknowledged) {
+  TcpClient client(start_server());
+  client.send_request("GET", kHeldSegment);
+  answer_held_request({.status = 200, .body = create_large_body()});
+  const auto has_backlog = [&] { return get_server().get_statistics().unacknowledged_bytes > 0; };
+  EXPECT_TRUE(test::wait_until(has_backlog));
+  EXPECT_EQ(client.read_response().status, 200);
+  EXPECT_TRUE(test::wait_until([&] { return !has_backlog(); }));
 }
 
 TEST_F(ViewerServerTest, ClosesIdleConnection) {

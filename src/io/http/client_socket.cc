@@ -2,6 +2,8 @@
 
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -98,6 +100,13 @@ std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t reques
   if (result >= 0) return static_cast<std::size_t>(result);
   closed_ = errno != EAGAIN;
   return 0;
+}
+
+std::uint64_t ClientSocket::query_acknowledged_total() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor_.get_value(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_acked;
 }
 
 void ClientSocket::shut_down_output() const { shutdown(descriptor_.get_value(), SHUT_WR); }

@@ -39,6 +39,8 @@ class ClientSocket {
   // TCP_NOTSENT_LOWAT. After 0, wait for an event.
   [[nodiscard]] std::size_t query_send_capacity(std::size_t max_unsent_size);
 
+  [[nodiscard]] std::uint64_t query_acknowledged_total() const;  // In bytes.
+
   void shut_down_output() const;
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }

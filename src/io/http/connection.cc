@@ -16,6 +16,9 @@ constexpr std::size_t kMaxUnpacedSegmentSize = 2048;
 constexpr std::size_t kMaxUnpacedTextSize = 16384;
 // A body up to this size is appended to its header, since one buffer is cheaper to send than two.
 constexpr std::size_t kMaxCopiedBodySize = 2048;
+// A client must read this many bytes per write_timeout, of which it may have several in advance.
+constexpr double kMinReadSize = 32 << 10;
+constexpr double kMaxWriteTimeoutCount = 4;
 
 // Unlike clear(), also frees the memory of an emptied buffer.
 void assign_buffer(std::string& buffer, std::string_view content) {
@@ -70,6 +73,9 @@ Connection::Progress Connection::process_io() {
   }
   if (state_ == State::kBatched) return Progress::kBlocked;
   if (socket_.is_closed()) return Progress::kFinished;
+  if (is_overdue() && (state_ == State::kWriting || state_ == State::kBodyReleased)) {
+    extend_write_deadline();
+  }
   const bool is_runnable =
       step_count == kMaxStepsPerTurn || (tls_ && tls_->take_yielded() && !is_overdue());
   if (is_overdue() && state_ == State::kDraining) return Progress::kFinished;
@@ -316,6 +322,15 @@ std::size_t Connection::write_bytes(std::string_view header, std::string_view bo
   if (tls_) return tls_->write_bytes(header, body);
   if (!body_file_.file) return socket_.write_bytes(header, body);
   return socket_.write_file(header, body_file_.file->get_value(), body_file_.offset, body.size());
+}
+
+// A socket becomes writable only after much of its buffer is sent, and a client reopens its receive
+// window only after reading much of it. Until then, a slow client looks like one that has stopped.
+void Connection::extend_write_deadline() {
+  const std::uint64_t total = socket_.query_acknowledged_total();
+  const auto size = static_cast<double>(total - std::exchange(acknowledged_total_, total));
+  deadline_ = context_.now + from_seconds(to_seconds(context_.options.write_timeout) *
+                                          std::min(size / kMinReadSize, kMaxWriteTimeoutCount));
 }
 
 void Connection::charge_write(std::size_t size) {

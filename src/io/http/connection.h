@@ -138,6 +138,7 @@ class Connection {
   // Returns the part of unsent_body_ that may be sent now.
   [[nodiscard]] std::string_view select_body_part();
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+  void extend_write_deadline();
   void charge_write(std::size_t size);
   void leave_scheduler();
   void hold_or_release_body();
@@ -169,6 +170,7 @@ class Connection {
   // A viewer that has just joined or changed node has little to play until it has these segments.
   int remaining_urgent_count_ = 2;
   std::size_t granted_size_ = 0;
+  std::uint64_t acknowledged_total_ = 0;  // At the last call of extend_write_deadline.
 };
 
 }  // namespace vmesh::http

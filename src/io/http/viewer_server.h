@@ -30,7 +30,7 @@ struct ViewerServerOptions {
   Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
   Duration idle_timeout = 60s;       // Between requests.
   Duration request_timeout = 10s;    // From the first to the last byte of a request.
-  Duration write_timeout = 30s;      // Without progress in sending a response.
+  Duration write_timeout = 30s;      // Without a write, plus the time to read the last ones.
   Duration response_timeout = 10s;   // Without a ViewerResponse; viewers then get 503.
 };
 
