@@ -1,13 +1,9 @@
-# One constant rise of the round trip cuts the egress limit a thousandfold, and withdraws renditions
+# One constant rise of the round trip withdrew renditions
 
-**Open.** Found by a model that tested the running system. A fix was tried, and is not merged. `tests/bugs/history/route_change_sheds_renditions.py` shows it, as an expected failure.
+**Fixed.** Found by a model that tested the running system, with `tests/bugs/history/route_change_sheds_renditions.py`.
 
-- **Trigger:** one node's round trip to the other cabinets rises once, by 250 ms, as after a change of route. There is no loss or rate limit. The node serves 20 Mbit/s, of 10,000. A step of 60 ms also did it once.
-- **Expected:** no 503 `overloaded`.
-- **Got:** `vmesh_egress_limit_bits_per_second` falls to 9 to 11 Mbit/s, below the demand. The source is withdrawn 9 to 11 s later, for 4 to 5 s. In a random run, two withdrawals outlasted the end of the delay by 18 and 22 s, and listed segments got 503.
-- **Cause:** `EgressLimiter::decrease_limit` (`src/protocol/delivery/egress_limiter.cc`) lowers the limit for 2.5 s although the delay does not respond. `is_delay_external` then moves only the base in `LoadMonitor::measure_uplink_delay`. The decreases stay, and their count slows the recovery up to 64 times.
-- **Runs:** 3 of 3. A single step of 60 to 600 ms caused a withdrawal in 8 of 14 trials, and lowered the limit in all, so the script tries up to three.
-- **Control (no step):** no refusal.
-
-With the [attempt for jitter](bug-known-jitter-sheds-renditions.md#an-attempt), the limit stayed at 10,000 Mbit/s through all three steps (one run).
-Its first version fell to 1 Mbit/s and failed. It accepted a socket backlog after one sample, and counted sockets with nothing in flight.
+- **Trigger:** one node's round trip to the other cabinets rises once, by 60 to 600 ms, as after a change of route. The node serves 20 Mbit/s, of 10,000.
+- **Got:** an egress limit of 9 to 11 Mbit/s. The source was withdrawn 9 to 11 s later, in 8 of 14 trials, and in a random run for up to 22 s after the delay.
+- **Cause:** `EgressLimiter` lowered the limit for 2.5 s although the delay did not respond. Only the base round trip then moved. The decreases stayed, and their count slowed the recovery up to 64 times.
+- **Fix, tests and cost:** those [for jitter](bug-known-jitter-sheds-renditions.md). The script has no refusal at steps of 250, 400 and 600 ms. The pacing limit still falls to about half of the demand for a few seconds.
+- **Failed attempt:** a backlog in the viewers' sockets confirmed the limit after one sample, and sockets with nothing in flight counted. The limit fell to 1 Mbit/s.

@@ -1,17 +1,12 @@
-# A viewer that reads slowly is disconnected
+# A viewer that read slowly was disconnected
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/delivery/slow-viewer-disconnected.py` shows it, as an expected failure.
+**Fixed.** Known from earlier runs; a model that tested the known limits reproduced it with `tests/bugs/delivery/slow-viewer-disconnected.py`.
 
-- **Trigger:** A viewer reads a 1.5 MB segment at 16 kbit/s, with an MTU of 1,500. It also showed at 32 kbit/s, but not with `SO_RCVBUF` at 16 KiB (one run each).
+- **Trigger:** a viewer reads a 1.5 MB segment at 16 or 32 kbit/s, with an MTU of 1,500.
 - **Got:** 705,257 of 1,500,832 bytes.
-- **Runs:** 3 of 3, several at a time. The control (128 kbit/s) holds.
-
-## An attempt that fixed only one cause
-
-Only a successful write renewed the 30 s timeout, and a socket becomes writable only after much of its buffer is sent. The timeout now follows the kernel's last data and acknowledgement (`TCP_INFO`).
-`KeepsClientThatReadsLessThanTheSendBufferPerTimeout` failed before that change.
-
-The guess that this was the script's cause was wrong: it still gets 705,257 bytes, at 16 and at 32 kbit/s. The client's receive window probably stays closed for over 30 s, which the server cannot tell
-from a client that has stopped. No capture has confirmed that.
-
-The change was reverted, because its test failed once under ThreadSanitizer on a saturated machine.
+- **Cause:** only a write renewed the 30 s timeout. A socket becomes writable only after much of its buffer is sent, and the client reopens its window only after reading much of its own.
+  At 16 kbit/s, `TCP_INFO` showed 135,648 bytes acknowledged after 3.7 s, and no more until 69 s. So for that long, no server can tell this client from one that has stopped.
+- **Fix:** when the timeout expires, `Connection::extend_write_deadline` adds 30 s per 32 KiB that the client has acknowledged since the last such check, up to 120 s.
+- **Tests:** `KeepsClientWhoseReceiveWindowStaysClosedForOneWriteTimeout`, and the script. `ClosesStalledClientAndReleasesBody` is unchanged.
+- **Cost:** a client that has stopped keeps its connection for up to 150 s after its last acknowledgement, instead of 30 s. The 128 MiB bound on held segments is unchanged.
+- **Failed attempt:** a timeout of 30 s from the kernel's last acknowledgement. The window stays closed for longer.
