@@ -30,4 +30,4 @@ A recovery point whose `frame_num` skips a value now becomes a keyframe whatever
 
 If the counters continue, a spliced stream and an intact one differ only in the pixels that the leading B-frames were predicted from. Both decode without an error, and the stream has no checksum of a picture.
 The timestamps are the only hint, so each guess fails one input: `video/splice-with-continuing-counters` (no jump, taken as intact) and `video/jump-at-recovery-point-loses-pictures` (a jump, taken as a splice) are expected failures.
-The second passed before this fix and on no run since; that went unnoticed because fixed scripts are not in CI.
+The first fix above broke the second script, which went unnoticed at first because most fixed scripts are not in CI.
