@@ -25,7 +25,7 @@ void add_node_command(CLI::App& app) {
     const node::NodeConfig config = node::read_node_config(load_config());
     if (check_flag->empty()) return node::NodeHost(config).run();
     if (!config.https_paths.certificate_file.empty()) {
-      const http::TlsContext context({.paths = config.https_paths});
+      http::TlsContext::check_files(config.https_paths);
     }
     http::check_congestion_control(config.congestion_control);
     check_process_config(config.process, security::Role::kNode);

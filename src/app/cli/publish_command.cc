@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
 #include <cmath>
+#include <filesystem>
 #include <fstream>
 #include <memory>
 
@@ -79,6 +80,14 @@ std::string read_stream_key(const std::string& path) {
   return key;
 }
 
+// /dev/fd is a link to the descriptors of the process that follows it, and the demultiplexer
+// inherits none of this one's.
+std::string resolve_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(path.parent_path(), error);
+  return path.is_relative() || error ? path : directory / path.filename();
+}
+
 // An unusable input must not displace the channel's current session.
 void wait_for_first_frame(client::MediaInput& input) {
   for (input.read_frames(); input.get_frame_count() == 0; input.read_frames()) {
@@ -116,8 +125,9 @@ void run_publish(const PublishOptions& options) {
     fmt::print("{}: {}\n", event, detail);
   };
   cluster::catch_interrupts();
-  client::MediaInput input({options.loops ? "--loop=1" : "--loop=0", "--", options.input_path},
-                           STDIN_FILENO);
+  client::MediaInput input(
+      {options.loops ? "--loop=1" : "--loop=0", "--", resolve_directory(options.input_path)},
+      STDIN_FILENO);
   if (!options.input_path.empty()) {
     wait_for_first_frame(input);
     config.input = &input;

@@ -84,6 +84,7 @@ std::vector<Packet> TimestampGenerator::assign_times(Packet packet) {
     has_time_ = true;
   }
   if (!is_raw_ && packet->dts != AV_NOPTS_VALUE) next_time_ = packet->dts;
+  if (lacks_dts_ || is_sparse_) parse_picture(*packet);
   if (lacks_pts_ || is_sparse_) read_picture_order(*packet, is_idr);
   last_time_ = next_time_;
   next_time_ += get_duration(*packet);
@@ -106,7 +107,7 @@ bool TimestampGenerator::read_keyframe(const AVPacket& packet) {
   return picture.is_idr;
 }
 
-void TimestampGenerator::read_picture_order(AVPacket& packet, bool is_idr) {
+void TimestampGenerator::parse_picture(const AVPacket& packet) {
   std::uint8_t* data = nullptr;
   int size = 0;
   av_parser_parse2(parser_.get(), context_.get(), &data, &size, packet.data, packet.size,
@@ -115,6 +116,9 @@ void TimestampGenerator::read_picture_order(AVPacket& packet, bool is_idr) {
       parser_->picture_structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD) {
     reorder_depth_ = std::max(reorder_depth_, 2 * frame_reorder_depth_);
   }
+}
+
+void TimestampGenerator::read_picture_order(AVPacket& packet, bool is_idr) {
   const int order_count = parser_->output_picture_number;
   // A memory management operation can reset the count too.
   if (is_idr || Order{order_reset_count_, order_count} < last_order_) ++order_reset_count_;

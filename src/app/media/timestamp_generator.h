@@ -34,6 +34,8 @@ class TimestampGenerator {
   [[nodiscard]] std::vector<Packet> assign_times(Packet packet);
   // Returns true for an IDR picture.
   bool read_keyframe(const AVPacket& packet);
+  // Updates parser_, and doubles the reorder depth at a field picture.
+  void parse_picture(const AVPacket& packet);
   void read_picture_order(AVPacket& packet, bool is_idr);
   [[nodiscard]] std::vector<Packet> release_packets(std::size_t max_unordered_count);
   void derive_dts(AVPacket& packet);

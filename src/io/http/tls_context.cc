@@ -76,6 +76,15 @@ bool has_expired(const SSL_CTX* context) {
   return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) <= 0;
 }
 
+OpenSslPointer<SSL_CTX> load_unexpired_context(const security::CredentialPaths& paths) {
+  OpenSslPointer<SSL_CTX> context = load_context(paths);
+  if (has_expired(context.get())) {
+    throw Error("bad_certificate", "the certificate in {} has expired",
+                paths.certificate_file.string());
+  }
+  return context;
+}
+
 bool has_validity_started(const SSL_CTX* context) {
   return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context))) < 0;
 }
@@ -173,14 +182,15 @@ void TlsContext::watch_files(const std::stop_token& stop_token) {
   }
 }
 
+void TlsContext::check_files(const security::CredentialPaths& paths) {
+  const TlsContext context({.paths = paths});
+  load_unexpired_context(paths);
+}
+
 void TlsContext::reload_files() {
   std::string error_message;
   try {
-    const OpenSslPointer<SSL_CTX> context = load_context(options_.paths);
-    if (has_expired(context.get())) {
-      throw Error("bad_certificate", "the certificate in {} has expired",
-                  options_.paths.certificate_file.string());
-    }
+    const OpenSslPointer<SSL_CTX> context = load_unexpired_context(options_.paths);
     // If neither certificate is valid yet, the clock is behind.
     if (!has_validity_started(context.get()) && has_validity_started(ingest_context_.get()) &&
         !has_expired(ingest_context_.get())) {

@@ -39,6 +39,9 @@ class TlsContext {
   // because the node's other duties must not depend on it.
   explicit TlsContext(TlsOptions options);
 
+  // Throws the constructor's errors, and also for an expired certificate.
+  static void check_files(const security::CredentialPaths& paths);
+
   // Returns null if memory is exhausted.
   [[nodiscard]] security::OpenSslPointer<SSL> create_session(
       TlsProfile profile = TlsProfile::kViewer) const;
