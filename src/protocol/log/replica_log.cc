@@ -44,6 +44,21 @@ pb::LogHeader get_header(const pb::ChannelConfig& config, LogNumber number,
   return header;
 }
 
+// Omits `window`, `open_segment`, `history` and `ended`, whose size grows with the retention.
+pb::LiveEdge copy_without_playlists(const pb::LiveEdge& live_edge) {
+  pb::LiveEdge copy;
+  copy.set_log_index(live_edge.log_index());
+  copy.set_epoch(live_edge.epoch());
+  copy.set_generation(live_edge.generation());
+  copy.set_first_sequence(live_edge.first_sequence());
+  copy.set_next_sequence(live_edge.next_sequence());
+  copy.set_paused(live_edge.paused());
+  *copy.mutable_skipped_ranges() = live_edge.skipped_ranges();
+  copy.set_merge_number(live_edge.merge_number());
+  if (live_edge.has_broadcast()) *copy.mutable_broadcast() = live_edge.broadcast();
+  return copy;
+}
+
 }  // namespace
 
 ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig& config,
@@ -396,11 +411,7 @@ pb::LogStatus ReplicaLog::create_status() const {
     const MonotonicTime now = context_.get_time();
     *status.mutable_retention_timers() = store_->get_archive().get_timers().create_samples(
         kStatusTimerCount, std::minstd_rand(now.time_since_epoch().count())(), now);
-    *status.mutable_live_edge() = store_->get_live_edge();
-    status.mutable_live_edge()->clear_window();
-    status.mutable_live_edge()->clear_open_segment();
-    status.mutable_live_edge()->clear_history();
-    status.mutable_live_edge()->clear_ended();
+    *status.mutable_live_edge() = copy_without_playlists(store_->get_live_edge());
   }
   return status;
 }

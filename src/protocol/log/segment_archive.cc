@@ -17,7 +17,10 @@ SegmentArchive::SegmentArchive(Context& context, LogId log_id,
                                std::map<Sequence, std::uint64_t> stored_sizes,
                                Sequence retention_floor)
     : context_(context), log_id_(log_id), sizes_(std::move(stored_sizes)) {
-  for (const auto& [sequence, size] : sizes_) byte_count_ += size;
+  for (const auto& [sequence, size] : sizes_) {
+    byte_count_ += size;
+    readable_.add(sequence);
+  }
   expire_below(retention_floor);
 }
 
@@ -27,6 +30,7 @@ void SegmentArchive::add(const SegmentPointer& segment) {
   erase_segment(sequence);
   sizes_[sequence] = segment->body().size();
   byte_count_ += segment->body().size();
+  readable_.add(sequence);
   unsynced_[sequence] = {segment};
   context_.emit(StoreSegment{{log_id_, sequence}, segment});
 }
@@ -35,6 +39,7 @@ void SegmentArchive::erase_segment(Sequence sequence) {
   if (const auto entry = sizes_.extract(sequence)) byte_count_ -= entry.mapped();
   unsynced_.erase(sequence);
   unreadable_.erase(sequence);
+  readable_.subtract(sequence);
 }
 
 void SegmentArchive::read(Sequence sequence, ReadCallback callback) {
@@ -66,13 +71,14 @@ void SegmentArchive::handle_stored(const SegmentStored& stored) {
 
 void SegmentArchive::handle_loaded(const SegmentLoaded& loaded) {
   const Sequence sequence = loaded.key.sequence;
-  unreadable_.erase(sequence);
+  if (unreadable_.erase(sequence) != 0) readable_.add(sequence);
   if (loaded.segment) {
     return complete_reads(sequence, {SegmentRead::Status::kFound, loaded.segment});
   }
   if (!contains(sequence) || unsynced_.contains(sequence)) return complete_reads(sequence, {});
   if (loaded.may_be_intact) {
     unreadable_.insert(sequence);
+    readable_.subtract(sequence);
   } else {
     erase_segment(sequence);
     context_.report({.severity = Severity::kWarning,
@@ -143,14 +149,10 @@ std::uint64_t SegmentArchive::get_synced_byte_count() const {
 
 void SegmentArchive::fill_status(pb::LogStatus& status) const {
   status.set_retention_floor(retention_floor_);
-  pb::SequenceRange* range = nullptr;
-  for (const auto& [sequence, size] : sizes_) {
-    if (unreadable_.contains(sequence)) continue;
-    if (range == nullptr || range->end() != sequence) {
-      range = status.add_stored_segments();
-      range->set_begin(sequence);
-    }
-    range->set_end(sequence + 1);
+  for (const SequenceInterval& interval : readable_) {
+    pb::SequenceRange& range = *status.add_stored_segments();
+    range.set_begin(interval.lower());
+    range.set_end(interval.upper());
   }
 }
 
@@ -159,12 +161,9 @@ std::optional<Sequence> SegmentArchive::find_missing(const pb::LogStatus& peer,
   for (const auto& range : boost::adaptors::reverse(peer.stored_segments())) {
     const Sequence begin = std::max<Sequence>(range.begin(), retention_floor_);
     Sequence end = std::min<Sequence>(range.end(), limit);
-    auto held = std::make_reverse_iterator(sizes_.lower_bound(end));
-    for (; end > begin; --end, ++held) {
-      if (held == sizes_.rend() || held->first != end - 1 || unreadable_.contains(end - 1)) {
-        return end - 1;
-      }
-    }
+    if (end <= begin) continue;
+    if (const auto held = readable_.find(end - 1); held != readable_.end()) end = held->lower();
+    if (end > begin) return end - 1;
   }
   return std::nullopt;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
+#include <boost/icl/right_open_interval.hpp>
 #include <functional>
 #include <map>
 #include <optional>
@@ -87,6 +89,8 @@ class SegmentArchive {
                                                      Sequence limit) const;
 
  private:
+  using SequenceInterval = boost::icl::right_open_interval<Sequence>;
+
   struct UnsyncedSegment {
     SegmentPointer segment;
     std::optional<MonotonicTime> retry_time;  // Set after a failed write.
@@ -103,6 +107,8 @@ class SegmentArchive {
   std::map<Sequence, std::uint64_t> sizes_;  // Includes the keys of unsynced_.
   std::uint64_t byte_count_ = 0;             // The sum of sizes_.
   std::set<Sequence> unreadable_;            // Those of sizes_ whose last load had an I/O error.
+  // The others of sizes_. Every status lists them, so its cost must not grow with their number.
+  boost::icl::interval_set<Sequence, std::less, SequenceInterval> readable_;
   std::map<Sequence, UnsyncedSegment> unsynced_;
   std::map<Sequence, std::vector<ReadCallback>> pending_reads_;
   RetentionTimers timers_;
