@@ -415,6 +415,68 @@ TEST_F(MergeTest, NodeOfExcludedReplicaVotesOnlyAfterItHasCopiedEverything) {
   EXPECT_TRUE(get_status("c").active());
 }
 
+class SurvivorLossTest : public MergeTest {
+ protected:
+  // Survivors a and b acknowledge 25 frames of a second session.
+  void SetUp() override {
+    MergeTest::SetUp();
+    send_frames(20);
+    fail_replicas();
+    merge_tails();
+    send_hello("y", create_hello(2, 1));
+    send_frames(25);
+  }
+
+  void expect_second_merge() {
+    merge_tails();
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.3", 2).body, "40,41,42,43,44,");
+    expect_acknowledgements();
+  }
+
+  void expect_acknowledgements() {
+    EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source.2", 1).status, 200);
+    send_hello("y", create_hello(3, 1));
+    send_frames(3);
+    EXPECT_EQ(describe_last_reply(), "ACK 3");
+  }
+};
+
+TEST_F(SurvivorLossTest, OtherSurvivorMergesWithTheExcludedReplica) {
+  nodes["b"].core.reset();
+  return_excluded_replica("merge_verified");
+  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+  expect_second_merge();
+}
+
+TEST_F(SurvivorLossTest, ChannelResumesIfTheLossInterruptsAReadmission) {
+  return_excluded_replica("merge_verified");
+  isolated_nodes = {"b"};
+  EXPECT_EQ(run_controller_step(10ms), "replica_readmitted");
+  nodes["b"].core.reset();
+  expect_second_merge();
+}
+
+TEST_F(SurvivorLossTest, SurvivorWithANewDiskNeedsNoSecondMerge) {
+  nodes["b"].wal_entries.clear();
+  nodes["b"].segments.clear();
+  start_node("b");
+  return_excluded_replica("merge_verified");
+  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  expect_acknowledgements();
+}
+
+TEST_F(SurvivorLossTest, LaterProcessWithANewDiskIsNotIntact) {
+  return_excluded_replica("merge_verified");
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  nodes["b"].core.reset();
+  nodes["c"].wal_entries.clear();
+  start_node("c");
+  advance_time(1s);
+  EXPECT_FALSE(get_status("c").intact());
+  EXPECT_EQ(run_controller_step(), "none");
+}
+
 TEST_F(MergeTest, ExcludedReplicaKeepsUnmergedDataUntilExpiryWhileItsNodeVotesAgain) {
   send_frames(25);
   roll_back_frames(20);

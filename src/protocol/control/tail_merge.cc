@@ -155,6 +155,33 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
   return std::nullopt;
 }
 
+// Requires that the node of the excluded replica has started a new one.
+std::optional<RepairStep> readmit_replica(pb::ChannelConfig& config,
+                                          const ChannelReports& reports) {
+  pb::Membership& membership = *config.mutable_membership();
+  const NodeId& node_id = get_last_merge(config).excluded_replica();
+  const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+  const auto get_report = [&](const NodeId& id) -> const pb::ReplicaReport& {
+    return reports.get_replica(config.id(), id);
+  };
+  const auto is_merged = [&](const NodeId& id) { return is_voting(config, get_report(id)); };
+  const auto is_empty = [&](const NodeId& id) {
+    return get_report(id).reconciling() && !get_report(id).intact();
+  };
+  // The process that the membership names counts as intact, so a survivor may fail at any time.
+  if (std::ranges::all_of(membership.survivors(), is_merged) ||
+      (report.intact() && std::ranges::any_of(membership.survivors(), is_empty))) {
+    RepairStep step = begin_membership(membership, "replica_readmitted");
+    membership.set_joining_process_token(report.process_token());
+    return step;
+  }
+  if (report.intact() || membership.joining_process_token() == report.process_token()) {
+    return std::nullopt;
+  }
+  membership.set_joining_process_token(report.process_token());
+  return RepairStep{"excluded_replica_returned", "excluded_replica=" + node_id};
+}
+
 }  // namespace
 
 RepairStep seal_membership(pb::Membership& membership) {
@@ -177,13 +204,9 @@ std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelR
     return reports.get_replica(config.id(), node_id);
   };
   if (!membership.survivors().empty()) {
-    const bool has_empty_replica =
-        get_report(get_last_merge(config).excluded_replica()).reconciling();
-    const bool is_merged = std::ranges::all_of(membership.survivors(), [&](const NodeId& node_id) {
-      return is_voting(config, get_report(node_id));
-    });
-    if (!has_empty_replica || !is_merged) return std::nullopt;
-    return begin_membership(membership, "replica_readmitted");
+    const NodeId& excluded = get_last_merge(config).excluded_replica();
+    if (!get_report(excluded).reconciling() || is_lost(excluded)) return std::nullopt;
+    if (std::optional<RepairStep> step = readmit_replica(config, reports)) return step;
   }
   std::vector<NodeId> survivors(membership.replicas().begin(), membership.replicas().end());
   std::erase_if(survivors,

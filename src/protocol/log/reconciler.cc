@@ -81,6 +81,11 @@ void Reconciler::handle_reply(const NodeId& source, const pb::ReplicaStatus& sta
   reply.active |= status.active();
 }
 
+Duration Reconciler::get_silence_duration(const NodeId& peer) const {
+  const auto reply = replies_.find(peer);
+  return context_.get_time() - (reply == replies_.end() ? start_time_ : reply->second.time);
+}
+
 void Reconciler::handle_peer_request(const NodeId& peer) {
   if (!replies_.contains(peer) && requesting_peers_.insert(peer).second) send_request(peer);
 }

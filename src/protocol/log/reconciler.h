@@ -34,6 +34,8 @@ class Reconciler {
   [[nodiscard]] bool reconcile_logs();
   // False until the logs have adopted the fences of enough peers.
   [[nodiscard]] bool is_copying() const { return is_copying_; }
+  // Returns the time since the last reply of `peer`, or else since the reconciliation began.
+  [[nodiscard]] Duration get_silence_duration(const NodeId& peer) const;
 
  private:
   struct PeerReply {
@@ -58,6 +60,7 @@ class Reconciler {
   ReplicaLogs& logs_;
   const pb::ChannelConfig& config_;
   bool intact_;
+  MonotonicTime start_time_ = context_.get_time();
   bool is_copying_ = false;
   std::uint64_t incarnation_ = 0;
   std::map<NodeId, PeerReply> replies_;

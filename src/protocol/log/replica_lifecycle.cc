@@ -39,6 +39,12 @@ pb::SealedLog create_sealed_log(const ReplicaLog& log, bool has_parts) {
   return sealed;
 }
 
+// True if `node_id` is the replica that may not vote after a merge.
+bool is_excluded(const pb::Membership& membership, const NodeId& node_id) {
+  return !membership.survivors().empty() && contains_node(membership.replicas(), node_id) &&
+         !contains_node(membership.survivors(), node_id);
+}
+
 }  // namespace
 
 bool is_assigned(const pb::Membership& membership, const NodeId& node_id) {
@@ -71,7 +77,16 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   if (is_stopped()) return false;
   const bool is_unchanged =
       state_entry_number_ != 0 && config.membership().number() == config_.membership().number();
+  // A controller has seen this process while its node was excluded. So the node has given no vote
+  // since the merge, and its new logs only lag, as after an outage.
+  const bool becomes_intact =
+      !intact_ && is_excluded(config_.membership(), self) &&
+      config.membership().joining_process_token() == context_.get_process_token();
   config_ = config;
+  if (becomes_intact) {
+    intact_ = true;
+    write_header();
+  }
   const pb::Membership& membership = config_.membership();
   if (is_assigned(membership, self)) {
     expiry_time_.reset();
@@ -234,6 +249,13 @@ void ReplicaLifecycle::fill_report(pb::ReplicaReport& report) const {
   report.set_intact(intact_);
   report.set_reconciling(state_ == State::kReconciling);
   report.set_stopped(is_stopped());
+  if (reconciler_) {
+    report.set_process_token(context_.get_process_token());
+    for (const NodeId& peer : config_.membership().replicas()) {
+      if (peer == context_.get_node_id()) continue;
+      (*report.mutable_peer_silence_ms())[peer] = reconciler_->get_silence_duration(peer) / 1ms;
+    }
+  }
   report.set_reconciled_membership_number(reconciled_membership_number_);
   if (!environment_.wal.is_synced(state_entry_number_)) return;
   if (find_unverified_merge() != nullptr)
