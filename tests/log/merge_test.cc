@@ -230,6 +230,75 @@ TEST_F(PartMergeTest, PartWithoutProofOfItsCommitNeverAppearsUnderTheOldName) {
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
 }
 
+TEST_F(PartMergeTest, PlaylistThatListedPartsEndsWithThemOnceTheMergeIsVerified) {
+  send_frames(27);
+  fail_replicas();
+  merge_tails();
+  EXPECT_THAT(*fetch(ViewerRequest::Kind::kPlaylist, "source", 1, 1).body,
+              testing::EndsWith("URI=\"1.1.seg\"\n"));
+  return_excluded_replica("merge_verified");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("URI=\"1.1.seg\"\n#EXT-X-ENDLIST\n"));
+}
+
+class RenamedSegmentTest : public MergeTest {
+ protected:
+  // Replica a gets the last record of segment 1, but not its commit record. Replica b gets neither.
+  void merge_without_commit_record(bool reaches_excluded_replica) {
+    send_frames(39);
+    isolated_nodes = {"b"};
+    drop_filter = [=](const NodeId&, const SendMessage& send) {
+      const auto& records = send.message.log().append_request().records();
+      return send.message.log_number() == kSourceLog &&
+             (send.destination == "a" || !reaches_excluded_replica) &&
+             (send.message.log().has_copy_reply() ||
+              (!records.empty() && records[0].state().checkpoint().next_sequence() == 2 &&
+               !records[0].chunk().ends_segment()));
+    };
+    send_frames(1);
+    fail_replicas();
+    ASSERT_EQ(run_controller_step(), "membership_sealed");
+    isolated_nodes.clear();
+    drop_filter = nullptr;
+    ASSERT_EQ(run_controller_step(), "tails_merged");
+    ASSERT_EQ(config.merges(0).logs(kSourceLog).first_renamed_sequence(), 1);
+  }
+};
+
+TEST_F(RenamedSegmentTest, OldPlaylistEndsBeforeASegmentThatNoReplicaProves) {
+  merge_without_commit_record(/*reaches_excluded_replica=*/false);
+  return_excluded_replica("merge_verified");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+}
+
+// A survivor that was rolled back may have held the second commit record.
+TEST_F(RenamedSegmentTest, OldPlaylistEndsAfterASegmentThatTheExcludedReplicaProves) {
+  merge_without_commit_record(/*reaches_excluded_replica=*/true);
+  return_excluded_replica("unmerged_data_archived");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n1.seg\n#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 200);
+}
+
+TEST_F(MergeTest, OldPlaylistEndsOnceTheExcludedReplicaVotesWithANewDisk) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  const std::vector<std::string> wal_entries = std::exchange(nodes["c"].wal_entries, {});
+  return_excluded_replica("replica_readmitted");
+  EXPECT_EQ(run_controller_step(), "excluded_logs_lost");
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+  nodes["c"].wal_entries = wal_entries;
+  return_excluded_replica("merge_verified");
+}
+
+TEST_F(MergeTest, PlaylistThatAnEarlierReleaseEndedStaysEnded) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  config.mutable_merges(0)->clear_survivors();
+  publish_config();
+  EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
+}
+
 // The finalizer of b's uncommitted tail starts before the merge, and gets its grant after it.
 TEST_F(MergeTest, EndsSessionThroughAFinalizerThatPrecedesIt) {
   send_frames(5);

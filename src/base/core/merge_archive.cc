@@ -68,11 +68,19 @@ std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config, 
   return get_merge_archive_id(config, *merge);
 }
 
+bool is_unverified(const pb::Merge& merge) {
+  return merge.outcome() == pb::MERGE_OUTCOME_UNKNOWN ||
+         merge.outcome() == pb::MERGE_OUTCOME_LOGS_LOST;
+}
+
 bool is_end_proven(const pb::ChannelConfig& config, LogNumber number, const pb::LiveEdge& ended) {
   const pb::Merge* merge = find_next_merge(config, number, ended.generation());
-  return merge == nullptr || merge->outcome() == pb::MERGE_OUTCOME_COMPLETE ||
-         ended.broadcast().ended() ||
-         ended.next_sequence() < merge->logs(static_cast<int>(number)).first_renamed_sequence();
+  if (merge == nullptr || ended.broadcast().ended()) return true;
+  const pb::MergedLog& log = merge->logs(static_cast<int>(number));
+  // Release 0.3.0 recorded no survivors and no outcome, and has served the end already.
+  const bool is_final = merge->outcome() != pb::MERGE_OUTCOME_UNKNOWN || merge->survivors().empty();
+  return (is_final && !log.is_archived() && !log.has_renamed_commit()) ||
+         ended.next_sequence() < log.first_renamed_sequence();
 }
 
 bool is_renamed_by_merge(const pb::ChannelConfig& config, LogNumber number,

@@ -27,6 +27,9 @@ namespace vmesh {
                                                              std::uint32_t generation,
                                                              std::optional<MediaId> media_id);
 
+// True until the excluded replica of `merge` has reported its logs.
+[[nodiscard]] bool is_unverified(const pb::Merge& merge);
+
 // False if a merge has ended the playlist `ended`, and its excluded replica may have listed more.
 [[nodiscard]] bool is_end_proven(const pb::ChannelConfig& config, LogNumber number,
                                  const pb::LiveEdge& ended);

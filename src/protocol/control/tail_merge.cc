@@ -7,6 +7,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/parts.h"
 #include "log/record_log.h"
@@ -138,19 +139,27 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
                                                const ChannelReports& reports) {
   for (pb::Merge& merge : *config.mutable_merges()) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), merge.excluded_replica());
-    if (merge.outcome() != pb::MERGE_OUTCOME_UNKNOWN ||
-        report.excluding_merge_number() != merge.number())
-      continue;
+    if (!is_unverified(merge)) continue;
+    const std::string detail = fmt::format("merge_number={}, excluded_replica={}", merge.number(),
+                                           merge.excluded_replica());
+    if (report.excluding_merge_number() != merge.number()) {
+      if (merge.outcome() != pb::MERGE_OUTCOME_UNKNOWN || !is_voting(config, report)) continue;
+      // The survivors are then trusted as in a reconciliation with an empty disk.
+      merge.set_outcome(pb::MERGE_OUTCOME_LOGS_LOST);
+      return RepairStep{"excluded_logs_lost", detail};
+    }
     const bool needs_archive = report.has_unmerged_commits();
     merge.set_outcome(needs_archive ? pb::MERGE_OUTCOME_ARCHIVED : pb::MERGE_OUTCOME_COMPLETE);
-    // A lower tail may lack a record that the survivors have listed.
-    for (int number = 0; needs_archive && number < merge.logs_size(); ++number) {
-      merge.mutable_logs(number)->set_is_archived(
-          std::ranges::count(report.current_log_numbers(), static_cast<LogNumber>(number)) > 0);
+    LogNumber number = 0;
+    for (pb::MergedLog& log : *merge.mutable_logs()) {
+      // A lower tail may lack a record that the survivors have listed.
+      log.set_is_archived(needs_archive &&
+                          std::ranges::count(report.current_log_numbers(), number) > 0);
+      log.set_has_renamed_commit(std::ranges::count(report.renamed_commit_log_numbers(), number) > 0);
+      ++number;
     }
     return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified",
-                      fmt::format("merge_number={}, excluded_replica={}", merge.number(),
-                                  merge.excluded_replica())};
+detail};
   }
   return std::nullopt;
 }

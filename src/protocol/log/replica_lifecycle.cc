@@ -6,6 +6,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "core/merge_archive.h"
 #include "core/merges.h"
 #include "log/commit_record.h"
 #include "log/incarnations.h"
@@ -123,8 +124,7 @@ const pb::Merge* ReplicaLifecycle::find_excluding_merge(const pb::ChannelConfig&
 const pb::Merge* ReplicaLifecycle::find_unverified_merge() const {
   const auto merge =
       std::ranges::find(config_.merges(), excluding_merge_number_, &pb::Merge::number);
-  return merge != config_.merges().end() && merge->outcome() == pb::MERGE_OUTCOME_UNKNOWN ? &*merge
-                                                                                          : nullptr;
+  return merge != config_.merges().end() && is_unverified(*merge) ? &*merge : nullptr;
 }
 
 // The logs may continue a history that the survivors have replaced.

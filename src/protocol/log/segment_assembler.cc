@@ -74,11 +74,11 @@ std::uint32_t SegmentAssembler::get_generation(const pb::Record& record) const {
 
 void SegmentAssembler::begin_generation(const pb::Record& record) {
   const std::uint32_t merge_number = get_merge_number(record);
-  // If a merge renames a segment or a part, the old playlist may have listed it, and so cannot end
-  // before it.
+  // A writer without commit records may have listed the segment or part that a merge renames, so
+  // the old playlist cannot end before it. For other writers, is_end_proven decides.
   const bool ends_playlist =
       merge_number != live_edge_.merge_number()
-          ? record.has_epoch_start() && parts_.empty()
+          ? record.has_epoch_start() || record.has_commit_index()
           : record.state().checkpoint().broadcast().number() != live_edge_.broadcast().number();
   if (ends_playlist || live_edge_.broadcast().ended()) {
     add_ended_playlist(/*is_paused=*/false);
@@ -113,6 +113,7 @@ void SegmentAssembler::add_ended_playlist(bool is_paused) {
   if (live_edge_.broadcast().ended()) ended.mutable_broadcast()->set_ended(true);
   *ended.mutable_window() = live_edge_.window();
   *ended.mutable_history() = live_edge_.history();
+  if (!parts_.empty()) *ended.mutable_open_segment() = live_edge_.open_segment();
 }
 
 SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {

@@ -1,5 +1,7 @@
 #include "log/unmerged_data.h"
 
+#include <utility>
+
 #include "core/channel.h"
 #include "log/commit_record.h"
 
@@ -21,6 +23,24 @@ bool has_unmerged_media(const pb::LogState& state, const pb::Merge& merge, LogNu
              merge.logs(static_cast<int>(number)).first_renamed_sequence();
 }
 
+// True if the records up to `last_index` finish a segment or a part that `merged` has renamed.
+bool has_renamed_media(const RecordLog& records, LogIndex last_index, const pb::MergedLog& merged) {
+  const Sequence next_sequence = records.get_state(last_index).checkpoint().next_sequence();
+  if (next_sequence != merged.first_renamed_sequence()) {
+    return next_sequence > merged.first_renamed_sequence();
+  }
+  std::uint32_t part_count = 0;
+  bool has_bytes = false;  // A part without bytes gets no index.
+  for (LogIndex index = records.get_base_index() + 1; index <= last_index; ++index) {
+    const pb::Chunk& chunk = records.get_record(index).chunk();
+    has_bytes |= !chunk.payload().empty() || !chunk.trailing_payload().empty() ||
+                 !chunk.part_end().prefix().empty();
+    if (chunk.has_part_end() && std::exchange(has_bytes, false)) ++part_count;
+    if (chunk.ends_segment()) part_count = 0;
+  }
+  return part_count > merged.saved_part_count();
+}
+
 }  // namespace
 
 void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
@@ -29,9 +49,15 @@ void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
     if (!log.header) continue;
     RecordLog records(log.header->base());
     for (const auto& [index, record] : log.records) records.append(record);
-    const Position merged_tail = get_position(merge.logs(static_cast<int>(number)).tail());
+    const pb::MergedLog& merged = merge.logs(static_cast<int>(number));
+    const Position merged_tail = get_position(merged.tail());
     if (records.get_tail() >= merged_tail) report.add_current_log_numbers(number);
     const LogIndex commit_index = get_durable_commit_index(records, records.get_tail().index);
+    if (number != kFrameLog && has_renamed_media(records, commit_index, merged)) {
+      report.add_renamed_commit_log_numbers(number);
+      // Only this replica can continue the old playlist.
+      if (records.get_tail() >= merged_tail) report.set_has_unmerged_commits(true);
+    }
     if (Position{records.get_epoch(commit_index), commit_index} > merged_tail &&
         has_unmerged_media(records.get_state(commit_index), merge, number)) {
       report.set_has_unmerged_commits(true);

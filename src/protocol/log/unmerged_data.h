@@ -12,7 +12,7 @@
 
 namespace vmesh::log {
 
-// Sets has_unmerged_commits and current_log_numbers from the logs of the excluded replica.
+// Sets has_unmerged_commits and the lists of log numbers from the logs of the excluded replica.
 void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
                        pb::ReplicaReport& report);
 
