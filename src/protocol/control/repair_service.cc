@@ -157,8 +157,11 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   const Duration membership_age = state_.get_membership_age(config.name());
   const ControllerSettings& settings = context_.get_settings();
   std::optional<RepairStep> step =
-      update_merge(*record.mutable_config(), reports,
-                   [&](const NodeId& node_id) { return is_lost(node_id, settings.merge_timeout); });
+      update_merge(*record.mutable_config(), reports, [&](const NodeId& node_id) {
+        const bool is_silent = get_silence_duration(config, reports, node_id) >=
+                               settings.node_timeout + settings.merge_timeout;
+        return is_lost(node_id, is_silent ? Duration::zero() : settings.merge_timeout);
+      });
   if (!step)
     step = update_membership(
         record, model, reports,

@@ -155,11 +155,11 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
       // A lower tail may lack a record that the survivors have listed.
       log.set_is_archived(needs_archive &&
                           std::ranges::count(report.current_log_numbers(), number) > 0);
-      log.set_has_renamed_commit(std::ranges::count(report.renamed_commit_log_numbers(), number) > 0);
+      log.set_has_renamed_commit(std::ranges::count(report.renamed_commit_log_numbers(), number) >
+                                 0);
       ++number;
     }
-    return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified",
-detail};
+    return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified", detail};
   }
   return std::nullopt;
 }
@@ -202,6 +202,18 @@ RepairStep seal_membership(pb::Membership& membership) {
 bool has_inconsistent_tails(const pb::ChannelConfig& config, const ChannelReports& reports) {
   const std::vector<NodeId> survivors = get_sealed_replicas(config, reports);
   return survivors.size() == kSurvivorCount && !merge_tails(config, reports, survivors);
+}
+
+Duration get_silence_duration(const pb::ChannelConfig& config, const ChannelReports& reports,
+                              const NodeId& node_id) {
+  std::uint64_t duration_ms = 0;
+  for (const NodeId& peer : config.membership().replicas()) {
+    const auto& durations = reports.get_replica(config.id(), peer).peer_silence_ms();
+    if (const auto entry = durations.find(node_id); entry != durations.end()) {
+      duration_ms = std::max(duration_ms, entry->second);
+    }
+  }
+  return std::chrono::milliseconds(duration_ms);
 }
 
 std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelReports& reports,

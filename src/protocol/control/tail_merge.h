@@ -18,6 +18,11 @@ namespace vmesh::control {
 [[nodiscard]] bool has_inconsistent_tails(const pb::ChannelConfig& config,
                                           const ChannelReports& reports);
 
+// Returns the longest time for which a reconciling replica has had no reply from `node_id`. Unlike
+// a controller's own timer, it continues while no controller runs.
+[[nodiscard]] Duration get_silence_duration(const pb::ChannelConfig& config,
+                                            const ChannelReports& reports, const NodeId& node_id);
+
 // Seals the membership of a channel that waits for a replica for which `is_lost` holds, merges the
 // tails of a sealed one, records the outcome of a merge, or admits the node of the excluded replica
 // again with empty logs.
