@@ -45,6 +45,8 @@ On real processes with H.264, once with parts and once without, the old playlist
 After an ordinary merge, with no rollback, the old playlists also answer 503 until the third replica returns with its disk. If it never does, players must join again, and cannot rewind past the merge.
 The segments stay fetchable. One that was proven just before the power failed may then never appear in a playlist.
 
-**That is a new, open miss of P7.** Seed 17 of `--second-failure` showed it, and is an expected failure. Reloading the old playlists before the final check made it pass; a model that reviewed that change rejected it as weaker, and it was undone. Three of 600 further seeds still fail with `P7 delay`:
+**That was a new miss of P7.** Seed 17 of `--second-failure` showed it. Reloading the old playlists before the final check made it pass; a model that reviewed that change rejected it as weaker, and it was undone. Three of 600 further seeds failed with `P7 delay`:
 2139, 2306, and 3074 with `--low-latency`. In each, the power failed within about 100 ms of a segment's commit. In the first two, the outcome was recorded, and the retention of 8 or 15 s probably ended before the reload.
-The third had two merges. The next thing to try is to list the old name's last segment in the new name's playlist too, under its old URL.
+The third had two merges.
+
+[That miss is fixed](bug-merge-leaves-segment-unlisted.md), in another way.

@@ -1,19 +1,33 @@
-# After a merge of two intact disks, the old playlist stays at 503 if the third disk was replaced
+# After a merge of two intact disks, the old playlist stayed at 503 if the third disk was replaced
 
-**Open.** Found by a model that tested the running system. No fix has been tried yet. `tests/bugs/storage/merge-blocks-retained-playlists.py` shows it, as an expected failure.
+Found by a model that tested the running system (`storage/merge-blocks-retained-playlists`).
 
-- **What a user sees:** `source/playlist.m3u8` listed segments 0 to 2. It answers 503 `rendition_shed` for the 15 s observed after the third node is ready. `source/0.seg` is 200, and `channel show` has no problem. No disk was rolled back.
-- **Trigger:** the publisher ends its session, without `channel end`. One replica is killed, a second restarts without its evidence file, the tails merge, and the first returns empty.
-- **Cause (by reading):** `is_end_proven` (`src/base/core/merge_archive.cc`) needs an outcome that only the excluded disk can give. Nothing records that this disk is gone, although no later evidence can then arrive. `join_router.cc` uses the same check, which affects a fix of `delivery/merge-empties-rewind-without-end`.
-- **Frequency:** 2 of 2 at 7a5b2c5. 0.3.0 answers 200 with all three segments (1 of 1).
-- **Control:** with a plain restart of the second replica, 200 with all three segments (1 of 1).
+## How it showed
 
+`source/playlist.m3u8` had listed segments 0 to 2. After the merge, and the third node's return with an empty disk, it answered 503 `rendition_shed` until it expired. Release 0.3.0 answered 200.
 
-## Why commit records do not prove the end
+## Cause
 
-They prove that a listed segment was committed, not that nothing followed it. A power loss of A leaves the same two disks as a lag of B and a rollback of A.
-So a plain reload that answers 200 right after a merge can go backwards. This plan was drafted, but neither compiled nor tested:
+Only the excluded disk gave a merge its outcome, and nothing recorded that this disk was gone.
 
-1. Answer a blocking reload of the old name with its proven segments and parts, without the end tag.
-2. Let a rewind join offer the old playlist under a URL that did not exist before the merge.
-3. End the playlist once the third replica votes again without its logs. It could then go backwards if a survivor was rolled back too.
+## Fix
+
+Once that node votes again without its logs, a controller records `excluded_logs_lost`, and the playlists end. Had the node returned before the merge, the replicas would have reconciled on the same two disks.
+If the old disk returns after all, its commits are still archived.
+
+## Why a plain reload before that cannot be 200
+
+Take two histories. In the first, A loses power and C is lost. In the second, B is also cut off for a while, A and C commit and list one more segment, and A's disk is rolled back to before that.
+A and B then hold the same bytes in both, and no other node need remember the segment. A plain reload carries nothing about its viewer, so it gets one answer in both.
+The playlist that A and B can build goes backwards in the second history, where only one disk has lost data, so P8 applies. Commit records do not help: they prove that a segment was committed, not that nothing followed it.
+
+Two requests can be answered, and are: a blocking reload for a proven entry, and a [rewind URL that names the merge](bug-merge-empties-rewind-without-end.md).
+If the third replica was replaced by another node and never returns with its disk, a plain reload stays at 503.
+
+## Test
+
+`MergeTest.OldPlaylistEndsOnceTheExcludedReplicaVotesWithANewDisk`, and the script, which failed before the fix.
+
+## Cost
+
+If a survivor was rolled back and the third disk is lost as well, the ended playlist can be shorter than one that a viewer saw. Two disks have then lost data together.

@@ -10,7 +10,7 @@ An excluded replica with frames beyond the merged tail stayed stopped to keep th
 
 The node moves those logs and the renamed segments to another channel id, where they stay for the retention period, and starts a new replica at once.
 
-The other half of K19 remains. A restart of all controllers still delays a merge by up to 15 s, because the time that a node has been down is written four times per timeout.
+The other half of K19 has [its own entry](bug-controller-restart-delays-merge.md).
 
 ## Test
 

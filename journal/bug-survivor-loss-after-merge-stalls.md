@@ -1,17 +1,28 @@
-# After a merge, the loss of one survivor stalls the channel, although the third replica is back
+# After a merge, the loss of one survivor stalled the channel, although the third replica was back
 
-**What a user sees.** In a cluster of three cabinets, one node is down, and the other two run with the disks that they always had. Publishers get no acknowledgement, and joins get 503 `unavailable`. `channel show` reports `replica_empty` for the node that returned, and `no_quorum`, whose text says that "two intact disks continue by themselves after merge_timeout".
+Found by a model that checked clients' histories (`history/survivor_loss_after_merge_stalls`).
 
-**Promise.** P23a: "With two intact disks, a channel resumes with every acknowledged frame". Liveness holds "while one node or cabinet is down", and returns by itself after a larger fault.
+## How it showed
 
-**Trigger.** A, B and C lose power. A and B return and merge, which excludes C. B fails. C returns with its disk. With three cabinets the window lasts for all of C's absence; with more, until C is replaced.
+A, B and C lost power. A and B merged, B failed, and C returned with its disk. Publishers got no acknowledgement for good, and `channel show` reported `replica_empty` and `no_quorum`.
 
-**Cause** (from reading). `update_merge` (`src/protocol/control/tail_merge.cc`) writes `replica_readmitted` only if *both* survivors vote, and returns before it considers another merge while `membership.survivors` is set. C drops its logs in `ReplicaService::advance_exclusion`, and `Reconciler::select_sources_after_restart` has no sources for it. Every commit since the merge needed A's acknowledgement, so A holds every acknowledged frame.
+## Cause
 
-**Frequency.** 2 of 2 runs. Each waited 65 s with `merge_timeout=2s`.
+C drops its logs after a merge, and so counted as a lost disk. A controller readmitted it only beside both survivors, and considered no other merge until then.
 
-**Control.** C returns before B fails: the same two nodes acknowledge all 60 frames.
+## Fix
 
-**Release 0.3.0.** Has it too (one run).
+While only the survivors vote, every commit is on both. C has given no vote, so its empty logs only lag. A controller names C's process in the membership, and that process marks its disk as intact.
+The usual rules then apply: A and C merge if B is lost, and all three reconcile if B has a new disk. A readmission names the process too, because B can fail before C has copied anything.
 
-**Rank.** 2.
+Rejected: letting C mark itself whenever a membership excludes it. A node with a new disk can get an outdated membership from a peer, after it has voted under a later one.
+
+The Spin model is unchanged. It ends at the first merge, and the second one starts from a state that it covers: a replica that has received no record.
+
+## Test
+
+`SurvivorLossTest`, and the script, which failed before the fix.
+
+## Cost
+
+The second merge renames the renditions again, even if A never restarted.
