@@ -70,6 +70,18 @@ TEST_F(RequestCoalescerTest, ReportsSharedSegmentRequestsWithNextCoreRequest) {
   EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 3);
 }
 
+TEST_F(RequestCoalescerTest, NewGenerationSharesNoEarlierResponse) {
+  send_response(submit_early_and_late(kSegment), 200);
+  coalescer_.set_generation(0);
+  EXPECT_EQ(submit_request(kSegment), 200);
+  coalescer_.set_generation(1);
+  const RequestId id = submit_early_and_late(kSegment);
+  coalescer_.set_generation(2);
+  EXPECT_THAT(send_response(id, 200), ElementsAre(Pair(1, 200)));
+  EXPECT_EQ(submit_request(kSegment, 3), 0);
+  EXPECT_THAT(send_response(take_only_request(), 404), ElementsAre(Pair(2, 404), Pair(3, 404)));
+}
+
 TEST_F(RequestCoalescerTest, SharesSegmentAndCachesItForOneSecond) {
   EXPECT_THAT(send_response(submit_early_and_late(kSegment), 200),
               ElementsAre(Pair(1, 200), Pair(2, 200)));

@@ -78,6 +78,8 @@ NodeHost::NodeHost(const NodeConfig& config)
       admin_server_(process_.get_io_context(),
                     {.host = config.process.bind_host,
                      .port = to_port(config.settings.self.admin_port()),
+                     .max_connection_count =
+                         fit_descriptor_share(net::AdminServerOptions().max_connection_count, 32),
                      .credentials = credentials_,
                      .revocations = &process_.get_revocations().get_list()}),
       sample_timer_(process_.get_io_context()) {
@@ -223,9 +225,10 @@ void NodeHost::handle_input(Input input) {
     message->unix_time_ms = read_unix_time_ms();
   }
   input_time_ = MonotonicClock::now();
-  for (Effect& effect : core_.handle(std::move(input), input_time_)) {
-    execute_effect(std::move(effect));
-  }
+  std::vector<Effect> effects = core_.handle(std::move(input), input_time_);
+  // Before any effect tells of a deletion.
+  viewer_server_.set_cache_generation(core_.get_deletion_count());
+  for (Effect& effect : effects) execute_effect(std::move(effect));
   wal_.submit_commands(std::exchange(wal_commands_, {}));
   charge_peer_traffic();
   process_.schedule_tick(core_.get_next_tick_time());

@@ -172,6 +172,7 @@ void Connection::handle_request(Request request) {
     if (resource.kind == ViewerRequest::Kind::kSegment && !std::exchange(is_playing_, true)) {
       ++context_.counters.start_total;
     }
+    context_.coalescer.set_generation(context_.shared->cache_generation);
     if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
       set_response(std::move(response));
     }

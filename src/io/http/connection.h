@@ -42,6 +42,7 @@ struct SharedServerState {
   UplinkPacer pacer;
   BodyBudget held_bodies;
   std::atomic<std::size_t> connection_count = 0;
+  std::atomic<std::uint64_t> cache_generation = 0;
   std::atomic<double> cores_per_thread = 1;
   std::atomic<bool> deflects_viewers = false;
   std::atomic<bool> is_short_of_cpu = false;

@@ -48,6 +48,12 @@ RequestCoalescer::RequestCoalescer(const CoalescerOptions& options)
                 options.max_pending_count, options.max_waiter_count})),
       next_request_id_(options.first_request_id) {}
 
+void RequestCoalescer::set_generation(std::uint64_t generation) {
+  if (std::exchange(generation_, generation) == generation) return;
+  cache_.clear();
+  cache_size_ = 0;
+}
+
 ResponsePointer RequestCoalescer::submit_request(const Resource& resource, WaiterId waiter,
                                                  MonotonicTime now) {
   if (begins_segment(resource)) ++get_request_count(resource);
@@ -82,6 +88,7 @@ std::vector<ViewerRequest> RequestCoalescer::take_requests() {
   for (const RequestId request_id : unissued_ids_) {
     if (const auto entry = pending_.find(request_id); entry != pending_.end()) {
       entry->second.issued = true;
+      entry->second.generation = generation_;
       requests.push_back(entry->second.request);
     }
   }
@@ -95,16 +102,18 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   const Resource resource = get_resource(pending.request);
   const ContentKind kind = get_content_kind(resource);
   const ResponsePointer rendered = render_response(pending.request, response, kind);
-  if (rendered->status == 200 && kind == ContentKind::kPlaylist) {
+  const bool is_current = pending.generation == generation_;
+  const bool is_cacheable = is_current && rendered->status == 200;
+  if (is_cacheable && kind == ContentKind::kPlaylist) {
     store_cached(resource,
                  render_response(pending.request, response, ContentKind::kBlockingPlaylist), now);
-  } else if (rendered->status == 200 && is_shareable(resource.kind)) {
+  } else if (is_cacheable && is_shareable(resource.kind)) {
     store_cached(resource, rendered, now);
   }
   deliver_response(rendered, std::move(pending.waiters));
   if (pending.late_waiters.empty()) return;
   const Duration wait_duration = now - pending.start_time;
-  const bool is_valid = is_valid_for_late_request(resource, *rendered);
+  const bool is_valid = is_current && is_valid_for_late_request(resource, *rendered);
   const bool is_timeout = rendered->status == 503 && wait_duration >= kMinExpiryInterval;
   if (is_valid && !is_timeout) return deliver_response(rendered, std::move(pending.late_waiters));
   PendingRequest& next = add_pending(std::move(pending.request), now);

@@ -43,6 +43,9 @@ class RequestCoalescer {
 
   explicit RequestCoalescer(const CoalescerOptions& options);
 
+  // A change empties the cache, and keeps the responses to pending requests from later viewers.
+  void set_generation(std::uint64_t generation);
+
   // Returns a cached response, or a 503 at a limit. Otherwise returns null, and `waiter` later
   // appears in exactly one Delivery.
   [[nodiscard]] ResponsePointer submit_request(const Resource& resource, WaiterId waiter,
@@ -70,6 +73,7 @@ class RequestCoalescer {
   struct PendingRequest {
     ViewerRequest request;
     MonotonicTime start_time;
+    std::uint64_t generation = 0;  // When it was issued.
     bool issued = false;
     std::vector<WaiterId> waiters;
     std::vector<WaiterId> late_waiters;
@@ -97,6 +101,7 @@ class RequestCoalescer {
   CoalescerOptions options_;
   ResponsePointer overloaded_response_;
   RequestId next_request_id_;
+  std::uint64_t generation_ = 0;
   std::map<RequestId, PendingRequest> pending_;  // Ids rise with start_time.
   std::unordered_map<std::string, PendingRequest*> pending_by_key_;
   std::vector<RequestId> unissued_ids_;

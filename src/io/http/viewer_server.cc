@@ -93,6 +93,10 @@ void ViewerServer::charge_peer_bytes(std::size_t size) {
   shared_->pacer.charge_peer_bytes(size, MonotonicClock::now());
 }
 
+void ViewerServer::set_cache_generation(std::uint64_t generation) {
+  if (shared_->cache_generation != generation) shared_->cache_generation = generation;
+}
+
 void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->pacer.set_rate(limits.egress_bps);
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());

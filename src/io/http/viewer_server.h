@@ -84,6 +84,8 @@ class ViewerServer {
   void charge_peer_bytes(std::size_t size);
 
   void set_limits(const ViewerLimits& limits);
+  // After a change of `generation`, no request shares the response to an earlier one.
+  void set_cache_generation(std::uint64_t generation);
 
   // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
   void set_frozen(bool frozen);

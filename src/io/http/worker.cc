@@ -236,7 +236,7 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
   const SlotKey key = slots_.get_next_key();
   const std::size_t limit = context_.options.max_connection_count;
   const std::size_t count = ++context_.shared->connection_count;
-  if (count > limit + kMaxRefusedCount ||
+  if (count > limit + max_refused_count_ ||
       !watch_descriptor(descriptor.get_value(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, key)) {
     --context_.shared->connection_count;
     return;

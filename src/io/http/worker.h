@@ -16,6 +16,7 @@
 #include "http/cpu_pacer.h"
 #include "http/join_budget.h"
 #include "http/slot_map.h"
+#include "system/system.h"
 
 namespace vmesh::http {
 
@@ -93,6 +94,7 @@ class Worker {
   const ViewerServer::RequestHandler request_handler_;
   const FileDescriptor epoll_;
   const FileDescriptor wake_event_;
+  const std::size_t max_refused_count_ = fit_descriptor_share(kMaxRefusedCount, 32);
 
   // Used only by the thread.
   std::vector<Listener> listeners_;

@@ -12,6 +12,7 @@
 #include "core/error_json.h"
 #include "net/ingest_framing.h"
 #include "net/tcp_listener.h"
+#include "system/system.h"
 
 namespace vmesh::net {
 namespace {
@@ -62,6 +63,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
         listener_(std::make_shared<TcpListener>(
             io_context, options_.host, options_.port,
             [this](tcp::socket socket) { add_connection(std::move(socket)); })) {
+    options_.max_connection_count = fit_descriptor_share(options_.max_connection_count, 16);
     listener_->set_accepting(true);
   }
 
@@ -164,7 +166,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (opening_ids_.size() >= options_.max_opening_count || (is_full() && !opening_ids_.empty())) {
       displace_oldest_opening();
     }
-    if (connections_.size() >= options_.max_connection_count + kMaxClosingCount &&
+    if (connections_.size() >= options_.max_connection_count + max_closing_count_ &&
         !displace_oldest_closing()) {
       return;
     }
@@ -348,6 +350,7 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
 
   asio::io_context& io_context_;
   IngestServerOptions options_;
+  const std::size_t max_closing_count_ = fit_descriptor_share(kMaxClosingCount, 128);
   InputHandler input_handler_;
   std::shared_ptr<TcpListener> listener_;
   std::map<ConnectionId, Connection> connections_;

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 
 namespace vmesh {
@@ -26,6 +27,12 @@ Duration read_cpu_time(clockid_t clock) {
 void lower_thread_priority(int nice_increment) {
   const auto thread_id = static_cast<id_t>(gettid());
   setpriority(PRIO_PROCESS, thread_id, getpriority(PRIO_PROCESS, thread_id) + nice_increment);
+}
+
+std::size_t fit_descriptor_share(std::size_t count, std::size_t divisor) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(count, limit.rlim_cur / divisor);
 }
 
 std::uint64_t raise_descriptor_limit() {

@@ -23,4 +23,8 @@ void lower_thread_priority(int nice_increment);
 // resulting limit.
 std::uint64_t raise_descriptor_limit();
 
+// Returns `count`, or the soft RLIMIT_NOFILE divided by `divisor` if that is lower. The shares of
+// all ports leave descriptors for the node's files.
+[[nodiscard]] std::size_t fit_descriptor_share(std::size_t count, std::size_t divisor);
+
 }  // namespace vmesh

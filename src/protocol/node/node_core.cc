@@ -110,6 +110,7 @@ class NodeCore::Services {
   [[nodiscard]] bool has_controller() const { return agent_.has_controller(); }
   [[nodiscard]] bool can_exit() const { return drain_.can_exit(); }
   [[nodiscard]] const Statistics& get_statistics() const { return context_.get_statistics(); }
+  [[nodiscard]] const Directory& get_directory() const { return context_.get_directory(); }
   [[nodiscard]] const log::ReplicaService& get_replicas() const { return replicas_; }
   [[nodiscard]] const delivery::DeliveryService& get_delivery() const { return delivery_; }
 
@@ -323,6 +324,10 @@ bool NodeCore::has_controller() const { return services_->has_controller(); }
 bool NodeCore::can_exit() const { return services_->can_exit(); }
 
 const Statistics& NodeCore::get_statistics() const { return services_->get_statistics(); }
+
+std::uint64_t NodeCore::get_deletion_count() const {
+  return services_->get_directory().get_deletion_count();
+}
 
 std::size_t NodeCore::count_stalled_renditions() const {
   return services_->get_replicas().count_stalled_renditions();

@@ -49,6 +49,8 @@ class NodeCore {
   // True once a StopRequest has been carried out.
   [[nodiscard]] bool can_exit() const;
   [[nodiscard]] const Statistics& get_statistics() const;
+  // See Directory::get_deletion_count.
+  [[nodiscard]] std::uint64_t get_deletion_count() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
   [[nodiscard]] const delivery::OverloadController& get_overload_controller() const;
   [[nodiscard]] pb::NodeReport create_report() const;

@@ -128,6 +128,7 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
       channels_by_id_.erase(mapping);
     }
     changed_channels_.insert(known.id());
+    if (!known.deleted() && (config.deleted() || config.id() != known.id())) ++deletion_count_;
     if (is_stored) checksum_ -= compute_checksum(known);
   }
   if (is_stored) checksum_ += compute_checksum(config);

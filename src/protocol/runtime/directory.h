@@ -69,6 +69,9 @@ class Directory {
     return node_change_count_ + channel_change_count_;
   }
 
+  // Rises whenever a name stops serving a channel id.
+  [[nodiscard]] std::uint64_t get_deletion_count() const { return deletion_count_; }
+
   // Of all nodes and channels.
   [[nodiscard]] std::uint64_t get_highest_version() const { return highest_version_; }
   // See ReportResponse.checksum.
@@ -94,6 +97,7 @@ class Directory {
   CabinetMap cabinets_;
   std::uint64_t node_change_count_ = 0;
   std::uint64_t channel_change_count_ = 0;
+  std::uint64_t deletion_count_ = 0;
   std::uint64_t highest_version_ = 0;
   std::uint64_t checksum_ = 0;
   bool has_conflict_ = false;
