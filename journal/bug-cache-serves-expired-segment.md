@@ -10,4 +10,4 @@ It came from the journal. A segment that was requested at least every 8 s never 
 
 **Cost.** Such a segment is fetched for each core request in its last 5 s.
 
-**Remains.** A server thread reuses a response for 1 s, also after a deletion. An archive sends no floor, so its cached segments last until the archive expires.
+**Remains.** A server thread reuses a response for 1 s, [until a deletion](bug-cache-serves-deleted-segment.md). An archive sends no floor, so its cached segments last until the archive expires.
