@@ -284,6 +284,29 @@ TEST_P(SecondStoreTest, KeepsFenceWhenControllersRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, SecondStoreTest, testing::Range(0, 6));
 
+TEST(StoreVerifierTest, FencesFormerStoreWhoseControllerHearsNoNode) {
+  TestCluster cluster(6, 1, 2);
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  cluster.run_for(2s);
+  cluster.set_isolated("c1-controller", true);
+  cluster.start_second_store(2, {"c2-controller"});
+  cluster.restart_controllers();
+  ASSERT_EQ(send_with_retries(cluster, create_creation("added")).status, 200);
+  cluster.run_for(2s);
+
+  const auto send_to_former = [&](Kind kind) {
+    return cluster.wait_for_reply(cluster.start_request("c1-controller", {.kind = kind}));
+  };
+  EXPECT_THAT(send_to_former(Kind::kAcceptStore).body["message"], HasSubstr("hears no node"));
+  EXPECT_EQ(send_to_former(Kind::kGetBackup).status, 503);
+
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, true);
+  cluster.set_isolated("c1-controller", false);
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.get_controller("c1-controller").is_store_fenced());
+  EXPECT_FALSE(cluster.get_controller("c2-controller").is_store_fenced());
+}
+
 TEST(StoreVerifierTest, KeepsStoreWhenNodeReportsToAnotherThatIsBehind) {
   TestCluster cluster(6, 1, 2);
   ASSERT_EQ(cluster.create_channel("final").status, 200);

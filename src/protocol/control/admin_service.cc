@@ -240,6 +240,10 @@ std::optional<AdminService::Reply> AdminService::advance_until_synced(Operation&
                      to_seconds(kOperationTimeout)))};
 }
 
+AdminService::Reply AdminService::create_no_node_reply() {
+  return {503, format_error(Error("unavailable", "this controller hears no node"))};
+}
+
 // Without most cabinets no controller declares a failure, so the operator's decision does.
 std::optional<AdminService::Reply> AdminService::advance_acceptance(const Operation& operation) {
   const StoreMirror& mirror = state_.get_mirror();
@@ -251,7 +255,7 @@ std::optional<AdminService::Reply> AdminService::advance_acceptance(const Operat
   // This controller may have just started, or may itself be cut off.
   const bool has_observed_nodes = context_.get_time() - operation.start_time >= node_timeout;
   if (has_observed_nodes && monitor.get_up_cabinet_count() == 0) {
-    return Reply{503, format_error(Error("unavailable", "this controller hears no node"))};
+    return create_no_node_reply();
   }
   bool is_complete = true;
   for (const auto& [node_id, node] : mirror.get_nodes()) {
@@ -293,7 +297,13 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",
                                          to_seconds(kBarrierTimeout)))};
   }
-  if (request.kind == Kind::kAcceptStore) verifier_.accept_store();
+  if (request.kind == Kind::kAcceptStore) {
+    // Only a node can show that this store is a former one, and an acceptance cannot be undone.
+    if (!state_.get_monitor().hears_any_node()) {
+      return age < kBarrierTimeout ? std::nullopt : std::optional(create_no_node_reply());
+    }
+    verifier_.accept_store();
+  }
   if (!mirror.is_verified()) {
     if (age < (operation.restoration ? kOperationTimeout : kBarrierTimeout)) return std::nullopt;
     return Reply{503,

@@ -80,6 +80,7 @@ class AdminService {
   std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
   [[nodiscard]] static Reply create_recovery_reply(const pb::ChannelConfig& config);
+  [[nodiscard]] static Reply create_no_node_reply();
   // Once the replicas' answers show that `stored` cannot continue, seals its membership if two
   // disks are intact, and otherwise sets operation.target.
   std::optional<Reply> plan_recovery(Operation& operation, const pb::ChannelRecord& stored);

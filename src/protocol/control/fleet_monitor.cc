@@ -62,6 +62,7 @@ void FleetMonitor::handle_tick() {
 
 void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& report) {
   has_heard_node_ = true;
+  last_report_time_ = context_.get_time();
   record_version(report.highest_version());
   record_replaced_stores(report.replaced_store_ids());
   if (mirror_.find_node(node_id) == nullptr) {
@@ -88,7 +89,15 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
 }
 
 void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary) {
-  if (!mirror_.get_controllers().contains(controller_id)) return;
+  record_replaced_stores(summary.replaced_store_ids());
+  if (!mirror_.get_controllers().contains(controller_id)) {
+    // It may read a former store. It gets no summary, and may get no node's report.
+    if (replaced_store_ids_.empty()) return;
+    pb::ControlMessage message;
+    message.mutable_probe()->mutable_replaced_store_ids()->Add(replaced_store_ids_.begin(),
+                                                               replaced_store_ids_.end());
+    return context_.send(controller_id, std::move(message));
+  }
   const MonotonicTime now = context_.get_time();
   ControllerState& state = controllers_[controller_id];
   if (!is_controller_up(controller_id)) {
@@ -102,7 +111,6 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
   state.has_verified_store =
       summary.has_verified_era() && summary.verified_era() == mirror_.get_era();
   record_version(summary.highest_version());
-  record_replaced_stores(summary.replaced_store_ids());
   if (!std::ranges::all_of(summary.heard_controller_ids(), [&](const NodeId& id) {
         return is_controller_up(id) || is_flapping(id);
       })) {
@@ -128,6 +136,7 @@ void FleetMonitor::update_node(pb::NodeSummary summary, MonotonicTime report_tim
   // The other controllers learn at the next tick that a node has appeared.
   if (report_time - state.report_time >= kReportTimeout) summary_throttle_.reset();
   state.report_time = report_time;
+  last_report_time_ = std::max(last_report_time_, report_time);
   if (!summary.disk_unavailable()) {
     state.disk_failure_time.reset();
   } else if (!state.disk_failure_time) {
@@ -184,6 +193,10 @@ void FleetMonitor::count_cabinets() {
 bool FleetMonitor::has_observed_majority() const {
   return hears_majority_ &&
          context_.get_time() - observation_start_time_ >= context_.get_settings().node_timeout;
+}
+
+bool FleetMonitor::hears_any_node() const {
+  return context_.get_time() - last_report_time_ < kReportTimeout;
 }
 
 bool FleetMonitor::hears_all_nodes() const {

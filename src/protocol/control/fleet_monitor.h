@@ -52,6 +52,8 @@ class FleetMonitor {
   // True if it hears most cabinets, and every node that is not marked down.
   [[nodiscard]] bool hears_all_nodes() const;
   [[nodiscard]] bool has_heard_node() const { return has_heard_node_; }
+  // Directly, or through another controller.
+  [[nodiscard]] bool hears_any_node() const;
   // True if it hears a node that has not uploaded its directory in the store's era.
   [[nodiscard]] bool hears_other_era() const;
   // True if it hears a controller that has verified the store.
@@ -107,6 +109,7 @@ class FleetMonitor {
   std::size_t up_cabinet_count_ = 0;
   bool hears_majority_ = false;
   bool has_heard_node_ = false;
+  MonotonicTime last_report_time_ = kDistantPast;
   Version highest_version_ = 0;
   std::set<StoreId> replaced_store_ids_;
   MonotonicTime other_era_time_ = kDistantPast;  // Of such a report from an unregistered node.
