@@ -15,7 +15,7 @@ An earlier note said that no rule exists, because a cluster that was rebuilt aft
 
 ## Test
 
-`operator/foreign-backup-adds-entries` and `test_refused_backup_adds_no_node_channel_or_revocation` failed before, and pass.
+`operator/foreign-backup-adds-entries`, `operator/refused-backup-is-partly-applied` (a later find of a model that tested the operator's tools) and `test_refused_backup_adds_no_node_channel_or_revocation` failed before, and pass.
 
 ## Cost
 
