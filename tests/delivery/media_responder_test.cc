@@ -75,6 +75,14 @@ TEST_F(MediaResponderTest, LimitsBlockingReloadInTimeAndDistance) {
   EXPECT_GE(response.latency, 6s);
 }
 
+TEST_F(MediaResponderTest, ReloadOfAListedSegmentNeedsAQuorum) {
+  network.save_segments(2);
+  EXPECT_EQ(network.get_playlist(kEdge, 0).next_sequence, 2U);
+  const auto& replicas = network.config.membership().replicas();
+  network.dead_nodes = {replicas.begin(), replicas.end()};
+  EXPECT_EQ(network.get_playlist(kEdge, 0).status, 503);
+}
+
 TEST_F(MediaResponderTest, HoldsAnEmptyPlaylistBrieflyForTheFirstSegment) {
   const TimedResponse empty_response = network.get_playlist(kEdge);
   EXPECT_EQ(empty_response.status, 200);

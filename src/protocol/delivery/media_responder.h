@@ -38,6 +38,7 @@ class MediaResponder {
     std::optional<ReadBarrier::Ticket> ticket;
     bool is_renamed = false;  // `generation` is not the requested one, but has the same part.
     bool is_rewind_admitted = false;
+    bool has_blocked = false;  // The reload's target was not listed at its arrival.
     bool fetching = false;
     bool was_known_saved = false;  // When the fetch started.
   };
