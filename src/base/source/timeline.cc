@@ -128,7 +128,8 @@ std::optional<Ticks> Timeline::map_timestamp(Track& track, const Track& other, b
       other.next_time && (!track.next_time || *other.next_time - *track.next_time > kMaxSkew);
   const Ticks expected_time = (is_joining ? other : track).next_time.value_or(0);
   // Only the first AAC frame of a PES packet has a timestamp, however late that packet is.
-  if (!packet.timestamp) return packet.is_video ? expected_time : track.next_time.value_or(expected_time);
+  if (!packet.timestamp)
+    return packet.is_video ? expected_time : track.next_time.value_or(expected_time);
   const Ticks timestamp = *packet.timestamp;
   const auto continue_at = [&](Ticks time) {
     track.offset = (time - timestamp % wrap_period_) % wrap_period_;

@@ -341,7 +341,8 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   const bool is_too_far =
       request.sequence &&
       is_too_far_ahead({*request.sequence, part_index.value_or(MediaId::kWholeSegment)}, next_part);
-  held.has_blocked |= request.sequence && !answers_reload(next_sequence, part_counts, *request.sequence, part_index);
+  held.has_blocked |= request.sequence &&
+                      !answers_reload(next_sequence, part_counts, *request.sequence, part_index);
   // The viewer of a reload that need not block may have seen a later playlist at another node.
   if (is_too_far || (!held.has_blocked && !has_defect("stale_playlist"))) {
     if (!confirm_live_edge(held, stream)) {
