@@ -26,6 +26,9 @@ The check at pauses was undone, with its two test cases. A model that tested the
 
 A recovery point whose `frame_num` skips a value now becomes a keyframe whatever its timestamp, since that proves a missing reference picture. Two more cases of the unit test, with a pause and with continuous timestamps, failed before.
 
+That proof was too broad. A model that tested the change dropped three B-frames before the GOP, one of them a reference, and lost three intact pictures; with intra refresh, one dropped frame cost 18.
+The rule now needs an intra picture, and either two missing references or an order count that does not advance. `video/dropped-frame-discards-intact-pictures` failed before that, and runs in CI.
+
 ## Why the rest has no fix
 
 If the counters continue, a spliced stream and an intact one differ only in the pixels that the leading B-frames were predicted from. Both decode without an error, and the stream has no checksum of a picture.

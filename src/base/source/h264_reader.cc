@@ -237,12 +237,14 @@ void H264Reader::update_counters(std::string_view slice, const SequenceParameter
   const bool is_reference = (static_cast<std::uint8_t>(slice.front()) & 0x60U) != 0;
   if (is_reference) reference_frame_number_ = counters->frame_number;
   if (is_presented_last || is_random_access_point) max_order_count_ = counters->order_count;
-  picture.skips_frame_numbers = frame_step > 1;
   if (is_random_access_point) {
+    const bool is_intra = find_slice_header(slice).value_or(SliceHeader()).is_intra;
+    // A congested sender drops B-frames, of which one may be a reference that no later GOP uses.
+    // Intra refresh repairs a loss by itself.
+    picture.skips_frame_numbers = is_intra && frame_step > (is_presented_last ? 2U : 1U);
     const PictureCounters previous = std::exchange(random_access_counters_, *counters);
     if (previous.frame_number == counters->frame_number &&
-        previous.order_count == counters->order_count &&
-        find_slice_header(slice).value_or(SliceHeader()).is_intra) {
+        previous.order_count == counters->order_count && is_intra) {
       return;
     }
   }
