@@ -19,7 +19,9 @@ class MovedNodeTest : public testing::Test, public ScriptedCluster {
 };
 
 TEST_F(MovedNodeTest, TwoReplicasOfOneCabinetCommitNothing) {
+  nodes["a"].settings.self.set_cabinet("first");
   nodes["b"].settings.self.set_cabinet("first");
+  nodes["c"].settings.self.set_cabinet("last");
   start_cluster();
   push_node_to_b("a", "first", 0);
   push_node_to_b("b", "second", 0);  // No controller has registered the move yet.
@@ -34,9 +36,23 @@ TEST_F(MovedNodeTest, TwoReplicasOfOneCabinetCommitNothing) {
   EXPECT_EQ(describe_last_reply(), "ACK 3");
   EXPECT_NE(get_status("b").cabinet_error(), "");
 
-  push_node_to_b("a", "third", 2);
+  nodes["a"].settings.self.set_cabinet("third");
+  restart_process("a");
   advance_time(1s);
   EXPECT_EQ(describe_last_reply(), "ACK 7");
+}
+
+TEST_F(MovedNodeTest, MovedReplicaCommitsWithTheReplicaOfAnotherCabinet) {
+  nodes["a"].settings.self.set_cabinet("first");
+  nodes["b"].settings.self.set_cabinet("first");
+  nodes["c"].settings.self.set_cabinet("last");
+  start_cluster();
+  push_node_to_b("a", "first", 0);
+  push_node_to_b("b", "first", 1);
+  nodes["a"].core.reset();
+  send_hello("d");
+  send_frames(3);
+  EXPECT_EQ(describe_last_reply(), "ACK 3");
 }
 
 }  // namespace

@@ -529,7 +529,10 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
     status.set_backfilling(is_backfilling());
   }
-  if (request_token != 0) publishers_.fill_status(status);
+  if (request_token != 0) {
+    status.set_cabinet(context_.get_settings().self.cabinet());
+    publishers_.fill_status(status);
+  }
   if (request_token != 0 && config_.codec() == pb::CODEC_H264) {
     // `channel show` needs the windows, which the periodic statuses leave out.
     for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {

@@ -22,14 +22,22 @@ void CommitTracker::add_acknowledgement(const NodeId& replica, const pb::AppendR
   if (incarnation < known.incarnation) return;
   if (incarnation > known.incarnation) known = {.incarnation = incarnation};
   known.synced_index = std::max<LogIndex>(known.synced_index, reply.synced_index());
+  known.cabinet = reply.cabinet();
 
   for (const auto& [node_id, acknowledgement] : acknowledgements_) {
     const Position position{epoch_, get_synced_index(node_id, membership)};
     const auto has_synced = [&](const NodeId& member) {
       return get_synced_index(member, membership) >= position.index;
     };
+    // A node may have moved into the cabinet of another replica.
+    const std::string& cabinet = acknowledgement.cabinet;
+    const auto is_remote_copy = [&](const auto& entry) {
+      return (cabinet.empty() || entry.second.cabinet != cabinet) && has_synced(entry.first);
+    };
     if (position.index != 0 && position > commit_ &&
-        (has_quorum(membership, has_synced) || has_defect("single_copy_commit"))) {
+        ((has_quorum(membership, has_synced) &&
+          std::ranges::any_of(acknowledgements_, is_remote_copy)) ||
+         has_defect("single_copy_commit"))) {
       commit_ = position;
     }
   }

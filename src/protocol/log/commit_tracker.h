@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "log/record_log.h"
 #include "proto/message.pb.h"
 
 namespace vmesh::log {
 
-// The commit rule of one log: a record is committed once a quorum has synced it, in the record's
+// The commit rule of one log: a record is committed once a quorum in two cabinets has synced it, in the record's
 // own epoch and under one membership. The writer applies the rule to acknowledgements. Replicas and
 // readers apply it to copies of them, and so learn of a commit as early as the writer.
 class CommitTracker {
@@ -30,6 +31,7 @@ class CommitTracker {
   struct Acknowledgement {
     LogIndex synced_index = 0;
     std::uint64_t incarnation = 0;
+    std::string cabinet;
   };
 
   Epoch epoch_ = 0;

@@ -9,7 +9,6 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "log/commit_record.h"
-#include "runtime/cabinet_conflict.h"
 
 namespace vmesh::log {
 namespace {
@@ -198,11 +197,6 @@ void ReplicaLog::append_early_records() {
 
 void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
                                    pb::AppendReply::Result result, std::uint64_t round) {
-  // A commit needs two cabinets. Writers treat this replica as one whose disk is full.
-  if (result == pb::AppendReply::RESULT_ACCEPTED &&
-      !describe_cabinet_conflict(context_, log_id_.channel_id).empty()) {
-    result = pb::AppendReply::RESULT_NO_SPACE;
-  }
   pb::Message message = context_.create_message(log_id_);
   pb::AppendReply& reply = *message.mutable_log()->mutable_append_reply();
   reply.set_result(result);
@@ -211,6 +205,7 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   reply.set_round(round);
   if (result != pb::AppendReply::RESULT_ACCEPTED) return context_.send(writer, std::move(message));
   reply.set_synced_index(records_.get_tail().index);
+  reply.set_cabinet(context_.get_settings().self.cabinet());
   *reply.mutable_incarnations() = environment_.incarnations;
   pb::Message notice = context_.create_message(log_id_);
   *notice.mutable_log()->mutable_sync_notice() = reply;

@@ -50,20 +50,35 @@ class Diagnosis {
                          {"message", error.get_message()}});
   }
 
+  [[nodiscard]] std::size_t count_cabinets(const std::set<NodeId>& node_ids) const {
+    std::set<std::string> cabinets;
+    for (const NodeId& node_id : node_ids) {
+      const std::string& cabinet = replies_.at(node_id).cabinet();
+      cabinets.insert(cabinet.empty() ? node_id : cabinet);
+    }
+    return cabinets.size();
+  }
+
+  [[nodiscard]] bool can_commit(const std::set<NodeId>& node_ids) const {
+    return count_cabinets(node_ids) > 1 &&
+           has_quorum(config_.membership(), [&](const NodeId& id) { return node_ids.contains(id); });
+  }
+
   // Returns true if a quorum can accept frames.
   bool check_replicas() {
     std::set<NodeId> usable;
     std::set<NodeId> voting;  // Also those whose disks take no frames.
     for (const NodeId& node_id : get_members(config_.membership())) {
       const auto reply = replies_.find(node_id);
+      if (reply != replies_.end() && !reply->second.cabinet_error().empty()) {
+        add_problem(kDegraded, Error("replica_cabinet", "replica {} is no independent copy: {}",
+                                     node_id, reply->second.cabinet_error()));
+      }
       if (reply == replies_.end()) {
         add_problem(kDegraded, Error("replica_unreachable", "replica {} does not answer", node_id));
       } else if (!reply->second.stop_reason().empty()) {
         add_problem(kDegraded, Error("replica_stopped", "replica {} never votes again: {}", node_id,
                                      reply->second.stop_reason()));
-      } else if (!reply->second.cabinet_error().empty()) {
-        add_problem(kDegraded, Error("replica_cabinet", "replica {} acknowledges nothing: {}",
-                                     node_id, reply->second.cabinet_error()));
       } else if (!reply->second.disk_error().empty()) {
         add_problem(kDegraded, Error("replica_disk", "the disk of replica {} is unavailable: {}",
                                      node_id, reply->second.disk_error()));
@@ -84,21 +99,19 @@ class Diagnosis {
                           node_id, reply->second.intact() ? "restarted" : "no data"));
       }
     }
-    if (has_quorum(config_.membership(), [&](const NodeId& id) { return usable.contains(id); })) {
-      return true;
-    }
-    if (has_quorum(config_.membership(), [&](const NodeId& id) { return voting.contains(id); })) {
+    if (can_commit(usable)) return true;
+    if (can_commit(voting)) {
       add_problem(kStalled, Error("no_disk_space",
                                   "{} replicas can store frames, expected at least 2; no data is "
                                   "lost; lower the bitrate, or add or repair disks",
-                                  usable.size()));
+                                  count_cabinets(usable)));
       return false;
     }
     add_problem(kStalled, Error("no_quorum",
                                 "{} replicas are usable, expected at least 2; two intact disks "
                                 "continue by themselves after merge_timeout; otherwise restore the "
                                 "others, or run `vmesh channel recover` if their data is lost",
-                                usable.size()));
+                                count_cabinets(usable)));
     return false;
   }
 

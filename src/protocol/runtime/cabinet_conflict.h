@@ -15,7 +15,7 @@ namespace vmesh {
     const pb::Membership& membership, const pb::NodeInfo& node,
     const std::function<const pb::NodeInfo*(const NodeId&)>& find_node);
 
-// Returns why this node's replica must acknowledge nothing, or an empty string.
+// Returns why this node's replica must be replaced, or an empty string.
 [[nodiscard]] std::string describe_cabinet_conflict(const Context& context, ChannelId channel_id);
 
 }  // namespace vmesh
