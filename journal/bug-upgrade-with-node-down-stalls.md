@@ -14,3 +14,6 @@ Release 0.2.0 wrote no evidence that a disk is current, so the upgrade looks lik
 
 No change was tried. A current directory of 0.2.0 and a restored older copy carry nothing that tells them apart. If two such replicas voted without the third, a restored one could give a listed URL a second body.
 Only an operator's assurance could replace the evidence, which would be a new option. `channel recover` starts the merge at once. Upgrades from 0.3.0 have the evidence.
+
+File metadata was considered as evidence, and rejected. A copy changes an inode's times, but the rollback of a file system or volume snapshot restores them too.
+Merging at once after an upgrade would shorten the stall, but a third node that only starts a little later would then cost every channel its names.

@@ -290,6 +290,18 @@ TEST_F(MergeTest, OldPlaylistEndsOnceTheExcludedReplicaVotesWithANewDisk) {
   return_excluded_replica("merge_verified");
 }
 
+TEST_F(MergeTest, ReplicaThatMissedTwoMergesVerifiesBoth) {
+  send_frames(25);
+  fail_replicas();
+  merge_tails();
+  control::increment_membership_number(*config.mutable_membership());
+  publish_config();
+  fail_replicas();
+  merge_tails();
+  return_excluded_replica("merge_verified");
+  EXPECT_THAT(fetch_playlist("source.2"), testing::EndsWith("\n1.seg\n#EXT-X-ENDLIST\n"));
+}
+
 TEST_F(MergeTest, PlaylistThatAnEarlierReleaseEndedStaysEnded) {
   send_frames(25);
   fail_replicas();

@@ -71,6 +71,7 @@ Totals run_seeds(const Arguments& arguments) {
           format_replay_command(seed, arguments.options.topology) +
           (arguments.options.runs_maintenance ? " --maintenance" : "") +
           (arguments.options.runs_second_failure ? " --second-failure" : "") +
+          (arguments.options.loses_survivor ? " --survivor-loss" : "") +
           (arguments.options.runs_cpu_quota ? " --cpu-quota" : "") +
           (arguments.options.runs_degraded_link ? " --degraded-link" : "") +
           (arguments.options.low_latency ? " --low-latency" : "");
@@ -112,6 +113,9 @@ int run_command(int argument_count, char** argument_values) {
   app.add_flag("--cpu-quota", arguments.options.runs_cpu_quota,
                "Give every node less CPU time than it needs, and then little more")
       ->excludes("--maintenance", "--degraded-link", "--second-failure");
+  app.add_flag("--survivor-loss", arguments.options.loses_survivor,
+               "Lose a survivor of the merge when the third replica returns")
+      ->needs("--second-failure");
   app.add_flag("--low-latency", arguments.options.low_latency, "Create channels that have parts");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

@@ -52,6 +52,7 @@ struct Scenario {
   Topology topology;
   std::vector<Rendition> renditions;  // The source rendition, then the ladder.
   std::uint32_t fps = 0;
+  bool loses_survivor = false;
   bool low_latency = false;
   std::size_t frame_padding_bytes = 0;
   Duration retention = 600s;  // The setting of every node but one.

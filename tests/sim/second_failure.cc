@@ -5,9 +5,10 @@
 namespace vmesh::sim {
 namespace {
 
-constexpr Duration kRestartTimeout = 4s;   // P23.
-constexpr Duration kMergeTimeout = 120s;   // P23.
-constexpr Duration kCatchUpTimeout = 10s;  // P14.
+constexpr Duration kRestartTimeout = 4s;           // P23.
+constexpr Duration kMergeTimeout = 120s;           // P23.
+constexpr Duration kCatchUpTimeout = 10s;          // P14.
+constexpr std::uint64_t kInFlightFrameCount = 30;  // May be acknowledged just after a failure.
 
 }  // namespace
 
@@ -64,8 +65,26 @@ bool SecondFailure::run() {
   }
   environment_.run_for(random_.draw_duration(0s, 8s));
   faults_.heal_all();
+  if (cluster_.get_scenario().loses_survivor && !rolls_back &&
+      !get_config().membership().survivors().empty()) {
+    lose_survivor();
+  }
   environment_.run_for(kCatchUpTimeout);
   return true;
+}
+
+void SecondFailure::lose_survivor() {
+  environment_.run_for(random_.draw_duration(0s, random_.draw_element({1ms, 3000ms})));
+  faults_.crash_or_cut_power(faults_.create_cabinet_target(*other_), FaultInjector::kPermanent);
+  const std::uint64_t frame_count = history_.count_acknowledged_frames(channel_);
+  require(
+      environment_.run_until(
+          [&] {
+            return history_.count_acknowledged_frames(channel_) > frame_count + kInFlightFrameCount;
+          },
+          kMergeTimeout),
+      "P23", "channel={} did not resume after the loss of survivor {}", channel_, other_->get_id());
+  faults_.heal_all();
 }
 
 void SecondFailure::lose_cabinet() {

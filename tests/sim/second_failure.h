@@ -21,6 +21,8 @@ class SecondFailure {
   void roll_back_disk();
   // Leaves `lagging` with the last chunk of a segment whose primary is then deposed.
   void isolate_with_primary(NodeHost& lagging, Duration duration);
+  // The cabinet of a survivor fails at about the time at which the lost one returns.
+  void lose_survivor();
   void lose_cabinet();
   // Returns false after `timeout`.
   [[nodiscard]] bool wait_for_live_edge(Duration timeout);

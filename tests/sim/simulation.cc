@@ -388,6 +388,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                                                   : draw_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
+  scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);
   RunResult result{.profile = scenario.profile};

@@ -159,6 +159,13 @@ std::optional<RepairStep> record_merge_outcome(pb::ChannelConfig& config,
                                  0);
       ++number;
     }
+    // A replica that has not been active since holds nothing that a later merge without it lacks.
+    for (pb::Merge& later : *config.mutable_merges()) {
+      if (!report.intact() && later.number() > merge.number() && is_unverified(later) &&
+          later.excluded_replica() == merge.excluded_replica()) {
+        later.set_outcome(pb::MERGE_OUTCOME_COMPLETE);
+      }
+    }
     return RepairStep{needs_archive ? "unmerged_data_archived" : "merge_verified", detail};
   }
   return std::nullopt;

@@ -25,9 +25,9 @@ void CommitTracker::add_acknowledgement(const NodeId& replica, const pb::AppendR
   known.cabinet = reply.cabinet();
 
   for (const auto& [node_id, acknowledgement] : acknowledgements_) {
-    const Position position{epoch_, get_synced_index(node_id, membership)};
+    const Position position{epoch_, get_acknowledged_index(node_id, membership)};
     const auto has_synced = [&](const NodeId& member) {
-      return get_synced_index(member, membership) >= position.index;
+      return get_acknowledged_index(member, membership) >= position.index;
     };
     // A node may have moved into the cabinet of another replica.
     const std::string& cabinet = acknowledgement.cabinet;
@@ -43,14 +43,26 @@ void CommitTracker::add_acknowledgement(const NodeId& replica, const pb::AppendR
   }
 }
 
-LogIndex CommitTracker::get_synced_index(const NodeId& replica,
-                                         const pb::Membership& membership) const {
+LogIndex CommitTracker::get_acknowledged_index(const NodeId& replica,
+                                               const pb::Membership& membership) const {
   const auto entry = acknowledgements_.find(replica);
   // A replica that has restarted since may have lost what it acknowledged.
   const bool counts = entry != acknowledgements_.end() &&
                       membership.number() == membership_number_ &&
                       entry->second.incarnation == get_incarnation(incarnations_, replica);
   return counts ? entry->second.synced_index : LogIndex{};
+}
+
+LogIndex CommitTracker::get_synced_index(const NodeId& replica,
+                                         const pb::Membership& membership) const {
+  const LogIndex index = get_acknowledged_index(replica, membership);
+  if (index <= commit_.index) return index;
+  const std::string& cabinet = acknowledgements_.at(replica).cabinet;
+  const auto is_neighbor = [&](const auto& entry) {
+    return entry.first != replica && !cabinet.empty() && entry.second.cabinet == cabinet;
+  };
+  // The writer then keeps probing both, and learns if one moves to another cabinet.
+  return std::ranges::any_of(acknowledgements_, is_neighbor) ? commit_.index : index;
 }
 
 }  // namespace vmesh::log

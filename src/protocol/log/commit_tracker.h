@@ -8,9 +8,9 @@
 
 namespace vmesh::log {
 
-// The commit rule of one log: a record is committed once a quorum in two cabinets has synced it, in the record's
-// own epoch and under one membership. The writer applies the rule to acknowledgements. Replicas and
-// readers apply it to copies of them, and so learn of a commit as early as the writer.
+// The commit rule of one log: a record is committed once a quorum in two cabinets has synced it, in
+// the record's own epoch and under one membership. The writer applies the rule to acknowledgements.
+// Replicas and readers apply it to copies of them, and so learn of a commit as early as the writer.
 class CommitTracker {
  public:
   explicit CommitTracker(pb::Incarnations incarnations = {})
@@ -33,6 +33,9 @@ class CommitTracker {
     std::uint64_t incarnation = 0;
     std::string cabinet;
   };
+
+  [[nodiscard]] LogIndex get_acknowledged_index(const NodeId& replica,
+                                                const pb::Membership& membership) const;
 
   Epoch epoch_ = 0;
   std::uint64_t membership_number_ = 0;

@@ -60,8 +60,9 @@ class Diagnosis {
   }
 
   [[nodiscard]] bool can_commit(const std::set<NodeId>& node_ids) const {
-    return count_cabinets(node_ids) > 1 &&
-           has_quorum(config_.membership(), [&](const NodeId& id) { return node_ids.contains(id); });
+    return count_cabinets(node_ids) > 1 && has_quorum(config_.membership(), [&](const NodeId& id) {
+             return node_ids.contains(id);
+           });
   }
 
   // Returns true if a quorum can accept frames.
