@@ -23,7 +23,8 @@ class CommitTracker {
 
   // The greatest position that is known to be committed.
   [[nodiscard]] Position get_commit() const { return commit_; }
-  // Returns 0 unless `replica` has an acknowledgement that counts under `membership`.
+  // Returns 0 unless `replica` has an acknowledgement that counts under `membership`. Beside
+  // another replica of its cabinet, returns at most the commit index.
   [[nodiscard]] LogIndex get_synced_index(const NodeId& replica,
                                           const pb::Membership& membership) const;
 
