@@ -6,6 +6,6 @@ Found by the simulator: seeds 17, 2139 and 2306 of `--second-failure`, and 3074 
 
 **Fix.** A blocking reload for a proven segment or part gets the playlist, without an end tag. That viewer has not seen the entry, so nothing goes backwards. Seed 3074 also needed the [playlist of a renamed open segment](bug-renamed-open-segment-playlist-503.md).
 
-**Test.** `MergeTest.BlockingReloadListsTheLastProvenSegmentWithoutAnEndTag`. The three later seeds failed before the fix, and pass now.
+**Test.** `MergeTest.BlockingReloadListsTheLastProvenSegmentWithoutAnEndTag`. `MergeSeedTest` runs the seeds, of which the last three failed before the fix.
 
 **Cost.** None.

@@ -1,9 +1,14 @@
-# A moved replica acknowledges nothing even when the other replica of its cabinet is dead
+# A moved replica acknowledged nothing, even when the other replica of its cabinet was dead
 
-**Open.** Found by a model that tested the running system. No fix has been tried yet. `tests/bugs/storage/moved-replica-stalls-channel.py` shows it, as an expected failure.
+Found by a model that tested the running system (`storage/moved-replica-stalls-channel`). It was a regression against 0.3.0.
 
-- **What a user sees:** one node fails, and no frame is acknowledged for the 30 s observed, although two intact replicas run in two cabinets. `channel show` reports `no_quorum`. The moved node's `/readyz` was 200.
-- **Trigger:** three cabinets with one node each. c1-n1 restarts with `cabinet = "c2"`, so no replacement exists. c2-n1 is then killed.
-- **Cause (by reading):** `ReplicaLog::send_append_reply` (`src/protocol/log/replica_log.cc`) replaces each acceptance with `RESULT_NO_SPACE`. A writer that counted distinct cabinets would keep both B1 and B7.
-- **Frequency:** 3 of 3 at 7a5b2c5. 0.3.0 resumes (1 of 1).
-- **Control:** with `cabinet = "c9"`, acknowledgements resume (1 of 1).
+**How it showed.** c1-n1 restarted with `cabinet = "c2"`, in a cluster without a spare node. After c2-n1 failed, no frame was acknowledged, although two intact replicas ran in two cabinets.
+
+**Cause.** To keep every commit in two cabinets, the moved replica answered each append as if its disk were full.
+
+**Fix.** An acknowledgement names its cabinet, and a commit needs two different ones. `channel show` counts cabinets too.
+The first version stalled if one of two neighbors moved away again: the writer had both acknowledgements, and asked for no more. It now keeps probing them.
+
+**Test.** `MovedNodeTest.MovedReplicaCommitsWithTheReplicaOfAnotherCabinet`. `TwoReplicasOfOneCabinetCommitNothing` now moves its nodes by their settings, since a record no longer decides.
+
+**Cost.** A few bytes in each acknowledgement. If only the two neighbors can store frames, the publisher waits without an `overloaded` error.

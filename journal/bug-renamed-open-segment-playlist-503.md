@@ -9,6 +9,7 @@ A model that checked clients' histories showed it without parts (`history/unlist
 
 **Fix.** It always keeps one, with the proven parts. A listing needs a commit record on two disks, so the survivors or the excluded replica prove every listed entry.
 That replica now reports the logs in which it proves a renamed one. Those continue in the merge's archive, and the others end.
+Its report also verifies every later merge that it has missed, which had kept no outcome.
 
 **Test.** `RenamedSegmentTest` and `PartMergeTest.PlaylistThatListedPartsEndsWithThemOnceTheMergeIsVerified`. The first script failed before the fix, and its tester saw the second fail.
 

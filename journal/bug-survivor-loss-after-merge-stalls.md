@@ -21,7 +21,7 @@ The Spin model is unchanged. It ends at the first merge, and the second one star
 
 ## Test
 
-`SurvivorLossTest`, and the script, which failed before the fix.
+`SurvivorLossTest`, the simulator's `--survivor-loss`, and the script, which failed before the fix.
 
 ## Cost
 
