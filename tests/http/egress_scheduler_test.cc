@@ -87,6 +87,16 @@ TEST_F(EgressSchedulerTest, DelaysNothingOnAnUnlimitedUplink) {
   EXPECT_TRUE(unlimited_worker.unsent_sizes.empty());
 }
 
+TEST_F(EgressSchedulerTest, KeepsNoCreditFromAHigherRate) {
+  pacer.set_rate(10e9);
+  start_hot_responses(worker, 1);
+  pacer.set_rate(kUplinkBps);
+  worker.sent_size = 0;
+  start_hot_responses(worker, 100);
+  run_for(200ms);
+  EXPECT_LT(get_share(worker, 200ms), 1.2);
+}
+
 TEST_F(EgressSchedulerTest, DelaysNothingForEvenlySpacedRequestsAtHalfTheRate) {
   for (WaiterId id = 0; id < 500; ++id) {
     worker.start_response(id, kHotSegment, now);

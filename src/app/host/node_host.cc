@@ -208,10 +208,16 @@ void NodeHost::sample_resources() {
                              .cores = overload.get_monitor().get_cpu_limit_cores(),
                              .is_short_of_cpu = overload.is_short_of_cpu(),
                              .deflects_viewers = overload.is_deflecting_viewers()});
-  sample_timer_.expires_after(viewers.connection_count > 0 ? kBusySampleInterval
-                                                           : kIdleSampleInterval);
+  sample_time_ = MonotonicClock::now();
+  schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);
+}
+
+void NodeHost::schedule_sample(Duration interval) {
+  if (sample_timer_.expiry() == sample_time_ + interval) return;
+  sample_timer_.expires_at(sample_time_ + interval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) sample_resources();
+    // A timer that has already expired cannot be cancelled.
+    if (!error && MonotonicClock::now() >= sample_timer_.expiry()) sample_resources();
   });
 }
 
@@ -224,6 +230,8 @@ void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
     message->unix_time_ms = read_unix_time_ms();
   }
+  // The first viewers of a surge can fill the uplink within kIdleSampleInterval.
+  if (std::holds_alternative<ViewerRequest>(input)) schedule_sample(kBusySampleInterval);
   input_time_ = MonotonicClock::now();
   std::vector<Effect> effects = core_.handle(std::move(input), input_time_);
   // Before any effect tells of a deletion.

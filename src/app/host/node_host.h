@@ -38,6 +38,7 @@ class NodeHost {
   void report_certificate_reload(const std::string& error);
   void set_faults(const net::EmulatedFaults& faults);
   void sample_resources();
+  void schedule_sample(Duration interval);  // Counted from the last sample.
   void charge_peer_traffic();
 
   void post_input(Input input);  // Thread-safe.
@@ -62,6 +63,7 @@ class NodeHost {
   std::uint64_t charged_peer_bytes_ = 0;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;
+  MonotonicTime sample_time_;
 
   std::vector<storage::WalCommand> wal_commands_;  // Of the current input.
   RequestId next_admin_request_id_ = 1;

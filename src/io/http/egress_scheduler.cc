@@ -83,8 +83,10 @@ Duration EgressScheduler::get_queue_delay(MonotonicTime now) const {
 }
 
 bool EgressScheduler::acquire_credit(MonotonicTime now) {
+  const std::size_t quantum_size = pacer_.get_quantum_size();
+  // Credit from before a decrease of the rate could be seconds of the new one.
+  credit_size_ = std::min(credit_size_, static_cast<std::int64_t>(quantum_size));
   if (credit_size_ <= 0 && now >= credit_time_) {
-    const std::size_t quantum_size = pacer_.get_quantum_size();
     credit_time_ =
         pacer_.reserve_bytes(quantum_size + static_cast<std::size_t>(-credit_size_), now);
     credit_size_ = static_cast<std::int64_t>(quantum_size);
