@@ -55,6 +55,29 @@ TEST_F(CpuOverloadTest, PausedRenditionIsHandedOverToStandbyWithSpareCores) {
   EXPECT_EQ(get_holder(kMiddleLog), "x");
 }
 
+TEST_F(CpuOverloadTest, PrimaryWithoutAFrameAssumesNoLoad) {
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_read_reply();
+  };
+  start_stream(4, 0.1);
+  for (const Event& event : nodes["x"].events) EXPECT_NE(event.name, "rendition_paused");
+}
+
+TEST_F(CpuOverloadTest, PauseWaitsBrieflyForTheReplyToAHandoverRequest) {
+  start_stream();
+  send_frames(15);
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_standby_status();
+  };
+  config.mutable_renditions(1)->set_cpu_us_per_frame(2'500'000 / kFps);
+  nodes["x"].frame_cost = 1ms;
+  publish_config();
+  send_frames(9);
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+  send_frames(12);
+  EXPECT_TRUE(get_live_edge(kHighLog).paused());
+}
+
 TEST_F(CpuOverloadTest, HandoversDoNotShareOneOfferOfStandby) {
   start_stream(1.5, 1.5);
   send_frames(60);

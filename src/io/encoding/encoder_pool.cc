@@ -182,23 +182,26 @@ class EncoderPool::Implementation {
     pthread_setname_np(pthread_self(), "vmesh-encoder");
     lower_thread_priority(queue.nice_increment);
     std::unique_lock lock(mutex_);
+    Duration timer_excess{};
     while (const SlotPointer slot = wait_for_slot(queue, lock)) {
       EncoderJob job = std::move(slot->jobs.front());
       slot->jobs.pop_front();
       charge_budget(queue, get_cost(*slot, job));
       ++queue.running_count;
       lock.unlock();
-      const bool succeeded = run_job(*slot, std::exchange(job, {}));
+      const bool succeeded = run_job(*slot, std::exchange(job, {}), timer_excess);
       lock.lock();
       --queue.running_count;
       if (!succeeded && !slot->stopped) remove_slot(slot->id);
       slot->scheduled = !slot->stopped && !slot->jobs.empty();
       if (slot->scheduled) queue.slots.push_back(slot);
+      if (queue.slots.empty()) timer_excess = {};
     }
   }
 
   // The cost includes the encoder's own work. A real encoder has no other.
-  bool run_job(EncoderSlot& slot, const EncoderJob& job) {
+  // `timer_excess` is how much longer than their costs the preceding jobs slept.
+  bool run_job(EncoderSlot& slot, const EncoderJob& job, Duration& timer_excess) {
     const Duration cost =
         slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
     const MonotonicTime start_time = MonotonicClock::now();
@@ -213,8 +216,12 @@ class EncoderPool::Implementation {
     if (options_.cost_mode == CostMode::kCpu) {
       burn_cpu(end_cpu_time, slot.stopped);
     } else if (cost > Duration::zero()) {
-      std::unique_lock lock(mutex_);
-      slot_stopped_.wait_until(lock, start_time + cost, [&slot] { return slot.stopped.load(); });
+      const MonotonicTime end_time = start_time + cost - timer_excess;
+      if (MonotonicClock::now() < end_time) {
+        std::unique_lock lock(mutex_);
+        slot_stopped_.wait_until(lock, end_time, [&slot] { return slot.stopped.load(); });
+      }
+      timer_excess = std::clamp<Duration>(MonotonicClock::now() - end_time, {}, kBudgetCarryOver);
     }
     result.run_time = MonotonicClock::now() - start_time;
     const bool succeeded = result.error.empty();

@@ -17,6 +17,7 @@ namespace vmesh::transcode {
 namespace {
 
 constexpr std::size_t kMaxPendingJobs = 3;
+constexpr std::size_t kMaxDelayedJobCount = 32;
 constexpr std::size_t kMaxChunkBytes = 2 << 20;
 constexpr std::uint32_t kAssumedFps = 30;
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
@@ -54,6 +55,13 @@ bool may_continue(const pb::FrameState& input) {
 
 bool is_keyframe(const pb::Record& record) {
   return record.has_frame() && record.state().frames().media().gop_frame_count() == 1;
+}
+
+// Results wait for the protocol thread, so the encoder needs further jobs for that time.
+bool accepts_job(const Context& context, std::size_t pending_count, std::uint32_t fps) {
+  if (pending_count < kMaxPendingJobs) return true;
+  const Duration delay = context.get_link(context.get_node_id()).processing_delay;
+  return pending_count < kMaxDelayedJobCount && pending_count * Duration(1s) < 2 * fps * delay;
 }
 
 // Takes the payload of `record`.
@@ -236,7 +244,7 @@ bool Primary::has_finished_broadcast() const {
 }
 
 void Primary::submit_jobs() {
-  while (reader_ && jobs_.size() < kMaxPendingJobs && writer_.has_capacity() &&
+  while (reader_ && accepts_job(context_, jobs_.size(), fps_) && writer_.has_capacity() &&
          writer_.get_status() == log::Writer::Status::kLeading) {
     if (submitted_.segment_frame_count() == 0) {
       if (is_pausing_ && jobs_.empty()) return commit_pause();
@@ -489,7 +497,9 @@ void Primary::commit_pause() {
 }
 
 void Primary::resume() {
-  if (get_backlog() > kMaxResumeBacklog) {
+  // Backfills that were paused again have shortened the backlog, but not the viewers' wait.
+  const bool is_overdue = is_on_air() && context_.get_time() - pause_time_ > kMaxResumeBacklog;
+  if (is_overdue || get_backlog() > kMaxResumeBacklog) {
     // After a broadcast, the last record is the only boundary that will arrive.
     skip_to_live_edge(frame_commit_index_);
   } else {
@@ -575,7 +585,9 @@ bool Primary::is_on_air() const {
 }
 
 double Primary::get_cores(bool shares_decoder) const {
-  if (!has_video_ || !is_on_air()) return 0;
+  // Before the rendition's first frame, fps_ is only a guess.
+  const bool awaits_first_frame = submitted_.fps() == 0 && !encoded_.paused();
+  if (!has_video_ || !is_on_air() || awaits_first_frame) return 0;
   return static_cast<double>(get_cpu_us_per_frame(get_config(), shares_decoder)) * fps_ /
          kMicrosecondsPerSecond;
 }

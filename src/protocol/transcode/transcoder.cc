@@ -237,11 +237,16 @@ double Transcoder::get_load() const {
 }
 
 bool Transcoder::request_handover(double cores) {
+  const bool awaits_reply =
+      !requested_standby_.empty() && !offers_.contains(requested_standby_) &&
+      context_.get_time() - handover_request_time_ < context_.get_settings().lease_duration;
+  if (awaits_reply) return true;
   std::optional<NodeId> standby = find_standby_with_capacity(cores);
   if (!standby) standby = find_standby_with_capacity(cores, primary_->get_audience());
   if (!standby) return false;
   offers_.erase(*standby);  // Its answer renews the offer.
   requested_standby_ = *standby;
+  handover_request_time_ = context_.get_time();
   pb::Message message = context_.create_message(log_id_);
   pb::CoreRequest& request = *message.mutable_log()->mutable_core_request();
   request.set_cores(cores);

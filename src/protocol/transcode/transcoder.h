@@ -81,7 +81,8 @@ class Transcoder {
   MonotonicTime expiry_notice_time_ = kDistantPast;
   double reserved_cores_ = 0;
   MonotonicTime reservation_time_ = kDistantPast;
-  NodeId requested_standby_;   // Of the last request_handover.
+  NodeId requested_standby_;  // Of the last request_handover.
+  MonotonicTime handover_request_time_ = kDistantPast;
   pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
   std::map<NodeId, StandbyOffer> offers_;
   Throttle connection_throttle_;
