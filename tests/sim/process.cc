@@ -169,7 +169,8 @@ void Process::handle_packet(Process& source, const std::string& packet,
 
 void Process::handle_message(const link::Inbox<NodeId>::Message& message) {
   const MonotonicTime now = get_local_time();
-  links_->get_processing_delay().record_wait(now - message.arrival_time, now);
+  links_->get_processing_delay().record_wait(
+      std::max(now - message.arrival_time, links_->get_inbox().get_wait(now)), now);
   PeerMessage input{message.source};
   require(input.message.ParseFromString(message.bytes), "interface",
           "node={} received a corrupt message from {}", get_id(), message.source);

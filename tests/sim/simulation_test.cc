@@ -69,14 +69,13 @@ TEST_P(CpuQuotaSeedTest, KeepsLeasesAndRecoversWhenEveryNodeLacksCpuTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, CpuQuotaSeedTest, testing::Range<std::uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(RegressionSeed, CpuQuotaSeedTest, testing::Values(9, 19, 98, 110, 120));
 
 class SecondFailureSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SecondFailureSeedTest, KeepsEveryPromiseWhenAReplicaFailsDuringACabinetLoss) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     const RunResult result = run_simulation(seed, {.runs_second_failure = true});
-    // An expected failure: see journal/bug-known-rolled-back-merge.md.
-    if (seed == 17 && result.violated_promise.starts_with("P7")) continue;
     EXPECT_EQ(result.violated_promise, "") << format_failure(seed, result);
   }
 }

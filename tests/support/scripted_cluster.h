@@ -82,6 +82,7 @@ class ScriptedCluster {
   // What the transport estimates of every link of these nodes. Other links have no loss or delay.
   std::map<NodeId, double> loss_ratios;
   std::map<NodeId, Duration> queue_delays;
+  std::map<NodeId, Duration> processing_delays;
   std::vector<pb::Message> script_inbox;  // Messages to senders that are not in `nodes`.
 
   ScriptedCluster() {
@@ -119,11 +120,13 @@ class ScriptedCluster {
     node.wal_file_start = node.wal_entries.size();
     node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);
     node.core->set_link_source([this, node_id](const NodeId& peer) {
-      return LinkEstimate{.round_trip = {},
-                          .round_trip_variation = {},
-                          .queue_delay = std::max(queue_delays[node_id], queue_delays[peer]),
-                          .loss_ratio = std::max(loss_ratios[node_id], loss_ratios[peer]),
-                          .last_ack_time = nodes.at(node_id).receive_times[peer]};
+      return LinkEstimate{
+          .round_trip = {},
+          .round_trip_variation = {},
+          .queue_delay = std::max(queue_delays[node_id], queue_delays[peer]),
+          .processing_delay = std::max(processing_delays[node_id], processing_delays[peer]),
+          .loss_ratio = std::max(loss_ratios[node_id], loss_ratios[peer]),
+          .last_ack_time = nodes.at(node_id).receive_times[peer]};
     });
     deliver_input(node_id, ResourceSample{.unix_time_ms = 1 + (now_ - kStartTime) / 1ms});
     push_config(node_id);

@@ -25,6 +25,7 @@ constexpr Duration kRevocationInterval = 500ms;
 constexpr Duration kDialInterval = 250ms;
 // The event loop reads its sockets, and so handles heartbeats, between slices of other messages.
 constexpr Duration kDeliverySlice = 1ms;
+constexpr Duration kMaxDeliverySlice = 25ms;
 
 struct Peer {
   NodeId id;
@@ -198,8 +199,10 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   void deliver_messages() {
     const MonotonicTime start_time = MonotonicClock::now();
-    for (MonotonicTime now = start_time; now - start_time < kDeliverySlice;
-         now = MonotonicClock::now()) {
+    // With a backlog, longer slices send more replies per packet, and leave less time to new input.
+    const Duration slice =
+        std::clamp(inbox_.get_wait(start_time) / 4, kDeliverySlice, kMaxDeliverySlice);
+    for (MonotonicTime now = start_time; now - start_time < slice; now = MonotonicClock::now()) {
       const auto message = inbox_.pop_message(now);
       if (!message) return;
       handle_message(message->source, message->bytes, message->arrival_time);
@@ -292,7 +295,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   void handle_message(const security::Identity& source, const std::string& bytes,
                       MonotonicTime arrival_time) {
     const MonotonicTime now = MonotonicClock::now();
-    link_group_.processing_delay.record_wait(now - arrival_time, now);
+    // A datagram overtakes the inbox, so its own wait understates the delay.
+    link_group_.processing_delay.record_wait(std::max(now - arrival_time, inbox_.get_wait(now)),
+                                             now);
     const auto peer = peers_.find(source.id);
     if (peer == peers_.end() || is_revoked(source.id)) return;
     pb::Message message;

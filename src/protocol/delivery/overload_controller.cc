@@ -242,6 +242,7 @@ void OverloadController::set_withdrawn_count(std::size_t count) {
 bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
   const double forecast = get_forecast_utilization();
+  if (context_.is_saturated()) return false;
   if (monitor_.is_saturated() || forecast >= kMaxForecastUtilization) return false;
   if (bound != pb::AdmitRequest::BOUND_CAPACITY) {
     const double limit =

@@ -25,6 +25,11 @@ constexpr Duration kDemotionDuration = 6s;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
 
+// A repetition would only wait behind the last request, and lengthen the backlog of `source`.
+Duration get_min_request_interval(const Context& context, const NodeId& source) {
+  return std::min(2 * context.get_link(source).processing_delay, kMaxRetryInterval);
+}
+
 }  // namespace
 
 void Upstream::set_route(const Route& route) {
@@ -103,7 +108,8 @@ void Upstream::update_subscriptions(bool push) {
         push && (&link == push_link || link.source.role == Source::Role::kFeeder);
     if (!link.subscribed || link.push_requested != link_push ||
         link.accepts_feeder != (link_push && accepts_feeder(link)) ||
-        now - link.request_time >= get_renewal_interval(link)) {
+        (now - link.request_time >= get_renewal_interval(link) &&
+         now - link.request_time >= get_min_request_interval(context_, link.source.node_id))) {
       send_subscribe(link, link_push);
     }
   }
@@ -112,7 +118,9 @@ void Upstream::update_subscriptions(bool push) {
 void Upstream::probe_link(std::uint64_t token) {
   Link* link = find_mutable_link(token);
   if (link != nullptr && link->subscribed && !link->unanswered_since &&
-      context_.get_time() - link->request_time >= kProbeInterval * backoff_factor_) {
+      context_.get_time() - link->request_time >=
+          std::max(kProbeInterval * backoff_factor_,
+                   get_min_request_interval(context_, link->source.node_id))) {
     send_subscribe(*link, link->push_requested);
   }
 }

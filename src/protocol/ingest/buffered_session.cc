@@ -270,9 +270,7 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   }
   if (const log::Candidate* candidate = find_candidate()) {
     if (candidate->get_session_end()) return abort_session(create_fenced_error());
-    if (!candidate->is_probing() && candidate->is_quorum_full()) {
-      return abort_session(create_full_error());
-    }
+    if (const auto error = find_overload_error(*candidate)) return abort_session(*error);
     const bool is_outdated =
         claimed_tail_ && log::get_position(watcher.get_tail()) > *claimed_tail_;
     if (candidate->is_requesting() || (candidate->is_probing() && !is_outdated)) return;

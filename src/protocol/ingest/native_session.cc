@@ -142,8 +142,8 @@ void NativeSession::record_disconnect(log::Writer& writer) {
 void NativeSession::advance_acquisition(const log::Candidate& candidate) {
   if (const std::optional<std::uint64_t> end = candidate.get_session_end()) {
     refuse_closed(*end);
-  } else if (!candidate.is_probing() && candidate.is_quorum_full()) {
-    refuse(create_full_error());
+  } else if (const std::optional<Error> error = find_overload_error(candidate)) {
+    refuse(*error);
   } else if (!candidate.is_probing()) {
     refuse(Error("unavailable", "no quorum of replicas granted channel {} to attempt={}: {}",
                  get_hello().channel, get_hello().attempt, candidate.describe_replies()));

@@ -200,6 +200,15 @@ Error Session::create_full_error() const {
                hello_.channel);
 }
 
+std::optional<Error> Session::find_overload_error(const log::Candidate& candidate) const {
+  if (!candidate.is_probing() && candidate.is_quorum_full()) return create_full_error();
+  if (candidate.is_requesting() || !candidate.is_refused(pb::LeaseReply::RESULT_SATURATED))
+    return std::nullopt;
+  return Error("overloaded",
+               "this node or the replicas of channel {} have no CPU time for a new broadcast",
+               hello_.channel);
+}
+
 void Session::refuse_closed(std::uint64_t next_frame_index) {
   refuse(Error("session_closed", "session_id={} ended at next_frame_index={}", hello_.session_id,
                next_frame_index),

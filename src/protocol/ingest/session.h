@@ -63,6 +63,8 @@ class Session : public FrameLogOwner {
   void advance_drain(const pb::FrameState& committed);
   void refuse_closed(std::uint64_t next_frame_index);
   [[nodiscard]] Error create_full_error() const;
+  // Returns the error for a `candidate` that the replicas refuse for lack of space or CPU time.
+  [[nodiscard]] std::optional<Error> find_overload_error(const log::Candidate& candidate) const;
   // Why the input has ended.
   [[nodiscard]] pb::SessionEnd::Cause get_end_cause() const;
 

@@ -43,6 +43,10 @@ class Inbox {
   }
 
   [[nodiscard]] bool is_empty() const { return messages_.empty(); }
+  // The time for which the oldest message has waited so far.
+  [[nodiscard]] Duration get_wait(MonotonicTime now) const {
+    return is_empty() ? Duration::zero() : now - messages_.front().arrival_time;
+  }
 
  private:
   static constexpr std::size_t kMaxByteCount = std::size_t{64} << 20;

@@ -186,6 +186,7 @@ void Candidate::send_request() {
   request.set_epoch(request_ ? request_->epoch : Epoch{});
   request.set_token(token_);
   request.set_has_quorum(request_ && request_->quorum_time);
+  request.set_is_saturated(context_.refuses_broadcasts());
   if (claim_) *request.mutable_claim() = *claim_;
   send_to_replicas(context_, log_id_, body);
 }
@@ -203,12 +204,15 @@ void Candidate::withdraw() {
   replies_.clear();
 }
 
-bool Candidate::is_quorum_full() const {
+bool Candidate::is_refused(pb::LeaseReply::Result result) const {
   return !has_quorum(get_membership(), [&](const NodeId& replica) {
     const auto entry = replies_.find(replica);
-    return entry == replies_.end() ||
-           entry->second.reply.result() != pb::LeaseReply::RESULT_DISK_UNAVAILABLE;
+    return entry == replies_.end() || entry->second.reply.result() != result;
   });
+}
+
+bool Candidate::is_quorum_full() const {
+  return is_refused(pb::LeaseReply::RESULT_DISK_UNAVAILABLE);
 }
 
 std::string Candidate::describe_replies() const {

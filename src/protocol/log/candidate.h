@@ -49,6 +49,8 @@ class Candidate {
   [[nodiscard]] std::string describe_replies() const;
   // True if so many replicas have refused for their disks that the others are no quorum.
   [[nodiscard]] bool is_quorum_full() const;
+  // True if every quorum has a replica whose last reply was `result`.
+  [[nodiscard]] bool is_refused(pb::LeaseReply::Result result) const;
 
  private:
   struct Reply {

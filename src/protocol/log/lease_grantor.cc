@@ -6,6 +6,17 @@
 #include "log/sessions.h"
 
 namespace vmesh::log {
+namespace {
+
+// True if the channel of the frame log `records` is on air, or its publisher may be reconnecting.
+bool expects_publisher(const Context& context, const RecordLog& records) {
+  const pb::FrameState& state = records.get_state(records.get_tail().index).frames();
+  const std::chrono::milliseconds end_age(context.get_unix_time_ms() - state.end().unix_time_ms());
+  return state.open() || state.timeout_epoch() != 0 ||
+         (state.has_end() && end_age < context.get_settings().session_timeout);
+}
+
+}  // namespace
 
 pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
                                                        const pb::LeaseRequest& request,
@@ -63,7 +74,11 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
       return reply;
     }
   }
-  reply.set_result(check_eligibility(source, request, records));
+  const bool is_refused = (context_.refuses_broadcasts() || request.is_saturated()) &&
+                          request.has_claim() && request.epoch() == 0 &&
+                          !expects_publisher(context_, records);
+  reply.set_result(is_refused ? pb::LeaseReply::RESULT_SATURATED
+                              : check_eligibility(source, request, records));
   if (reply.result() != pb::LeaseReply::RESULT_AVAILABLE) return reply;
 
   const Epoch epoch = get_requested_epoch(request, records);

@@ -69,7 +69,10 @@ bool MovePolicy::should_leave_link(Duration alternative_delay) const {
       network_lag_ < context_.get_settings().lease_duration / 2) {
     return false;
   }
-  return is_measurably_lower(context_, std::max(alternative_delay, get_best_link_delay()),
+  // A protocol thread that is late also sends and acknowledges packets late.
+  const Duration uncertainty = get_quorum_processing_delay(context_, get_voters());
+  return is_measurably_lower(context_,
+                             std::max({alternative_delay, get_best_link_delay(), uncertainty}),
                              get_quorum_delay(context_, get_voters(), get_session_delay));
 }
 

@@ -24,6 +24,16 @@ constexpr Duration kSuspensionTimeout = 100ms;
 // A lease outlasts the start of a joint phase, which may lack a quorum until the new member votes.
 constexpr Duration kJointExtension = 1s;
 constexpr int kMaxEpochChangeCount = 8;
+constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;  // The default period of a CPU quota.
+constexpr Duration kMaxOverloadBatchDuration = 300ms;
+
+// Most CPU time is spent per message, so nodes that lack it get fewer and larger ones.
+Duration get_overload_batch_duration(const Context& context, const pb::Membership& membership) {
+  if (context.is_saturated()) return kMaxOverloadBatchDuration;
+  const Duration excess_delay =
+      get_quorum_processing_delay(context, membership) - kMaxUnbatchedProcessingDelay;
+  return std::clamp(4 * excess_delay, {}, kMaxOverloadBatchDuration);
+}
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
 
@@ -101,6 +111,10 @@ pb::Message Writer::create_append(const Replica& replica) const {
 
 void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time) {
   state_ = record.state();
+  if (record.has_frame() && state_.frames().segment_frame_count() != 0) {
+    deadline = std::max(
+        deadline, context_.get_time() + get_overload_batch_duration(context_, get_membership()));
+  }
   batch_bytes_ += get_record_size(record);
   batch_.push_back(std::move(record));
   batch_deadline_ = std::min(batch_deadline_, deadline);
@@ -241,7 +255,8 @@ void Writer::handle_tick() {
     return release(pb::CAUSE_LEASE_EXPIRED);
   }
   if (now >= batch_deadline_) send_batch();
-  if (get_stall_duration() >= context_.get_settings().heartbeat_interval ||
+  const Duration commit_wait = uncommitted_.empty() ? Duration::zero() : now - progress_time_;
+  if (commit_wait >= context_.get_settings().heartbeat_interval ||
       renewal_age >= lease_duration / 4) {
     request_busy_tick(context_);
   }
@@ -250,13 +265,11 @@ void Writer::handle_tick() {
   const pb::Heartbeat::Lease lease = create_lease();
   for (auto& [node_id, replica] : replicas_) {
     context_.get_liveness_sessions().renew_lease(node_id, lease, is_overdue);
-    if (!replica.needs_retransmission &&
-        get_stall_duration() < context_.get_settings().heartbeat_interval) {
+    if (!replica.needs_retransmission && commit_wait < context_.get_settings().heartbeat_interval) {
       continue;
     }
     const Duration retry_interval = get_retry_interval(context_, node_id);
-    const bool waiting =
-        get_stall_duration() >= retry_interval && get_synced_index(node_id) < tail_.index;
+    const bool waiting = commit_wait >= retry_interval && get_synced_index(node_id) < tail_.index;
     if ((!replica.needs_retransmission && !waiting) ||
         !replica.retry_throttle.try_acquire(now, retry_interval)) {
       continue;
@@ -327,7 +340,12 @@ const pb::LogState* Writer::find_committed_state() const {
 bool Writer::has_capacity() const { return uncommitted_bytes_ < kMaxUncommittedBytes; }
 
 Duration Writer::get_stall_duration() const {
-  return uncommitted_.empty() ? Duration::zero() : context_.get_time() - progress_time_;
+  if (uncommitted_.empty()) return {};
+  const Duration wait = context_.get_time() - progress_time_;
+  if (wait <= context_.get_settings().lease_duration) return wait;
+  // A wait for protocol threads is no stall, and a reconnection would only lengthen it.
+  return std::max(context_.get_settings().lease_duration,
+                  wait - get_quorum_processing_delay(context_, get_membership()));
 }
 
 bool Writer::is_quorum_full() const {

@@ -59,7 +59,8 @@ class Writer {
   [[nodiscard]] bool is_all_committed() const { return batch_.empty() && uncommitted_.empty(); }
   // False while so much is uncommitted that the owner should wait.
   [[nodiscard]] bool has_capacity() const;
-  // How long the oldest uncommitted record has waited since the last commit.
+  // How long the oldest uncommitted record has waited since the last commit. Beyond a lease
+  // duration, this omits the processing delay.
   [[nodiscard]] Duration get_stall_duration() const;
   // How long ago the oldest uncommitted record was sent.
   [[nodiscard]] Duration get_commit_lag() const;

@@ -1,5 +1,7 @@
 #include "runtime/context.h"
 
+#include <fmt/core.h>
+
 #include "core/channel.h"
 
 namespace vmesh {
@@ -26,6 +28,16 @@ LinkEstimate Context::get_link(const NodeId& peer) const {
           .round_trip_variation = {},
           .processing_delay = link.processing_delay,
           .last_ack_time = now_};
+}
+
+void Context::update_saturation() {
+  const Duration delay = get_link(get_node_id()).processing_delay;
+  const bool was_saturated = is_saturated();
+  saturation_detector_.add_sample(delay, now_);
+  if (is_saturated() == was_saturated) return;
+  report({.severity = was_saturated ? Severity::kInfo : Severity::kWarning,
+          .name = was_saturated ? "cpu_saturation_ended" : "cpu_saturated",
+          .detail = fmt::format("processing_delay_ms={}", delay / 1ms)});
 }
 
 void Context::record_handshake(const NodeId& peer) {

@@ -14,6 +14,7 @@
 #include "runtime/effects.h"
 #include "runtime/link_estimate.h"
 #include "runtime/liveness_sessions.h"
+#include "runtime/saturation_detector.h"
 #include "runtime/statistics.h"
 
 namespace vmesh {
@@ -59,6 +60,14 @@ class Context {
   // silent.
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
 
+  // Call at each tick.
+  void update_saturation();
+  // True while the protocol thread lacks CPU time. The node then sheds work, and refuses joins.
+  [[nodiscard]] bool is_saturated() const { return saturation_detector_.is_saturated(); }
+  // `value` is true while renditions are paused because the protocol thread lacked CPU time.
+  void set_shedding(bool value) { is_shedding_ = value; }
+  [[nodiscard]] bool refuses_broadcasts() const { return is_saturated() || is_shedding_; }
+
   void record_handshake(const NodeId& peer);
   // True shortly after record_handshake. The peer's host is then reachable, but a reply may wait
   // for a handshake in each direction, so silence is no sign of a failure.
@@ -94,6 +103,8 @@ class Context {
     return LinkEstimate{.last_ack_time = now_};
   };
   bool is_stopping_ = false;
+  SaturationDetector saturation_detector_;
+  bool is_shedding_ = false;
   LivenessSessions liveness_sessions_{*this};
   Statistics statistics_;
   std::vector<Effect> effects_;

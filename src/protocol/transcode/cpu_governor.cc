@@ -25,17 +25,28 @@ constexpr Duration kSpeedWindow = 2s;  // One segment.
 // Leaves time to work off a backlog.
 constexpr double kMeasuredUtilization = 0.8;
 constexpr double kResumeUtilization = 0.95;
+constexpr Duration kMaxProcessingDelay = 100ms;  // The default period of a CPU quota.
+// A node that shed load for its protocol thread seems idle until it has resumed that load.
+constexpr Duration kRecoveryDuration = 2 * kMeasurementLifetime;
 constexpr int kMaxOfferedRenditionCount = 8;  // Fits a datagram.
+
+bool is_protocol_thread_late(const Context& context) {
+  return context.get_link(context.get_node_id()).processing_delay > kMaxProcessingDelay;
+}
 
 }  // namespace
 
 bool CpuGovernor::is_starved() const {
-  return context_.get_time() - starvation_time_ < kMeasurementLifetime;
+  // Around a saturation, encoders also wait for the protocol thread, which says little about them.
+  const bool was_waiting = starvation_time_ - saturation_time_ < kRecoveryDuration;
+  return context_.get_time() - starvation_time_ <
+         (was_waiting ? kSpeedWindow : kMeasurementLifetime);
 }
 
 pb::CoreOffer CpuGovernor::create_offer() const {
-  const bool has_backlog = context_.get_link(context_.get_node_id()).processing_delay >
-                           context_.get_settings().heartbeat_interval;
+  const bool has_backlog = context_.get_time() - saturation_time_ < kRecoveryDuration ||
+                           context_.get_link(context_.get_node_id()).processing_delay >
+                               context_.get_settings().heartbeat_interval;
   pb::CoreOffer offer;
   const double spare_cores = get_admission_limit() - get_load();
   offer.set_spare_cores(has_backlog ? std::min(spare_cores, 0.0) : spare_cores);
@@ -95,11 +106,33 @@ std::vector<LogId> CpuGovernor::rank_primaries() const {
 }
 
 void CpuGovernor::handle_tick() {
+  context_.update_saturation();
   if (!sample_throttle_.try_acquire(context_.get_time(), kSampleInterval)) return;
   assign_decoder_costs();
   measure_capacity();
+  if (context_.is_saturated()) {
+    saturation_time_ = context_.get_time();
+    pause_top_rendition();
+  }
   shed_load();
   restore_load();
+  update_shedding();
+}
+
+// The paused renditions get free CPU time before a new broadcast does.
+void CpuGovernor::update_shedding() {
+  const MonotonicTime now = context_.get_time();
+  const bool has_paused_rendition = std::ranges::any_of(transcoders_, [](const auto& entry) {
+    const Primary* primary = entry.second.find_primary();
+    return primary != nullptr && primary->is_on_air() && !primary->is_running() &&
+           !primary->has_failed();
+  });
+  if (has_paused_rendition && now - saturation_time_ < kRecoveryDuration) {
+    shedding_time_ = now;
+    if (is_protocol_thread_late(context_)) saturation_time_ = now;
+  }
+  // A resumed rendition takes a segment to show its load.
+  context_.set_shedding(now - shedding_time_ < kSpeedWindow);
 }
 
 // A channel's lowest running rendition, which is shed last, pays for the decoder.
@@ -158,6 +191,7 @@ void CpuGovernor::measure_capacity() {
   if (cores < get_load()) {
     measured_cores_ = cores;
     starvation_time_ = now;
+    if (is_protocol_thread_late(context_)) saturation_time_ = now;
     const double thread_cores = std::min(1.0, context_.get_settings().self.cores());
     were_encoders_idle_ =
         get_rate(&Work::run_time, kStarvationTime) < kMeasuredUtilization * thread_cores;
@@ -171,6 +205,25 @@ bool CpuGovernor::request_handover(Transcoder& transcoder) {
   // A move spares the rendition a pause.
   return primary.get_move_policy().is_worth_moving(kPauseBacklog) &&
          transcoder.request_handover(primary.get_required_cores() / kMeasuredUtilization);
+}
+
+void CpuGovernor::pause_rendition(LogId log_id, std::string cause) {
+  Primary& primary = *transcoders_.at(log_id).find_primary();
+  context_.report({.severity = Severity::kWarning,
+                   .name = "rendition_paused",
+                   .log_id = log_id,
+                   .epoch = primary.get_writer().get_epoch(),
+                   .detail = std::move(cause)});
+  primary.pause();
+}
+
+// The protocol thread's time per rendition is unknown, so each sample pauses one.
+void CpuGovernor::pause_top_rendition() {
+  for (const LogId log_id : rank_primaries()) {
+    const Primary& primary = *transcoders_.at(log_id).find_primary();
+    if (is_pausable(log_id) && primary.is_running() && !primary.is_pausing() && primary.is_on_air())
+      return pause_rendition(log_id, "the protocol thread is saturated");
+  }
 }
 
 void CpuGovernor::shed_load() {
@@ -192,27 +245,29 @@ void CpuGovernor::shed_load() {
     if (get_load() - leaving_cores <= context_.get_settings().self.cores() &&
         max_backlog_ < kPauseBacklog)
       continue;
-    context_.report({.severity = Severity::kWarning,
-                     .name = "rendition_paused",
-                     .log_id = log_id,
-                     .epoch = primary.get_writer().get_epoch(),
-                     .detail = fmt::format("load={:.3g} cores, expected at most capacity={:.3g}",
-                                           get_load(), get_capacity())});
-    primary.pause();
+    pause_rendition(log_id, fmt::format("load={:.3g} cores, expected at most capacity={:.3g}",
+                                        get_load(), get_capacity()));
     if (primary.is_pausing()) leaving_cores += primary.get_load();
   }
 }
 
 void CpuGovernor::restore_load() {
+  // After a saturation, renditions return one at a time, while the protocol thread keeps up.
+  const bool was_saturated = context_.get_time() - saturation_time_ < kProbationTime;
+  bool may_resume =
+      !was_saturated || (!context_.is_saturated() && !is_protocol_thread_late(context_));
   const std::vector<LogId> log_ids = rank_primaries();
   for (const LogId& log_id : boost::adaptors::reverse(log_ids)) {
     Transcoder& transcoder = transcoders_.at(log_id);
     Primary& primary = *transcoder.find_primary();
     if (primary.is_running() || primary.has_failed()) continue;
-    if (!is_pausable(log_id) ||
-        get_load() + primary.get_load() <= kResumeUtilization * get_admission_limit()) {
+    if (!is_pausable(log_id)) {
       primary.resume();
-    } else {
+    } else if (get_load() + primary.get_load() <= kResumeUtilization * get_admission_limit()) {
+      if (!may_resume) continue;
+      primary.resume();
+      may_resume = !was_saturated;
+    } else if (!context_.is_saturated()) {
       request_handover(transcoder);
     }
   }

@@ -52,8 +52,11 @@ class CpuGovernor {
   [[nodiscard]] std::vector<LogId> rank_primaries() const;
   void assign_decoder_costs();
   void measure_capacity();
+  void pause_rendition(LogId log_id, std::string cause);
+  void pause_top_rendition();
   void shed_load();
   void restore_load();
+  void update_shedding();
   // Returns true if a standby has been asked to take over.
   bool request_handover(Transcoder& transcoder);
 
@@ -67,6 +70,9 @@ class CpuGovernor {
   double measured_cores_ = 0;
   bool were_encoders_idle_ = false;  // At starvation_time_.
   MonotonicTime starvation_time_ = kDistantPast;
+  // When the protocol thread was last saturated, or late during a starvation or the pause after it.
+  MonotonicTime saturation_time_ = kDistantPast;
+  MonotonicTime shedding_time_ = kDistantPast;  // When a rendition was last paused for that.
 };
 
 }  // namespace vmesh::transcode

@@ -123,7 +123,8 @@ void TranscodeService::fill_report(pb::NodeReport& report) const {
     entry.set_paused(!primary->is_running());
     entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
   }
-  report.set_cpu_overloaded(governor_.is_starved() || governor_.get_spare_cores() < 0);
+  report.set_cpu_overloaded(context_.is_saturated() || governor_.is_starved() ||
+                            governor_.get_spare_cores() < 0);
 }
 
 }  // namespace vmesh::transcode
