@@ -1,0 +1,10 @@
+# Past a node's CPU, HTTPS joins time out instead of being refused
+
+**Open.** Known from `cpu_quota_surge --set surges.0.add=45000`. `tests/bugs/history/known_https_join_timeouts.py` shows it, as an expected failure.
+
+- **Trigger:** 150 HTTPS joins a second at a node that runs for a tenth of the time on one core.
+- **Got:** no response within 2 s for 1,381 of 1,500, in one run. **Control** (the same joins, no limit): 0 of 1,500.
+- **Cause:** a 503 needs a TLS handshake, which is most of a join's cost, so refusing frees almost nothing. The newest connections run first, and the rest wait.
+- **No fix was tried.** No HTTP error is possible above the handshake rate. Closing a connection that has waited for over a second would end the wait, but a player cannot tell that
+  from a failure, gets no `Retry-After`, and returns sooner.
+- `cpu_quota_cabinet_loss`, which misses P10 for the same reason and sometimes P3 and P9, was not run again: the host had over 30% steal time.
