@@ -1,19 +1,35 @@
 # A cluster on a saturated core almost stops
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/history/known_cpu_saturation.py` shows it, as an expected failure.
+**Partly fixed.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/history/known_cpu_saturation.py` still shows the rest, as an expected failure.
 
-- **Trigger:** 24 low-latency channels at 60 fps on six nodes that share one core.
-- **Expected:** shedding or refusals keep acknowledgements and the lowest rendition at most 4 s late.
-- **Got:** they were 33 and 27 s late, after about 30 s.
-- **Cause:** not examined. `CpuGovernor::shed_load` (`src/protocol/transcode/cpu_governor.cc`) sheds only encoder load.
-- **Runs:** 2 of 2.
-- **Control:** no lag with 2 channels.
+**How it showed.** With 24 low-latency channels at 60 fps on six nodes that share one core, acknowledgements and the lowest rendition were 33 and 27 s late after 30 s. Nothing was refused.
 
-## An attempt that was not tested enough to include
+**Cause.** The protocol threads took 70 to 80% of the core, and nothing reacted to their backlog: `CpuGovernor` measured only encoders, and `CpuLimiter` only viewers.
+The commit timeout then disconnected publishers, and their reconnections and repeated subscriptions added load.
 
-The protocol threads took about 80% of the core. The attempt batched frames for up to 300 ms under a processing delay. After 3 s above 200 ms, a node refused joins and new broadcasts, and paused top renditions.
+**Fix.** See [CPU overload](../src/protocol/log/README.md#cpu-overload). Frames are batched, the inbox gets longer time slices, and the commit timeout omits the processing delay.
+A saturated node pauses top renditions, and refuses joins and new broadcasts.
 
-- With 24 channels, acknowledgements were at most 1.5 s late in two runs, against 17.7 s. One lease still moved in the last run.
-- With 44 or 56 channels that start together, the cluster still collapsed, because all are admitted before any measurement. Ending the newest sessions was not tried.
-- In `vmesh-sim --cpu-quota --seeds 1..150`, one seed failed (98, P15) instead of five. The processing delay omits the wait of messages that are still in the inbox; the `no_progress` moves ended once it counted them.
-- **Wrong guess:** that the primaries were suspended by `Writer::get_status`. Changing that fixed none of those moves.
+Single runs, on a core with 32 to 40% steal time, which carried about 16 such channels:
+
+| Load | Result |
+| --- | --- |
+| 24 channels at once, without batches, time slices and the commit timeout | The median acknowledgement was 26 s late after 28 s, and 10 sessions timed out |
+| 24 channels at once, three runs | The median was 1 to 3 s late, and the worst 2 to 14 s. No session timed out, and no transcoder moved. In the run that then got four cores, every top rendition was back within 15 s |
+| One more channel each second | `overloaded` from the 17th on, with acknowledgements at most 1.5 s late. After 13 s, five waiting publishers were admitted together, and the worst was then 13 s late |
+
+After that last run, the refusal was extended to 2 s past the return of the paused renditions.
+
+**Still open.** Broadcasts that start together are all admitted, before any measurement. If their sources and lowest renditions alone exceed the CPU, playlists lag or answer 503, and some leases move.
+Only ending sessions would help then. That was not tried: their publishers resume, and a resumed session must not be refused. The profile is flat, so there is no single cost to remove.
+
+**Failed attempts.**
+
+- Refusing broadcasts only after 3 s above 200 ms admitted 27 channels: batches and pauses kept the delay lower until nothing was left to shed. Paused renditions now refuse them too.
+- Refusing a join before asking other nodes was dropped, since one saturated node would have turned away viewers that others could serve.
+
+**Tests.** `tests/transcode/cpu_saturation_test.cc`. Six cluster tests at a time on four cores with 40% steal time caused no saturation.
+
+**Cost.** Above a processing delay of 100 ms, acknowledgements and parts are up to 300 ms later. A publisher's failure to commit is noticed later by that delay.
+
+**Not examined again.** `cpu_overload` missed its delay limit (505 to 755 ms against 500), and `small_disks` at 0.15 cores and `cluster_power_loss` on three cores stalled. They need a host without steal time.

@@ -45,8 +45,7 @@ In those six runs, no lease moved for `degraded_link` or `no_progress`, two expi
 
 ## Open defects
 
-**The simulator.** `vmesh-sim --seeds 1..120 --cpu-quota` fails [four seeds](cpu-overload.md#forgetting-the-capacity-made-leases-circulate). In 9 and 19 a lease moves for `no_progress`, in 110 one expires, and in 70 service
-is not whole after 15 s. `CpuQuotaSeedTest` runs only seeds 1 to 4.
+**The simulator.** Four of 120 `--cpu-quota` seeds failed. They are [fixed](bug-known-simulator-seeds.md).
 
 **Cabinet losses near CPU saturation.** Base ran `reference_network` at 0.7 cores per node under `taskset -c 4-7`. In 20 losses, three takeovers overloaded their node and caused a second move (P17),
 and P15 was violated twice. Failover p99 was 830 ms. The moves of uninvolved renditions that twelve VMs had shown did not appear.

@@ -69,7 +69,6 @@ TEST_P(CpuQuotaSeedTest, KeepsLeasesAndRecoversWhenEveryNodeLacksCpuTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, CpuQuotaSeedTest, testing::Range<std::uint64_t>(1, 5));
-INSTANTIATE_TEST_SUITE_P(RegressionSeed, CpuQuotaSeedTest, testing::Values(9, 19, 98, 110, 120));
 
 class SecondFailureSeedTest : public testing::TestWithParam<std::uint64_t> {};
 

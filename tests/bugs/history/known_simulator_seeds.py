@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""P15, P18, P19: simulator seeds that violate a liveness promise. The control runs seed 1."""
+"""P15, P18, P19: simulator seeds that violated a liveness promise. The control runs seed 1."""
 
 import subprocess
 import sys
 from pathlib import Path
 
 FAILING_SEEDS = {
-    "--cpu-quota": (9, 19, 110, 120),
+    "--cpu-quota": (9, 19, 98, 110, 120),
     "--maintenance": (539608,),
     "": (561081,),
 }
