@@ -16,11 +16,9 @@ Single runs, on a core with 32 to 40% steal time, which carried about 16 such ch
 | --- | --- |
 | 24 channels at once, without batches, time slices and the commit timeout | The median acknowledgement was 26 s late after 28 s, and 10 sessions timed out |
 | 24 channels at once, three runs | The median was 1 to 3 s late, and the worst 2 to 14 s. No session timed out, and no transcoder moved. In the run that then got four cores, every top rendition was back within 15 s |
-| One more channel each second | `overloaded` from the 17th on, with acknowledgements at most 1.5 s late. After 13 s, five waiting publishers were admitted together, and the worst was then 13 s late |
+| One more channel each second | `overloaded` from the 17th on, with acknowledgements under 1 s late for 10 s. Eight of the retrying publishers were still admitted, four of them together, and the worst was then 9 s late. No transcoder moved |
 
-After that last run, the refusal was extended to 2 s past the return of the paused renditions.
-
-**Still open.** Broadcasts that start together are all admitted, before any measurement. If their sources and lowest renditions alone exceed the CPU, playlists lag or answer 503, and some leases move.
+**Still open.** Broadcasts that start together are all admitted, before any measurement. So are refused ones that retry together, once a quorum has no paused rendition. If their sources and lowest renditions alone exceed the CPU, playlists lag or answer 503, and some leases move.
 Only ending sessions would help then. That was not tried: their publishers resume, and a resumed session must not be refused. The profile is flat, so there is no single cost to remove.
 
 **Failed attempts.**

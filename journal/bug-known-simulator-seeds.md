@@ -16,4 +16,4 @@ Nodes also [shed and batch](bug-known-cpu-saturation.md) now.
 
 **Test.** `tests/bugs/history/known_simulator_seeds.py`, in `regressions.txt`. Its seeds 561081 and `--maintenance` 539608 pass too, but their causes were not examined, and any change of timing alters a run.
 
-**Margin.** The slowest recoveries take over 14 of the 15 s, with only 25% more CPU than the load needs. Other seeds may still miss P15.
+**Margin.** The slowest recoveries take over 14 of the 15 s, with only 25% more CPU than the load needs. The overloads of 130 new seeds, 201 to 330, broke no promise, but others may.
