@@ -4,7 +4,7 @@ Known from earlier runs; a model that tested the known limits reproduced it. Aft
 
 **Cause.** The limit was one constant for any retention, and each session stored its parameter sets again.
 
-**Fix.** A span whose format equals the previous one's stores an empty `config`, and gets the full one when it becomes the first. The limit rises with the retention, up to 256 KiB, which holds a day in which every duration differs.
+**Fix.** A span whose format equals the previous one's stores an empty `config`, and gets the full one when it becomes the first. The limit is 16 KiB plus 3 bytes for each listed second, so every duration may differ.
 Stored histories of 0.3.0 have no empty `config`, and read as before.
 
 **Tests.** `RewindPlaylistTest.ListsEveryRetainedSegmentOfIrregularDurations` and two cases of `SegmentHistoryTest` failed before the fix. The first replaces a test that asserted the old limit; the new bound is asserted too.
@@ -12,4 +12,7 @@ Stored histories of 0.3.0 have no empty `config`, and read as before.
 
 **Cost.** Every notice carries the history: by calculation, 173 kB for a day at a variable frame rate, or 0.7 Mbit/s for each subscriber. Regular channels are unchanged.
 
-**Remains.** A limit must bound crafted input. With a retention of a day, about 8,000 sessions reach it.
+**Remains.** A limit must bound crafted input. About 500 sessions, plus one every 10 s, reach it.
+
+**A wrong first fix.** The limit first rose with the retention, to 256 KiB. A model that tested it changed the format at every frame, and so made a segment, and a notice of that size, 40 times a second: replicas took up to 1,460 MiB,
+and another channel's playlist 2.5 s. The listed duration, unlike the retention, has to be earned in real time. `ingest/format_changes_exhaust_memory` shows it, and `SegmentHistoryTest` bounds the size.

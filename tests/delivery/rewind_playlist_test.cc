@@ -172,7 +172,7 @@ TEST(SegmentHistoryTest, RepeatedConfigurationIsStoredOnceAndSurvivesTrimming) {
   EXPECT_EQ(history[0].config().SerializeAsString(), media_config.SerializeAsString());
 }
 
-TEST(SegmentHistoryTest, HoldsADayOfIrregularDurationsAndBoundsCraftedInput) {
+TEST(SegmentHistoryTest, HoldsADayOfIrregularDurations) {
   log::History history;
   pb::HistorySpan& span = *history.Add();
   for (int index = 0; index < 43'200; ++index) {
@@ -181,18 +181,20 @@ TEST(SegmentHistoryTest, HoldsADayOfIrregularDurationsAndBoundsCraftedInput) {
   }
   log::trim_history(history, 24h);
   EXPECT_EQ(history[0].sequence(), 0);
+}
 
-  for (int index = 0; index < 1000; ++index) {
-    pb::SegmentInfo info;
-    info.mutable_media()->mutable_config()->mutable_video()->set_avc_decoder_configuration(
-        std::to_string(index) + std::string(1000, 'x'));
-    log::append_to_history(history, info);
-  }
-  history.DeleteSubrange(0, 1);
-  for (const auto& [retention, byte_count] :
-       {std::pair(24h, 256 << 10), std::pair(1h, 128 << 10)}) {
-    log::trim_history(history, retention);
-    EXPECT_LE(history.size() * 1000, byte_count);
+TEST(SegmentHistoryTest, FormatChangesOfShortSegmentsStayNear16KiBAtAnyRetention) {
+  for (const Duration retention : {600s, 86'400s}) {
+    pb::LiveEdge live_edge;
+    for (int index = 0; index < 1000; ++index) {
+      pb::SegmentInfo info;
+      info.set_duration_us(25'000);
+      info.mutable_media()->mutable_config()->mutable_video()->set_avc_decoder_configuration(
+          std::to_string(index) + std::string(100, 'x'));
+      log::append_to_history(*live_edge.mutable_history(), info);
+      log::trim_history(*live_edge.mutable_history(), retention);
+    }
+    EXPECT_LE(live_edge.ByteSizeLong(), 17 << 10);
   }
 }
 

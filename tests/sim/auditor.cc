@@ -215,6 +215,7 @@ LogId Auditor::get_log_id(const RenditionKey& key) const {
 
 const pb::ChannelConfig* Auditor::find_channel(ChannelId channel_id) const {
   for (const auto& [name, config] : cluster_->get_channels()) {
+    if (config.deleted()) continue;
     if (config.id() == channel_id) return &config;
     for (const pb::Merge& merge : config.merges()) {
       if (get_merge_archive_id(config, merge) == channel_id) return &config;

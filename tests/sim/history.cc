@@ -68,6 +68,14 @@ void History::record_lost_suffix(const std::string& channel) {
   std::erase_if(gop_keys_, [&](const auto& entry) { return entry.first.first == channel; });
 }
 
+void History::record_deletion(const std::string& channel) {
+  deleted_channels_.insert(channel);
+  for (auto& [key, rendition] : renditions_) {
+    if (key.channel != channel) continue;
+    for (auto& [sequence, segment] : rendition.segments) segment.retention_deadline = kDistantPast;
+  }
+}
+
 void History::record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count) {
   SessionHistory& session = sessions_.at(session_id);
   require(frame_count <= session.payloads.size(), "P21",
@@ -111,6 +119,7 @@ MediaId History::get_next_listed_part(const RenditionKey& key) const {
 void History::record_response(const ViewerRequest& request, MonotonicTime request_time,
                               Sequence listed_sequence, const ViewerResponse& response) {
   require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
+  if (deleted_channels_.contains(request.channel)) return;
   const RenditionKey key{request.channel, request.rendition};
   if (request.kind == ViewerRequest::Kind::kSegment && response.status == 503 &&
       renditions_.contains(key)) {
@@ -245,9 +254,10 @@ void History::record_segment(const RenditionKey& key, Sequence sequence, const s
           format_segment(key, sequence), segment.parsed.sequence);
   require(oracle_.is_segment_saved(key, sequence, body), "P2",
           "{} was served or archived before two cabinets synced it", format_segment(key, sequence));
-  require(sequence > 0 || segment.parsed.initial_state ==
-                              codec::create_initial_state(key.channel, key.rendition),
-          "P6", "{} does not start from the initial state", format_segment(key, sequence));
+  require(
+      sequence > 0 || segment.parsed.initial_state ==
+                          codec::create_initial_state(key.channel, strip_generation(key.rendition)),
+      "P6", "{} does not start from the initial state", format_segment(key, sequence));
   check_frames(key, segment.parsed);
   if (scenario_.low_latency) renditions_[key].parts.record_segment(sequence, body);
   check_neighbors(key, sequence);

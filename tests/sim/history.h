@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -97,6 +98,8 @@ class History {
   // Faults have destroyed two copies of the newest records. The sessions and playlists so far may
   // therefore end early, but no URL may get a second body.
   void record_lost_suffix(const std::string& channel);
+  // The operator is about to delete `channel`, whose responses are no longer checked.
+  void record_deletion(const std::string& channel);
   void record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count);
   // Also discards the frames from `frame_count` on.
   void record_ready(std::uint64_t session_id, std::uint64_t frame_count);
@@ -126,6 +129,7 @@ class History {
   const DurabilityOracle& oracle_;
   std::map<std::uint64_t, SessionHistory> sessions_;
   std::map<RenditionKey, RenditionHistory> renditions_;
+  std::set<std::string> deleted_channels_;
   // The sequence and the frame count of each GOP, by session and first frame index.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::pair<Sequence, std::size_t>> gops_;
   // The inverse: the GOP of each channel and sequence.

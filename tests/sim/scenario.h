@@ -20,10 +20,11 @@ enum class Profile : std::uint8_t {
   kDoubleDiskLoss,
   kChaos,
   kSmallDisks,
-  kMaintenance,    // Only on request: no seed draws it.
-  kDegradedLink,   // The same.
-  kSecondFailure,  // The same.
-  kCpuQuota,       // The same.
+  kMaintenance,       // Only on request: no seed draws it.
+  kDegradedLink,      // The same.
+  kSecondFailure,     // The same.
+  kCpuQuota,          // The same.
+  kChannelLifecycle,  // The same.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "sim/channel_lifecycle.h"
 #include "sim/cpu_quota.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
@@ -71,11 +72,19 @@ class Simulation {
       case Profile::kCpuQuota:
         run_cpu_quota();
         break;
+      case Profile::kChannelLifecycle:
+        lifecycle_.end_broadcasts_with_faults();
+        wait_for_full_service();
+        break;
     }
     workload_.finish_sessions();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
+    if (scenario_.profile != Profile::kChannelLifecycle) return;
+    workload_.set_limits({});
+    lifecycle_.check_ended_playlists();
+    lifecycle_.check_deletion();
   }
 
   [[nodiscard]] const Cluster& get_cluster() const { return cluster_; }
@@ -107,7 +116,9 @@ class Simulation {
       return is_ready ? "" : "a process is not ready";
     });
     workload_.create_channels();
-    if (scenario_.profile == Profile::kChaos) return;  // Its faults also hit the first acquisition.
+    // Their faults also hit the first acquisition.
+    if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle)
+      return;
     wait_for_live_edge("startup", kStartupTimeout);
     workload_.set_limits(LivenessLimits{.acknowledgement_stall = 1s, .live_edge_stall = 2500ms});
     environment_.run_for(random_.draw_duration(0s, 4s));
@@ -374,6 +385,7 @@ class Simulation {
   Workload workload_;
   FaultInjector faults_;
   SecondFailure second_failure_{cluster_, auditor_, history_, workload_, faults_};
+  ChannelLifecycle lifecycle_{cluster_, history_, faults_};
   Maintenance maintenance_{cluster_, workload_};
 };
 
@@ -381,11 +393,12 @@ class Simulation {
 
 RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Environment environment(seed, options.trace_level);
-  const auto draw = options.runs_maintenance      ? draw_maintenance_scenario
-                    : options.runs_second_failure ? draw_second_failure_scenario
-                    : options.runs_degraded_link  ? draw_degraded_link_scenario
-                    : options.runs_cpu_quota      ? draw_cpu_quota_scenario
-                                                  : draw_scenario;
+  const auto draw = options.runs_maintenance         ? draw_maintenance_scenario
+                    : options.runs_second_failure    ? draw_second_failure_scenario
+                    : options.runs_degraded_link     ? draw_degraded_link_scenario
+                    : options.runs_cpu_quota         ? draw_cpu_quota_scenario
+                    : options.runs_channel_lifecycle ? draw_channel_lifecycle_scenario
+                                                     : draw_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
   scenario.loses_survivor = options.loses_survivor;

@@ -116,7 +116,7 @@ void Probe::reload_playlist(std::optional<Sequence> sequence) {
   client_.send_hedged_request(
       *node_, create_request(Kind::kPlaylist, key_, sequence), timeout,
       [this, sequence](NodeHost& node, const ViewerResponse& response) {
-        if (is_shed(response)) {
+        if (is_shed(response) || response.status == 410) {
           ++shed_count_;
           environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
           return true;

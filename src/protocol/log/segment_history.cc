@@ -78,11 +78,11 @@ void trim_history(History& history, Duration retention, Sequence floor) {
   }
   std::int64_t duration_us = 0;
   for (const pb::HistorySpan& span : history) duration_us += get_duration_us(span);
-  const std::size_t byte_limit = std::min<std::size_t>(
-      kMinHistoryByteLimit + retention / 1s * kHistoryBytesPerSecond, kMaxHistoryByteLimit);
   while (!history.empty()) {
     const std::int64_t first_duration_us = history[0].durations_us(0);
     const std::int64_t excess_us = duration_us - std::min(retention, kMaxHistoryDuration) / 1us;
+    const std::size_t byte_limit =
+        kMinHistoryByteLimit + duration_us / 1'000'000 * kHistoryBytesPerSecond;
     if (excess_us <= 0 && get_byte_count(history) <= byte_limit) return;
     const std::int64_t count = std::clamp<std::int64_t>(
         excess_us / std::max<std::int64_t>(first_duration_us, 1), 1, history[0].segment_counts(0));

@@ -16,10 +16,10 @@ using History = google::protobuf::RepeatedPtrField<pb::HistorySpan>;
 // Bounds the text of a playlist to about 1.2 MB.
 inline constexpr Duration kMaxHistoryDuration = std::chrono::hours(24);
 // Every notice carries the history. A session takes about 30 bytes, a new format 100, and each
-// change of the duration 4. The limit rises with the retention, and holds a day of such changes.
+// change of the duration 4. The limit rises with the listed duration, which a publisher cannot
+// raise faster than real time.
 inline constexpr std::size_t kMinHistoryByteLimit = 16 << 10;
-inline constexpr std::size_t kHistoryBytesPerSecond = 30;
-inline constexpr std::size_t kMaxHistoryByteLimit = 256 << 10;
+inline constexpr std::size_t kHistoryBytesPerSecond = 3;
 
 // Of LiveEdge.ended, which every notice carries too.
 inline constexpr int kMaxEndedCount = 32;

@@ -1,0 +1,134 @@
+#include "sim/channel_lifecycle.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace vmesh::sim {
+namespace {
+
+constexpr double kEndProbability = 0.4;
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kAttemptTimeout = 3s;
+constexpr Duration kResponseTimeout = 20s;
+constexpr Duration kDeletionTimeout = 60s;
+constexpr Duration kReloadInterval = 500ms;
+
+ViewerRequest create_playlist_request(const RenditionKey& key) {
+  return {
+      .kind = ViewerRequest::Kind::kPlaylist, .channel = key.channel, .rendition = key.rendition};
+}
+
+}  // namespace
+
+Scenario draw_channel_lifecycle_scenario(Random& random, Topology topology) {
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kChaos) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kChannelLifecycle;
+  return scenario;
+}
+
+void ChannelLifecycle::reload_open_playlists() {
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    if (rendition.end_sequence) continue;
+    client_.send_request(cluster_.select_random_node(), create_playlist_request(key), {});
+  }
+}
+
+void ChannelLifecycle::end_broadcasts_with_faults() {
+  environment_.schedule_periodically(kReloadInterval, [this] { reload_open_playlists(); });
+  const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
+  const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
+  while (environment_.get_time() < end_time) {
+    environment_.run_for(random_.draw_duration(0s, max_gap));
+    if (random_.draw_bool(kEndProbability)) {
+      send_request(RequestKind::kEndBroadcast, faults_.draw_channel().name(),
+                   [](const AdminResponse&) {});
+    } else {
+      faults_.inject_any_fault();
+    }
+  }
+  faults_.heal_all();
+}
+
+void ChannelLifecycle::check_ended_playlists() {
+  for (const std::string& channel : list_channels()) {
+    execute_request(RequestKind::kEndBroadcast, channel);
+  }
+  for (const auto& [key, rendition] : history_.get_renditions()) {
+    if (rendition.next_listed_sequence == 0) continue;
+    wait_for_response("PLAY-10", cluster_.select_random_node(), create_playlist_request(key),
+                      [](const ViewerResponse& response) {
+                        return response.status == 410 ||
+                               response.body->ends_with("#EXT-X-ENDLIST\n");
+                      });
+  }
+}
+
+void ChannelLifecycle::check_deletion() {
+  faults_.inject_local_fault(faults_.draw_target(), random_.draw_duration(0s, 16s));
+  environment_.run_for(random_.draw_duration(0s, 2s));
+  const std::vector<std::string> channels = list_channels();
+  for (const std::string& channel : channels) {
+    history_.record_deletion(channel);
+    execute_request(RequestKind::kDeleteChannel, channel);
+  }
+  environment_.run_for(random_.draw_duration(0s, 16s));
+  faults_.heal_all();
+  for (NodeHost* node : cluster_.get_nodes()) {
+    const auto& segments = node->get_disk().get_image().segments;
+    const bool is_empty = environment_.run_until(
+        [&] { return node->is_ready() && segments.empty(); }, kDeletionTimeout);
+    require(is_empty, "P22", "node={} has segment_count={} after the deletion of every channel",
+            node->get_id(), segments.size());
+    for (const std::string& channel : channels) {
+      wait_for_response("CLI-5", *node, create_playlist_request({channel, "source"}),
+                        [](const ViewerResponse& response) { return response.status == 404; });
+    }
+  }
+}
+
+void ChannelLifecycle::send_request(RequestKind kind, const std::string& channel,
+                                    const ControllerHost::ResponseCallback& callback) {
+  environment_.trace(TraceLevel::kEvents, "OPERATOR", "{} channel={}",
+                     kind == RequestKind::kEndBroadcast ? "ends" : "deletes", channel);
+  random_.draw_element(cluster_.get_cabinets())
+      .controller->send_request({.kind = kind, .channel = channel}, callback);
+}
+
+void ChannelLifecycle::execute_request(RequestKind kind, const std::string& channel) {
+  const auto last_response = std::make_shared<AdminResponse>();
+  // An attempt whose answer is late or lost may have deleted the channel.
+  const auto is_done = [&] {
+    return last_response->status == 200 ||
+           (last_response->status == 404 && kind == RequestKind::kDeleteChannel);
+  };
+  for (int attempt = 0; !is_done(); ++attempt) {
+    require(attempt < kMaxAttemptCount, "lifecycle", "channel={} got status={}: {}", channel,
+            last_response->status, last_response->json);
+    send_request(kind, channel,
+                 [last_response](const AdminResponse& response) { *last_response = response; });
+    std::ignore = environment_.run_until(is_done, kAttemptTimeout);
+  }
+}
+
+void ChannelLifecycle::wait_for_response(
+    const char* promise, NodeHost& node, const ViewerRequest& request,
+    const std::function<bool(const ViewerResponse&)>& is_expected) {
+  // Null once a response is accepted.
+  const auto last_body = std::make_shared<std::optional<std::string>>("no response");
+  client_.send_repeated_request(node, request, [=](NodeHost&, const ViewerResponse& response) {
+    *last_body = is_expected(response) ? std::nullopt : std::optional(*response.body);
+    return !*last_body;
+  });
+  const bool is_accepted = environment_.run_until([&] { return !*last_body; }, kResponseTimeout);
+  require(is_accepted, promise, "node={}, channel={}, rendition={}: {}", node.get_id(),
+          request.channel, request.rendition, last_body->value_or(""));
+}
+
+std::vector<std::string> ChannelLifecycle::list_channels() const {
+  std::vector<std::string> names;
+  for (const auto& [name, config] : cluster_.get_channels()) names.push_back(name);
+  return names;
+}
+
+}  // namespace vmesh::sim
