@@ -753,10 +753,10 @@ TEST(BackupPublisherTest, LateBackupContinuesAMainThatHasEnded) {
     cluster.run_event(10'400ms);
     cluster.send(main, ingest::kEnd);
     main.is_sending = false;
-    const Duration timeout = delay == 50 ? 3800ms : 3s;  // That backup completes the segment.
-    cluster.run_event(timeout);
-    EXPECT_GE(cluster.read_log().state.next_sequence(), 6);  // The main's last frames are saved.
-    cluster.run_event(10s - timeout);
+    cluster.run_event(delay * kFrameInterval + 1800ms);  // The backup completes the segment.
+    EXPECT_EQ(cluster.read_log().state.next_sequence(), 6);
+    EXPECT_TRUE(cluster.read_log().state.media().segment_starts_with_keyframe());
+    cluster.run_event(1s);
     cluster.expect_seamless_log(delay);
     EXPECT_EQ(cluster.get_last_reply(main).type, ingest::kEnd);
   }
@@ -798,6 +798,20 @@ TEST_F(BufferedSessionTest, BackupThatIs2SecondsLateSplitsNoSegment) {
   main.is_sending = false;
   run_event(3s);
   EXPECT_EQ(read_log().state.next_sequence(), 2);
+}
+
+TEST_F(BufferedSessionTest, LastSegmentEndsWithTheSessionIfALateBackupAddsNoFrame) {
+  Publisher& main = connect({"d"});
+  Publisher& backup = connect({.node = "y", .role = "backup", .delay = 100});
+  run_event(7s);
+  send(main, ingest::kEnd);
+  main.is_sending = false;
+  run_event(4s);
+  EXPECT_EQ(read_log().state.segment_frame_count(), 25);
+  send(backup, ingest::kEnd);
+  advance_time(1s);
+  EXPECT_FALSE(read_log().state.open());
+  EXPECT_EQ(read_log().state.next_sequence(), 4);
 }
 
 TEST_F(BufferedSessionTest, LateBackupThatConnectedRecentlyRepeatsNothing) {
@@ -921,6 +935,20 @@ TEST_F(TimedOutSessionTest, ClientContinuesAtTheNextFrame) {
 
 TEST_F(TimedOutSessionTest, NoSilenceReplacesTheAudioThatMayStillFollow) {
   EXPECT_FALSE(read_log().state.media().ends_audio());
+}
+
+TEST(LaggingAudioTest, SilenceEndsASessionWithoutAClientOrASegmentWithoutAudio) {
+  for (const bool is_closed : {false, true}) {
+    PublisherCluster cluster;
+    Publisher& client = cluster.connect({.node = "d", .role = ""});
+    cluster.run_event(2s);
+    client.has_audio = is_closed;
+    cluster.run_event(400ms);
+    if (is_closed) cluster.deliver_input("d", IngestClosed{client.connection_id});
+    cluster.advance_time(12s);
+    EXPECT_NE(cluster.read_log().state.timeout_epoch(), 0);
+    EXPECT_TRUE(cluster.read_log().state.media().ends_audio()) << is_closed;
+  }
 }
 
 TEST_F(TimedOutSessionTest, ClientDoesNotReplaceANewerPublisher) {

@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kMaxOpeningTimeout = 2400ms;
 constexpr Duration kReadyTimeout = 2s;
+constexpr Duration kAbandonTimeout = 1s;  // Ten KEEPALIVE intervals.
 // Of media. A session can end only after the frames in flight, which a node may read in real time.
 constexpr Duration kMaxUnacknowledgedDuration = 3s;
 constexpr Duration kRetryDelay = 20ms;
@@ -126,6 +127,12 @@ class Broadcaster {
       if (connection.is_writable() && next_index_ && !is_end_sent_) {
         deadline = std::min(deadline, get_due_time(*next_index_));
       }
+      if (!next_index_ && config_.is_sender_gone) {
+        // A stalled node would read the HELLO later, and replace the sender's next session.
+        if (MonotonicClock::now() >= answer_time + kAbandonTimeout && config_.is_sender_gone())
+          throw Error("unavailable", "the sender closed before the node answered its HELLO");
+        deadline = std::min(deadline, MonotonicClock::now() + kRetryDelay);
+      }
       if (const auto message = connection.receive_message(deadline)) {
         record_answer();
         if (!std::exchange(has_message, true)) {
@@ -159,10 +166,13 @@ class Broadcaster {
 
   [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
     if (config_.input == nullptr) return config_.get_send_time(index);
+    const MediaInput& input = *config_.input;
+    if (!resends_frames()) return index < input.get_frame_count() ? kDistantPast : MonotonicTime::max();
+    // A timeout makes transcoders output every picture, and B-frames cannot follow those.
     const bool is_due =
-        index < config_.input->get_frame_count() &&
-        (!resends_frames() || config_.input->get_duration(result_.acknowledged_count, index) <
-                                  kMaxUnacknowledgedDuration);
+        index < input.get_grouped_frame_count() &&
+        (!input.starts_group(index) ||
+         input.get_duration(result_.acknowledged_count, index) < kMaxUnacknowledgedDuration);
     return is_due ? kDistantPast : MonotonicTime::max();
   }
 

@@ -41,6 +41,8 @@ struct BroadcastConfig {
   std::function<bool()> should_stop = [] { return false; };
   // Needs `role`. True if `input` has ended because its sender became unreachable.
   std::function<bool()> is_input_interrupted = [] { return false; };
+  // Optional. True once the sender of `input` has disconnected, even if frames remain.
+  std::function<bool()> is_sender_gone;
   // Receives "ready", "disconnected" and "ended", each with a description.
   std::function<void(const std::string& event, const std::string& detail)> on_event;
 

@@ -43,6 +43,8 @@ void MediaInput::handle_message(net::FramedMessage message) {
     std::ignore = frame.ParseFromString(message.body);  // The node refuses a malformed one.
     start_times_.push_back(start_times_.back() +
                            Duration(1s) * frame.duration() / codec::kTicksPerSecond);
+    reorder_tracker_.add_frame(frame);
+    group_starts_.insert(reorder_tracker_.get_grouped_count());
     retained_size_ += message.body.size();
     frames_.push_back(std::move(message.body));
     return;
@@ -59,6 +61,7 @@ void MediaInput::release_frames(std::uint64_t end_index) {
     frames_.pop_front();
     start_times_.pop_front();
   }
+  group_starts_.erase(group_starts_.begin(), group_starts_.lower_bound(first_index_));
 }
 
 }  // namespace vmesh::client

@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "client/reorder_tracker.h"
 #include "core/error.h"
 #include "core/time.h"
 #include "encoding/media_process.h"
@@ -26,6 +28,13 @@ class MediaInput {
   [[nodiscard]] int get_descriptor() const;
 
   [[nodiscard]] std::uint64_t get_frame_count() const { return first_index_ + frames_.size(); }
+  // Excludes the frames of a group whose B-frames are still to be read.
+  [[nodiscard]] std::uint64_t get_grouped_frame_count() const {
+    return has_ended_ ? get_frame_count() : reorder_tracker_.get_grouped_count();
+  }
+  [[nodiscard]] bool starts_group(std::uint64_t index) const {
+    return group_starts_.contains(index);
+  }
   // Requires a frame that is read and not released.
   [[nodiscard]] const std::string& get_frame(std::uint64_t index) const {
     return frames_.at(index - first_index_);
@@ -50,6 +59,8 @@ class MediaInput {
   std::string buffer_ = std::string(std::size_t{64} << 10, '\0');
   std::deque<std::string> frames_;
   std::deque<Duration> start_times_{Duration::zero()};  // Of frames_, and of the next frame.
+  ReorderTracker reorder_tracker_;
+  std::set<std::uint64_t> group_starts_;  // Frame indexes from first_index_ on.
   std::uint64_t first_index_ = 0;
   std::size_t retained_size_ = 0;
   bool has_ended_ = false;

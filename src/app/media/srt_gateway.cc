@@ -125,6 +125,7 @@ class Publisher {
       client::MediaInput input({"--srt", "-"}, read_end.get_value());
       config_.input = &input;
       config_.is_input_interrupted = [this] { return is_interrupted_.load(); };
+      config_.is_sender_gone = [this] { return is_caller_gone(); };
       for (const auto& publisher : earlier_publishers) wait_for_closed_publisher(publisher);
       client::publish_session(config_);
     } catch (const Error& error) {
@@ -135,12 +136,12 @@ class Publisher {
     is_finished_ = true;
   }
 
+  [[nodiscard]] bool is_caller_gone() const { return srt_getsockstate(socket_) >= SRTS_BROKEN; }
+
   // This publisher's HELLO would replace a session whose last packets are in its latency buffer.
   void wait_for_closed_publisher(const std::weak_ptr<const Publisher>& publisher) const {
     const std::shared_ptr<const Publisher> other = publisher.lock();
-    if (!other || other->config_.channel != config_.channel ||
-        srt_getsockstate(other->socket_) < SRTS_BROKEN)
-      return;
+    if (!other || other->config_.channel != config_.channel || !other->is_caller_gone()) return;
     while (MonotonicClock::now() < other->end_deadline_.load() && !other->is_finished_)
       std::this_thread::sleep_for(2ms);
   }

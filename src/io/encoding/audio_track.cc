@@ -57,9 +57,12 @@ void AudioTrack::finish_fragment() {
   // Audio that reaches the last decoding time was only cut off together with the video.
   const std::int64_t min_end_time =
       std::min(to_samples(media_.frame_time()), video_end_time - to_samples(kMinHoleDuration));
-  if (!media_.config().has_audio() ||
-      (media_.ends_audio() && find_end_time().value_or(0) < min_end_time)) {
+  if (!media_.config().has_audio()) {
     add_silence(video_end_time);
+  } else if (media_.ends_audio() && find_end_time().value_or(0) < min_end_time) {
+    // If a timed-out session is continued after all, its late audio must not be dropped.
+    if (const auto end_time = find_end_time()) state_.set_audio_end_time(*end_time);
+    return add_silence(video_end_time);
   } else if (media_.frame_time() - state_.audio_arrival_time() > kMaxAudioLag) {
     add_silence(to_samples(media_.end_time() - kMaxAudioLag));
   }

@@ -12,8 +12,6 @@ constexpr Duration kStartTimeout = 3s;
 // A waiting publisher has this long to continue a session whose input has ended. One with the same
 // bitstream, which may be late, has session_timeout.
 constexpr Duration kHandoverTimeout = 1s;
-// The segment in progress then ends, so that it is listed within 4 s of END.
-constexpr Duration kOpenSegmentTimeout = 2500ms;
 // A late publisher that is silent for this long is not waited for.
 constexpr Duration kLateSilenceTimeout = 3s;
 // An offer delays the frames for a round trip, so frequent losses must not each cause one.
@@ -225,13 +223,6 @@ bool BufferedSession::try_hand_over() {
   if (!watcher_->has_quorum()) return true;
   if (!handover_start_time_) handover_start_time_ = get_context().get_time();
   if (!awaits_handover(*watcher_)) return false;
-  if (must_end_segment(writer.get_state().frames())) {
-    pb::Record record;
-    *record.mutable_state() = writer.get_state();
-    log::end_segment(*record.mutable_state()->mutable_frames());
-    writer.append(std::move(record));
-    watcher_.reset();
-  }
   if (writer.is_all_committed()) release();
   return true;
 }
@@ -241,12 +232,6 @@ bool BufferedSession::awaits_handover(const TailWatcher& watcher) {
   const Duration elapsed = get_context().get_time() - *handover_start_time_;
   if (elapsed < kHandoverTimeout && has_input_ended()) return watcher.has_waiting_publisher();
   return elapsed < get_context().get_settings().session_timeout && watcher.has_same_bitstream();
-}
-
-// Acknowledged frames are listed without waiting for a late publisher.
-bool BufferedSession::must_end_segment(const pb::FrameState& state) const {
-  return state.segment_frame_count() > 0 && handover_start_time_ &&
-         get_context().get_time() - *handover_start_time_ >= kOpenSegmentTimeout;
 }
 
 void BufferedSession::advance_watch(TailWatcher& watcher) {
@@ -286,8 +271,7 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   } else if (end_count_.value_or(end_count) < end_count) {
     abort_session(create_ended_error());
   } else if (is_own_session(state)) {
-    if (!state.open() || !awaits_handover(watcher) || must_end_segment(state))
-      return claim_log(watcher.get_tail());
+    if (!state.open() || !awaits_handover(watcher)) return claim_log(watcher.get_tail());
     contact_time_ = now;
   } else if (get_phase() == Phase::kStarting) {
     advance_start(watcher);

@@ -56,7 +56,6 @@ class BufferedSession : public Session {
   // Releases the log if a waiting publisher may continue it. Returns false once none will.
   [[nodiscard]] bool try_hand_over();
   [[nodiscard]] bool awaits_handover(const TailWatcher& watcher);
-  [[nodiscard]] bool must_end_segment(const pb::FrameState& state) const;
 
   void advance_watch(TailWatcher& watcher);
   void advance_start(const TailWatcher& watcher);

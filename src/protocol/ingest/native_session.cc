@@ -158,7 +158,10 @@ void NativeSession::advance_stream(const pb::FrameState& committed) {
     get_client().send_message(kEnd);
     return get_client().close();
   }
-  get_client().set_paused(!find_writer()->has_capacity() || !get_pacer().accepts_frame());
+  // A timeout inside a group of B-frames would misorder the transcoded pictures.
+  const bool is_in_group = find_writer()->get_state().frames().media().awaits_picture();
+  get_client().set_paused(!find_writer()->has_capacity() ||
+                          !get_pacer().accepts_frame(is_in_group));
   advance_drain(committed);
   if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded ||
       try_time_out(poll_session_expiry(find_writer()->get_state().frames())))

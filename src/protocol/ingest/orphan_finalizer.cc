@@ -35,8 +35,11 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
   if (ends_session && state.open()) {
     const pb::SessionEnd::Cause cause =
         state.has_disconnect_cause() ? state.disconnect_cause() : pb::SessionEnd::CAUSE_INGEST_LOST;
-    log::end_session(state, cause, get_context().get_unix_time_ms());
-    if (!is_merged && !state.has_takeover()) log::allow_continuation(state, grant.epoch);
+    if (is_merged || state.has_takeover()) {
+      log::end_session(state, cause, get_context().get_unix_time_ms());
+    } else {
+      log::time_out_session(state, cause, get_context().get_unix_time_ms(), grant.epoch);
+    }
   } else if (ends_session) {
     state.clear_timeout_epoch();  // After log::kContinuationTimeout.
   }

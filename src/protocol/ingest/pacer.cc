@@ -13,7 +13,8 @@ using std::chrono::milliseconds;
 
 // A publisher's clock may be this much faster than the node's without ever being delayed.
 constexpr double kMaxClockRate = 1.002;
-// Exceeds what one frame adds to a lead of kMaxLead.
+constexpr Duration kMaxGroupLead = 1s;
+// Exceeds what that and one frame add to a lead of kMaxLead.
 constexpr Duration kMaxOvershoot = 2 * std::chrono::seconds(kSegmentSeconds);
 // Small frames and audio packets cost more than their bytes. Counting each as this many bytes at
 // least limits their rates to about 2,000 and 12,000 a second.
@@ -81,10 +82,11 @@ void Pacer::add_input(Duration duration, std::size_t byte_count, std::size_t aud
       std::max(byte_count, kMinFrameByteCount + audio_packet_count * kMinAudioPacketByteCount));
 }
 
-bool Pacer::accepts_frame() {
+bool Pacer::accepts_frame(bool is_in_group) {
   apply_elapsed_time();
+  const Duration max_lead = is_in_group ? kMaxLead + kMaxGroupLead : kMaxLead;
   const Duration delay =
-      std::max(lead_ - kMaxLead, from_seconds((byte_count_ - kBurstBytes) / kMaxBytesPerSecond));
+      std::max(lead_ - max_lead, from_seconds((byte_count_ - kBurstBytes) / kMaxBytesPerSecond));
   if (delay <= Duration::zero()) return true;
   context_.request_tick(context_.get_time() + delay);
   return false;

@@ -28,7 +28,8 @@ class Pacer {
   void add_input(Duration duration, std::size_t byte_count, std::size_t audio_packet_count);
 
   // False while the connection must not be read. Requests a tick for the end of that time.
-  [[nodiscard]] bool accepts_frame();
+  // `is_in_group` permits a little more lead, for the B-frames of the last picture.
+  [[nodiscard]] bool accepts_frame(bool is_in_group = false);
 
  private:
   void apply_elapsed_time();

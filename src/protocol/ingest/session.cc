@@ -107,7 +107,9 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
   // Half an interval separates the deadline from the expected arrivals.
   const Duration max_delay = get_batch_duration(state, interval) - interval / 2;
-  writer.append(std::move(record), now + max_delay, now + interval);
+  // `vmesh publish` sends a group of B-frames at once, and an outage should not split it.
+  const bool is_in_group = hello_.role == Role::kNone && state.media().awaits_picture();
+  writer.append(std::move(record), now + max_delay, is_in_group ? now : now + interval);
 }
 
 // Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
@@ -136,10 +138,11 @@ void Session::append_end() {
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
   if (log::must_end_broadcast(get_config(), state)) {
     log::end_broadcast(get_config(), state, get_context().get_unix_time_ms());
+  } else if (phase_ == Phase::kStopped && hello_.role == Role::kNone) {
+    log::time_out_session(state, get_end_cause(), get_context().get_unix_time_ms(),
+                          find_writer()->get_epoch());
   } else {
     log::end_session(state, get_end_cause(), get_context().get_unix_time_ms());
-    if (phase_ == Phase::kStopped && hello_.role == Role::kNone)
-      log::allow_continuation(state, find_writer()->get_epoch());
   }
   find_writer()->append(std::move(record));
 }

@@ -67,9 +67,15 @@ void begin_broadcast(pb::FrameState& state) {
   if (state.has_media()) state.mutable_media()->clear_unix_time_offset_ms();
 }
 
-void allow_continuation(pb::FrameState& state, std::uint64_t epoch) {
+void time_out_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms,
+                      std::uint64_t epoch) {
+  // A client that closed its connection, and did not resume, has most likely exited.
+  const bool adds_silence = cause == pb::SessionEnd::CAUSE_DISCONNECTED ||
+                            cause == pb::SessionEnd::CAUSE_KEY_ROTATED ||
+                            state.media().segment_audio_packet_count() == 0;
+  end_session(state, cause, unix_time_ms);
   state.set_timeout_epoch(epoch);
-  if (state.has_media()) state.mutable_media()->clear_ends_audio();  // Late audio may still follow.
+  if (state.has_media()) state.mutable_media()->set_ends_audio(adds_silence);
 }
 
 bool can_continue_session(const pb::ChannelConfig& config, const pb::FrameState& state,

@@ -51,7 +51,9 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id);
 // Ends the session of `first_record`, an epoch-start record, and opens `session_id`.
 void begin_session(pb::Record& first_record, std::uint64_t session_id, std::uint32_t fps);
 
-// Lets the session that has just timed out in `epoch` be continued.
-void allow_continuation(pb::FrameState& state, std::uint64_t epoch);
+// Like end_session, in `epoch`, but the session can be continued. Its late audio would overlap
+// final silence, so that is added only if the segment has no audio or the client has disconnected.
+void time_out_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms,
+                      std::uint64_t epoch);
 
 }  // namespace vmesh::log
