@@ -351,6 +351,22 @@ TEST_F(BufferedSessionTest, ChannelEndWithoutTheIngestNodeTakesTheSessionTimeout
   EXPECT_TRUE(read_log().state.broadcast().ended());
 }
 
+TEST(ClosedSessionTest, ChannelEndWithoutTheIngestNodeRefusesNoNewPublisher) {
+  for (const std::string role : {"", "main", "backup"}) {
+    PublisherCluster cluster;
+    cluster.connect({"d"});
+    cluster.run_event(1s);
+    cluster.isolated_nodes = {"d"};
+    cluster.config.set_end_count(1);
+    cluster.publish_config();
+    cluster.advance_time(1s);
+    const Publisher& next = cluster.connect({.node = "y", .role = role, .session_id = 2});
+    cluster.advance_time(role == "backup" ? 10s : 1s);
+    EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady) << role;
+    EXPECT_TRUE(cluster.read_log().state.broadcast().ended()) << role;
+  }
+}
+
 TEST(ClosedSessionTest, LastEndNamesALostQuorum) {
   for (const char* role : {"", "main"}) {
     PublisherCluster cluster;

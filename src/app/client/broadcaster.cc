@@ -167,7 +167,8 @@ class Broadcaster {
   [[nodiscard]] MonotonicTime get_due_time(std::uint64_t index) const {
     if (config_.input == nullptr) return config_.get_send_time(index);
     const MediaInput& input = *config_.input;
-    if (!resends_frames()) return index < input.get_frame_count() ? kDistantPast : MonotonicTime::max();
+    if (!resends_frames())
+      return index < input.get_frame_count() ? kDistantPast : MonotonicTime::max();
     // A timeout makes transcoders output every picture, and B-frames cannot follow those.
     const bool is_due =
         index < input.get_grouped_frame_count() &&

@@ -291,14 +291,19 @@ Error BufferedSession::create_fenced_error() const {
 
 void BufferedSession::advance_start(const TailWatcher& watcher) {
   const pb::FrameState& state = watcher.get_tail().state().frames();
-  if (log::must_end_broadcast(get_config(), state)) return;  // This publisher begins the next one.
-  end_count_ = state.broadcast().end_count();
+  // This publisher begins the next broadcast. A main one's claim ends the wait for the last frames.
+  const bool is_ending = log::must_end_broadcast(get_config(), state);
+  if (is_ending && get_hello().role == Role::kBackup) {
+    contact_time_ = get_context().get_time();
+    return;
+  }
+  end_count_ = std::max(get_config().end_count(), state.broadcast().end_count());
   const bool is_backup_on_air =
       state.open() && state.takeover().is_backup() && !watcher.is_lease_vacant();
   const bool is_backup_due = state.open() && watcher.has_same_bitstream() &&
                              (watcher.is_lease_vacant() ||
                               watcher.is_silent_for(get_context().get_settings().lease_duration));
-  if (get_hello().role == Role::kBackup || is_backup_on_air || is_backup_due) {
+  if (get_hello().role == Role::kBackup || (!is_ending && (is_backup_on_air || is_backup_due))) {
     main_session_id_ = get_main_session_id(state);
     send_ready(0);
     return advance_wait(watcher);

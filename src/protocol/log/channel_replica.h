@@ -116,6 +116,7 @@ class ChannelReplica {
   Position tracked_tail_;  // Of the frame log, at the last track_session.
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
+  std::uint32_t claimed_end_count_ = 0;  // ChannelConfig.end_count at a new publisher's last claim.
   Throttle status_throttle_;
   bool is_idle_ = false;
   bool
