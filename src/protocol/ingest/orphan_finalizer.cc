@@ -26,8 +26,7 @@ pb::Record OrphanFinalizer::create_first_record(const log::Grant& grant) {
       is_session_open_at_merge(config, grant.tail.epoch(), grant.tail.state().frames());
   const bool ends_session = is_expired || is_merged;
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
-  if (log::must_end_broadcast(config, state) &&
-      (ends_session || !log::may_receive_frames(state, /*is_lease_released=*/true))) {
+  if (log::must_end_broadcast(config, state) && (ends_session || !log::may_receive_frames(state))) {
     log::end_broadcast(config, state, get_context().get_unix_time_ms());
     record.mutable_epoch_start()->set_cause(get_cause_name(pb::CAUSE_CHANNEL_ENDED));
     return record;

@@ -235,6 +235,9 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
   // Such a node receives the configuration, and then checks its publisher's key again.
   const bool has_old_key =
       message.config_version() < std::min(get_key_stamp(config_).second, config_.version());
+  if (body.lease_request().has_claim() && !body.lease_request().claim().has_max_tail() &&
+      !has_old_key)
+    claimed_end_count_ = config_.end_count();
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
   } else if (body.has_lease_request() &&
@@ -475,13 +478,16 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   const RecordLog& frames = log.get_records();
   const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
   const Duration overdue = time - last_frame_time_ - context_.get_settings().session_timeout;
-  // `channel end` saves the frames of an ingest node that returns from an outage in time.
-  const bool awaits_frames = may_receive_frames(state, log.get_lease().is_released()) &&
+  // `channel end` saves the frames of an ingest node that returns before another publisher starts.
+  const bool awaits_frames = claimed_end_count_ < config_.end_count() &&
+                             may_receive_frames(state) &&
                              !is_session_open_at_merge(config_, frames.get_tail().epoch, state);
   const bool session_expired =
       (must_end_session() && !awaits_frames) || (state.open() && overdue >= Duration::zero()) ||
       (state.timeout_epoch() != 0 && state.has_media() && overdue >= kContinuationTimeout);
-  const bool uncommitted = frames.get_commit_index() < frames.get_tail().index &&
+  // A new epoch would reject the queued frames of a native client that does not resume.
+  const bool awaits_appends = may_receive_frames(state) && !state.has_takeover();
+  const bool uncommitted = !awaits_appends && frames.get_commit_index() < frames.get_tail().index &&
                            time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
   if (!session_expired && !uncommitted) return std::nullopt;
   return OrphanedFrameLog{config_.id(), frames.get_tail(), session_expired};

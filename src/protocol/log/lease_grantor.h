@@ -35,7 +35,6 @@ class LeaseGrantor {
   // Extends the lease of `epoch` to one lease duration after `renewal_time`. Returns false if that
   // lease is over.
   bool renew(Epoch epoch, MonotonicTime renewal_time);
-  [[nodiscard]] bool is_released() const { return release_.has_value(); }
   // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
   // Ends a vacant lease for good. Its holder has not failed, and so ranks first for the next one.

@@ -48,8 +48,9 @@ bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& s
   return state.broadcast().end_count() < config.end_count();
 }
 
-bool may_receive_frames(const pb::FrameState& state, bool is_lease_released) {
-  return state.open() && (state.has_takeover() || (state.is_unresumable() && !is_lease_released));
+bool may_receive_frames(const pb::FrameState& state) {
+  return state.open() &&
+         (state.has_takeover() || (state.is_unresumable() && !state.has_disconnect_cause()));
 }
 
 void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,

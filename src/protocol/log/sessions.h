@@ -29,8 +29,8 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
 [[nodiscard]] bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state);
 
 // True if an ingest node that is cut off from the replicas may hold the only copy of frames that
-// follow `state`. A BufferedSession keeps its frames after it has released the lease.
-[[nodiscard]] bool may_receive_frames(const pb::FrameState& state, bool is_lease_released);
+// follow `state`. They are in a BufferedSession, or else in the queues of its peer links.
+[[nodiscard]] bool may_receive_frames(const pb::FrameState& state);
 
 // Applies that request, and ends the open session, if any.
 void end_broadcast(const pb::ChannelConfig& config, pb::FrameState& state,
