@@ -16,9 +16,5 @@ A session that can be continued gets no final silence.
 
 ## Cost
 
-A session that times out and is never continued can again end with a hole of up to 1 s in its audio.
-
-## What remains
-
-A continuation can also misorder up to two B-frames in transcoded renditions, because the timeout flushes the pictures that follow them. Keeping `awaits_picture`
-was considered and not tried: it would lose those pictures whenever the session is not continued. A fix must defer them, and flush them when the continuation expires or another session begins.
+A session that timed out and was never continued could again end with a hole in its audio. [That](bug-timed-out-session-lacks-audio.md), and
+[misordered B-frames](bug-continued-session-misorders-pictures.md), have their own entries.

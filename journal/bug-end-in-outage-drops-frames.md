@@ -20,5 +20,9 @@ without a claim, since claims are refused then, saves its buffer, and ends the b
 After the loss of such a publisher's node, `channel end` takes up to 10 s. A first draft waited for every publisher, and failed
 `BroadcastEndTest.EndsWithoutTheIngestNodeAndThePrimary`. A resumable client keeps its frames and leaves a silent node within 600 ms, so nothing waits for it.
 
+The first fix had two faults. A model that tested it found that the wait refused the next encoder for 10 s, with a false report of a lost quorum; a new publisher's claim now ends the wait
+(`ClosedSessionTest.ChannelEndWithoutTheIngestNodeRefusesNoNewPublisher`). The script also still failed in half of its runs, even without `channel end`: a replica's recovery of an uncommitted tail, or the
+lease's release, fenced the appends that were queued in the link. For an unresumable native client, both now wait for the recorded disconnection or the timeout. The script then held in 12 of 12 runs.
+
 A power loss of all cabinets also lost 6.5 s despite a backup. That has no fix in the nodes: none ran to receive those frames, none was acknowledged,
 and RTMP senders do not resend. `vmesh publish` does.

@@ -21,4 +21,5 @@ That also covers a session older than the 64 that replicas remember.
 ## Cost and alternatives
 
 A client that omits the field must still compare `READY` with its last `ACK`: its `HELLO` equals that of a new session whose first attempts failed, so
-no node can refuse it. The check follows the grant, since a check before it would slow every failover, so a live publisher has to resume once.
+no node can refuse it. Remembering more than 64 sessions only moves the limit, because clients choose random 64-bit ids and the list travels in every epoch's first record; a Bloom filter
+would refuse new sessions. That case stays open, as `tests/bugs/ingest/forgotten_session_resumes.py`. The check follows the grant, since a check before it would slow every failover, so a live publisher has to resume once.

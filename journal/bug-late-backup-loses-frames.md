@@ -22,4 +22,4 @@ them until the log has them.
 
 ## Cost and alternatives
 
-The live edge pauses for the backup's delay, and one segment is short. The echo of the main publisher's `END`, and a drain of its node, wait as long.
+The live edge pauses for the backup's delay. The early end of the segment was [removed later](bug-late-backup-unlists-source.md). The echo of the main publisher's `END`, and a drain of its node, wait as long.

@@ -1,8 +1,23 @@
-# A timed-out session's last segment has no audio (1db1e7f reopens audio-hole-at-session-end)
+# A timed-out session's last segment had no audio
 
-**Open.** Found by a model that tested the running system. No fix has been tried yet. `tests/bugs/video/timed-out-session-lacks-audio.py` shows it, as an expected failure.
+Found by a model that tested the running system. `vmesh publish` was killed while its audio lagged; the last segment had no audio, and a hole of 0.93 s followed.
 
-- **What a user sees:** the last segment has no audio in any rendition, and there is a hole of 0.93 s before the next session. I did not run the page.
-- **Trigger:** `vmesh publish` is killed while the audio is behind the video, and the session is not continued. The script withholds the audio's last 0.6 s. ffmpeg's unchanged MPEG-TS left a hole of 0.19 s.
-- **Cause:** `allow_continuation` (`src/protocol/log/sessions.cc`) clears `ends_audio`. `journal/bug-continued-session-loses-audio.md` admits a hole as a cost, but `src/base/source/README.md` still promises both tracks in every segment.
-- **Runs:** 3 of 3. **Control** (a normal end): holds, 1 of 1. **0.3.0** has it too.
+## Cause
+
+A session that could be continued got [no final silence](bug-continued-session-loses-audio.md), since the silence displaced its late audio.
+
+## Fix
+
+It gets the silence if the segment has no audio, or if the client closed its connection and did not resume. That silence no longer advances the track's
+end time, so a continuation keeps every late packet.
+
+## Tests
+
+`tests/bugs/video/timed-out-session-lacks-audio.py` failed before. `LaggingAudioTest` guards the rule.
+
+## Cost and failed attempts
+
+If such a session is continued after all, its late audio has the same timestamps as up to 1 s of that silence. A client that vanishes without closing can still
+leave a hole of up to 1 s, in a segment that has both tracks.
+
+The first attempt always added silence, and began the continuation with a discontinuity. A decoder that restarts there lost `source` up to the next keyframe.
