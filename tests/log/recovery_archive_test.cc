@@ -21,6 +21,7 @@ class RecoveryArchiveTest : public testing::Test, public ScriptedCluster {
     pb::ArchivedGeneration& archive = *config.add_archives();
     archive.set_id(config.id());
     archive.mutable_membership()->set_number(2);
+    archive.mutable_membership()->add_survivors("a");
     *archive.mutable_membership()->mutable_retiring_replicas() = config.membership().replicas();
     config.set_id(kChannelId + 1);
     config.set_generation(1);
@@ -82,9 +83,26 @@ TEST_F(RecoveryArchiveTest, ReplicaReportsBackfillUntilItHoldsTheArchive) {
   recover_channel();
   EXPECT_FALSE(get_channel_status("a").backfilling());
   EXPECT_TRUE(get_channel_status("d").backfilling());
+  isolated_nodes = {"a"};
+  advance_time(5s);
+  EXPECT_TRUE(get_channel_status("d").backfilling());
+  isolated_nodes.clear();
   drop_filter = nullptr;
   advance_time(6s);
   EXPECT_FALSE(get_channel_status("d").backfilling());
+}
+
+TEST_F(RecoveryArchiveTest, CopyLeavesSpaceForTheNextBroadcast) {
+  const Settings& settings = nodes["d"].settings;
+  // Holds the archive many times, but not a retention period at its bitrate.
+  const std::uint64_t free_bytes = settings.disk_reserve_bytes + settings.wal_file_bytes + 15'000;
+  deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes});
+  recover_channel();
+  EXPECT_TRUE(nodes["d"].segments.empty());
+  EXPECT_TRUE(get_channel_status("d").backfilling());
+  deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes + 100'000});
+  advance_time(2s);
+  EXPECT_EQ(nodes["d"].segments.size(), 2);
 }
 
 TEST_F(RecoveryArchiveTest, CopiesExpireWithTheSurvivors) {

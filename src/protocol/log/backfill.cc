@@ -95,6 +95,7 @@ void Backfill::handle_reply(LogNumber number, pb::BackfillReply reply) {
   needs_scan_ = true;
   budget_.consume_bytes(segment.body().size());
   environment_.disk_share.remaining_bytes -= std::ssize(segment.body());
+  environment_.disk_share.archive_copy_bytes -= std::ssize(segment.body());
   SegmentArchive& archive = logs_[number]->get_store().get_archive();
   if (valid && !archive.is_readable(reply.sequence())) {
     archive.add(std::make_shared<pb::Segment>(std::move(*reply.mutable_segment())));
@@ -129,6 +130,11 @@ void Backfill::handle_tick() {
   if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
   if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
       !environment_.disk_share.allows_backfill || environment_.disk_share.is_exhausted()) {
+    return;
+  }
+  // An archive's logs come first, since they tell how much space its channel needs.
+  if (!environment_.active &&
+      (environment_.disk_share.archive_copy_bytes <= 0 || lacks_peer_records())) {
     return;
   }
   needs_scan_ = false;
@@ -200,7 +206,31 @@ bool Backfill::is_in_progress(const pb::Membership& membership) const {
   return false;
 }
 
+bool Backfill::lacks_peer_records() const {
+  return std::any_of(logs_.begin() + kSourceLog, logs_.end(), [&](const auto& log) {
+    return std::ranges::any_of(inventories_, [&](const auto& entry) {
+      return get_position(entry.second.status.logs(static_cast<int>(log->get_id().number)).tail()) >
+             log->get_records().get_tail();
+    });
+  });
+}
+
+bool Backfill::is_archive_incomplete(const pb::Membership& membership) const {
+  const bool has_silent_survivor =
+      std::ranges::any_of(membership.survivors(), [&](const NodeId& peer) {
+        return peer != context_.get_node_id() && !inventories_.contains(peer);
+      });
+  return lacks_peer_records() ||
+         std::any_of(logs_.begin() + kSourceLog, logs_.end(), [&](const auto& log) {
+           return find_missing(log->get_id().number, 0) ||
+                  (has_silent_survivor &&
+                   (log->get_records().get_tail().index == 0 || has_gap(log->get_store())));
+         });
+}
+
 bool Backfill::is_archive_in_progress(const pb::Membership& membership) const {
+  const DiskShare& share = environment_.disk_share;
+  if (!share.allows_backfill || share.archive_copy_bytes <= 0) return false;
   const bool awaits_inventory =
       (!inventory_deadline_ || context_.get_time() < *inventory_deadline_) &&
       std::ranges::any_of(membership.retiring_replicas(), [&](const NodeId& peer) {
@@ -209,16 +239,12 @@ bool Backfill::is_archive_in_progress(const pb::Membership& membership) const {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     const RenditionStore& store = logs_[number]->get_store();
     const Position tail = logs_[number]->get_records().get_tail();
-    const auto has_greater_tail = [&](const auto& entry) {
-      return get_position(entry.second.status.logs(static_cast<int>(number)).tail()) > tail;
-    };
     if (store.get_archive().get_unsynced_count() > 0 || find_missing(number, 0) ||
-        std::ranges::any_of(inventories_, has_greater_tail) ||
         (awaits_inventory && (tail.index == 0 || has_gap(store)))) {
       return true;
     }
   }
-  return false;
+  return lacks_peer_records();
 }
 
 bool Backfill::has_member_inventories(const pb::Membership& membership) const {

@@ -48,8 +48,11 @@ class Backfill {
   // True if a peer holds a retained segment that this replica has not synced, or has not had time
   // to say whether it does.
   [[nodiscard]] bool is_in_progress(const pb::Membership& membership) const;
-  // The same for the archive of a recovery, whose records are copied as well.
+  // The same for the archive of a recovery, whose records are copied as well. False while the disk
+  // has no space for a copy.
   [[nodiscard]] bool is_archive_in_progress(const pb::Membership& membership) const;
+  // True if a peer holds a missing segment of that archive, or a silent survivor may hold one.
+  [[nodiscard]] bool is_archive_incomplete(const pb::Membership& membership) const;
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
   // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.
@@ -72,6 +75,8 @@ class Backfill {
   [[nodiscard]] std::optional<MissingSegment> find_missing(LogNumber number,
                                                            std::uint64_t random_value) const;
 
+  // True if a peer has reported a greater tail of a rendition log.
+  [[nodiscard]] bool lacks_peer_records() const;
   [[nodiscard]] bool has_member_inventories(const pb::Membership& membership) const;
   // True if a member's inventory predates this replica's base, which may have skipped segments.
   [[nodiscard]] bool has_outdated_inventory(const pb::Membership& membership,

@@ -42,9 +42,10 @@ std::int64_t DiskBudget::compute_remaining_bytes(std::span<const DiskUsage> usag
     std::int64_t byte_count = unused_bytes - usage.max_frame_bytes;
     for (const DiskUsage& other : usages) {
       if (&other == &usage) continue;
-      const std::int64_t size =
-          std::max(std::min(std::max(other.demand_bytes, min_demand_bytes), level_bytes),
-                   other.is_window_full ? other.demand_bytes : 0);
+      const std::int64_t demand_bytes =
+          std::max(other.demand_bytes, other.is_archive ? 0 : min_demand_bytes);
+      const std::int64_t size = std::max(std::min(demand_bytes, level_bytes),
+                                         other.is_window_full ? other.demand_bytes : 0);
       byte_count -= std::max<std::int64_t>(size - other.used_bytes, 0);
     }
     return byte_count;

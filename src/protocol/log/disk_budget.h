@@ -19,6 +19,7 @@ struct DiskUsage {
   std::int64_t bytes_per_second = 0;  // Of all renditions. 0 while off air.
   std::int64_t ladder_bytes_per_second = 0;  // The configured rate of the transcoded ones.
   std::int64_t max_frame_bytes = 0;          // The highest DiskShare::charge_frame so far.
+  bool is_archive = false;                   // Of a recovery. It never goes on air.
   bool is_window_full = false;  // It retains a whole period at its bitrate, so it grows no more.
 
   // Returns the part of demand_bytes that live frames reach soon. Repair leaves that much to them.
@@ -30,6 +31,8 @@ struct DiskShare {
   std::int64_t remaining_bytes = std::numeric_limits<std::int64_t>::max();
   std::int64_t ladder_bytes_per_second = 0;
   bool allows_backfill = true;
+  // What the archive of a recovery may still copy, beside the demands of all channels.
+  std::int64_t archive_copy_bytes = std::numeric_limits<std::int64_t>::max();
   bool is_disk_full = false;
 
   [[nodiscard]] bool is_exhausted() const { return remaining_bytes <= 0; }

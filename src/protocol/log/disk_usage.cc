@@ -15,13 +15,42 @@ constexpr Duration kSegmentPhase = 2s;
 constexpr double kFullWindowFraction = 0.8;     // Allows for a bitrate that varies.
 constexpr std::int64_t kMaxSegmentSeconds = 6;  // Three times the usual size.
 
+// A playlist's window, and the records that are not archived yet.
+constexpr Duration kUnretainedDuration = 12s + 2 * kOutputCopyCount * kSegmentPhase;
+
+struct WindowSize {
+  double byte_count = 0;
+  Duration duration{};
+};
+
+WindowSize measure_window(const pb::LiveEdge& live_edge) {
+  WindowSize size;
+  for (const pb::SegmentInfo& info : live_edge.window()) {
+    size.byte_count += static_cast<double>(info.size());
+    size.duration += std::chrono::microseconds(info.duration_us());
+  }
+  return size;
+}
+
 }  // namespace
+
+std::int64_t estimate_demand_bytes(const pb::ChannelConfig& config, LogNumber number,
+                                   const pb::LiveEdge& live_edge) {
+  const auto [window_bytes, window_duration] = measure_window(live_edge);
+  const double rate = window_duration == Duration::zero()
+                          ? static_cast<double>(get_rendition(config, number).bitrate_bps()) / 8
+                          : window_bytes / to_seconds(window_duration);
+  const Duration duration = get_retention(config) + kRetentionMargin + kSegmentPhase +
+                            kUnretainedDuration + std::chrono::seconds(kWalSeconds);
+  return static_cast<std::int64_t>(rate * to_seconds(duration) / kFullWindowFraction);
+}
 
 DiskUsage measure_disk_usage(const ReplicaLogs& logs, const pb::ChannelConfig& config,
                              std::uint64_t wal_bytes, bool is_member) {
   const RecordLog& frames = logs[kFrameLog]->get_records();
   const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
   DiskUsage usage{.stored_bytes = static_cast<std::int64_t>(wal_bytes)};
+  usage.is_archive = config.membership().replicas().empty();
   std::uint64_t pending_bytes = kOutputCopyCount * frames.get_byte_count();
   std::uint64_t archived_bytes = 0;
   double retained_bytes = 0;
@@ -43,12 +72,7 @@ DiskUsage measure_disk_usage(const ReplicaLogs& logs, const pb::ChannelConfig& c
     pending_bytes += kOutputCopyCount * frame_count * ladder_rate / std::max(state.fps(), 1U);
     usage.ladder_bytes_per_second += static_cast<std::int64_t>(ladder_rate);
 
-    double window_bytes = 0;
-    Duration window_duration{};
-    for (const pb::SegmentInfo& info : store.get_live_edge().window()) {
-      window_bytes += static_cast<double>(info.size());
-      window_duration += std::chrono::microseconds(info.duration_us());
-    }
+    const auto [window_bytes, window_duration] = measure_window(store.get_live_edge());
     if (!state.open() || window_duration == Duration::zero()) continue;
     const double rate = window_bytes / to_seconds(window_duration);
     usage.bytes_per_second += static_cast<std::int64_t>(rate);

@@ -6,6 +6,7 @@
 #include "control/store.h"
 #include "core/channel.h"
 #include "core/merge_archive.h"
+#include "log/disk_usage.h"
 
 namespace vmesh::log {
 namespace {
@@ -153,7 +154,9 @@ void ReplicaService::stage_archive(const pb::ChannelConfig& config, const pb::Me
 
 void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
   if (ChannelReplica* replica = find_replica(message.channel_id())) {
+    const bool changes_estimate = replica->is_recovery_archive() && message.log().has_copy_reply();
     replica->handle_message(source, std::move(message));
+    if (changes_estimate) assign_disk_shares(list_disk_usages());
   }
 }
 
@@ -249,9 +252,32 @@ std::vector<DiskUsage> ReplicaService::list_disk_usages() const {
   return usages;
 }
 
+std::int64_t ReplicaService::estimate_resumed_demand(const ChannelReplica& replica) const {
+  const pb::ChannelConfig& config = replica.get_lifecycle().get_config();
+  std::int64_t demand_bytes = 0;
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    std::int64_t byte_count = 0;
+    for (LogId log_id{archive.id(), kSourceLog}; const RenditionStore* store = find_store(log_id);
+         ++log_id.number) {
+      byte_count += estimate_demand_bytes(config, log_id.number, store->get_live_edge());
+    }
+    demand_bytes = std::max(demand_bytes, byte_count);
+  }
+  return demand_bytes;
+}
+
 void ReplicaService::assign_disk_shares(const std::vector<DiskUsage>& usages) {
+  std::vector<DiskShare> shares = disk_budget_.assign_shares(usages);
+  // A recovered channel is off air while its archive is copied, and needs its space afterwards.
+  std::int64_t copy_bytes = disk_budget_.get_offer().unreserved_bytes();
+  auto usage = usages.begin();
+  for (const auto& [channel_id, replica] : replicas_) {
+    copy_bytes -=
+        std::max<std::int64_t>(estimate_resumed_demand(*replica) - (usage++)->demand_bytes, 0);
+  }
   auto replica = replicas_.begin();
-  for (const DiskShare& share : disk_budget_.assign_shares(usages)) {
+  for (DiskShare& share : shares) {
+    share.archive_copy_bytes = copy_bytes;
     (replica++)->second->set_disk_share(share);
   }
   if (disk_budget_.get_offer().unreserved_bytes() >= 0)

@@ -67,6 +67,8 @@ class ReplicaService : public SavedSegments {
   void stage_archive(const pb::ChannelConfig& config, const pb::Merge& merge, StoredChannel stored);
   void expire_unclaimed();
   [[nodiscard]] std::vector<DiskUsage> list_disk_usages() const;
+  // Returns what the channel of `replica` will demand on air, at the bitrate of its archives.
+  [[nodiscard]] std::int64_t estimate_resumed_demand(const ChannelReplica& replica) const;
   void assign_disk_shares(const std::vector<DiskUsage>& usages);
   void select_replica_to_move(pb::NodeReport& report) const;
   void maintain_wal();
