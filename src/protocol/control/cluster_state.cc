@@ -182,7 +182,7 @@ bool ClusterState::has_role(const NodeId& node_id) const {
       stored != nullptr && stored->record.down() &&
       get_down_duration(stored->record, context_.get_time() - stored->update_time) >=
           context_.get_settings().replica_timeout;
-  // Nothing copies an archive, so a replica that survived the recovery is needed until it expires.
+  // Copies of an archive may lack space, so a survivor of the recovery is needed until it expires.
   const auto holds_archive = [&](const pb::ArchivedGeneration& archive) {
     const pb::Membership& holders = archive.membership();
     return contains_node(is_lost ? holders.survivors() : holders.retiring_replicas(), node_id);

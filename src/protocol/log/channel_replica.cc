@@ -533,7 +533,14 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
     }
   } else if (is_active()) {
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
-    status.set_backfilling(is_backfilling());
+    // Unlike readiness and repair, an operator also waits for space or for a silent survivor.
+    const auto is_incomplete = [&](const pb::ArchivedGeneration& generation) {
+      const ChannelReplica* archive = find_replica_(generation.id());
+      return archive != nullptr &&
+             archive->backfill_.is_archive_incomplete(archive->config_.membership());
+    };
+    status.set_backfilling(is_backfilling() ||
+                           std::ranges::any_of(config_.archives(), is_incomplete));
   }
   if (request_token != 0) {
     status.set_cabinet(context_.get_settings().self.cabinet());
