@@ -10,15 +10,17 @@ The commit timeout then disconnected publishers, and their reconnections and rep
 **Fix.** See [CPU overload](../src/protocol/log/README.md#cpu-overload). Frames are batched, the inbox gets longer time slices, and the commit timeout omits the processing delay.
 A saturated node pauses top renditions, and refuses joins and new broadcasts.
 
-Single runs, on a core with 32 to 40% steal time, which carried about 16 such channels:
+Runs on a core with 32 to 44% steal time, which carried about 16 such channels:
 
 | Load | Result |
 | --- | --- |
 | 24 channels at once, without batches, time slices and the commit timeout | The median acknowledgement was 26 s late after 28 s, and 10 sessions timed out |
 | 24 channels at once, three runs | The median was 1 to 3 s late, and the worst 2 to 14 s. No session timed out, and no transcoder moved. In the run that then got four cores, every top rendition was back within 15 s |
+| The script, three runs with the final code | The worst delay was 12, 30 and 34 s. In the first two, 1 and 11 of 24 publishers were over 4 s late, and none and one timed out. Before the fix, at least 14 were over 30 s late |
 | One more channel each second | `overloaded` from the 17th on, with acknowledgements under 1 s late for 10 s. Eight of the retrying publishers were still admitted, four of them together, and the worst was then 9 s late. No transcoder moved |
 
 **Still open.** Broadcasts that start together are all admitted, before any measurement. So are refused ones that retry together, once a quorum has no paused rendition. If their sources and lowest renditions alone exceed the CPU, playlists lag or answer 503, and some leases move.
+A publisher that disconnects then may fail to resume within its 10 s.
 Only ending sessions would help then. That was not tried: their publishers resume, and a resumed session must not be refused. The profile is flat, so there is no single cost to remove.
 
 **Failed attempts.**
