@@ -3,6 +3,7 @@
 
 #include "control/repair.h"
 #include "control/tail_merge.h"
+#include "core/merge_archive.h"
 #include "support/scripted_cluster.h"
 
 namespace vmesh::test {
@@ -653,6 +654,40 @@ TEST_F(MergeTest, ExcludedReplicaServesEveryFrameThatARollbackLostUnderTheOldNam
     for (const char* node_id : {"c", "z"}) start_node(node_id);
     advance_time(1s);
   }
+}
+
+TEST_F(MergeTest, ArchiveSurvivesARecoveryOfItsChannel) {
+  send_frames(25);
+  roll_back_frames(40);
+  merge_tails();
+  return_excluded_replica("unmerged_data_archived");
+  const std::string body = *fetch(ViewerRequest::Kind::kSegment, "source", 2).body;
+  const SegmentKey key{{get_merge_archive_id(config, config.merges(0)), kSourceLog}, 2};
+  ASSERT_TRUE(nodes["c"].segments.contains(key));
+
+  for (const char* node_id : {"a", "b"}) nodes[node_id].core.reset();
+  pb::ArchivedGeneration& archive = *config.add_archives();
+  archive.set_id(config.id());
+  archive.mutable_merges()->Swap(config.mutable_merges());
+  archive.mutable_membership()->set_number(config.membership().number() + 1);
+  *archive.mutable_membership()->mutable_retiring_replicas() = config.membership().replicas();
+  config.set_id(kChannelId + 1);
+  config.set_generation(1);
+  config.clear_membership();
+  for (const char* node_id : {"c", "d", "x"}) config.mutable_membership()->add_replicas(node_id);
+  publish_config();
+  advance_time(5s);
+  for (const char* node_id : {"z", "c"}) {
+    start_node(node_id);
+    advance_time(2s);
+    EXPECT_TRUE(nodes["c"].segments.contains(key));
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 2).body, body);
+  }
+
+  config.clear_archives();
+  publish_config();
+  advance_time(2s);
+  EXPECT_FALSE(nodes["c"].segments.contains(key));
 }
 
 TEST_F(MergeTest, ArchiveServesFinishedSegmentsWhileASurvivorIsDown) {

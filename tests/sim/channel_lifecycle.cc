@@ -30,7 +30,10 @@ Scenario draw_channel_lifecycle_scenario(Random& random, Topology topology) {
 void ChannelLifecycle::reload_open_playlists() {
   for (const auto& [key, rendition] : history_.get_renditions()) {
     if (rendition.end_sequence) continue;
-    client_.send_request(cluster_.select_random_node(), create_playlist_request(key), {});
+    client_.send_request(cluster_.select_random_node(), create_playlist_request(key),
+                         [this, key = key](const ViewerResponse& response) {
+                           if (response.status == 410) history_.record_expired_playlist(key);
+                         });
   }
 }
 

@@ -76,6 +76,11 @@ void History::record_deletion(const std::string& channel) {
   }
 }
 
+void History::record_expired_playlist(const RenditionKey& key) {
+  for (const auto& [sequence, segment] : renditions_.at(key).segments)
+    count_listed_frames(key, sequence);
+}
+
 void History::record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count) {
   SessionHistory& session = sessions_.at(session_id);
   require(frame_count <= session.payloads.size(), "P21",

@@ -100,6 +100,8 @@ class History {
   void record_lost_suffix(const std::string& channel);
   // The operator is about to delete `channel`, whose responses are no longer checked.
   void record_deletion(const std::string& channel);
+  // Faults can hide a short broadcast until its playlist expires. Its saved frames count as listed.
+  void record_expired_playlist(const RenditionKey& key);
   void record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count);
   // Also discards the frames from `frame_count` on.
   void record_ready(std::uint64_t session_id, std::uint64_t frame_count);

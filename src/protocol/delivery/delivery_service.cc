@@ -43,20 +43,23 @@ ViewerResponse create_initialization_response(const ViewerRequest& request) {
 const pb::ChannelConfig* find_archive(const Directory& directory, const pb::ChannelConfig& config,
                                       const ViewerRequest& request) {
   std::optional<MediaId> media_id;
+  const pb::ChannelConfig* recovery_archive = nullptr;
   if (request.kind == ViewerRequest::Kind::kSegment) {
     const Sequence sequence = request.sequence.value_or(0);
-    if (const auto* archive = directory.find_archive(config, sequence)) return archive;
+    recovery_archive = directory.find_archive(config, sequence);
     media_id.emplace(sequence, request.part_index.value_or(MediaId::kWholeSegment));
   }
-  if (config.merges().empty()) return nullptr;
-  const RenditionName name = parse_rendition_name(config, request.rendition);
+  // The generation before a recovery may have had a merge.
+  const pb::ChannelConfig& owner = recovery_archive != nullptr ? *recovery_archive : config;
+  if (owner.merges().empty()) return recovery_archive;
+  const RenditionName name = parse_rendition_name(owner, request.rendition);
   if (request.rewind &&
-      is_renamed_by_merge(config, name.number, name.generation, request.rewind->merge_number)) {
-    return nullptr;  // That playlist has ended with the survivors' last segment.
+      is_renamed_by_merge(owner, name.number, name.generation, request.rewind->merge_number)) {
+    return recovery_archive;  // That playlist has ended with the survivors' last segment.
   }
   const std::optional<ChannelId> archive_id =
-      find_merge_archive_id(config, name.number, name.generation, media_id);
-  return archive_id ? directory.find_channel(*archive_id) : nullptr;
+      find_merge_archive_id(owner, name.number, name.generation, media_id);
+  return archive_id ? directory.find_channel(*archive_id) : recovery_archive;
 }
 
 }  // namespace

@@ -90,17 +90,21 @@ bool Directory::update_channel(const pb::ChannelConfig& config) {
 }
 
 void Directory::update_archives(const pb::ChannelConfig& config) {
+  const auto update_merge_archives = [this](const pb::ChannelConfig& owner) {
+    for (const pb::Merge& merge : owner.merges()) {
+      if (merge.outcome() == pb::MERGE_OUTCOME_ARCHIVED)
+        replace_channel(create_merge_archive_config(owner, merge));
+    }
+  };
   for (const pb::ArchivedGeneration& archive : config.archives()) {
-    replace_channel(create_archive_config(config, archive));
+    const pb::ChannelConfig archive_config = create_archive_config(config, archive);
+    replace_channel(archive_config);
+    update_merge_archives(archive_config);
     // An entry of this version may have arrived before the configuration that it replaces.
     const std::string name = config.name() + '@' + std::to_string(archive.generation());
     if (find_channel(name) != nullptr) channels_by_id_[archive.id()] = &channels_.at(name);
   }
-  for (const pb::Merge& merge : config.merges()) {
-    if (merge.outcome() == pb::MERGE_OUTCOME_ARCHIVED && is_valid_name(config.name())) {
-      replace_channel(create_merge_archive_config(config, merge));
-    }
-  }
+  if (is_valid_name(config.name())) update_merge_archives(config);
   // An archive with a lower version is one that `config` no longer lists.
   const std::string prefix = config.name() + '@';
   for (auto entry = channels_.lower_bound(prefix);
