@@ -22,6 +22,7 @@ extern "C" {
 #include "encoding/confinement.h"
 #include "media/aac_validator.h"
 #include "media/edit_filter.h"
+#include "media/file_input.h"
 #include "media/libav.h"
 #include "media/mp4_interleaver.h"
 #include "media/stream_input.h"
@@ -92,8 +93,15 @@ class Demuxer {
       throw Error("bad_option", "input is \"{}\", expected a regular file for --loop",
                   options_.path);
     }
+    const bool is_standard_input = options_.path == "-";
+    const http::FileDescriptor file(
+        is_standard_input ? -1 : ::open(options_.path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!is_standard_input && file.get_value() < 0) {
+      check_status(AVERROR(errno), "open", options_.path);
+    }
+    codec::confine_process();
     do {
-      read_input();
+      read_input(is_standard_input ? STDIN_FILENO : file.get_value());
       if (!options_.loops || !start_time_) normalizer_.finish();
       write_frames();
       if (!start_time_) {
@@ -111,15 +119,15 @@ class Demuxer {
     Ticks duration = 0;
   };
 
-  // With `input`, reads that instead of the path.
-  [[nodiscard]] Container open_container(const StreamInput* input, const char* format) const {
+  // The path only suggests a format.
+  [[nodiscard]] Container open_container(AVIOContext* input, const char* format) const {
     const std::string url = options_.path == "-" ? "pipe:0" : "file:" + options_.path;
     AVDictionary* settings = nullptr;
     av_dict_set(&settings, "protocol_whitelist", "file,pipe", 0);
     AVFormatContext* opened = avformat_alloc_context();
     // While libavformat probes a stream's codec, it withholds the packets of all streams.
-    if (input != nullptr) opened->max_probe_packets = 1;
-    if (input != nullptr) opened->pb = input->get_context();
+    if (input->seekable == 0) opened->max_probe_packets = 1;
+    opened->pb = input;
     const int status =
         avformat_open_input(&opened, url.c_str(), av_find_input_format(format), &settings);
     av_dict_free(&settings);
@@ -139,7 +147,7 @@ class Demuxer {
   void read_stream(int descriptor, const char* format) {
     for (std::optional<std::string> prefix = ""; prefix; awaits_keyframe_ = true) {
       StreamInput input(descriptor, options_.is_srt, *prefix);
-      read_container(open_container(&input, format), &input);
+      read_container(open_container(input.get_context(), format), &input);
       check_status(input.get_status(), "read", options_.path);
       has_unreported_loss_ |= input.has_reached_loss();
       prefix = input.take_remainder();
@@ -147,15 +155,10 @@ class Demuxer {
     }
   }
 
-  void read_input() {
-    const bool is_standard_input = options_.path == "-";
-    const http::FileDescriptor file(
-        is_standard_input ? -1 : ::open(options_.path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!is_standard_input && file.get_value() < 0)
-      check_status(AVERROR(errno), "open", options_.path);
-    const int descriptor = is_standard_input ? STDIN_FILENO : file.get_value();
+  void read_input(int descriptor) {
     if (!is_paced_) return read_stream(descriptor, options_.is_srt ? "mpegts" : "");
-    const Container context = open_container(nullptr, "");
+    const FileInput file(descriptor);
+    const Container context = open_container(file.get_context(), "");
     if (context->iformat == av_find_input_format("mpegts")) {
       ::lseek(descriptor, 0, SEEK_SET);
       return read_stream(descriptor, "mpegts");
@@ -342,7 +345,6 @@ void run_demuxer(const DemuxOptions& options) {
   av_log_set_level(AV_LOG_QUIET);
   try {
     Demuxer demuxer(options);
-    if (options.path == "-") codec::confine_process();
     demuxer.run();
     write_message(ingest::kEnd, "");
   } catch (const Error& error) {

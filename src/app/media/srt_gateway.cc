@@ -19,6 +19,7 @@
 #include "client/media_input.h"
 #include "core/channel.h"
 #include "encoding/confinement.h"
+#include "encoding/media_launcher.h"
 #include "media/node_link.h"
 #include "media/stream_input.h"
 #include "source/publish_address.h"
@@ -333,8 +334,8 @@ class Gateway {
 void run_srt_gateway(const GatewayOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   if (codec::confine_gateway(options.ingest_port) == 0) {
-    fmt::print(stderr,
-               "vmesh-media: the kernel has no Landlock, so the SRT gateway is not confined\n");
+    codec::start_media_launcher({"demux", "--srt", "-"});
+    codec::confine_network_process();
   }
   Gateway(options).run();
 }

@@ -16,6 +16,7 @@
 #include <filesystem>
 #include <memory>
 #include <set>
+#include <span>
 #include <system_error>
 
 #include "core/error.h"
@@ -47,6 +48,13 @@ constexpr std::array kAllowedCalls = {
     SCMP_SYS(restart_syscall), SCMP_SYS(clock_gettime), SCMP_SYS(gettimeofday),
     SCMP_SYS(timer_create), SCMP_SYS(timer_settime), SCMP_SYS(timer_delete),
     SCMP_SYS(clock_nanosleep), SCMP_SYS(nanosleep), SCMP_SYS(getrandom)};
+constexpr std::array kNetworkCalls = {
+    SCMP_SYS(socket), SCMP_SYS(socketpair), SCMP_SYS(bind), SCMP_SYS(connect), SCMP_SYS(shutdown),
+    SCMP_SYS(sendmsg), SCMP_SYS(setsockopt), SCMP_SYS(getsockopt), SCMP_SYS(getsockname),
+    SCMP_SYS(getpeername), SCMP_SYS(fcntl), SCMP_SYS(ioctl), SCMP_SYS(select), SCMP_SYS(pselect6),
+    SCMP_SYS(epoll_create), SCMP_SYS(epoll_create1), SCMP_SYS(epoll_ctl), SCMP_SYS(epoll_wait),
+    SCMP_SYS(epoll_pwait), SCMP_SYS(eventfd2), SCMP_SYS(timerfd_create), SCMP_SYS(timerfd_settime),
+    SCMP_SYS(dup)};
 // clang-format on
 
 // The structures and constants of ABI versions above 2, which Debian 12's header lacks.
@@ -87,7 +95,7 @@ void lower_limit(int resource, rlim_t maximum) {
 }
 
 // libseccomp also sets no_new_privs.
-void load_filter() {
+void load_filter(std::span<const int> extra_calls = {}) {
   const std::unique_ptr<void, decltype(&seccomp_release)> filter(
       seccomp_init(SCMP_ACT_ERRNO(EPERM)), seccomp_release);
   check_result(filter ? seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1) : -ENOMEM,
@@ -98,6 +106,7 @@ void load_filter() {
         "seccomp_rule_add");
   };
   for (const int call : kAllowedCalls) add_rule(SCMP_ACT_ALLOW, call, nullptr);
+  for (const int call : extra_calls) add_rule(SCMP_ACT_ALLOW, call, nullptr);
   const scmp_arg_cmp is_thread{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, CLONE_THREAD};
   add_rule(SCMP_ACT_ALLOW, SCMP_SYS(clone), &is_thread);
   // A filter cannot read the flags of clone3. After ENOSYS, glibc uses clone.
@@ -143,6 +152,11 @@ void confine_process() {
     lower_limit(RLIMIT_DATA, kMaxDataSize);  // It would count a sanitizer's shadow memory.
   }
   load_filter();
+}
+
+void confine_network_process() {
+  if (__sanitizer_set_report_path != nullptr) __sanitizer_set_report_path("stderr");
+  load_filter(kNetworkCalls);
 }
 
 int confine_gateway(std::uint16_t tcp_port) {

@@ -17,4 +17,8 @@ void confine_process();
 // nothing is limited. Throws Error("confinement_failed").
 int confine_gateway(std::uint16_t tcp_port);
 
+// For a gateway on a kernel without Landlock: the filter of confine_process, but with sockets.
+// Throws Error("confinement_failed").
+void confine_network_process();
+
 }  // namespace vmesh::codec

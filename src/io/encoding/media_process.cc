@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "core/error.h"
+#include "encoding/media_launcher.h"
 #include "system/file_descriptor.h"
 #include "system/spawn.h"
 
@@ -62,6 +63,10 @@ MediaProcess::MediaProcess(std::vector<std::string> arguments, int input) {
   output_ = ends[0];
   ::fcntl(output_, F_SETFL, O_NONBLOCK);
   try {
+    if (auto supervisor = request_media_process(input, child_end.get_value())) {
+      supervisor_.emplace(*std::move(supervisor));
+      return;
+    }
     pid_ = spawn_media_process(std::move(arguments), input, child_end.get_value());
   } catch (const Error&) {
     ::close(output_);
@@ -71,6 +76,7 @@ MediaProcess::MediaProcess(std::vector<std::string> arguments, int input) {
 
 MediaProcess::~MediaProcess() {
   ::close(output_);
+  if (supervisor_) return;
   ::kill(pid_, SIGKILL);
   reap_child(pid_);
 }

@@ -2,8 +2,11 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "system/file_descriptor.h"
 
 namespace vmesh::codec {
 
@@ -26,6 +29,7 @@ class MediaProcess {
 
  private:
   pid_t pid_ = 0;
+  std::optional<http::FileDescriptor> supervisor_;  // Replaces pid_. See media_launcher.h.
   int output_ = -1;
 };
 

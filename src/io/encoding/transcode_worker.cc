@@ -45,15 +45,6 @@ bool transfer_all(Transfer transfer, int socket, char* data, std::size_t size,
   return true;
 }
 
-std::pair<http::FileDescriptor, http::FileDescriptor> create_socket_pair() {
-  std::array<int, 2> sockets{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    throw Error("worker_failed", "cannot create a socket pair: {}",
-                std::generic_category().message(errno));
-  }
-  return {http::FileDescriptor(sockets[0]), http::FileDescriptor(sockets[1])};
-}
-
 // One byte, with capacity for one descriptor.
 struct DescriptorMessage {
   char byte = 0;
@@ -110,12 +101,7 @@ class TranscodeProcess {
 
   // Returns false if the process has ended.
   [[nodiscard]] bool pass_connection(int socket) const {
-    DescriptorMessage message;
-    cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-    *rights = {
-        .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(rights), &socket, sizeof(int));
-    return ::sendmsg(control_.get_value(), &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
+    return pass_descriptor(control_.get_value(), socket);
   }
 
   [[nodiscard]] pid_t get_pid() const { return pid_; }
@@ -193,6 +179,23 @@ pb::TranscodeResponse TranscodeConnection::execute_request(const pb::TranscodeRe
   }
   if (!response.failure().empty()) throw Error("worker_failed", "{}", response.failure());
   return response;
+}
+
+std::pair<http::FileDescriptor, http::FileDescriptor> create_socket_pair() {
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw Error("worker_failed", "cannot create a socket pair: {}",
+                std::generic_category().message(errno));
+  }
+  return {http::FileDescriptor(sockets[0]), http::FileDescriptor(sockets[1])};
+}
+
+bool pass_descriptor(int control, int descriptor) {
+  DescriptorMessage message;
+  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), &descriptor, sizeof(int));
+  return ::sendmsg(control, &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) == 1;
 }
 
 std::optional<http::FileDescriptor> accept_connection(int control) {

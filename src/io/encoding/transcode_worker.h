@@ -44,6 +44,12 @@ class TranscodeWorker {
   std::weak_ptr<TranscodeProcess> process_;
 };
 
+// Throws Error("worker_failed").
+[[nodiscard]] std::pair<http::FileDescriptor, http::FileDescriptor> create_socket_pair();
+
+// Sends `descriptor` to accept_connection at the peer of `control`. Does not block.
+[[nodiscard]] bool pass_descriptor(int control, int descriptor);
+
 // For the worker process: blocks until the node passes a connection over the socket `control`.
 // Returns nothing once the node has closed that.
 [[nodiscard]] std::optional<http::FileDescriptor> accept_connection(int control);
