@@ -200,16 +200,21 @@ def test_printed_srt_url_works_and_the_gateway_then_idles(cluster, channel, clip
     cluster.vmesh.wait_for_command(run_ffmpeg("-f", "mpegts", url))
     assert decode_indexes(fetch_media(cluster, "source", 1))[:60] == list(range(60))
     [node] = [node for node in cluster.nodes if f"//{node['host']}:" in url]
-    [gateway] = [Path(f"/proc/{pid}") for pid in list_descendants(node["pid"])
-                 if "srt-gateway" in read_arguments(pid)]
+    # Without Landlock, the gateway's launcher and its supervisors have the same arguments.
+    pids = [pid for pid in list_descendants(node["pid"]) if "srt-gateway" in read_arguments(pid)]
 
-    def get_cpu_time_s():
-        fields = (gateway / "stat").read_text().split()
-        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+    def read_cpu_times_s():
+        times_s = {}
+        for pid in pids:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                fields = Path(f"/proc/{pid}/stat").read_text().split()
+                times_s[pid] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+        return times_s
 
-    start_s = get_cpu_time_s()
+    start_times_s = read_cpu_times_s()
     time.sleep(2)
-    assert get_cpu_time_s() - start_s < 0.2
+    used_s = [time_s - start_times_s[pid] for pid, time_s in read_cpu_times_s().items()]
+    assert used_s and sum(used_s) < 0.2
 
 
 def test_srt_answers_from_each_address_of_a_wildcard_host(unstarted_cluster, clip_path,
