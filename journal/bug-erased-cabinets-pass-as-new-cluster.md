@@ -10,6 +10,11 @@ Any three cabinets ended the wait of a store without channels, although the node
 
 A node's registration records the configured controllers that the store lacks. The wait lasts until they have registered, and every controller's cabinet has a node.
 
+## A regression
+
+`cluster accept-store` ended that wait only at the controller that received it, as a model that tested this fix found. Summaries now carry the acceptance while the store has no channel.
+`operator/accept-store-affects-one-controller` failed before, and passes; `AcceptanceOfNewStoreReachesEveryController` guards it.
+
 ## Test
 
 `operator/erased-cabinets-pass-as-new-cluster` failed before, and passes. It took a list that keeps failing, which the promise allows, for a failed setup; it now starts the fourth cabinet and checks the list then.

@@ -19,6 +19,9 @@ The local launcher adds the flags, the setting and a new certificate at the star
 
 The first version was reverted. It created the lists at the top of the cluster's directory, where a refused `cluster up` left them, and it changed only new directories.
 
+The second never replaced the file with an empty list, so a cluster that was rebuilt on emptied data directories kept refusing a reused id. A model that tested the fix suspected that, and
+`operator/rebuilt-cluster-keeps-etcd-revocations` showed it. A controller now writes an empty list once it has heard most cabinets.
+
 ## Test
 
 `network/revoked-controller-writes-etcd` and `network/upgraded-etcd-ignores-revocations` failed before, and pass. `test_upgrade.py` covers an earlier directory in CI. The changed systemd units were not run.

@@ -473,6 +473,19 @@ TEST_F(StoreOrderTest, StoreIsNotNewWhileCabinetOfAConfiguredControllerIsSilent)
   expect_key("final", "first");
 }
 
+TEST_F(StoreOrderTest, AcceptanceOfNewStoreReachesEveryController) {
+  for (const auto& [id, node] : cluster.get_nodes()) erase_node(id);
+  isolate_nodes("c1-n1");
+  cluster.set_isolated("c1-n2", true);
+  replace_store();
+  cluster.run_for(10s);
+  ASSERT_EQ(send_request({.kind = Kind::kListChannels}, "c1-controller").status, 503);
+  execute_request({.kind = Kind::kAcceptStore});
+  EXPECT_EQ(send_request({.kind = Kind::kListChannels}, "c1-controller").status, 200);
+  cluster.start_controller("c2-controller");
+  EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 200);
+}
+
 TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
   create_channel("final");
   cluster.run_for(2s);

@@ -31,7 +31,7 @@ void add_create_crl_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "create-crl", "Create an empty revocation list for etcd, unless the file exists");
   command.add_option("--out", *path, "The controller's etcd_crl_file")->required();
-  command.callback([path] { security::write_etcd_crl(*path); });
+  command.callback([path] { security::ensure_etcd_crl(*path); });
 }
 
 void add_issue_command(CLI::App& parent) {

@@ -231,7 +231,7 @@ bool add_crl_setting(const Process& controller) {
 bool add_crl_flags(Process& member) {
   const fs::path path = get_crl_path(member);
   fs::create_directories(path.parent_path());
-  security::write_etcd_crl(path);
+  security::ensure_etcd_crl(path);
   const std::vector<std::string> flags = security::create_etcd_crl_flags(path);
   if (std::ranges::count(member.argv, flags.front()) > 0) return false;
   std::ranges::copy(flags, std::back_inserter(member.argv));

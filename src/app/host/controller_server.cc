@@ -211,6 +211,10 @@ void ControllerServer::update_etcd_crl() {
     return;
   }
   try {
+    // With a new disk, the list may be empty only because no other controller has answered yet.
+    if (list.get_ids().empty() && !core_.can_declare_failures()) {
+      return security::ensure_etcd_crl(config_.etcd.crl_file);
+    }
     security::write_etcd_crl(config_.etcd.crl_file, list.get_ids());
     crl_digest_ = list.get_digest();
   } catch (const std::exception& error) {

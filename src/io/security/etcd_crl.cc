@@ -5,8 +5,11 @@
 namespace vmesh::security {
 
 void write_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids) {
-  if (ids.empty() && std::filesystem::exists(path)) return;
   replace_file(path, create_crl({ids.begin(), ids.end()}), {});
+}
+
+void ensure_etcd_crl(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) write_etcd_crl(path, {});
 }
 
 std::vector<std::string> create_etcd_crl_flags(const std::filesystem::path& path) {

@@ -11,9 +11,10 @@
 
 namespace vmesh::security {
 
-// Replaces the file durably. Without `ids` it only creates a missing one. Throws as storage::File
-// does.
-void write_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids = {});
+// Replaces the file durably. Throws as storage::File does.
+void write_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids);
+// Writes an empty list unless the file exists.
+void ensure_etcd_crl(const std::filesystem::path& path);
 
 [[nodiscard]] std::vector<std::string> create_etcd_crl_flags(const std::filesystem::path& path);
 

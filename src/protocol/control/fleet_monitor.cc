@@ -110,6 +110,7 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
   state.accepts_ownership = summary.accepts_ownership();
   state.has_verified_store =
       summary.has_verified_era() && summary.verified_era() == mirror_.get_era();
+  if (state.has_verified_store && summary.is_empty_store_accepted()) accept_store();
   record_version(summary.highest_version());
   if (!std::ranges::all_of(summary.heard_controller_ids(), [&](const NodeId& id) {
         return is_controller_up(id) || is_flapping(id);
@@ -120,6 +121,10 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
     if (mirror_.find_node(node.id()) == nullptr) continue;
     update_node(node, now - std::chrono::milliseconds(node.report_age_ms()));
   }
+}
+
+void FleetMonitor::accept_store() {
+  if (!std::exchange(is_store_accepted_, true)) summary_throttle_.reset();
 }
 
 void FleetMonitor::handle_registration(const NodeId& node_id) {
@@ -275,6 +280,8 @@ void FleetMonitor::send_summary() {
   summary->mutable_replaced_store_ids()->Add(replaced_store_ids_.begin(),
                                              replaced_store_ids_.end());
   if (mirror_.is_fresh() && mirror_.is_verified()) summary->set_verified_era(mirror_.get_era());
+  // An acceptance must not outlive the first channel: the receiver may read an emptied store.
+  summary->set_is_empty_store_accepted(is_store_accepted_ && mirror_.get_channels().empty());
   for (const auto& [controller_id, state] : controllers_) {
     if (now - state.summary_time < kRecentSummaryAge && !state.is_flapping &&
         state.summary_time - state.return_time >= kMinHeardDuration) {

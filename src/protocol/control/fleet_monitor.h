@@ -54,6 +54,9 @@ class FleetMonitor {
   [[nodiscard]] bool has_heard_node() const { return has_heard_node_; }
   // Directly, or through another controller.
   [[nodiscard]] bool hears_any_node() const;
+  // An operator's `cluster accept-store`, here or at another controller of this store.
+  [[nodiscard]] bool is_store_accepted() const { return is_store_accepted_; }
+  void accept_store();
   // True if it hears a node that has not uploaded its directory in the store's era.
   [[nodiscard]] bool hears_other_era() const;
   // True if it hears a controller that has verified the store.
@@ -109,6 +112,7 @@ class FleetMonitor {
   std::size_t up_cabinet_count_ = 0;
   bool hears_majority_ = false;
   bool has_heard_node_ = false;
+  bool is_store_accepted_ = false;
   MonotonicTime last_report_time_ = kDistantPast;
   Version highest_version_ = 0;
   std::set<StoreId> replaced_store_ids_;

@@ -83,12 +83,13 @@ void StoreVerifier::update_bootstrap() {
     bootstrap_deadline_ = now + context_.get_settings().node_timeout;
   }
   is_bootstrapping_ =
-      mirror.get_channels().empty() && (!bootstrap_deadline_ || now < *bootstrap_deadline_);
+      mirror.get_channels().empty() && !state_.get_monitor().is_store_accepted() && (!bootstrap_deadline_ || now < *bootstrap_deadline_);
 }
 
 void StoreVerifier::accept_store() {
   is_majority_waived_ = !state_.get_mirror().is_verified();
   is_bootstrapping_ = false;
+  state_.get_monitor().accept_store();
 }
 
 bool StoreVerifier::has_heard_fleet() const {
