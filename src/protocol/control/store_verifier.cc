@@ -82,8 +82,8 @@ void StoreVerifier::update_bootstrap() {
   } else if (!bootstrap_deadline_) {
     bootstrap_deadline_ = now + context_.get_settings().node_timeout;
   }
-  is_bootstrapping_ =
-      mirror.get_channels().empty() && !state_.get_monitor().is_store_accepted() && (!bootstrap_deadline_ || now < *bootstrap_deadline_);
+  is_bootstrapping_ = mirror.get_channels().empty() && !state_.get_monitor().is_store_accepted() &&
+                      (!bootstrap_deadline_ || now < *bootstrap_deadline_);
 }
 
 void StoreVerifier::accept_store() {
