@@ -13,6 +13,7 @@
 Shortened to 32 s, `uplink_below_setting` passed three of three runs and refused 68 to 71% of the joins. The earlier build passed two full runs, and missed P9 in one shortened run, which refused 71%. The host withheld about half of the cores' time.
 
 **What remains:** jitter that begins in a surge counts as a queue until it lasts for three samples at under 60% of the peak rate. Joins can be refused until then, and shorter bursts of it may never be refuted.
+`tests/bugs/history/jitter_in_surge_sheds_renditions.py` shows that, as an expected failure.
 At that moment the two look alike: the first real queue of `uplink_below_setting` was 55 to 98 ms, with empty sockets and no loss.
 
 ## Failed attempts
@@ -23,4 +24,5 @@ At that moment the two look alike: the first real queue of `uplink_below_setting
 | Only an overflow or a probe at twice the peak confirms | Shedding began 4 s late in `uplink_below_setting`, and the probes moved leases: 22 and 27 violations |
 | Also a burst that waits in the sockets confirms | The surge's first bursts are too small: 5 and 16 violations |
 | The confirmed rate follows the limit upwards | It kept the overshoot, 77 Mbit/s on a link of 60. It now follows only what was delivered |
+| The peak rate includes all bytes sent to peers | Their dropped bursts refuted a real queue in `known_slow_uplink_surge`, and the node restored its renditions. Only what viewers acknowledge now refutes one (`TakesNoBurstToPeersForTheRateOfTheUplink`) |
 | Probing speeds up once the uplink carries 1.3 times the rate at which it queued | A queue of 1 s stayed in `FollowsUplinkWhoseRateChanges` |

@@ -1,6 +1,6 @@
 # A surge on slow uplinks stalls another channel
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. A fix was tried, and is not merged. `tests/bugs/history/known_slow_uplink_surge.py` shows it, as an expected failure.
+**Open.** Known from earlier runs; a model that tested the known limits reproduced it. Two causes are fixed. `tests/bugs/history/known_slow_uplink_surge.py` shows it, as an expected failure.
 
 - **Trigger:** 600 viewers join one channel on four uplinks of 12 Mbit/s, with the default `uplink_mbps`.
 - **Expected:** the other channel advances within 4 s, under the same epochs.
@@ -9,9 +9,29 @@
 - **Runs:** 2 of 2. It held with 300 viewers on 20 Mbit/s.
 - **Control:** 2.4 s and no new epoch with 4 viewers.
 
-## An attempt
+## What is fixed
 
-The rows are cumulative, and include the [attempt for jitter](bug-known-jitter-sheds-renditions.md#an-attempt).
+- Each viewer thread kept a quantum of credit from the default rate, 2.3 MB, and spent it unpaced after the limit fell. A trace showed 29 Mbit/s written under a limit of 7.
+  `EgressScheduler::acquire_credit` now drops the excess. `KeepsNoCreditFromAHigherRate` failed before.
+- An idle node sampled once a second. Its first viewer now starts the interval of 250 ms.
+
+## Later attempts
+
+The rows are cumulative, except where stated. The host withheld about half of the cores' time, so the runs vary widely.
+
+| Change | Longest gap, s | New epochs | Passed |
+| --- | --- | --- | --- |
+| The two fixes above, which are the present code | 2.9, 3.3, 3.0, 7.5, 9.6 | 0, 1, 4, 1, 0 | 1 of 5 |
+| Socket pacing, paced pushes and the smaller window, as below | 2.8, 3.9; on two cores 3.0 to 12.8 | 0, 0; 0 to 3 | 2 of 2; 1 of 5 |
+| Without socket pacing, and with no `degraded_link` move during a surge | 18.3, 10.6, 2.7, 6.5, 8.8, 3.1, 6.1 | 1, 0, 0, 4, 3, 0, 0 | 2 of 7 |
+
+- Socket pacing let the limit fall to 1 Mbit/s in one run, since a paced backlog looks like a slow uplink.
+- Postponing `degraded_link` moves did not help: replicas replaced the same primaries instead.
+- **What to try next:** the smaller window alone, with the loss scenarios as its control. Without it, one node still sent 121 Mbit/s to peers and lost 96%. The limiter also counts those bytes as carried.
+
+## The first attempt
+
+The rows are cumulative, and include the [first attempt for jitter](bug-known-jitter-sheds-renditions.md#failed-attempts).
 
 | Change | Longest gap, s | New epochs |
 | --- | --- | --- |
@@ -20,5 +40,5 @@ The rows are cumulative, and include the [attempt for jitter](bug-known-jitter-s
 | A smaller window on a link that loses a third of its bytes in two intervals of 100 ms | 2.9, 3.3 | 2, 3 |
 | Slower probing after an overflow | 4.6, 2.6, 4.9 | 0, 0, 2 |
 
-Even the run that passed moved leases of the surging channel, which the script does not count. Not tried: postponing a `degraded_link` move while the limiter drains the viewers' queue.
+Even the run that passed moved leases of the surging channel, which the script does not count.
 Two runs of `uplink_below_setting` missed P9 at the surge's start, with 4.26 and 4.55 s, perhaps because a probe's socket was paced.

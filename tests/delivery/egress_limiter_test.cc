@@ -201,6 +201,14 @@ TEST(EgressLimiterProbeTest, ConfirmsSlowUplinkWithoutLossAlsoAfterJitter) {
   }
 }
 
+TEST_F(EgressLimiterTest, TakesNoBurstToPeersForTheRateOfTheUplink) {
+  for (int index = 0; index < 24; ++index) add_sample(0, 1.5e6, 0ms);
+  for (int index = 0; index < 4; ++index) add_sample(1.5e6, 1.5e6, 100ms);
+  for (int index = 0; index < 4; ++index) add_sample(0.5e6, 8e6, 10ms);
+  for (int index = 0; index < 8; ++index) add_sample(1e6, 1.5e6, 60ms);
+  EXPECT_LT(limiter.get_capacity_bps(), 30e6);
+}
+
 TEST_F(EgressLimiterTest, ConfirmsQueueThatDropsPacketsWithoutProbe) {
   for (int index = 0; index < 4; ++index) add_sample(3e6, 0, 0ms);
   sample.uplink_delay = 100ms;

@@ -11,6 +11,12 @@ constexpr Duration kHistoryDuration = 6s;  // Three segments.
 constexpr Duration kSegmentDuration = 2s;
 constexpr double kMinRiseFactor = 1.3;
 
+double compute_peer_bps(const EgressHistory::Sample& first, const EgressHistory::Sample& last) {
+  return (last.written_bits_total - last.viewer_bits_total - first.written_bits_total +
+          first.viewer_bits_total) /
+         to_seconds(last.time - first.time);
+}
+
 }  // namespace
 
 void EgressHistory::add_sample(const Sample& sample) {
@@ -26,13 +32,22 @@ double EgressHistory::compute_mean_bps() const {
 }
 
 double EgressHistory::compute_peak_bps(MonotonicTime start_time) const {
+  return samples_.empty() || samples_.front().time == samples_.back().time
+             ? 0
+             : find_peak_bps(start_time, compute_peer_bps(samples_.front(), samples_.back()));
+}
+
+double EgressHistory::compute_viewer_peak_bps() const { return find_peak_bps(kDistantPast, 0); }
+
+double EgressHistory::find_peak_bps(MonotonicTime start_time, double max_peer_bps) const {
   double peak_bps = 0;
   for (std::size_t index = 2; index < samples_.size(); ++index) {
     const Sample& first = samples_[index - 2];
     const Sample& last = samples_[index];
     if (last.time <= std::max(start_time, first.time)) continue;
     peak_bps = std::max(peak_bps, (last.delivered_bits_total - first.delivered_bits_total) /
-                                      to_seconds(last.time - first.time));
+                                          to_seconds(last.time - first.time) -
+                                      std::max(compute_peer_bps(first, last) - max_peer_bps, 0.0));
   }
   return peak_bps;
 }

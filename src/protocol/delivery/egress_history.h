@@ -19,12 +19,16 @@ class EgressHistory {
   void add_sample(const Sample& sample);
 
   [[nodiscard]] double compute_mean_bps() const;  // Of the written bits.
-  // The highest delivered rate over two sample intervals that end after `start_time`.
+  // The highest delivered rate over two sample intervals that end after `start_time`. Peers count
+  // with at most their mean, since the uplink may have dropped their bursts.
   [[nodiscard]] double compute_peak_bps(MonotonicTime start_time = kDistantPast) const;
+  [[nodiscard]] double compute_viewer_peak_bps() const;  // Only what viewers have acknowledged.
   // True if viewers were sent clearly more in the last segment duration than in the first.
   [[nodiscard]] bool is_demand_rising() const;
 
  private:
+  [[nodiscard]] double find_peak_bps(MonotonicTime start_time, double max_peer_bps) const;
+
   std::deque<Sample> samples_;  // Oldest first.
 };
 

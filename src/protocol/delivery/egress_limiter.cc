@@ -145,10 +145,15 @@ void EgressLimiter::review_assumption(const Sample& sample, bool has_queue) {
   // The bits that the delay itself keeps in flight are no backlog.
   const double backlog_bits =
       std::max(previous.unacknowledged_viewer_bits - limit_bps_ * to_seconds(queue_delay_), 0.0);
-  const bool is_idle = count_bits(previous, sample) + backlog_bits <
-                       kMaxIdleShare * peak_bps * to_seconds(sample.time - previous.time);
+  const bool is_idle =
+      count_bits(previous, sample) + backlog_bits <
+      kMaxIdleShare * history_.compute_viewer_peak_bps() * to_seconds(sample.time - previous.time);
   idle_delay_count_ =
       has_queue && is_idle && queue_delay_ < kMaxExternalDelay ? idle_delay_count_ + 1 : 0;
+  if (sample.loss_ratio >= kOverflowLossRatio) {
+    is_assumed_ = false;
+    idle_delay_count_ = 0;
+  }
   const bool is_refuted = idle_delay_count_ >= kIdleDelayCount;
   if (is_assumed_ && (is_refuted || sample.time - decrease_time_ >= kDecreaseLifetime)) {
     is_assumed_ = false;
