@@ -15,6 +15,12 @@ A node's registration records the configured controllers that the store lacks. T
 `cluster accept-store` ended that wait only at the controller that received it, as a model that tested this fix found. Summaries now carry the acceptance while the store has no channel.
 `operator/accept-store-affects-one-controller` failed before, and passes; `AcceptanceOfNewStoreReachesEveryController` guards it.
 
+## A second regression
+
+The wait for a node in each controller's cabinet had no end. `operator/returning-node-undoes-restore` rebuilds a cluster by the runbook while one cabinet's only node is off, and its first command then never succeeded.
+That wait now ends after `replica_timeout`, when nodes count as lost elsewhere too. An intact node that starts later still brings its channels back, but the list is empty until then.
+The unit test's second wait fell from 30 s to 15 s, and `RebuiltClusterDoesNotWaitForTheLostNodesOfARunningController` covers the end of the wait.
+
 ## Test
 
 `operator/erased-cabinets-pass-as-new-cluster` failed before, and passes. It took a list that keeps failing, which the promise allows, for a failed setup; it now starts the fourth cabinet and checks the list then.

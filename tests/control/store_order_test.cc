@@ -466,11 +466,21 @@ TEST_F(StoreOrderTest, StoreIsNotNewWhileCabinetOfAConfiguredControllerIsSilent)
   replace_store();
   for (const bool is_paused : {true, false}) {
     cluster.set_paused("c1-controller", is_paused);
-    cluster.run_for(30s);
+    cluster.run_for(is_paused ? 30s : 15s);
     EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 503) << is_paused;
   }
   reconnect_nodes();
   expect_key("final", "first");
+}
+
+TEST_F(StoreOrderTest, RebuiltClusterDoesNotWaitForTheLostNodesOfARunningController) {
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    cluster.set_isolated(id, get_cabinet(id) == "c1");
+    erase_node(id);
+  }
+  replace_store();
+  cluster.run_for(35s);
+  EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 200);
 }
 
 TEST_F(StoreOrderTest, AcceptanceOfNewStoreReachesEveryController) {

@@ -68,10 +68,16 @@ bool StoreVerifier::has_expected_cabinets() const {
       if (!mirror.get_controllers().contains(controller_id)) return false;
     }
   }
-  return cabinets.size() >= kReplicaCount &&
-         std::ranges::all_of(mirror.get_controllers(), [&](const auto& entry) {
-           return cabinets.contains(entry.second.record.cabinet());
-         });
+  return cabinets.size() >= kReplicaCount;
+}
+
+bool StoreVerifier::has_node_beside_each_controller() const {
+  const StoreMirror& mirror = state_.get_mirror();
+  std::set<std::string_view> cabinets;
+  for (const auto& [id, node] : mirror.get_nodes()) cabinets.insert(node.record.info().cabinet());
+  return std::ranges::all_of(mirror.get_controllers(), [&](const auto& entry) {
+    return cabinets.contains(entry.second.record.cabinet());
+  });
 }
 
 void StoreVerifier::update_bootstrap() {
@@ -79,8 +85,14 @@ void StoreVerifier::update_bootstrap() {
   const MonotonicTime now = context_.get_time();
   if (mirror.get_channels().empty() && !has_expected_cabinets()) {
     bootstrap_deadline_.reset();
-  } else if (!bootstrap_deadline_) {
-    bootstrap_deadline_ = now + context_.get_settings().node_timeout;
+  } else {
+    // A cabinet's nodes start with its controller, unless they are lost.
+    const ControllerSettings& settings = context_.get_settings();
+    const Duration timeout =
+        settings.node_timeout +
+        (has_node_beside_each_controller() ? Duration::zero() : settings.replica_timeout);
+    bootstrap_deadline_ =
+        std::min(bootstrap_deadline_.value_or(MonotonicTime::max()), now + timeout);
   }
   is_bootstrapping_ = mirror.get_channels().empty() && !state_.get_monitor().is_store_accepted() &&
                       (!bootstrap_deadline_ || now < *bootstrap_deadline_);

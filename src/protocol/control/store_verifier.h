@@ -48,6 +48,7 @@ class StoreVerifier {
 
   [[nodiscard]] bool is_store_behind(const Check& check) const;
   [[nodiscard]] bool has_expected_cabinets() const;
+  [[nodiscard]] bool has_node_beside_each_controller() const;
   void update_bootstrap();
   [[nodiscard]] bool hears_enough_nodes() const;
   void write_era(StoreEra era_count);
