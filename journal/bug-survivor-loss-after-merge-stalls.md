@@ -13,7 +13,7 @@ C drops its logs after a merge, and so counted as a lost disk. A controller read
 ## Fix
 
 While only the survivors vote, every commit is on both. C has given no vote, so its empty logs only lag. A controller names C's process in the membership, and that process marks its disk as intact.
-The usual rules then apply: A and C merge if B is lost, and all three reconcile if B has a new disk. A readmission names the process too, because B can fail before C has copied anything.
+The usual rules then apply: A and C merge if B is lost, and all three reconcile if B has a new disk. A readmission [waits for that mark](bug-restart-during-readmission-stalls.md), because B can fail before C has copied anything.
 
 Rejected: letting C mark itself whenever a membership excludes it. A node with a new disk can get an outdated membership from a peer, after it has voted under a later one.
 

@@ -29,14 +29,23 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     advance_time(1s);
   }
 
-  // Returns the name of the step, or "none".
-  std::string_view run_controller_step(Duration duration = 3s) {
+  control::ChannelReports collect_reports() {
     control::ChannelReports reports;
     for (const auto& [node_id, node] : nodes) {
       if (!node.core) continue;
       const pb::NodeReport report = node.core->create_report();
       for (const auto& replica : report.replicas()) reports.add_replica(node_id, replica, {});
     }
+    return reports;
+  }
+
+  // Returns the name of the step, or "none".
+  std::string_view run_controller_step(Duration duration = 3s) {
+    return apply_controller_step(collect_reports(), duration);
+  }
+
+  std::string_view apply_controller_step(const control::ChannelReports& reports,
+                                         Duration duration = 3s) {
     const auto step =
         control::update_merge(config, reports, [&](const NodeId& id) { return !nodes[id].core; });
     publish_config();
@@ -53,6 +62,11 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     start_node("c");
     advance_time(1s);
     EXPECT_EQ(run_controller_step(5s), expected_step);
+  }
+
+  void readmit_replica() {
+    EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+    EXPECT_EQ(run_controller_step(), "replica_readmitted");
   }
 
   // Replicas a and c commit `frame_count` frames that b lacks, and then a is rolled back.
@@ -284,7 +298,8 @@ TEST_F(MergeTest, OldPlaylistEndsOnceTheExcludedReplicaVotesWithANewDisk) {
   fail_replicas();
   merge_tails();
   const std::vector<std::string> wal_entries = std::exchange(nodes["c"].wal_entries, {});
-  return_excluded_replica("replica_readmitted");
+  return_excluded_replica("excluded_replica_returned");
+  EXPECT_EQ(run_controller_step(), "replica_readmitted");
   EXPECT_EQ(run_controller_step(), "excluded_logs_lost");
   EXPECT_THAT(fetch_playlist("source"), testing::EndsWith("\n0.seg\n#EXT-X-ENDLIST\n"));
   nodes["c"].wal_entries = wal_entries;
@@ -493,7 +508,7 @@ TEST_F(MergeTest, NodeOfExcludedReplicaVotesOnlyAfterItHasCopiedEverything) {
   EXPECT_EQ(count_events("c", "replica_excluded"), 1);
   EXPECT_FALSE(get_status("c").intact());
   EXPECT_EQ(run_controller_step(), "merge_verified");
-  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  readmit_replica();
   EXPECT_TRUE(get_status("c").active());
 }
 
@@ -502,6 +517,7 @@ class SurvivorLossTest : public MergeTest {
   // Survivors a and b acknowledge 25 frames of a second session.
   void SetUp() override {
     MergeTest::SetUp();
+    initial_config = config;
     send_frames(20);
     fail_replicas();
     merge_tails();
@@ -521,6 +537,8 @@ class SurvivorLossTest : public MergeTest {
     send_frames(3);
     EXPECT_EQ(describe_last_reply(), "ACK 3");
   }
+
+  pb::ChannelConfig initial_config;
 };
 
 TEST_F(SurvivorLossTest, OtherSurvivorMergesWithTheExcludedReplica) {
@@ -532,10 +550,46 @@ TEST_F(SurvivorLossTest, OtherSurvivorMergesWithTheExcludedReplica) {
 
 TEST_F(SurvivorLossTest, ChannelResumesIfTheLossInterruptsAReadmission) {
   return_excluded_replica("merge_verified");
+  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
   isolated_nodes = {"b"};
   EXPECT_EQ(run_controller_step(10ms), "replica_readmitted");
   nodes["b"].core.reset();
   expect_second_merge();
+}
+
+TEST_F(SurvivorLossTest, ChannelResumesIfTheExcludedReplicaRestartsAfterItsReport) {
+  return_excluded_replica("merge_verified");
+  const control::ChannelReports reports = collect_reports();
+  nodes["b"].core.reset();
+  start_node("c");
+  apply_controller_step(reports);
+  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+  expect_second_merge();
+}
+
+TEST_F(SurvivorLossTest, ReadmissionWaitsUntilTheExcludedReplicaIsDurablyIntact) {
+  return_excluded_replica("merge_verified");
+  nodes["c"].syncs_automatically = false;
+  EXPECT_EQ(run_controller_step(100ms), "excluded_replica_returned");
+  EXPECT_EQ(run_controller_step(100ms), "none");
+  nodes["c"].syncs_automatically = true;
+  sync_wal("c");
+  const control::ChannelReports reports = collect_reports();
+  nodes["b"].core.reset();
+  start_node("c");
+  EXPECT_EQ(apply_controller_step(reports), "replica_readmitted");
+  expect_second_merge();
+}
+
+TEST_F(SurvivorLossTest, ReportThatPrecedesTheExclusionCausesNoStep) {
+  isolated_nodes = {"c"};
+  const pb::ChannelConfig merged_config = std::exchange(config, initial_config);
+  start_node("c");
+  config = merged_config;
+  const control::ChannelReports reports = collect_reports();
+  ASSERT_TRUE(reports.get_replica(config.id(), "c").reconciling());
+  ASSERT_TRUE(reports.get_replica(config.id(), "c").intact());
+  EXPECT_EQ(apply_controller_step(reports), "none");
 }
 
 TEST_F(SurvivorLossTest, SurvivorWithANewDiskNeedsNoSecondMerge) {
@@ -543,14 +597,13 @@ TEST_F(SurvivorLossTest, SurvivorWithANewDiskNeedsNoSecondMerge) {
   nodes["b"].segments.clear();
   start_node("b");
   return_excluded_replica("merge_verified");
-  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
-  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  readmit_replica();
   expect_acknowledgements();
 }
 
 TEST_F(SurvivorLossTest, LaterProcessWithANewDiskIsNotIntact) {
   return_excluded_replica("merge_verified");
-  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  readmit_replica();
   nodes["b"].core.reset();
   nodes["c"].wal_entries.clear();
   start_node("c");
@@ -577,7 +630,7 @@ TEST_F(MergeTest, ExcludedReplicaKeepsUnmergedDataUntilExpiryWhileItsNodeVotesAg
   EXPECT_THAT(std::ranges::find(nodes["c"].events, "unmerged_frames_found", &Event::name)->detail,
               testing::MatchesRegex(".*next_frame_index=25;.*next_frame_index=45"));
   EXPECT_EQ(run_controller_step(), "unmerged_data_archived");
-  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  readmit_replica();
   EXPECT_TRUE(get_status("c").active());
   EXPECT_EQ(count_copies(), 1);
   ASSERT_TRUE(control::expire_merge_archive(config));
@@ -599,7 +652,7 @@ TEST_F(MergeTest, UnacknowledgedFramesOfTheExcludedReplicaGetNoArchive) {
   merge_tails();
   return_excluded_replica("merge_verified");
   EXPECT_EQ(count_events("c", "unmerged_frames_found"), 1);
-  EXPECT_EQ(run_controller_step(), "replica_readmitted");
+  readmit_replica();
 }
 
 TEST_F(MergeTest, OldPlaylistEndsOnlyOnceTheExcludedReplicaHasProvenItsEnd) {

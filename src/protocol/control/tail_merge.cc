@@ -184,16 +184,15 @@ std::optional<RepairStep> readmit_replica(pb::ChannelConfig& config,
   const auto is_empty = [&](const NodeId& id) {
     return get_report(id).reconciling() && !get_report(id).intact();
   };
-  // The process that the membership names counts as intact, so a survivor may fail at any time.
-  if (std::ranges::all_of(membership.survivors(), is_merged) ||
-      (report.intact() && std::ranges::any_of(membership.survivors(), is_empty))) {
-    RepairStep step = begin_membership(membership, "replica_readmitted");
-    membership.set_joining_process_token(report.process_token());
-    return step;
+  // A process can become intact only while its node is excluded, so the readmission waits for that.
+  if (report.intact()) {
+    if (!std::ranges::all_of(membership.survivors(), is_merged) &&
+        std::ranges::none_of(membership.survivors(), is_empty)) {
+      return std::nullopt;
+    }
+    return begin_membership(membership, "replica_readmitted");
   }
-  if (report.intact() || membership.joining_process_token() == report.process_token()) {
-    return std::nullopt;
-  }
+  if (membership.joining_process_token() == report.process_token()) return std::nullopt;
   membership.set_joining_process_token(report.process_token());
   return RepairStep{"excluded_replica_returned", "excluded_replica=" + node_id};
 }
@@ -233,7 +232,8 @@ std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelR
   };
   if (!membership.survivors().empty()) {
     const NodeId& excluded = get_last_merge(config).excluded_replica();
-    if (!get_report(excluded).reconciling() || is_lost(excluded)) return std::nullopt;
+    // Without a token, the report may describe logs that the node is about to drop.
+    if (get_report(excluded).process_token() == 0 || is_lost(excluded)) return std::nullopt;
     if (std::optional<RepairStep> step = readmit_replica(config, reports)) return step;
   }
   std::vector<NodeId> survivors(membership.replicas().begin(), membership.replicas().end());

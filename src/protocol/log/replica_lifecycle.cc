@@ -81,11 +81,12 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   // A controller has seen this process while its node was excluded. So the node has given no vote
   // since the merge, and its new logs only lag, as after an outage.
   const bool becomes_intact =
-      !intact_ && is_excluded(config_.membership(), self) &&
+      !intact_ && is_excluded(config.membership(), self) &&
       config.membership().joining_process_token() == context_.get_process_token();
   config_ = config;
   if (becomes_intact) {
     intact_ = true;
+    state_entry_number_ = environment_.wal.get_last_entry_number() + 1;
     write_header();
   }
   const pb::Membership& membership = config_.membership();
@@ -250,7 +251,6 @@ void ReplicaLifecycle::fill_report(pb::ReplicaReport& report) const {
   report.set_reconciling(state_ == State::kReconciling);
   report.set_stopped(is_stopped());
   if (reconciler_) {
-    report.set_process_token(context_.get_process_token());
     for (const NodeId& peer : config_.membership().replicas()) {
       if (peer == context_.get_node_id()) continue;
       (*report.mutable_peer_silence_ms())[peer] = reconciler_->get_silence_duration(peer) / 1ms;
@@ -258,6 +258,10 @@ void ReplicaLifecycle::fill_report(pb::ReplicaReport& report) const {
   }
   report.set_reconciled_membership_number(reconciled_membership_number_);
   if (!environment_.wal.is_synced(state_entry_number_)) return;
+  // With the token, a controller relies on `intact` to hold after a restart.
+  if (reconciler_ && is_excluded(config_.membership(), context_.get_node_id())) {
+    report.set_process_token(context_.get_process_token());
+  }
   if (find_unverified_merge() != nullptr)
     report.set_excluding_merge_number(excluding_merge_number_);
   if (state_ != State::kSealed) return;
