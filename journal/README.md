@@ -113,6 +113,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Independent promise check of 0.3.0](promise-check.md)
 - [Sizing and reading the runs on several hosts](multi-host-runs.md)
 - [Baseline](baseline.md)
+- [Attempts that were left out at first](unfinished-attempts.md)
 - [Accounts of single runs](measurements-0.2.0.md)
 
 [Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.
@@ -121,10 +122,14 @@ One entry per design decision: the problem, each option with its figures, and wh
 
 One entry per bug: who found it, its cause, the fix and its test. The [known issues](../README.md#known-issues) are those that remain.
 
+- [An abandoned `HELLO` fenced a live publisher](bug-abandoned-srt-caller-fences-publisher.md)
+- [`channel show` listed no problem while a recovery's archive was only partly copied](bug-archive-copy-reported-complete.md)
+- [The copy of a recovery's archive stalled the next broadcast](bug-archive-copy-stalls-broadcast.md)
 - [archive_retention kept only the last playlist](bug-archive-retention-keeps-only-window.md)
 - [A change of audio format at a splice cut the next GOP](bug-audio-change-splits-gop.md)
 - [Audio drift made a backup look like another encoder](bug-audio-drift-defeats-backup.md)
 - [Audio that ended before the video left a hole](bug-audio-hole-at-session-end.md)
+- [After a pause of MPEG-TS audio, old sound played seconds late](bug-audio-pause-replays-late-packets.md)
 - [The expiry metric ignored the authority](bug-authority-expiry-unreported.md)
 - [A publisher's backlog leaves a lasting delay](bug-backlog-leaves-lasting-delay.md)
 - [A publisher's backlog dropped frames from transcoded renditions](bug-backlog-renames-renditions.md)
@@ -132,42 +137,47 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A backup omitted a confirmed revocation](bug-backup-omits-revocations.md)
 - [A timestamp jump with B-frames destroyed the transcoded video](bug-bframe-timestamp-jump.md)
 - [A blocking reload got another viewer's timeout](bug-blocking-reload-early-503.md)
+- [A cached segment was served after `channel delete`](bug-cache-serves-deleted-segment.md)
 - [A cache served a segment after its expiry](bug-cache-serves-expired-segment.md)
 - [Replicas stayed in one cabinet after a node's move](bug-changed-cabinet-keeps-replicas.md)
 - [channel list called a stalled channel live](bug-channel-list-never-stalled.md)
+- [`node --check` called an expired HTTPS certificate valid](bug-check-accepts-expired-certificate.md)
+- [`node --check` accepts an HTTPS chain whose intermediate certificate has expired](bug-check-accepts-expired-intermediate.md)
 - [`node --check` accepted settings with which the node could not start](bug-check-accepts-unusable-settings.md)
 - [With one of three cabinets cut off, commands chose its controller](bug-cli-selects-isolated-controller.md)
 - [One node's wrong clock shifted the dates of later broadcasts](bug-clock-step-shifts-dates.md)
+- [An SRT caller that is gone still replaces a later publisher when its node returns](bug-closed-srt-caller-fences-after-outage.md)
 - [GET /v1/cluster needed etcd after a restart](bug-cluster-status-needs-etcd.md)
 - [A valid playlist request got another viewer's 400](bug-coalescer-key-collision.md)
 - [A confirmed change was lost with etcd in a power loss](bug-confirmed-change-lost-with-etcd.md)
 - [A continued session replaced acknowledged audio with silence](bug-continued-session-loses-audio.md)
-- [A continued session misorders B-frames in transcoded renditions (open)](bug-continued-session-misorders-pictures.md)
-- [A restart of all controllers delays a merge](bug-controller-restart-delays-merge.md)
+- [A continued session misordered B-frames in transcoded renditions](bug-continued-session-misorders-pictures.md)
+- [A restart of all controllers delayed a merge](bug-controller-restart-delays-merge.md)
 - [`channel create` printed the URLs of a drained or dead node](bug-create-prints-unusable-node.md)
 - [One lost transport packet stopped Chromium in every rendition](bug-damaged-aac-frame-stops-players.md)
 - [Without etcd, the dashboard waited for a silent controller](bug-dashboard-waits-for-silent-controller.md)
 - [The dashboard counted false failovers, and hid a missing replica](bug-dashboard-wrong-failovers.md)
 - [`channel delete` failed if two of three cabinets had full disks](bug-delete-fails-with-full-disks.md)
 - [A deleted channel's ended playlist replaced the live one](bug-deleted-playlist-returns.md)
-- [A drain silently cancels a removal, and `node remove` says that it stays in effect](bug-drain-cancels-removal.md)
+- [A drain cancelled a running removal](bug-drain-cancels-removal.md)
 - [Two stopping cabinets redirected a viewer in a loop](bug-drain-redirect-loop.md)
 - [`node drain` believed a controller that heard nobody](bug-drain-returns-early.md)
-- [A drained node accepts an s=KEY SRT caller, and closes it without any reason](bug-drained-node-accepts-srt-caller.md)
+- [A drained node accepted an SRT caller, and closed it without a reason](bug-drained-node-accepts-srt-caller.md)
 - [An early backup turned a 4 s outage into 10 s of lost frames](bug-early-backup-loses-frames.md)
 - [Start codes inside a length-prefixed unit gave a black broadcast](bug-embedded-start-codes-black.md)
-- [A node with an empty disk accepts a revoked id](bug-empty-node-accepts-revoked-id.md)
+- [A node with an empty disk accepted a revoked id](bug-empty-node-accepts-revoked-id.md)
 - [One node with a new disk verified an emptied etcd](bug-empty-node-verifies-empty-etcd.md)
-- [`last_end` is wrong after a killed encoder](bug-end-cause-after-encoder-kill.md)
-- [`last_end` is wrong after a lost quorum](bug-end-cause-after-quorum-loss.md)
-- [`last_end` is wrong after `rotate-key`](bug-end-cause-after-rotation.md)
+- [`last_end` was `broadcaster_ended` after a killed encoder](bug-end-cause-after-encoder-kill.md)
+- [`last_end` blamed the broadcaster for a lost quorum](bug-end-cause-after-quorum-loss.md)
+- [`last_end` blamed the broadcaster for `rotate-key`](bug-end-cause-after-rotation.md)
 - [END was echoed to a publisher of which nothing was saved](bug-end-echoed-without-commit.md)
+- [`channel end` in an outage dropped received frames](bug-end-in-outage-drops-frames.md)
 - [`channel end` returned before a paused rendition had ended](bug-end-returns-before-segments.md)
 - [An ended playlist answered 503 after five later broadcasts](bug-ended-playlist-503.md)
 - [An ended playlist listed expired segments](bug-ended-playlist-lists-expired.md)
 - [Re-creation and recovery reused playlist URLs](bug-ended-playlist-reopens.md)
 - [A reload lost `EXT-X-ENDLIST` again](bug-endlist-disappears.md)
-- [Three erased cabinets pass as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
+- [Three erased cabinets passed as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
 - [etcd's NOSPACE alarm was not reported](bug-etcd-nospace-unreported.md)
 - [An idempotency key did not survive a rebuild of etcd](bug-etcd-rebuild-loses-idempotency.md)
 - [A clock that was behind kept controllers out of etcd](bug-etcd-rejects-certificate-when-clock-is-behind.md)
@@ -175,17 +185,19 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An excluded replica deleted the last copy of listed segments](bug-excluded-replica-deletes-last-copy.md)
 - [Segments stayed on disk after a brief I/O error](bug-failed-deletion-never-retried.md)
 - [A replica with a full disk acquired an off-air frame log 40 times a second](bug-failed-disk-lease-churn.md)
-- [Another cluster's backup adds its entries](bug-foreign-backup-adds-entries.md)
+- [Another cluster's backup, or a refused one, added entries](bug-foreign-backup-adds-entries.md)
 - [Another cluster's data directory overwrote channels](bug-foreign-directory-overwrites-cluster.md)
 - [A session that the replicas had forgotten began again at frame 0](bug-forgotten-session-restarts.md)
+- [A controller on a former etcd was never fenced](bug-former-etcd-never-fenced.md)
 - [A large gzip playlist got status 200 and no body](bug-gzip-rewind-wrong-offset.md)
 - [A held preload hint got 503 after `channel end`](bug-held-hint-503-after-end.md)
 - [A `HELLO` of exactly 4,096 bytes was refused](bug-hello-at-limit-refused.md)
-- [The history's 16 KiB limit shortens rewind](bug-history-limit-shortens-rewind.md)
+- [The history's 16 KiB limit shortened rewind](bug-history-limit-shortens-rewind.md)
 - [A certificate that was not yet valid replaced a working one](bug-https-credentials-unchecked.md)
 - [HTTPS joins and redirects named a node without a certificate](bug-https-join-names-node-without-tls.md)
 - [A hung disk was never reported or replaced](bug-hung-disk-undetected.md)
 - [Idle backups stalled another channel](bug-idle-backups-stall-channels.md)
+- [With a low descriptor limit, idle connections stalled a channel](bug-idle-connections-exhaust-descriptors.md)
 - [A replay of an intra refresh committed corrupt pictures](bug-intra-refresh-replay-corrupts.md)
 - [Two isolated replicas accepted a rotated key](bug-isolated-replicas-accept-rotated-key.md)
 - [Off air, a join offered a variant without segments](bug-join-offers-empty-variant.md)
@@ -194,21 +206,28 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A timestamp jump at a recovery point lost pictures of an intact bitstream](bug-jump-at-recovery-point-loses-pictures.md)
 - [Refused connections kept a broadcaster out](bug-junk-connections-block-ingest.md)
 - [RTMP clients without a key froze a node](bug-keyless-amf3-freezes-node.md)
+- [A killed SRT encoder with a latency of 5.5 s or more is reported as `broadcaster_ended`](bug-killed-srt-encoder-counts-as-ended.md)
+- [A saturated node refuses an admitted viewer's new connection](bug-known-admitted-viewer-refused.md)
 - [A clock step at a primary erased rewind](bug-known-clock-step-erases-rewind.md)
 - [A cluster on a saturated core almost stops](bug-known-cpu-saturation.md)
-- [Jitter on all links withdraws renditions without overload](bug-known-jitter-sheds-renditions.md)
+- [Past a node's CPU, HTTPS joins time out instead of being refused](bug-known-https-join-timeouts.md)
+- [Jitter on all links withdrew renditions without overload](bug-known-jitter-sheds-renditions.md)
 - [After a merge with two intact disks, a listed part answered 503](bug-known-merge-refuses-parts.md)
 - [After a merge with two intact disks, a listed segment answered 503](bug-known-merge-refuses-segment.md)
 - [A rendition that was paused at `channel end` never ended](bug-known-paused-rendition-never-ends.md)
 - [A merge with a rolled-back disk dropped acknowledged frames](bug-known-rolled-back-merge.md)
+- [Simulator seeds moved a lease under a CPU quota, or recovered late](bug-known-simulator-seeds.md)
 - [A surge on slow uplinks stalls another channel](bug-known-slow-uplink-surge.md)
+- [Takeovers can be uneven, and can overload their node](bug-known-uneven-takeovers.md)
+- [A reload for a part that the viewer has seen still goes backwards at a lagging node](bug-lagging-node-reload-goes-backwards.md)
 - [Piped fragmented MP4 lost a third of its audio](bug-late-audio-becomes-silence.md)
-- [With a late backup, transcoded renditions omit a session's last pictures](bug-late-backup-drops-last-pictures.md)
+- [With a late backup, transcoded renditions omitted a session's last pictures](bug-late-backup-drops-last-pictures.md)
 - [A late backup lost frames when the main publisher disconnected](bug-late-backup-loses-frames.md)
-- [The switch to a late backup removes source from joins (partly fixed)](bug-late-backup-unlists-source.md)
+- [The switch to a late backup split a GOP, and removed source from joins](bug-late-backup-unlists-source.md)
 - [A late cookie request delayed a peer handshake](bug-late-cookie-request-delays-handshake.md)
 - [Concurrent drains passed the cabinet guard](bug-lifecycle-guard-race.md)
-- [Live fragmented MP4 loses audio if its audio fragments are longer than its video's](bug-long-audio-fragments-become-silence.md)
+- [Live fragmented MP4 lost audio if its tracks had fragments of different lengths](bug-long-audio-fragments-become-silence.md)
+- [After an audio pause of over 10 s in MPEG-TS, audio from before the pause is still played at its end](bug-long-audio-pause-replays-late-packets.md)
 - [A looped open-GOP excerpt lost pictures at each repetition](bug-loop-open-gop-freezes.md)
 - [A handover to a lossy backup dropped audio](bug-lossy-backup-drops-audio.md)
 - [One lossy cabinet disabled repair everywhere](bug-lossy-cabinet-disables-repair.md)
@@ -216,14 +235,17 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Parts' durations are wrong at 2 fps and below](bug-low-frame-rate-part-durations.md)
 - [A reload with a low `_HLS_msn` can go backwards](bug-low-msn-goes-backwards.md)
 - [A reconnecting main publisher discarded a late backup's frames](bug-main-reconnect-defeats-late-backup.md)
-- [After a merge of two intact disks, the old playlist stays at 503 if the third disk was replaced](bug-merge-blocks-retained-playlists.md)
+- [Matroska with field pictures and B-frames gave misordered pictures](bug-matroska-field-pictures-misordered.md)
+- [Two parsers of untrusted input were unconfined](bug-media-processes-unconfined.md)
+- [After a merge of two intact disks, the old playlist stayed at 503 if the third disk was replaced](bug-merge-blocks-retained-playlists.md)
 - [After a merge, a channel lacked its third copy for the retention period](bug-merge-delays-third-copy.md)
-- [A merge off air still empties rewind if nobody ran `channel end`](bug-merge-empties-rewind-without-end.md)
+- [A merge off air emptied rewind if nobody ran `channel end`](bug-merge-empties-rewind-without-end.md)
 - [After a merge off air, joins led to an empty playlist](bug-merge-empties-rewind.md)
+- [After a merge, the old name's last segment was never listed](bug-merge-leaves-segment-unlisted.md)
 - [After a merge, the survivors gave one log position two names](bug-merge-survivors-disagree-on-name.md)
 - [A node that missed a recovery answered 503 without controllers](bug-missed-recovery-503.md)
 - [Each new decoder lost a picture if the SPS had no reorder depth](bug-missing-reorder-depth-loses-pictures.md)
-- [A moved replica acknowledges nothing even when the other replica of its cabinet is dead](bug-moved-replica-stalls-channel.md)
+- [A moved replica acknowledged nothing, even when the other replica of its cabinet was dead](bug-moved-replica-stalls-channel.md)
 - [A jump at a configuration change moved a channel's dates by a day](bug-native-jump-shifts-dates.md)
 - [A late backup that had just connected repeated media](bug-new-late-backup-repeats.md)
 - [Each retried session got a new 120 s burst](bug-new-session-bypasses-pacing.md)
@@ -231,6 +253,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A dead disk was never replaced while its channels were off air](bug-off-air-failed-disk-undetected.md)
 - [A channel whose replicas lacked space stayed refused](bug-off-air-replica-without-space-never-moves.md)
 - [Four old eras fenced the only etcd](bug-old-eras-fence-etcd.md)
+- [An open GOP after a step of 2 in `frame_num` shows corrupt pictures](bug-one-missing-reference-corrupts-open-gop.md)
 - [A splice of regular open GOPs gives corrupt pictures in every rendition](bug-open-gop-splice-corrupts-pictures.md)
 - [A paused publisher was closed for silence](bug-paced-rtmp-outage-disconnect.md)
 - [The page's rewind button moved, and native errors named the wrong cause](bug-page-controls-and-native-errors.md)
@@ -240,7 +263,8 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [One client's parallel fetches of listed segments get 503 on an idle cluster](bug-parallel-fetches-503.md)
 - [With parts, decoding times went backwards between segments](bug-parts-overlap-decoding-times.md)
 - [With parts, 5 fps video repeated a picture in every segment](bug-parts-repeat-pictures.md)
-- [After one node's 8 s outage, a rendition stays paused while that node is idle](bug-paused-beside-idle-node.md)
+- [After one saturation, a delay that is otherwise harmless keeps a rendition paused and broadcasts refused](bug-pause-outlasts-saturation.md)
+- [After one node's 8 s outage, a rendition stayed paused while that node was idle](bug-paused-beside-idle-node.md)
 - [A rendition that was paused at the end of a session stayed out of joins](bug-paused-rendition-absent-off-air.md)
 - [Timestamp jitter paused a rendition, which never resumed](bug-paused-rendition-never-resumes.md)
 - [B-frames were misordered after a small step back or a pause](bug-pictures-misordered-around-steps.md)
@@ -253,16 +277,21 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An empty non-blocking pipe ended a broadcast with status 0](bug-publish-nonblocking-input-ends.md)
 - [vmesh publish overran --duration with a fast pipe](bug-publish-overruns-duration.md)
 - [vmesh publish did not read its pipe while it reconnected](bug-publish-pipe-not-buffered.md)
+- [`vmesh publish --input <(COMMAND)` said that its input did not exist](bug-publish-process-substitution-fails.md)
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
-- [An immediate RTMP reconnection loses the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
+- [An immediate reconnection lost the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
-- [A rebuilt etcd revives a deleted channel while its witnesses are off](bug-rebuilt-etcd-revives-deleted-channel.md)
-- [After `channel recover` on air, listed parts of the unfinished segment answer 503](bug-recover-open-parts-503.md)
+- [A rebuilt etcd revived a deleted channel while its witnesses were off](bug-rebuilt-etcd-revives-deleted-channel.md)
+- [A reconnection to another node drops a closed session's buffered frames](bug-reconnect-elsewhere-loses-closed-session.md)
+- [A new connection drops the rest of a closed session that the node paces](bug-reconnect-loses-paced-session.md)
+- [`channel recover` lost a listed segment that the survivor had synced in its log](bug-recover-drops-listed-segment.md)
+- [After `channel recover` on air, listed parts of the unfinished segment answered 503](bug-recover-open-parts-503.md)
 - [After `channel recover`, listed parts answered 503](bug-recover-parts-503.md)
 - [Recovery was refused without end after accept-store](bug-recover-refused-after-accept-store.md)
 - [With two dead disks, `channel recover` said that the channel had a quorum](bug-recover-refused-with-dead-disks.md)
 - [After `channel recover`, the survivor's segments answered 503](bug-recover-segments-503.md)
-- [After `channel recover`, retained segments keep one copy, and "Replace a disk" loses them](bug-recovered-segments-keep-one-copy.md)
+- [After `channel recover`, retained segments kept one copy, and "Replace a disk" lost them](bug-recovered-segments-keep-one-copy.md)
+- [`channel recover` deleted a merge's archive](bug-recovery-deletes-merge-archive.md)
 - [A replica that missed a deletion and a re-creation kept the deleted segments](bug-recreation-keeps-deleted-segments.md)
 - [A node deleted files before it refused a later format](bug-refused-format-changes-files.md)
 - [A refused SRT caller took the channel off air](bug-refused-srt-caller-fences.md)
@@ -273,9 +302,10 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A node with a hung disk could not be removed](bug-remove-hung-disk-never-ends.md)
 - [A removal of all candidates of an off-air rendition never ended](bug-remove-off-air-candidates.md)
 - [`node remove` believed a fenced controller](bug-remove-trusts-fenced-controller.md)
-- [A playlist renamed within a low-latency segment stays at 503](bug-renamed-open-segment-playlist-503.md)
+- [A playlist that a merge renamed within a segment stayed at 503](bug-renamed-open-segment-playlist-503.md)
 - [Repair chose the same unusable node each time](bug-repair-retries-unreachable-target.md)
 - [A replaced session lost its last B-frames in transcoded renditions](bug-replaced-publisher-loses-pictures.md)
+- [A restart of the excluded replica during its readmission stalled the channel](bug-restart-during-readmission-stalls.md)
 - [A rolling restart stopped expiry for a whole retention period](bug-restart-resets-retention.md)
 - [A restore accepted unusable addresses, keys and counters](bug-restore-accepts-unusable-fields.md)
 - [A restore accepted a merge without logs](bug-restore-bad-merges-crashes-nodes.md)
@@ -284,18 +314,18 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A restore kept records that were older than the backup's](bug-restore-skips-newer-records.md)
 - [A local restore discarded a healthy etcd](bug-restore-undoes-recent-change.md)
 - [Each resumption restarted the session timeout](bug-resume-extends-silent-session.md)
-- [The protocol thread's CPU time grows with a live channel's retained segments](bug-retained-segments-cost-cpu.md)
+- [The protocol thread's CPU time grew with a live channel's retained segments](bug-retained-segments-cost-cpu.md)
 - [A node never converged with an etcd that had passed its revision](bug-returning-node-never-converges.md)
 - [A returning node undid a restore, and crashed the others](bug-returning-node-undoes-restore.md)
 - [`credentials revoke` needed etcd after the controllers had restarted](bug-revoke-needs-etcd.md)
 - [A revoked backup stayed on air](bug-revoked-backup-stays-on-air.md)
 - [A revoked controller still answered commands](bug-revoked-controller-answers-cli.md)
 - [A revoked controller's list blocked every command](bug-revoked-controller-list-blocks-commands.md)
-- [A revoked controller can write to etcd](bug-revoked-controller-writes-etcd.md)
+- [A revoked controller could write to etcd](bug-revoked-controller-writes-etcd.md)
 - [A rewind playlist changed entries that it still listed](bug-rewind-entry-changes.md)
 - [Off air, rewind omitted retained segments, and listed expired ones](bug-rewind-omits-retained.md)
 - [A rewind playlist's start went backwards between nodes](bug-rewind-start-goes-backwards.md)
-- [One constant rise of the round trip cuts the egress limit a thousandfold, and withdraws renditions](bug-route-change-sheds-renditions.md)
+- [One constant rise of the round trip withdrew renditions](bug-route-change-sheds-renditions.md)
 - [RTMP acknowledged pictures that a takeover had dropped](bug-rtmp-acknowledges-dropped-frames.md)
 - [One RTMP aggregate message froze a node](bug-rtmp-aggregate-freezes-node.md)
 - [Slices in separate RTMP messages became separate pictures](bug-rtmp-slice-per-message.md)
@@ -303,11 +333,13 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A replica that could not write segment files stayed active](bug-segment-write-failure-undetected.md)
 - [RTMP tags without a slice expired another channel's lease](bug-sei-prefix-freezes-node.md)
 - [A rate limit on all links moves leases](bug-shared-rate-limit-moves-leases.md)
-- [Segments shorter than 2 s remove an ended playlist before its retention ends](bug-short-gop-drops-ended-playlist.md)
+- [Segments shorter than 2 s removed an ended playlist before its retention ended](bug-short-gop-drops-ended-playlist.md)
 - [SIGTERM closes a held blocking reload without a redirect](bug-sigterm-cuts-held-reload.md)
-- [A viewer that reads slowly is disconnected](bug-slow-viewer-disconnected.md)
+- [The simulator never ended a broadcast or deleted a channel](bug-simulator-never-ends-broadcasts.md)
+- [`vmesh publish` still misorders B-frames when it continues after an outage of a busy uplink](bug-slow-uplink-outage-misorders-pictures.md)
+- [A viewer that read slowly was disconnected](bug-slow-viewer-disconnected.md)
 - [B-frames were misordered if only some pictures had timestamps](bug-sparse-timestamps-misorder-bframes.md)
-- [Sparse MPEG-TS timestamps misorder pictures if the SPS has no frame rate](bug-sparse-timestamps-without-frame-rate.md)
+- [Sparse MPEG-TS timestamps misordered pictures if the SPS had no frame rate](bug-sparse-timestamps-without-frame-rate.md)
 - [Sound drifted behind the picture at each splice](bug-splice-audio-drift.md)
 - [SRT above 21 Mbit/s did not survive a 4 s outage](bug-srt-high-bitrate-outage.md)
 - [The SRT gateway exited under a new publisher](bug-srt-idle-exit-race.md)
@@ -320,25 +352,28 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Stale nodes verified an emptied etcd](bug-stale-nodes-verify-empty-etcd.md)
 - [With a still picture, a backup repeated 4 s](bug-still-picture-backup-repeats.md)
 - [A successor with another x264 changed the initialization segment](bug-successor-with-other-x264.md)
-- [After a merge, the loss of one survivor stalls the channel, although the third replica is back](bug-survivor-loss-after-merge-stalls.md)
+- [After a merge, the loss of one survivor stalled the channel, although the third replica was back](bug-survivor-loss-after-merge-stalls.md)
 - [A takeover acknowledged frames that were dropped](bug-takeover-acknowledges-dropped-frames.md)
-- [A timed-out session's last segment has no audio (1db1e7f reopens audio-hole-at-session-end)](bug-timed-out-session-lacks-audio.md)
-- [One burst of timestamps pauses a rendition without overload](bug-timestamp-burst-pauses-rendition.md)
+- [A timed-out session's last segment had no audio](bug-timed-out-session-lacks-audio.md)
+- [One burst of timestamps paused a rendition without overload](bug-timestamp-burst-pauses-rendition.md)
 - [One wrong timestamp delayed the video permanently](bug-timestamp-outlier-desynchronizes.md)
 - [Tiny frames stalled a node](bug-tiny-frames-move-leases.md)
-- [Two cabinets that reach only each other are ready](bug-two-cabinets-are-ready.md)
+- [Two cabinets that reached only each other were ready](bug-two-cabinets-are-ready.md)
+- [Two etcd clusters confirm conflicting changes](bug-two-etcd-clusters-confirm-conflict.md)
 - [Unacknowledged frames that outages still cost](bug-unacknowledged-frames-in-outages.md)
 - [Unbounded waits, and wrong assumptions about etcd](bug-unbounded-waits-and-etcd-mismatches.md)
 - [An undetected rollback made all of a controller's writes fail](bug-undetected-etcd-rollback.md)
-- [Unfinished attempts](bug-unfinished-attempts.md)
 - [One unreadable segment blocked the backfill of all older ones](bug-unreadable-segment-blocks-backfill.md)
 - [A local cluster could not restart after an interrupted removal](bug-up-fails-after-interrupted-remove.md)
 - [A local cluster could not restart after a revocation](bug-up-fails-after-revoke.md)
+- [After an upgrade from 0.3.0, the playlists that a merge had ended answered 503](bug-upgrade-blocks-merged-playlists.md)
 - [An upgrade added a track without a discontinuity](bug-upgrade-changes-tracks-without-discontinuity.md)
 - [The first segment after an upgrade dropped 0.2.0's rewind history](bug-upgrade-drops-rewind-entries.md)
+- [After an upgrade, `channel delete` still failed with full disks](bug-upgrade-leaves-no-spare-directory.md)
 - [Upgraded nodes deleted segments after 600 s](bug-upgrade-shortens-retention.md)
 - [A node that is down during the upgrade from 0.2.0 stalls its channels until a merge](bug-upgrade-with-node-down-stalls.md)
 - [Viewers could multiply the work of the protocol thread](bug-viewers-multiply-rewind-playlists.md)
 - [One waiting backup saturated the protocol thread](bug-waiting-backup-freezes-node.md)
 - [`vmesh watch` verified nothing after a `channel end`](bug-watch-after-channel-end.md)
+- [On a starved machine, a watched rendition paused before unwatched ones](bug-watched-rendition-paused.md)
 - [One crash of a worker committed black pictures](bug-worker-crash-commits-black.md)
