@@ -372,6 +372,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [After an upgrade, `channel delete` still failed with full disks](bug-upgrade-leaves-no-spare-directory.md)
 - [Upgraded nodes deleted segments after 600 s](bug-upgrade-shortens-retention.md)
 - [A node that is down during the upgrade from 0.2.0 stalls its channels until a merge](bug-upgrade-with-node-down-stalls.md)
+- [video.js sometimes never started on a low-latency channel](bug-video-js-never-starts.md)
 - [Viewers could multiply the work of the protocol thread](bug-viewers-multiply-rewind-playlists.md)
 - [One waiting backup saturated the protocol thread](bug-waiting-backup-freezes-node.md)
 - [`vmesh watch` verified nothing after a `channel end`](bug-watch-after-channel-end.md)

@@ -33,7 +33,7 @@ at 6 Mbit/s with the default ladder and synthetic encoders. One run each:
 | Loopback | 20; 50 ms | 0.55 to 0.75 s | 10; 0; 0; 0 |
 | Reference (30 ms, 1% loss) | 104; 146 ms | 0.69 to 0.95 s | 20; 1; 0; 0 |
 
-The last column is computed from the probes' delays. The scenario's own viewers, at 2 s, rebuffered 0.0% in both runs. `PART-HOLD-BACK` was 1.5 s ([now 1.4](low-latency-playback.md)), which leaves about 0.2 s for a decoder's own buffer
+The last column is computed from the probes' delays. The scenario's own viewers, at 2 s, rebuffered 0.0% in both runs. `PART-HOLD-BACK` was 1.5 s ([then 1.4](low-latency-playback.md), and [now 1.45](bug-video-js-never-starts.md)), which leaves about 0.2 s for a decoder's own buffer
 and for the replay of real H.264.
 
 The first version of the scenario used `repeat`, which resolves its target once: 19 of its 20 losses hit a node that no longer had a role, and showed 0.14 s.

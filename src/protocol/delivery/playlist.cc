@@ -8,7 +8,11 @@ namespace vmesh::delivery {
 namespace {
 
 // Covers one part, a failover of 0.8 s and its replay. See journal/low-latency-playback.md.
-constexpr Duration kPartHoldBack = 1400ms;
+constexpr Duration kPartHoldBack = 1450ms;
+// video.js starts this far before the open segment's nominal end. It can take the first part for
+// the second, and then never plays unless that position is inside the second.
+static_assert(kTargetDuration - kPartHoldBack > kPartTarget &&
+              kTargetDuration - kPartHoldBack < 2 * kPartTarget * 85 / 100);
 // A segment's parts are listed until it ends this long before the playlist does.
 constexpr Duration kPartWindow = 3 * kTargetDuration;
 
