@@ -24,5 +24,8 @@ The first fix had two faults. A model that tested it found that the wait refused
 (`ClosedSessionTest.ChannelEndWithoutTheIngestNodeRefusesNoNewPublisher`). The script also still failed in half of its runs, even without `channel end`: a replica's recovery of an uncommitted tail, or the
 lease's release, fenced the appends that were queued in the link. For an unresumable native client, both now wait for the recorded disconnection or the timeout. The script then held in 12 of 12 runs.
 
+**Still open for that client.** The script failed again in a later run of CI, with 70 of 100 frames and up to 49% steal time, and is an expected failure again. The cause of that run is unknown.
+Such a session has no buffer of its own: its frames survive only in the queues of the peer links. Keeping them as a `BufferedSession` does has not been tried.
+
 A power loss of all cabinets also lost 6.5 s despite a backup. That has no fix in the nodes: none ran to receive those frames, none was acknowledged,
 and RTMP senders do not resend. `vmesh publish` does.
