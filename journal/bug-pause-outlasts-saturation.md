@@ -1,6 +1,6 @@
 # After one saturation, a delay that is otherwise harmless keeps a rendition paused and broadcasts refused
 
-**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `history/pause_outlasts_saturation` shows it, as an expected failure.
+**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `history/pause_outlasts_saturation` shows it. It is not in CI: in one of four runs beside other tests, the throttled node logged no `cpu_saturated` within 30 s, which fails its setup and may be a bug of its own.
 
 - **What a user sees:** a node is saturated for 1 to 3 s, and logs `cpu_saturation_ended`. 30 s later (55 s in a longer run), joins still omit 720p, and the node refuses new broadcasts with `overloaded`. Four other nodes are idle, and none takes the rendition. Both end only when the node's delay does.
 - **Promise:** P15 (nothing is shed 15 s after overload). The log README describes the 100 ms condition, but as lasting 12 s and 60 s.
