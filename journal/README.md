@@ -157,6 +157,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [One lost transport packet stopped Chromium in every rendition](bug-damaged-aac-frame-stops-players.md)
 - [Without etcd, the dashboard waited for a silent controller](bug-dashboard-waits-for-silent-controller.md)
 - [The dashboard counted false failovers, and hid a missing replica](bug-dashboard-wrong-failovers.md)
+- [The decoder crash test raced the end of the other channels](bug-decoder-crash-test-races-other-channels.md)
 - [`channel delete` failed if two of three cabinets had full disks](bug-delete-fails-with-full-disks.md)
 - [A deleted channel's ended playlist replaced the live one](bug-deleted-playlist-returns.md)
 - [A drain cancelled a running removal](bug-drain-cancels-removal.md)

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 from datetime import datetime, timezone
+import threading
 from pathlib import Path
 
 import pytest
@@ -214,7 +215,14 @@ def test_decoder_crash_loses_no_picture_and_does_not_affect_another_channel(
     other_names = ("a", "b", "c")  # One for each node.
     others = [create_video_channel(cluster, name, "72p:80000:1000") for name in other_names]
     channel = create_video_channel(cluster)
-    other_publishers = [Publisher(other, node, frames).start() for other in others]
+    crash_event = threading.Event()
+
+    def generate_other_frames():
+        yield from frames[:-15]
+        crash_event.wait(60)  # The other channels stay on air until the crash, however late.
+        yield from frames[-15:]
+
+    other_publishers = [Publisher(other, node, generate_other_frames()).start() for other in others]
     for name in other_names:
         fetch_playlist(node, f"{name}/72p", 0)
     other_pids = {pid for item in cluster.nodes for pid in list_descendants(item["pid"])}
@@ -228,6 +236,7 @@ def test_decoder_crash_loses_no_picture_and_does_not_affect_another_channel(
         assert pids & other_pids
         for pid in pids - other_pids:
             os.kill(pid, signal.SIGABRT)
+        crash_event.set()
         yield from frames[90:]
 
     publish_frames(cluster, channel, generate_frames_around_crash())
