@@ -14,5 +14,4 @@ Stored histories of 0.3.0 have no empty `config`, and read as before.
 
 **Remains.** A limit must bound crafted input. About 500 sessions, plus one every 10 s, reach it.
 
-**A wrong first fix.** The limit first rose with the retention, to 256 KiB. A model that tested it changed the format at every frame, and so made a segment, and a notice of that size, 40 times a second: replicas took up to 1,460 MiB,
-and another channel's playlist 2.5 s. The listed duration, unlike the retention, has to be earned in real time. `ingest/format_changes_exhaust_memory` shows it, and `SegmentHistoryTest` bounds the size.
+**A wrong first fix.** The limit first rose with the retention, which [exhausted memory](bug-format-changes-exhaust-memory.md).

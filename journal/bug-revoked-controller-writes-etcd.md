@@ -19,8 +19,7 @@ The local launcher adds the flags, the setting and a new certificate at the star
 
 The first version was reverted. It created the lists at the top of the cluster's directory, where a refused `cluster up` left them, and it changed only new directories.
 
-The second never replaced the file with an empty list, so a cluster that was rebuilt on emptied data directories kept refusing a reused id. A model that tested the fix suspected that, and
-`operator/rebuilt-cluster-keeps-etcd-revocations` showed it. A controller now writes an empty list once it has heard most cabinets.
+The second [never emptied the list](bug-rebuilt-cluster-keeps-etcd-revocations.md).
 
 ## Test
 
