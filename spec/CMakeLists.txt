@@ -3,11 +3,11 @@ if(VMESH_SANITIZE)
   return()
 endif()
 
-# `result` is safe or unsafe. The other arguments are macros of fenced_log.pml.
+# `result` is safe or unsafe. The other arguments are macros of the current `model`.
 function(add_model_test name result)
   list(TRANSFORM ARGN PREPEND -D)
-  add_test(NAME model.${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${result} ${ARGN})
+  add_test(NAME model.${model}.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model} ${result} ${ARGN})
 endfunction()
 
 # Removing a safeguard must produce a counterexample.
@@ -18,6 +18,11 @@ function(add_safeguard_tests bounds)
   endforeach()
 endfunction()
 
+set(model readmission)
+add_model_test(three_restarts safe RESTARTS=3)
+add_safeguard_tests(RESTARTS=3 NAMED_PROCESS SYNCED_REPORT INTACT_REPORT)
+
+set(model fenced_log)
 set(replacement REPLACEMENT=1 INITIAL_HOLDER=1)
 set(replacement_with_restart ${replacement} WRITERS=1 RESTARTS=1)
 set(merge MERGE=1 INITIAL_HOLDER=1 RESTARTS=1)

@@ -1,12 +1,12 @@
 #!/bin/sh
-# Usage: check_model.sh safe|unsafe [-DNAME=VALUE]...
-# Searches every state of fenced_log.pml. Exits with 0 if the result is the expected one: no
+# Usage: check_model.sh MODEL safe|unsafe [-DNAME=VALUE]...
+# Searches every state of MODEL.pml. Exits with 0 if the result is the expected one: no
 # assertion fails (safe), or one does (unsafe).
 set -eu
 
-expected_result=$1
-shift
-model=$(dirname "$(realpath "$0")")/fenced_log.pml
+model=$(dirname "$(realpath "$0")")/$1.pml
+expected_result=$2
+shift 2
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
