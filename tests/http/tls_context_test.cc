@@ -26,17 +26,33 @@ class TlsContextTest : public testing::Test {
  protected:
   TlsContextTest() { security::write_credentials(options_.paths, credentials_); }
 
-  // Replaces the certificate with one for the same key, which expires in a day.
-  void install_renewal(std::chrono::seconds start_offset) {
-    const OpenSslPointer<X509> certificate = parse_certificate(credentials_.certificate_pem);
+  // Returns the certificate in `pem` with another validity period, relative to now.
+  OpenSslPointer<X509> reissue_certificate(const std::string& pem,
+                                           std::chrono::seconds start_offset,
+                                           std::chrono::seconds end_offset) const {
+    OpenSslPointer<X509> certificate = parse_certificate(pem);
     const OpenSslPointer<EVP_PKEY> key(PEM_read_bio_PrivateKey(
         create_reader(authority_.private_key_pem).get(), nullptr, nullptr, nullptr));
     X509_gmtime_adj(X509_getm_notBefore(certificate.get()), start_offset.count());
-    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 24h / 1s);
-    ASSERT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), end_offset.count());
+    EXPECT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+    return certificate;
+  }
+
+  // Replaces the certificate with one for the same key, which expires in a day. With
+  // `issuer_end_offset`, the file also has the issuer's certificate.
+  void install_renewal(std::chrono::seconds start_offset,
+                       std::optional<std::chrono::seconds> issuer_end_offset = std::nullopt) {
     const std::filesystem::path path = directory_.get_path() / "renewal.pem";
-    PEM_write_bio_X509(OpenSslPointer<BIO>(BIO_new_file(path.c_str(), "w")).get(),
-                       certificate.get());
+    OpenSslPointer<BIO> file(BIO_new_file(path.c_str(), "w"));
+    PEM_write_bio_X509(file.get(),
+                       reissue_certificate(credentials_.certificate_pem, start_offset, 24h).get());
+    if (issuer_end_offset) {
+      PEM_write_bio_X509(
+          file.get(),
+          reissue_certificate(authority_.certificate_pem, -48h, *issuer_end_offset).get());
+    }
+    file.reset();
     std::filesystem::rename(path, options_.paths.certificate_file);
   }
 
@@ -68,6 +84,38 @@ TEST_F(TlsContextTest, AcceptsARenewalIfTheClockPrecedesBothCertificates) {
   const TlsContext context(options_);
   install_renewal(2h);
   EXPECT_EQ(errors_.pop(), "");
+}
+
+TEST_F(TlsContextTest, CheckRequiresThatEveryCertificateIsValidNow) {
+  const auto check_files = [&] { TlsContext::check_files(options_.paths); };
+  install_renewal(-1h, 1h);
+  EXPECT_NO_THROW(check_files());
+  install_renewal(-1h, -1h);
+  EXPECT_THAT(check_files, testing::ThrowsMessage<Error>(HasSubstr("has expired")));
+  install_renewal(1h);
+  EXPECT_THAT(check_files, testing::ThrowsMessage<Error>(HasSubstr("not yet valid")));
+}
+
+TEST_F(TlsContextTest, KeepsAValidChainIfTheIssuerOfTheRenewalHasExpired) {
+  const TlsContext context(options_);
+  const std::chrono::sys_seconds expiry_time = context.get_expiry_time();
+  install_renewal(-1h, -1h);
+  EXPECT_THAT(errors_.pop(), HasSubstr("has expired"));
+  EXPECT_EQ(context.get_expiry_time(), expiry_time);
+}
+
+// Clients that trust a later root bypass an expired cross-signed certificate.
+TEST_F(TlsContextTest, AcceptsARenewalIfBothChainsHaveAnExpiredIssuer) {
+  install_renewal(-2h, -1h);
+  const TlsContext context(options_);
+  install_renewal(-1h, -1h);
+  EXPECT_EQ(errors_.pop(), "");
+}
+
+TEST_F(TlsContextTest, ExpiryTimeIsTheEarliestOfTheChain) {
+  install_renewal(-1h, 1h);
+  const TlsContext context(options_);
+  EXPECT_LE(context.get_expiry_time(), std::chrono::system_clock::now() + 1h);
 }
 
 TEST_F(TlsContextTest, RefusesAKeyThatEveryUserCanRead) {

@@ -2,7 +2,9 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "core/error.h"
 #include "security/aes_gcm_provider.h"
@@ -72,21 +74,52 @@ OpenSslPointer<SSL_CTX> load_context(const security::CredentialPaths& paths) {
   return context;
 }
 
-bool has_expired(const SSL_CTX* context) {
-  return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) <= 0;
+// Returns the leaf certificate, and then the others of its file.
+std::vector<const X509*> list_certificates(SSL_CTX* context) {
+  std::vector<const X509*> certificates{SSL_CTX_get0_certificate(context)};
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    certificates.push_back(sk_X509_value(chain, index));
+  }
+  return certificates;
+}
+
+bool has_expired(const X509* certificate) {
+  return X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0;
+}
+
+bool has_validity_started(const X509* certificate) {
+  return X509_cmp_current_time(X509_get0_notBefore(certificate)) < 0;
+}
+
+bool is_chain_valid(SSL_CTX* context) {
+  const std::vector<const X509*> certificates = list_certificates(context);
+  return std::ranges::none_of(certificates, has_expired) &&
+         std::ranges::all_of(certificates, has_validity_started);
 }
 
 OpenSslPointer<SSL_CTX> load_unexpired_context(const security::CredentialPaths& paths) {
   OpenSslPointer<SSL_CTX> context = load_context(paths);
-  if (has_expired(context.get())) {
+  if (has_expired(SSL_CTX_get0_certificate(context.get()))) {
     throw Error("bad_certificate", "the certificate in {} has expired",
                 paths.certificate_file.string());
   }
   return context;
 }
 
-bool has_validity_started(const SSL_CTX* context) {
-  return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(context))) < 0;
+void check_chain_validity(SSL_CTX* context, const std::filesystem::path& path) {
+  int position = 0;
+  for (const X509* certificate : list_certificates(context)) {
+    ++position;
+    if (has_expired(certificate)) {
+      throw Error("bad_certificate", "certificate {} in {} has expired", position, path.string());
+    }
+    if (!has_validity_started(certificate)) {
+      throw Error("bad_certificate", "certificate {} in {} is not yet valid", position,
+                  path.string());
+    }
+  }
 }
 
 void copy_credentials(SSL_CTX* source, SSL_CTX* destination) {
@@ -123,7 +156,11 @@ OpenSslPointer<SSL> TlsContext::create_session(TlsProfile profile) const {
 
 std::chrono::sys_seconds TlsContext::get_expiry_time() const {
   const std::lock_guard lock(mutex_);
-  return security::read_expiry_time(viewer_context_.get());
+  auto expiry_time = std::chrono::sys_seconds::max();
+  for (const X509* certificate : list_certificates(viewer_context_.get())) {
+    expiry_time = std::min(expiry_time, security::read_expiry_time(certificate));
+  }
+  return expiry_time;
 }
 
 void TlsContext::replace_contexts(SSL_CTX* source) {
@@ -184,19 +221,16 @@ void TlsContext::watch_files(const std::stop_token& stop_token) {
 
 void TlsContext::check_files(const security::CredentialPaths& paths) {
   const TlsContext context({.paths = paths});
-  load_unexpired_context(paths);
+  check_chain_validity(load_unexpired_context(paths).get(), paths.certificate_file);
 }
 
 void TlsContext::reload_files() {
   std::string error_message;
   try {
     const OpenSslPointer<SSL_CTX> context = load_unexpired_context(options_.paths);
-    // If neither certificate is valid yet, the clock is behind.
-    if (!has_validity_started(context.get()) && has_validity_started(ingest_context_.get()) &&
-        !has_expired(ingest_context_.get())) {
-      throw Error("bad_certificate",
-                  "the certificate in {} is not yet valid, and is used once it is",
-                  options_.paths.certificate_file.string());
+    // If the current chain is invalid too, the clock is behind, or clients bypass an intermediate.
+    if (is_chain_valid(ingest_context_.get())) {
+      check_chain_validity(context.get(), options_.paths.certificate_file);
     }
     replace_contexts(context.get());
   } catch (const Error& error) {

@@ -39,13 +39,13 @@ class TlsContext {
   // because the node's other duties must not depend on it.
   explicit TlsContext(TlsOptions options);
 
-  // Throws the constructor's errors, and also for an expired certificate.
+  // Throws the constructor's errors, and also if a certificate of the chain is not valid now.
   static void check_files(const security::CredentialPaths& paths);
 
   // Returns null if memory is exhausted.
   [[nodiscard]] security::OpenSslPointer<SSL> create_session(
       TlsProfile profile = TlsProfile::kViewer) const;
-  // Of the certificate that new connections get.
+  // The earliest in the chain that new connections get.
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
 
  private:

@@ -27,10 +27,6 @@ std::optional<std::string> take_session_error(const SSL* session, int result) {
   return error;
 }
 
-std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context) {
-  return read_expiry_time(SSL_CTX_get0_certificate(context));
-}
-
 std::chrono::sys_seconds read_expiry_time(const X509* certificate) {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);

@@ -41,7 +41,5 @@ using OpenSslPointer = std::unique_ptr<Type, OpenSslDeleter>;
 [[nodiscard]] std::optional<std::string> take_session_error(const SSL* session, int result);
 
 [[nodiscard]] std::chrono::sys_seconds read_expiry_time(const X509* certificate);
-// Requires that `context` has a certificate.
-[[nodiscard]] std::chrono::sys_seconds read_expiry_time(const SSL_CTX* context);
 
 }  // namespace vmesh::security
