@@ -211,6 +211,14 @@ class Broadcaster {
                 to_seconds(config_.progress_timeout), result_.acknowledged_count, last_failure_);
   }
 
+  // Returns a serialized MediaFrame, which a parser merges into the frame that it follows.
+  [[nodiscard]] std::string encode_group_flag(std::uint64_t index) const {
+    pb::MediaFrame frame;
+    frame.set_awaits_next_frame(resends_frames() && index + 1 < frame_count_ &&
+                                !config_.input->starts_group(index + 1));
+    return frame.SerializeAsString();
+  }
+
   void send_due_message(IngestConnection& connection) {
     if (!is_hello_sent_) {
       connection.send_message(ingest::kHello, create_hello());
@@ -229,7 +237,7 @@ class Broadcaster {
       const std::uint64_t index = *next_index_ - index_offset_;
       const std::string payload =
           config_.input != nullptr
-              ? config_.input->get_frame(*next_index_)
+              ? config_.input->get_frame(*next_index_) + encode_group_flag(*next_index_)
               : codec::generate_payload(result_.session_id, index, config_.get_frame_size());
       connection.send_message(ingest::kFrame, ingest::encode_frame_index(index) + payload);
       sent_count_ = std::max(sent_count_, ++*next_index_);

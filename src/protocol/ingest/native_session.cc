@@ -1,6 +1,9 @@
 #include "ingest/native_session.h"
 
+#include <utility>
+
 #include "core/cause.h"
+#include "ingest/media_segmenter.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
@@ -9,6 +12,17 @@ namespace {
 // A resumed session has this long for its next frame, even if its timeout has passed.
 constexpr Duration kResumeTimeout = 2s;
 constexpr std::uint32_t kMaxExtendedResumeCount = 2;  // Later resumptions get no such time.
+// A group that reaches either limit is committed although it is incomplete.
+constexpr std::size_t kMaxPendingFrameCount = 64;
+constexpr std::size_t kMaxPendingByteCount = 2 * kMaxFramePayloadSize;
+
+bool awaits_next_frame(std::string_view payload) {
+  try {
+    return parse_media_frame(payload).awaits_next_frame();
+  } catch (const Error&) {
+    return false;  // append_frame throws it again, with the frame's index.
+  }
+}
 
 // Returns the last known next_frame_index of `session_id`, if `channel recover` ended that session.
 std::optional<std::uint64_t> find_archived_session_end(const pb::ChannelConfig& config,
@@ -111,8 +125,30 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
 }
 
 void NativeSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
-  append_frame(std::move(payload), unix_time_ms);
+  const bool is_incomplete = get_hello().codec == pb::CODEC_H264 && awaits_next_frame(payload);
+  pending_byte_count_ += payload.size();
+  pending_frames_.push_back({std::move(payload), unix_time_ms});
+  if (!is_incomplete || pending_frames_.size() == kMaxPendingFrameCount ||
+      pending_byte_count_ >= kMaxPendingByteCount) {
+    append_pending_frames();
+  }
   frame_lag_ = compute_input_lag(*find_writer());
+}
+
+void NativeSession::append_pending_frames() {
+  pending_byte_count_ = 0;
+  for (PendingFrame& frame : std::exchange(pending_frames_, {}))
+    append_frame(std::move(frame.payload), frame.unix_time_ms);
+}
+
+// No continuation follows END or `channel end`, so an incomplete group is saved too.
+void NativeSession::end_stream() {
+  try {
+    append_pending_frames();
+  } catch (const Error& error) {
+    return refuse(error);
+  }
+  append_end();
 }
 
 void NativeSession::update_state() {
@@ -163,9 +199,12 @@ void NativeSession::advance_stream(const pb::FrameState& committed) {
   get_client().set_paused(!find_writer()->has_capacity() ||
                           !get_pacer().accepts_frame(is_in_group));
   advance_drain(committed);
-  if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded ||
-      try_time_out(poll_session_expiry(find_writer()->get_state().frames())))
+  if (stop_ended_broadcast(committed) || get_phase() == Phase::kEnded) {
+    end_stream();
+  } else if (try_time_out(poll_session_expiry(find_writer()->get_state().frames()))) {
+    pending_frames_.clear();
     append_end();
+  }
 }
 
 bool NativeSession::poll_session_expiry(const pb::FrameState& state) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "ingest/session.h"
 #include "ingest/tail_watcher.h"
 
@@ -16,10 +18,17 @@ class NativeSession : public Session {
   void handle_message(const NodeId& source, const pb::Message& message) override;
 
  private:
+  struct PendingFrame {
+    std::string payload;
+    std::int64_t unix_time_ms = 0;
+  };
+
   void start_session(const pb::ChannelConfig& config) override;
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
   void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
   void update_state() override;
+  void append_pending_frames();  // Throws Error for an invalid payload.
+  void end_stream();
   // With `max_tail`, the claim is conditional.
   void claim_log(const pb::LogSummary* max_tail);
   void advance_continuation(TailWatcher& watcher);
@@ -41,6 +50,9 @@ class NativeSession : public Session {
   // Set before a continuation's claim, and while a resumed session has no new frame.
   std::optional<TailWatcher> watcher_;
   MonotonicTime start_time_;
+  // An incomplete group of B-frames. A timeout discards it, and the client sends it again.
+  std::vector<PendingFrame> pending_frames_;
+  std::size_t pending_byte_count_ = 0;
 };
 
 }  // namespace vmesh::ingest

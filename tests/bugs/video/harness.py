@@ -6,6 +6,7 @@ sweep, so each AAC packet is unique and identifies its input time.
 
 import contextlib
 import dataclasses
+import importlib.machinery
 import json
 import os
 import re
@@ -19,6 +20,7 @@ import tempfile
 import threading
 import time
 import traceback
+import types
 import urllib.error
 import urllib.request
 
@@ -259,6 +261,38 @@ def publish_rtmp(channel, key, tags, host=HOST):
     connection.close()
     match = re.search(rb"NetStream.Failed.*?description\x02..([ -~]+)", bytes(received), re.S)
     return match.group(1).decode() if match else None
+
+
+def load_ingest_harness():
+    path = os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "ingest", "harness.py")
+    module = sys.modules["ingest_harness"] = types.ModuleType("ingest_harness")
+    importlib.machinery.SourceFileLoader(module.__name__, path).exec_module(module)
+    return module
+
+
+def publish_with_timeout(cluster, channel, path, stall_index, is_timed_out):
+    """Send `path` as a native client, which waits for an ACK before frame `stall_index`.
+
+    With `is_timed_out`, it then waits for the session's timeout, and continues the session.
+    """
+    ingest = load_ingest_harness()
+    data, payloads = run_command([cluster.program + "-media", "demux", path]), []
+    while data[4] == ingest.FRAME:
+        end = 4 + int.from_bytes(data[:4], "big")
+        payloads.append(data[5:end])
+        data = data[end:]
+    with open(os.path.join(cluster.mesh_directory, "cluster.json")) as file:
+        node = next(item for item in json.load(file)["processes"] if item["role"] == "node")
+    arguments = node, channel, cluster.create_channel(channel)
+    client = ingest.NativeClient(*arguments, session_id=1)
+    client.send_frames(payloads[:stall_index])
+    wait_until(lambda: client.acknowledged_count == stall_index, "the ACK before the stall")
+    if is_timed_out:
+        wait_until(lambda: client.is_closed, "the session's timeout", 30)
+        client = ingest.NativeClient(*arguments, session_id=2, previous_session_id=1)
+    client.send_frames(payloads[stall_index:])
+    client.send_messages([(ingest.END, b"")])
+    wait_until(lambda: client.is_end_echoed, "the echo of END")
 
 
 def get_pid(packet):
