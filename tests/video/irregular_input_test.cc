@@ -478,6 +478,36 @@ TEST_F(IrregularInputTest, RecoveryPointAfterAMissingGopIsAKeyframe) {
   }
 }
 
+TEST_F(IrregularInputTest, RecoveryPointIsAKeyframeUnlessOnlyBFramesAreMissing) {
+  struct Case {
+    std::string parameters;
+    std::size_t drop_count = 0;  // Before the second recovery point.
+    int keyframe_count = 0;
+  };
+  for (const auto& [parameters, drop_count, keyframe_count] :
+       {Case{"bframes=2:b-pyramid=none", 2, 1}, Case{"bframes=2:b-pyramid=none", 3, 2},
+        Case{"bframes=2:b-pyramid=none", 45, 2}, Case{"bframes=2:b-pyramid=none", 51, 2},
+        Case{"bframes=3", 3, 1}, Case{"bframes=3", 4, 2}, Case{"bframes=3:keyint=61", 4, 2}}) {
+    SCOPED_TRACE(fmt::format("{} drop_count={}", parameters, drop_count));
+    encode_input(create_video_input(5, "30") +
+                     "-x264-params scenecut=0:open-gop=1:b-adapt=0:keyint=60:" + parameters,
+                 "in.flv");
+    Frames frames;
+    int recovery_point_count = 0;
+    for (const pb::MediaFrame& frame : demux_file("in.flv")) {
+      if (frame.video().recovery_point() && ++recovery_point_count == 2)
+        frames.resize(frames.size() - drop_count);
+      frames.push_back(frame);
+    }
+    const Frames output = repacketize_video(frames, [&](std::size_t index, source::Normalizer&) {
+      return Units{frames[index].video().data()};
+    });
+    EXPECT_EQ(
+        std::ranges::count_if(output, [](const auto& frame) { return frame.video().keyframe(); }),
+        keyframe_count);
+  }
+}
+
 TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceChangesAtItsKeyframe) {
   const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
   encode_input(input);

@@ -237,11 +237,17 @@ void H264Reader::update_counters(std::string_view slice, const SequenceParameter
   const bool is_reference = (static_cast<std::uint8_t>(slice.front()) & 0x60U) != 0;
   if (is_reference) reference_frame_number_ = counters->frame_number;
   if (is_presented_last || is_random_access_point) max_order_count_ = counters->order_count;
+  // A congested sender drops B-frames, of which one may be a reference that no later GOP uses. Two
+  // fields share a frame_num.
+  const bool has_all_anchors =
+      frame_step == 1 || (frame_step == 0 && counters->field) ||
+      (frame_step == 2 && is_presented_last && reference_tracker_.may_lack_reference_b_frame());
+  reference_tracker_.add_picture(*counters, order_period,
+                                 is_presented_last || is_random_access_point, is_reference);
   if (is_random_access_point) {
     const bool is_intra = find_slice_header(slice).value_or(SliceHeader()).is_intra;
-    // A congested sender drops B-frames, of which one may be a reference that no later GOP uses.
     // Intra refresh repairs a loss by itself.
-    picture.skips_frame_numbers = is_intra && frame_step > (is_presented_last ? 2U : 1U);
+    picture.skips_frame_numbers = is_intra && !has_all_anchors;
     const PictureCounters previous = std::exchange(random_access_counters_, *counters);
     if (previous.frame_number == counters->frame_number &&
         previous.order_count == counters->order_count && is_intra) {

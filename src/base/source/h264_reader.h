@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "proto/media.pb.h"
+#include "source/reference_tracker.h"
 #include "source/sps.h"
 
 namespace vmesh::source {
@@ -75,6 +76,7 @@ class H264Reader {
   std::uint32_t remaining_recovery_count_ = 0;
   std::uint32_t reference_frame_number_ = 0;  // Of the last reference picture.
   std::uint32_t max_order_count_ = 0;
+  ReferenceTracker reference_tracker_;
   PictureCounters random_access_counters_;  // Of the last IDR picture or recovery point.
   std::optional<pb::Display> orientation_;
 };
