@@ -1,11 +1,20 @@
-# After an audio pause of over 10 s in MPEG-TS, audio from before the pause is still played at its end
+# After an audio pause of over 10 s in MPEG-TS, audio from before the pause was played at its end
 
-**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `video/long-audio-pause-replays-late-packets` shows it, as an expected failure.
+Found by a model that tested the fixes of video. The three AAC frames of the last PES packet before a 12 s pause were played 12.1 s late.
 
-- **Seen:** the three AAC frames of the last PES packet before the pause are played 12.1 s late (34.1 s after a 34 s pause). No packet is missing.
-- **Promise:** P26, VID-8. src/base/source/README.md says that silence replaces such audio.
-- **Trigger:** ffmpeg's MPEG-TS, by `vmesh publish` or SRT, whose audio pauses for over 10 s while the video continues.
-- **Cause (from the code):** f694729 fixed only the frames without a timestamp. The late packet's own timestamp is over `kMaxPause` behind the video, so `Timeline::map_timestamp` takes it for a jump and continues at the video's time.
-- **Frequency:** 5 of 5. **Control:** one frame per PES packet holds, and so do pauses of 1 to 5 s.
-- **0.3.0:** yes.
-- **Rank:** 2, at the low end: 64 ms of audio.
+## Cause
+
+ffmpeg writes that packet only when the audio resumes. Its timestamp was over 10 s behind the video, so `Timeline::map_timestamp` took it for a jump, and continued at the video's time.
+
+## Fix
+
+A packet that continues its own track keeps its time if the track then steps forward, or stops within 0.5 s. Silence has already replaced it, as after a shorter pause.
+
+## Tests
+
+`video/long-audio-pause-replays-late-packets` failed before. `NormalizerTest.AudioThatArrivesAfterALongPauseKeepsItsTime` also covers audio that never resumes.
+
+## Cost and alternatives
+
+None known: such a packet already waited for the lookahead. Trusting every timestamp that continues its track would silence for good a sender whose audio clock pauses with the audio.
+`NormalizerTest.AudioWhoseClockPausedWithItResumesAtTheVideoTime` guards that.

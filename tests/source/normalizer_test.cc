@@ -159,6 +159,49 @@ TEST(NormalizerTest, TrackExistsFromItsFirstPacketAndSurvivesAPause) {
   EXPECT_EQ(describe_tracks(normalize_stream(stopped, keep_time, 75 * kSecond)), "va a va ");
 }
 
+// The audio pauses from 2 s to `resume_time`. Returns the number of its packets that are not at
+// their true time, and the total.
+std::pair<int, int> count_displaced_audio(Ticks resume_time, int late_count, Ticks clock_delay) {
+  constexpr Ticks kPacketDuration = 1920;
+  Normalizer normalizer(kMpegTsWrapPeriod);
+  normalizer.set_audio_configuration("\x11\x90");  // AAC-LC, 48 kHz stereo.
+  const auto add_audio = [&](Ticks time, Ticks delay) {
+    normalizer.add_audio(std::to_string(time), time - delay);
+  };
+  Ticks audio_time = 0;
+  for (Ticks index = 0; index < 600; ++index) {
+    const Ticks time = index * 3000;
+    if (index == 450) {
+      for (; late_count > 0; --late_count, audio_time += kPacketDuration) add_audio(audio_time, 0);
+      audio_time = resume_time;
+    }
+    for (; audio_time <= time && (index >= 450 || audio_time < 2 * kSecond);
+         audio_time += kPacketDuration) {
+      add_audio(audio_time, index < 450 ? 0 : clock_delay);
+    }
+    normalizer.add_video(create_picture(index % 60 == 0), time, 0);
+  }
+  normalizer.finish();
+  std::pair<int, int> counts;
+  while (const auto frame = normalizer.pop_frame()) {
+    for (const pb::AudioPacket& packet : frame->audio()) {
+      const Ticks error = packet.pts() * kSecond / 48000 - std::stoll(packet.data());
+      counts.first += std::abs(error) > kSecond / 10 ? 1 : 0;
+      ++counts.second;
+    }
+  }
+  return counts;
+}
+
+TEST(NormalizerTest, AudioThatArrivesAfterALongPauseKeepsItsTime) {
+  EXPECT_EQ(count_displaced_audio(15 * kSecond, 3, 0), std::pair(0, 94 + 3 + 233));
+  EXPECT_EQ(count_displaced_audio(60 * kSecond, 3, 0), std::pair(0, 94 + 3));
+}
+
+TEST(NormalizerTest, AudioWhoseClockPausedWithItResumesAtTheVideoTime) {
+  EXPECT_EQ(count_displaced_audio(15 * kSecond, 0, 13 * kSecond), std::pair(0, 94 + 233));
+}
+
 TEST(NormalizerTest, KeepsTheIntervalsOfAVariableFrameRate) {
   const Frames frames = normalize_stream(omit_range(3003 * 10, 3003 * 50), keep_time);
   for (int index = 10; index < 50; ++index) {

@@ -160,6 +160,11 @@ std::optional<Ticks> Timeline::map_timestamp(Track& track, const Track& other, b
     return expected_time;
   }
   if (!is_jump) return steps.empty() && may_wait ? std::nullopt : std::optional(continue_at(time));
+  if (is_joining && !packet.is_video) {
+    const Ticks own_time =
+        *track.next_time + get_deviation(timestamp, track.offset, *track.next_time);
+    if (precedes_audio_pause(steps, own_time, may_wait)) return own_time;
+  }
   if (const auto aligned_time = align_jumps(other, timestamp, {0, expected_time, deviation})) {
     return continue_at(*aligned_time);
   }
@@ -193,6 +198,19 @@ std::optional<Ticks> Timeline::align_jumps(const Track& other, Ticks timestamp, 
     return jump.expected_time + overlap;
   }
   return std::nullopt;
+}
+
+// A multiplexer may write the last audio before a pause only after it. True if the packet at `time`
+// continues its track, and that track then stops or steps. Otherwise the track's clock has paused.
+bool Timeline::precedes_audio_pause(const std::vector<Step>& steps, Ticks time,
+                                    bool may_wait) const {
+  const Ticks gap = time - audio_.next_time.value_or(0);
+  if (gap < -kMinStep || gap > kMaxPause) return false;
+  if (std::ranges::any_of(steps, [](const Step& step) { return step.deviation > kMaxSkew; }))
+    return true;
+  // At kMaxFrameDuration, the lookahead ends at the next picture.
+  return !may_wait && frame_duration_ < codec::kMaxFrameDuration &&
+         (steps.empty() || steps.back().expected_time - time < kMaxInterleavingDelay / 2);
 }
 
 // True if the step of only `track` back to `time` corrects its timestamps, and is no clock jump.

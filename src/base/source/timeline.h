@@ -83,6 +83,8 @@ class Timeline {
   [[nodiscard]] std::optional<Ticks> map_timestamp(Track& track, const Track& other, bool may_wait);
   [[nodiscard]] std::optional<Ticks> align_jumps(const Track& other, Ticks timestamp,
                                                  const Step& jump);
+  [[nodiscard]] bool precedes_audio_pause(const std::vector<Step>& steps, Ticks time,
+                                          bool may_wait) const;
   [[nodiscard]] static bool restores_synchronization(const Track& track, const Track& other,
                                                      Ticks time);
   [[nodiscard]] Timing map_video(const Packet& packet, Ticks time, bool has_new_offset);
