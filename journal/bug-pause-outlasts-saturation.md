@@ -1,12 +1,11 @@
-# After one saturation, a delay that is otherwise harmless keeps a rendition paused and broadcasts refused
+# After one saturation, a delay that is otherwise harmless kept a rendition paused and broadcasts refused
 
-**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `history/pause_outlasts_saturation` shows it. It is not in CI: in one of four runs beside other tests, the throttled node logged no `cpu_saturated` within 30 s, which fails its setup and may be a bug of its own.
+**Fixed.** Found by a model that tested the latest fixes, with `tests/bugs/history/pause_outlasts_saturation.py`. The code was new in 9fdab2b, after 0.3.0.
 
-- **What a user sees:** a node is saturated for 1 to 3 s, and logs `cpu_saturation_ended`. 30 s later (55 s in a longer run), joins still omit 720p, and the node refuses new broadcasts with `overloaded`. Four other nodes are idle, and none takes the rendition. Both end only when the node's delay does.
-- **Promise:** P15 (nothing is shed 15 s after overload). The log README describes the 100 ms condition, but as lasting 12 s and 60 s.
-- **Trigger:** a node whose processing delay stays between 100 and 200 ms (stopped for 150 ms of every 250 ms) exceeds 200 ms for a few seconds.
-- **Cause (by reading):** in `src/protocol/transcode/cpu_governor.cc`, `update_shedding` renews `saturation_time_` while a rendition is paused and the delay exceeds 100 ms, and `restore_load` resumes nothing under the same condition. The pause does not lower this delay, so the state sustains itself. `if (!may_resume) continue;` also skips `request_handover`, so an idle standby is not asked.
-- **Frequency:** 3 of 5 at d53e7ce with this script, and a fourth resumed after 22 s. One sample below 100 ms ends the state. The host had a high steal time.
-- **Control:** the same 150 ms stops without the saturation: 720p stays, and the broadcast is accepted (2 of 2).
-- **0.3.0:** not run. The code is new in 9fdab2b.
-- **Rank:** 3.
+- **How it showed:** a node was saturated for 1 to 3 s, and its processing delay then stayed between 100 and 200 ms. 30 s later, joins still omitted 720p, and the node refused new broadcasts (P15). That delay alone sheds nothing.
+- **Cause:** `CpuGovernor` renewed the time of the saturation while a rendition was paused and the delay exceeded 100 ms, and resumed nothing under the same condition. The pause did not lower that delay, so the state sustained itself.
+- **Fix:** the delay no longer renews that time, and postpones the resumption for at most 6 s.
+- **A second bug:** in one of four runs, a node that was stopped for 300 ms of every 350 logged no `cpu_saturated`. By reading, its only tick in each period preceded the waiting messages, when the last wait had decayed to 185 ms.
+  `SaturationDetector` now also sees the delay at each peer message, and counts the longest new wait of each 500 ms.
+- **Tests:** `StopsSheddingUnderADelayBelowSaturation` and `DetectsWaitsThatDecayBeforeEachTick` failed before. The script passed three of three runs. It is not in CI, since a busy host can add a saturation, which fails its setup.
+- **Cost:** a node whose own renditions saturate it resumes them after 6 s, and pauses them again. Each peer message reads the processing delay once more.

@@ -40,6 +40,17 @@ TEST(SaturationDetectorTest, IgnoresStallsAndQuotaPeriods) {
   }
 }
 
+TEST(SaturationDetectorTest, DetectsWaitsThatDecayBeforeEachTick) {
+  SaturationDetector detector;
+  link::ProcessingDelay delay;
+  for (MonotonicTime now(1h); now < MonotonicTime(1h + 5s); now += 350ms) {
+    detector.add_sample(delay.get_delay(now), now);  // The tick precedes the waiting messages.
+    delay.record_wait(300ms, now + 1ms);
+    detector.add_sample(delay.get_delay(now + 1ms), now + 1ms);
+  }
+  EXPECT_TRUE(detector.is_saturated());
+}
+
 TEST_F(CpuSaturationTest, IngestNodeRefusesNewBroadcastUntilItRecovers) {
   start_cluster();
   processing_delays["d"] = 400ms;
@@ -114,6 +125,23 @@ TEST_F(CpuSaturationTest, RefusesNewBroadcastsWhileRenditionsStayPaused) {
   };
   send_hello("x", create_hello(2, 1));
   EXPECT_TRUE(is_refusing);
+}
+
+TEST_F(CpuSaturationTest, StopsSheddingUnderADelayBelowSaturation) {
+  start_stream();
+  processing_delays["x"] = 400ms;
+  send_frames(50);
+  processing_delays["x"] = 150ms;
+  send_frames(150);
+  for (const LogNumber number : {kHighLog, kMiddleLog})
+    EXPECT_FALSE(get_live_edge(number).paused());
+  bool is_refusing = false;
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    is_refusing |= send.message.log().lease_request().is_saturated();
+    return false;
+  };
+  send_hello("x", create_hello(2, 1));
+  EXPECT_FALSE(is_refusing);
 }
 
 TEST_F(CpuSaturationTest, BatchesFramesOfLowLatencyChannel) {

@@ -143,7 +143,10 @@ class NodeCore::Services {
     std::visit(
         Overloaded{
             [&](Tick&) { handle_tick(); },
-            [&](PeerMessage& peer) { handle_message(peer.source, std::move(peer.message)); },
+            [&](PeerMessage& peer) {
+              context_.update_saturation();
+              handle_message(peer.source, std::move(peer.message));
+            },
             [&](PeerHandshakeStarted& started) {
               context_.record_handshake(started.peer);
               agent_.handle_handshake(started.peer);

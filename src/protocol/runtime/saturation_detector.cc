@@ -16,7 +16,12 @@ constexpr int kLowSampleWeight = 3;
 }  // namespace
 
 void SaturationDetector::add_sample(Duration processing_delay, MonotonicTime now) {
+  // Only a new wait raises the delay, which may decay below kMaxDelay before the next sample.
+  if (processing_delay > std::exchange(latest_delay_, processing_delay)) {
+    max_wait_ = std::max(max_wait_, processing_delay);
+  }
   if (!sample_throttle_.try_acquire(now, kSampleInterval)) return;
+  processing_delay = std::max(processing_delay, std::exchange(max_wait_, {}));
   const Duration previous_delay = std::exchange(previous_delay_, processing_delay);
   if (processing_delay <= kMaxDelay) {
     excess_count_ = std::max(excess_count_ - kLowSampleWeight, 0);

@@ -28,6 +28,8 @@ constexpr double kResumeUtilization = 0.95;
 constexpr Duration kMaxProcessingDelay = 100ms;  // The default period of a CPU quota.
 // A node that shed load for its protocol thread seems idle until it has resumed that load.
 constexpr Duration kRecoveryDuration = 2 * kMeasurementLifetime;
+// A delay that outlasts a saturation by this long, without causing another, is no overload.
+constexpr Duration kMaxResumeDelay = 6s;
 constexpr int kMaxOfferedRenditionCount = 8;  // Fits a datagram.
 
 bool is_protocol_thread_late(const Context& context) {
@@ -127,10 +129,7 @@ void CpuGovernor::update_shedding() {
     return primary != nullptr && primary->is_on_air() && !primary->is_running() &&
            !primary->has_failed();
   });
-  if (has_paused_rendition && now - saturation_time_ < kRecoveryDuration) {
-    shedding_time_ = now;
-    if (is_protocol_thread_late(context_)) saturation_time_ = now;
-  }
+  if (has_paused_rendition && now - saturation_time_ < kRecoveryDuration) shedding_time_ = now;
   // A resumed rendition takes a segment to show its load.
   context_.set_shedding(now - shedding_time_ < kSpeedWindow);
 }
@@ -253,9 +252,10 @@ void CpuGovernor::shed_load() {
 
 void CpuGovernor::restore_load() {
   // After a saturation, renditions return one at a time, while the protocol thread keeps up.
-  const bool was_saturated = context_.get_time() - saturation_time_ < kProbationTime;
-  bool may_resume =
-      !was_saturated || (!context_.is_saturated() && !is_protocol_thread_late(context_));
+  const Duration saturation_age = context_.get_time() - saturation_time_;
+  const bool was_saturated = saturation_age < kProbationTime;
+  bool may_resume = saturation_age >= kMaxResumeDelay ||
+                    (!context_.is_saturated() && !is_protocol_thread_late(context_));
   const std::vector<LogId> log_ids = rank_primaries();
   for (const LogId& log_id : boost::adaptors::reverse(log_ids)) {
     Transcoder& transcoder = transcoders_.at(log_id);
