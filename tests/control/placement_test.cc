@@ -22,6 +22,7 @@ constexpr double kDecoderCores = 0.24;
 struct Spread {
   int max_takeover_count = 0;       // From one cabinet to one cabinet.
   int max_bound_excess = -1000;     // Of that count over P17's bound.
+  int max_encoder_excess = -1000;   // The same without source renditions.
   int max_node_takeover_count = 0;  // From one cabinet to one node.
   double max_cores = 0;
   double max_cores_after_loss = 0;
@@ -89,7 +90,9 @@ class Fleet {
     Spread spread;
     std::map<NodeId, double> cores;
     std::map<std::string, int> primary_counts;
+    std::map<std::string, int> encoder_counts;
     std::map<std::pair<std::string, std::string>, int> pair_counts;
+    std::map<std::pair<std::string, std::string>, int> encoder_pair_counts;
     std::map<std::pair<std::string, NodeId>, std::pair<int, double>> node_takeovers;
     for (const pb::ChannelRecord& record : records) {
       EXPECT_EQ(count_cabinets(record.config().membership().replicas()), 3);
@@ -104,6 +107,10 @@ class Fleet {
         }
         ++primary_counts[cabinet];
         ++pair_counts[{cabinet, get_cabinet(rendition.candidates(1))}];
+        if (cost > 0) {
+          ++encoder_counts[cabinet];
+          ++encoder_pair_counts[{cabinet, get_cabinet(rendition.candidates(1))}];
+        }
         ++node_takeovers[{cabinet, rendition.candidates(1)}].first;
         node_takeovers[{cabinet, rendition.candidates(1)}].second += cost;
         for (const NodeId& id : rendition.candidates()) {
@@ -112,10 +119,16 @@ class Fleet {
       }
       spread.decoder_count += static_cast<int>(decoding_ids.size());
     }
+    const auto compute_bound = [&](int total_count) {
+      const double share = total_count / (cabinet_count_ - lost_cabinet_count - 1.0);
+      return static_cast<int>(std::ceil(1.5 * share)) + 1;
+    };
+    for (const auto& [cabinets, count] : encoder_pair_counts) {
+      spread.max_encoder_excess = std::max(spread.max_encoder_excess,
+                                           count - compute_bound(encoder_counts[cabinets.first]));
+    }
     for (const auto& [cabinets, count] : pair_counts) {
-      const double share =
-          primary_counts[cabinets.first] / (cabinet_count_ - lost_cabinet_count - 1.0);
-      const int bound = static_cast<int>(std::ceil(1.5 * share)) + 1;
+      const int bound = compute_bound(primary_counts[cabinets.first]);
       spread.max_takeover_count = std::max(spread.max_takeover_count, count);
       spread.max_bound_excess = std::max(spread.max_bound_excess, count - bound);
     }
@@ -190,6 +203,20 @@ TEST(PlacementTest, KeepsTakeoverBoundAndConvergesAfterLossInRandomFleets) {
     fleet.set_cabinet(1, NodeHealth::kDown);
     for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
     EXPECT_LE(fleet.measure_spread(1).max_bound_excess, 0);
+  }
+}
+
+TEST(PlacementTest, KeepsTakeoverBoundForEncodersWhenACabinetReturnsIdle) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Fleet fleet(static_cast<int>(4 + seed % 5), static_cast<int>(1 + seed % 3), seed);
+    fleet.set_cabinet(1, NodeHealth::kDown);
+    ASSERT_TRUE(fleet.add_channels(static_cast<int>(10 + seed)));
+    fleet.set_cabinet(1, NodeHealth::kHealthy);
+    for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+    const Spread spread = fleet.measure_spread();
+    EXPECT_LE(spread.max_bound_excess, 0);
+    EXPECT_LE(spread.max_encoder_excess, 0);
   }
 }
 

@@ -128,7 +128,8 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
       add_role(rendition.candidates(rank),
                {.kind = rank == 0 ? Role::Kind::kPrimary : standby_kind,
                 .primary_cabinet_index = static_cast<std::uint32_t>(primary->cabinet_index),
-                .cost = compute_cost(record, rendition, rank == 0 && shares_decoder)});
+                .cost = compute_cost(record, rendition, rank == 0 && shares_decoder),
+                .has_encoder = rendition.cpu_us_per_frame() != 0});
     }
   }
 }
@@ -152,9 +153,11 @@ void LoadModel::apply_role(const Role& role, int sign) {
       takeover.count += sign;
       takeover.load += sign * role.cost;
       if (takeover.count == 0) node.takeovers.erase(role.primary_cabinet_index);
-      std::vector<int>& counts = cabinets_[role.primary_cabinet_index].takeover_counts;
-      counts.resize(cabinets_.size());
-      counts[role.cabinet_index] += sign;
+      Cabinet& cabinet = cabinets_[role.primary_cabinet_index];
+      cabinet.takeover_counts.resize(cabinets_.size());
+      cabinet.takeover_counts[role.cabinet_index] += sign;
+      cabinet.encoder_takeover_counts.resize(cabinets_.size());
+      if (role.has_encoder) cabinet.encoder_takeover_counts[role.cabinet_index] += sign;
       break;
     }
     case Role::Kind::kStandby:
@@ -187,8 +190,10 @@ int LoadModel::count_other_cabinets(std::size_t cabinet_index, NodeHealth worst_
   }));
 }
 
-std::vector<int> LoadModel::get_takeover_counts(std::size_t lost_cabinet_index) const {
-  std::vector<int> counts = cabinets_[lost_cabinet_index].takeover_counts;
+std::vector<int> LoadModel::get_takeover_counts(std::size_t lost_cabinet_index, Scope scope) const {
+  const Cabinet& cabinet = cabinets_[lost_cabinet_index];
+  std::vector<int> counts =
+      scope == Scope::kAll ? cabinet.takeover_counts : cabinet.encoder_takeover_counts;
   counts.resize(cabinets_.size());
   return counts;
 }

@@ -48,6 +48,8 @@ class LoadModel {
     int count = 0;
     Microcores load = 0;
   };
+  // Which renditions a count of takeovers includes.
+  enum class Scope : std::uint8_t { kAll, kEncoders };
   struct Node {
     NodeId id;
     std::uint64_t id_hash = 0;
@@ -96,7 +98,8 @@ class LoadModel {
   // Draining nodes decline takeovers, so they count as silent.
   [[nodiscard]] int count_other_cabinets(std::size_t cabinet_index, NodeHealth worst_health) const;
   // By cabinet index: the number of renditions that move there if `lost_cabinet_index` is lost.
-  [[nodiscard]] std::vector<int> get_takeover_counts(std::size_t lost_cabinet_index) const;
+  [[nodiscard]] std::vector<int> get_takeover_counts(std::size_t lost_cabinet_index,
+                                                     Scope scope) const;
 
  private:
   struct Role {
@@ -106,11 +109,13 @@ class LoadModel {
     std::uint32_t cabinet_index = 0;
     std::uint32_t primary_cabinet_index = 0;  // kFirstStandby only.
     Microcores cost = 0;
+    bool has_encoder = false;
     std::int64_t byte_count = 0;  // kRepair only.
   };
   struct Cabinet {
-    std::map<NodeHealth, int> node_counts;  // No zero counts.
-    std::vector<int> takeover_counts;       // May be shorter than cabinets_.
+    std::map<NodeHealth, int> node_counts;     // No zero counts.
+    std::vector<int> takeover_counts;          // May be shorter than cabinets_.
+    std::vector<int> encoder_takeover_counts;  // Likewise.
   };
 
   // `sign` is 1 to add the role, and -1 to remove it.

@@ -40,15 +40,18 @@ class TakeoverSpread {
                  Microcores cost)
       : cabinet_index_(cabinet_index),
         cost_(cost),
-        counts_(model.get_takeover_counts(cabinet_index)) {
-    const int total_count = std::accumulate(counts_.begin(), counts_.end(), added_count);
-    const auto compute_limit = [&](double factor, NodeHealth worst_health) {
+        counts_(model.get_takeover_counts(cabinet_index, LoadModel::Scope::kAll)),
+        encoder_counts_(model.get_takeover_counts(cabinet_index, LoadModel::Scope::kEncoders)) {
+    const auto compute_limit = [&](const std::vector<int>& counts, double factor,
+                                   NodeHealth worst_health) {
+      const int total_count = std::accumulate(counts.begin(), counts.end(), added_count);
       const int cabinet_count =
           std::max(1, model.count_other_cabinets(cabinet_index, worst_health));
       return static_cast<int>(std::ceil(factor * total_count / cabinet_count)) + 1;
     };
-    max_count_ = compute_limit(1.5, NodeHealth::kSuppressed);
-    target_count_ = std::min(max_count_, compute_limit(1, NodeHealth::kHealthy));
+    max_count_ = compute_limit(counts_, 1.5, NodeHealth::kSuppressed);
+    max_encoder_count_ = compute_limit(encoder_counts_, 1.5, NodeHealth::kSuppressed);
+    target_count_ = std::min(max_count_, compute_limit(counts_, 1, NodeHealth::kHealthy));
   }
 
   [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
@@ -57,8 +60,20 @@ class TakeoverSpread {
   [[nodiscard]] bool is_full(const Node& node) const {
     return node.is_draining || get_count(node) >= max_count_;
   }
-  // Stops counting one rendition whose first standby is `node`.
-  void remove_standby(const Node& node) { --counts_[node.cabinet_index]; }
+  // The bound also holds among the encoders alone, which are nearly all of a takeover's work.
+  [[nodiscard]] bool accepts_encoder(const Node& node) const {
+    return cost_ == 0 || encoder_counts_[node.cabinet_index] < max_encoder_count_;
+  }
+  // True if the rendition, whose first standby is `node`, counts towards an excess there.
+  [[nodiscard]] bool exceeds_bound(const Node& node) const {
+    return get_count(node) > max_count_ ||
+           (cost_ != 0 && encoder_counts_[node.cabinet_index] > max_encoder_count_);
+  }
+  // Stops counting the rendition, whose first standby is `node`.
+  void remove_standby(const Node& node) {
+    --counts_[node.cabinet_index];
+    if (cost_ != 0) --encoder_counts_[node.cabinet_index];
+  }
   // Returns the steps by which the loss of the cabinet takes `node` above kCatchUpUtilization. A
   // rendition without an encoder does not compete for CPU, and gets 0.
   [[nodiscard]] int get_pressure(const Node& node, bool includes_rendition = false) const {
@@ -81,6 +96,8 @@ class TakeoverSpread {
   std::size_t cabinet_index_;
   Microcores cost_;
   std::vector<int> counts_;
+  std::vector<int> encoder_counts_;
+  int max_encoder_count_ = 0;
   int target_count_ = 0;  // Per cabinet, unless CPU is short.
   int max_count_ = 0;     // Per cabinet, in any case.
 };
@@ -116,6 +133,7 @@ const Node* choose_node(const LoadModel& model, const Constraints& constraints,
         constraints.avoided_nodes != nullptr && constraints.avoided_nodes->contains(node.id);
     const std::uint64_t tie_breaker = (node.id_hash ^ constraints.seed) * 0x9E3779B97F4A7C15ULL;
     return std::tuple(constraints.spread != nullptr && constraints.spread->is_full(node),
+                      constraints.spread != nullptr && !constraints.spread->accepts_encoder(node),
                       constraints.spread != nullptr && constraints.spread->lacks_cpu(node),
                       is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
                       tie_breaker);
@@ -310,9 +328,11 @@ std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
   }));
 }
 
-bool exceeds_takeover_bound(const LoadModel& model, const pb::RenditionConfig& rendition) {
-  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0, 0);
-  return spread.get_count(*model.find_node(rendition.candidates(1))) > spread.get_max_count();
+bool exceeds_takeover_bound(const LoadModel& model, const pb::ChannelRecord& record,
+                            const pb::RenditionConfig& rendition) {
+  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0,
+                              get_encoder_cost(record, rendition));
+  return spread.exceeds_bound(*model.find_node(rendition.candidates(1)));
 }
 
 bool has_healthy_standby_capacity(const LoadModel& model, const pb::ChannelRecord& record,
@@ -321,7 +341,7 @@ bool has_healthy_standby_capacity(const LoadModel& model, const pb::ChannelRecor
   const TakeoverSpread spread(model, cabinet_index, 0, get_encoder_cost(record, rendition));
   return std::ranges::any_of(model.get_nodes(), [&](const Node& node) {
     return node.health == NodeHealth::kHealthy && node.cabinet_index != cabinet_index &&
-           !spread.is_full(node) && !spread.lacks_cpu(node);
+           !spread.is_full(node) && spread.accepts_encoder(node) && !spread.lacks_cpu(node);
   });
 }
 
@@ -332,7 +352,9 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
   TakeoverSpread spread(model, primary.cabinet_index, 0, get_encoder_cost(record, rendition));
   const int count = spread.get_count(standby);
   const int pressure = spread.get_pressure(standby, /*includes_rendition=*/true);
-  if (count <= spread.get_target_count() && pressure <= kMaxPressure) return std::nullopt;
+  const bool restores_bound = spread.exceeds_bound(standby);
+  if (!restores_bound && count <= spread.get_target_count() && pressure <= kMaxPressure)
+    return std::nullopt;
   spread.remove_standby(standby);
   const std::uint32_t slot = record.config().slot();
   const Constraints constraints{
@@ -346,11 +368,10 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
     return std::tuple(spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
   };
   const auto get_score = [&](const Node& node) { return spread.get_score(node, slot); };
-  const Node* best = count > spread.get_max_count()
-                         ? choose_node(model, constraints, get_coarse_score)
-                         : choose_node(model, constraints, get_score);
+  const Node* best = restores_bound ? choose_node(model, constraints, get_coarse_score)
+                                    : choose_node(model, constraints, get_score);
   if (best == nullptr || spread.is_full(*best)) return std::nullopt;
-  const bool restores_bound = count > spread.get_max_count();
+  if (!spread.accepts_encoder(*best) && count <= spread.get_max_count()) return std::nullopt;
   const bool is_healthy = best->health == NodeHealth::kHealthy;
   const bool lowers_count = is_healthy && spread.get_pressure(*best) == 0 &&
                             spread.get_count(*best) < spread.get_target_count();

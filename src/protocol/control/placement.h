@@ -50,7 +50,7 @@ struct ReplicaSize {
 
 // True if the loss of the primary's cabinet would send more than 1.5 times the even share, rounded
 // up, + 1 to the first standby's cabinet. Requires at least two candidates, both in `model`.
-[[nodiscard]] bool exceeds_takeover_bound(const LoadModel& model,
+[[nodiscard]] bool exceeds_takeover_bound(const LoadModel& model, const pb::ChannelRecord& record,
                                           const pb::RenditionConfig& rendition);
 
 // True if a healthy node can become the first standby of `rendition`, within that bound and with

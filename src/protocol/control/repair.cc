@@ -464,7 +464,7 @@ std::optional<RepairStep> replace_full_standby(pb::ChannelRecord& record, const 
 std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record, LoadModel& model) {
   std::optional<RepairStep> last_step;
   for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
-    if (!exceeds_takeover_bound(model, rendition)) continue;
+    if (!exceeds_takeover_bound(model, record, rendition)) continue;
     if (std::optional<RepairStep> step = replace_first_standby(record, rendition, model)) {
       model.set_channel(record);
       last_step = std::move(step);
