@@ -349,6 +349,16 @@ TEST(LinkTest, DoesNotFloodALinkThatCannotCarryTheStream) {
   }
 }
 
+TEST(LinkTest, DoesNotFloodAShortQueue) {
+  for (const double cross_rate : {0.0, 11 * kMegabit, 24 * kMegabit}) {
+    TestPath path(
+        {.delay = 100us, .rate = 12 * kMegabit, .max_queue_delay = 2ms, .cross_rate = cross_rate});
+    run_live_stream(path, 10s);
+    EXPECT_LT(static_cast<double>(path.ends[0].sent_bytes), 10 * 1.5 * path.options.rate)
+        << "cross_rate=" << cross_rate;
+  }
+}
+
 TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
   TestPath path({.mtu = 9000});
   const auto count_packets_per_frame = [&] {

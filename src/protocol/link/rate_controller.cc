@@ -27,6 +27,10 @@ constexpr Duration kBaseLifetime = 2s;
 constexpr double kMaxLossRatio = 0.1;
 constexpr double kMaxRandomLossRatio = 0.15;  // The most that random loss adds to it.
 constexpr int kMinLossRunCount = 3;
+// Rounds in a row that lose most of their packets. One burst of loss spans at most two.
+constexpr int kOverflowRoundCount = 3;
+constexpr double kMinOverflowLossFactor = 1.5;  // Lost packets per delivered one.
+constexpr double kMinOverflowLossCount = 8;     // Packets per round.
 constexpr double kDecreaseFactor = 0.75;
 constexpr double kDeliveryRateDecay = 0.85;
 constexpr double kReservationFactor = 2;
@@ -85,15 +89,24 @@ void RateController::finish_round(const Traffic& traffic, MonotonicTime now) {
   const double seconds = to_seconds(now - round_.start_time);
   delivery_rate_ = std::max(round_.delivered_bytes / seconds, delivery_rate_ * kDeliveryRateDecay);
   // A full queue or a policer passes some packets between those that it drops. A burst does not.
-  const bool has_heavy_loss =
+  const bool has_loss_runs =
       round_.loss_run_count >= kMinLossRunCount &&
       round_.lost_count >
           (kMaxLossRatio + std::min(2 * traffic.random_loss_ratio, kMaxRandomLossRatio)) *
               (round_.lost_count + round_.delivered_count);
+  // A short queue drops the tail of each window in one run, and its repetition too.
+  const bool loses_most =
+      round_.lost_count >
+      std::max(kMinOverflowLossFactor * round_.delivered_count, kMinOverflowLossCount);
+  lossy_round_count_ = loses_most ? lossy_round_count_ + 1 : 0;
+  const bool has_overflow = lossy_round_count_ >= kOverflowRoundCount;
+  const bool has_heavy_loss = has_loss_runs || has_overflow;
   if (has_heavy_loss || queue_delay_ > kMaxQueueDelay) {
     clear_round_count_ = 0;
-    // Traffic that the pacer has not held back is too light to be the cause.
-    if (++congested_round_count_ < 2 || now - limit_time_ > 3 * round_.min_round_trip) return;
+    // Traffic that the pacer has not held back is too light to be the cause, unless it overflows.
+    const bool is_cause =
+        ++congested_round_count_ >= 2 && now - limit_time_ <= 3 * round_.min_round_trip;
+    if (!is_cause && !has_overflow) return;
     const bool is_overloaded =
         traffic.live_backlog > kMaxLiveBacklog || queue_delay_ > kOverloadQueueDelay;
     const double reserved_rate = is_overloaded ? 0 : kReservationFactor * get_live_rate(now);

@@ -71,6 +71,7 @@ class RateController {
   MonotonicTime demand_time_ = kDistantPast;
   std::int64_t congested_round_count_ = 0;  // Consecutive, like clear_round_count_.
   std::int64_t clear_round_count_ = 0;
+  std::int64_t lossy_round_count_ = 0;  // Consecutive rounds that lost most of their packets.
 };
 
 }  // namespace vmesh::link
