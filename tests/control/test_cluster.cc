@@ -200,6 +200,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_reconciling(!replica->active());
       replica->set_reconciled_membership_number(config.membership().number());
       replica->set_backfilled(node.backfills);
+      replica->mutable_copied_archive_holders()->Add(node.copied_archive_holders.begin(),
+                                                     node.copied_archive_holders.end());
       replica->set_stored_bytes(node.replica_bytes);
       replica->set_demand_bytes(node.replica_bytes);
       replica->set_on_air(node.is_on_air);

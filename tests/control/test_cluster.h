@@ -31,6 +31,7 @@ class TestCluster {
     bool activates = true;
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
     bool backfills = true;
+    std::vector<NodeId> copied_archive_holders;
     bool uploads = true;
     bool holds_leases = true;
     bool is_on_air = false;  // Its primaries never finish a segment.

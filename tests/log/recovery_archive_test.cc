@@ -59,6 +59,13 @@ class RecoveryArchiveTest : public testing::Test, public ScriptedCluster {
     message.mutable_log()->mutable_status_request()->set_token(1);
     return send_request(node_id, message).status_reply();
   }
+
+  bool reports_copy(const NodeId& node_id, const NodeId& holder) {
+    return std::ranges::any_of(nodes[node_id].core->create_report().replicas(),
+                               [&](const pb::ReplicaReport& report) {
+                                 return contains_node(report.copied_archive_holders(), holder);
+                               });
+  }
 };
 
 TEST_F(RecoveryArchiveTest, SegmentsSurviveTheReplacementOfEveryDisk) {
@@ -92,6 +99,25 @@ TEST_F(RecoveryArchiveTest, ReplicaReportsBackfillUntilItHoldsTheArchive) {
   EXPECT_FALSE(get_channel_status("d").backfilling());
 }
 
+TEST_F(RecoveryArchiveTest, ReplicaReportsOnlyTheHoldersThatItHasCopied) {
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_backfill_reply();
+  };
+  recover_channel();
+  EXPECT_FALSE(reports_copy("d", "a"));
+  isolated_nodes = {"a"};
+  advance_time(10s);
+  EXPECT_FALSE(reports_copy("d", "a"));
+  isolated_nodes.clear();
+  drop_filter = nullptr;
+  advance_time(7s);
+  EXPECT_TRUE(reports_copy("d", "a"));
+  EXPECT_FALSE(reports_copy("d", "b"));
+  isolated_nodes = {"a"};
+  advance_time(10s);
+  EXPECT_TRUE(reports_copy("d", "a"));
+}
+
 TEST_F(RecoveryArchiveTest, CopyLeavesSpaceForTheNextBroadcast) {
   const Settings& settings = nodes["d"].settings;
   // Holds the archive many times, but not a retention period at its bitrate.
@@ -99,6 +125,7 @@ TEST_F(RecoveryArchiveTest, CopyLeavesSpaceForTheNextBroadcast) {
   deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes});
   recover_channel();
   EXPECT_TRUE(nodes["d"].segments.empty());
+  EXPECT_FALSE(reports_copy("d", "a"));
   EXPECT_TRUE(get_channel_status("d").backfilling());
   deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes + 100'000});
   advance_time(2s);

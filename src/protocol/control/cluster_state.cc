@@ -182,7 +182,7 @@ bool ClusterState::has_role(const NodeId& node_id) const {
       stored != nullptr && stored->record.down() &&
       get_down_duration(stored->record, context_.get_time() - stored->update_time) >=
           context_.get_settings().replica_timeout;
-  // Copies of an archive may lack space, so a survivor of the recovery is needed until it expires.
+  // A survivor of a recovery is needed until release_archive_holder, or until the archive expires.
   const auto holds_archive = [&](const pb::ArchivedGeneration& archive) {
     const pb::Membership& holders = archive.membership();
     return contains_node(is_lost ? holders.survivors() : holders.retiring_replicas(), node_id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/archive_release.h"
 #include "control/tail_merge.h"
 #include "core/channel.h"
 #include "runtime/cabinet_conflict.h"
@@ -185,6 +186,10 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step && !config.archives().empty() && membership_age >= archive_retention) {
     record.mutable_config()->clear_archives();
     step = RepairStep{"archives_expired"};
+  }
+  if (!step) {
+    step = release_archive_holder(*record.mutable_config(), reports,
+                                  [this](const NodeId& node_id) { return is_leaving(node_id); });
   }
   if (step) state_.write_channel(record, *std::move(step));
 }

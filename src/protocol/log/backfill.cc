@@ -228,6 +228,18 @@ bool Backfill::is_archive_incomplete(const pb::Membership& membership) const {
          });
 }
 
+void Backfill::update_copied_peers() {
+  const bool lacks_segments =
+      std::any_of(logs_.begin() + kSourceLog, logs_.end(), [&](const auto& log) {
+        return log->get_store().get_archive().get_unsynced_count() > 0 ||
+               find_missing(log->get_id().number, 0);
+      });
+  if (lacks_segments || lacks_peer_records() || !environment_.wal.is_healthy()) {
+    return copied_peers_.clear();
+  }
+  for (const auto& [peer, inventory] : inventories_) copied_peers_.insert(peer);
+}
+
 bool Backfill::is_archive_in_progress(const pb::Membership& membership) const {
   const DiskShare& share = environment_.disk_share;
   if (!share.allows_backfill || share.archive_copy_bytes <= 0) return false;

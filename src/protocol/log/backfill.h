@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "log/reconciler.h"
 
@@ -53,6 +54,12 @@ class Backfill {
   [[nodiscard]] bool is_archive_in_progress(const pb::Membership& membership) const;
   // True if a peer holds a missing segment of that archive, or a silent survivor may hold one.
   [[nodiscard]] bool is_archive_incomplete(const pb::Membership& membership) const;
+  // Records the peers whose copy of that archive this replica holds in full. An archive does not
+  // grow, so a peer that becomes silent stays recorded, until any data is missing again.
+  void update_copied_peers();
+  [[nodiscard]] bool has_copied_peer(const NodeId& peer) const {
+    return copied_peers_.contains(peer);
+  }
 
   // True if every other member has reported recently, and no peer holds a missing segment. While
   // a retiring replica is silent, or an inventory is outdated, any missing segment counts as held.
@@ -87,6 +94,7 @@ class Backfill {
   ReplicaLogs& logs_;
   RepairBudget& budget_;
   std::map<NodeId, PeerInventory> inventories_;
+  std::set<NodeId> copied_peers_;
   std::map<LogNumber, Transfer> transfers_;  // One at a time for each log.
   bool needs_scan_ = false;
   // Members that are up report by this time. Unset until the first tick after an inventory is lost.

@@ -206,6 +206,7 @@ void ChannelReplica::advance_archive() {
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
     const auto& holders = config_.membership().retiring_replicas();
     send_peer_status({holders.begin(), holders.end()});
+    backfill_.update_copied_peers();
   }
   if (!lifecycle_.is_former()) backfill_.handle_tick();
 }
@@ -227,6 +228,23 @@ bool ChannelReplica::is_backfilling_archive() const {
          std::ranges::any_of(config_.merges(), [&](const pb::Merge& merge) {
            return is_in_progress(get_merge_archive_id(config_, merge));
          });
+}
+
+std::vector<NodeId> ChannelReplica::list_copied_archive_holders() const {
+  std::map<NodeId, bool> is_copied_by_holder;
+  for (const pb::ArchivedGeneration& generation : config_.archives()) {
+    const ChannelReplica* archive = find_replica_(generation.id());
+    if (archive == nullptr || archive->lifecycle_.is_stopped()) return {};
+    for (const NodeId& holder : archive->config_.membership().retiring_replicas()) {
+      is_copied_by_holder.try_emplace(holder, true).first->second &=
+          archive->backfill_.has_copied_peer(holder);
+    }
+  }
+  std::vector<NodeId> holders;
+  for (const auto& [holder, is_copied] : is_copied_by_holder) {
+    if (is_copied) holders.push_back(holder);
+  }
+  return holders;
 }
 
 void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Message& message) {
@@ -609,6 +627,9 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   lifecycle_.fill_report(report);
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()) &&
                         !is_backfilling_archive());
+  for (const NodeId& holder : list_copied_archive_holders()) {
+    report.add_copied_archive_holders(holder);
+  }
   const DiskUsage usage = get_disk_usage();
   const DiskShare& share = environment_.disk_share;
   report.set_stored_bytes(usage.get_short_term_bytes());

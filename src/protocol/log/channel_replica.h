@@ -88,6 +88,7 @@ class ChannelReplica {
   // a peer holds.
   [[nodiscard]] bool is_backfilling() const;
   [[nodiscard]] bool is_backfilling_archive() const;
+  [[nodiscard]] std::vector<NodeId> list_copied_archive_holders() const;
   void advance_lifecycle();
   [[nodiscard]] bool must_end_session() const;
   void supervise_primary(LogNumber number);
