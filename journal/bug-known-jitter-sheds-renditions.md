@@ -12,9 +12,7 @@
 
 Shortened to 32 s, `uplink_below_setting` passed three of three runs and refused 68 to 71% of the joins. The earlier build passed two full runs, and missed P9 in one shortened run, which refused 71%. The host withheld about half of the cores' time.
 
-**What remains:** jitter that begins in a surge counts as a queue until it lasts for three samples at under 60% of the peak rate. Joins can be refused until then, and shorter bursts of it may never be refuted.
-`tests/bugs/history/jitter_in_surge_sheds_renditions.py` shows that, as an expected failure.
-At that moment the two look alike: the first real queue of `uplink_below_setting` was 55 to 98 ms, with empty sockets and no loss.
+Jitter that begins in a surge has [its own entry](bug-jitter-in-surge-sheds-renditions.md).
 
 ## Failed attempts
 

@@ -174,6 +174,32 @@ TEST(EgressLimiterProbeTest, TakesDelayThatBeginsInASurgeForAQueueUntilItPersist
   EXPECT_EQ(model.limiter.get_capacity_bps(), kCeilingBps);
 }
 
+TEST(EgressLimiterProbeTest, RestoresCapacityUnderIntermittentJitterThatBeginsInASurge) {
+  for (const int period_count : {3, 4, 6}) {
+    for (const double delay_s : {0.06, 0.08, 0.2}) {
+      AudienceModel model;
+      for (int index = 0; index < 40; ++index) model.run_sample(0);
+      model.demand_bps *= 3;
+      for (int index = 0; index < 6; ++index) model.run_sample(0);
+      for (int index = 0; index < 160; ++index) {
+        model.run_sample(index % period_count < 2 ? delay_s : 0);
+        if (index < 2 * period_count) continue;
+        ASSERT_EQ(model.limiter.get_capacity_bps(), kCeilingBps)
+            << "period_count=" << period_count << " delay_s=" << delay_s << " index=" << index;
+      }
+    }
+  }
+}
+
+TEST_F(EgressLimiterTest, KeepsCapacityOfAnUplinkWhoseQueueReturnsWithBurstsToPeers) {
+  for (int index = 0; index < 24; ++index) add_sample(index < 20 ? 1e6 : 14e6, 1e6, 0ms);
+  for (int index = 0; index < 16; ++index) {
+    const bool has_burst = index % 4 < 2;
+    add_sample(10e6, has_burst ? 8e6 : 1e6, has_burst ? 80ms : 0ms);
+  }
+  EXPECT_LT(limiter.get_capacity_bps(), 70e6);
+}
+
 TEST(EgressLimiterProbeTest, KeepsCapacityWhenJitterPrecedesTheViewers) {
   AudienceModel model{.demand_bps = 0};
   for (int index = 0; index < 200; ++index) {

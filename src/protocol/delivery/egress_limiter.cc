@@ -52,6 +52,7 @@ constexpr double kMinPeakShare = 0.5;
 constexpr double kMaxIdleShare = 0.6;
 constexpr Duration kMaxExternalDelay = 700ms;
 constexpr int kIdleDelayCount = 3;
+constexpr Duration kMaxJitterInterval = 5s;  // Between two delays that the egress cannot explain.
 
 double count_bits(const EgressLimiter::Sample& first, const EgressLimiter::Sample& last) {
   return last.viewer_bits_total - first.viewer_bits_total + last.peer_bits_total -
@@ -72,6 +73,7 @@ void EgressLimiter::add_sample(const Sample& sample) {
   history_.add_sample({sample.time, bits_total, bits_total - sample.unacknowledged_viewer_bits,
                        sample.viewer_bits_total});
   if (!sample.are_viewers_waiting) idle_time_ = sample.time;
+  const bool has_jitter = detect_recurring_jitter(sample);
   const bool has_overflow = has_queue && is_overflowing(sample);
   if (has_overflow || sample.time - floor_time_ >= kFloorLifetime ||
       has_backlog(sample, floor_bps_)) {
@@ -90,7 +92,7 @@ void EgressLimiter::add_sample(const Sample& sample) {
       confirm_bottleneck(sample.time);  // A surge cannot wait for a probe.
       is_assumed_ = true;
     }
-    review_assumption(sample, has_queue);
+    review_assumption(sample, has_queue, has_jitter);
   }
   update_confirmed_rate(sample);
   previous_samples_ = {previous_samples_.back(), sample};
@@ -134,7 +136,24 @@ bool EgressLimiter::may_assume_bottleneck(MonotonicTime now) const {
          history_.is_demand_rising();
 }
 
-void EgressLimiter::review_assumption(const Sample& sample, bool has_queue) {
+// The uplink carries the viewers' peak rate, unless it has just become slower. So a queue can only
+// consist of bits to peers, bits that waited in the sockets, and what the limit allows above that.
+bool EgressLimiter::detect_recurring_jitter(const Sample& sample) {
+  const auto& [baseline, previous] = previous_samples_;
+  if (!is_assumed_ || !sample.uplink_delay || !previous.uplink_delay) return false;
+  const Duration step = *sample.uplink_delay - *previous.uplink_delay;
+  if (previous.uplink_delay > kMaxUplinkDelay || step <= kFirstDecreaseDelay) return false;
+  const double peak_bps = history_.compute_viewer_peak_bps();
+  const double max_queued_bits =
+      sample.peer_bits_total - baseline.peer_bits_total + previous.unacknowledged_viewer_bits +
+      std::max(limit_bps_ - peak_bps, 0.0) * to_seconds(sample.time - previous.time);
+  const bool is_jitter = max_queued_bits < peak_bps * to_seconds(step);
+  const MonotonicTime last_time =
+      std::exchange(jitter_time_, is_jitter ? sample.time : kDistantPast);
+  return is_jitter && sample.time - last_time < kMaxJitterInterval;
+}
+
+void EgressLimiter::review_assumption(const Sample& sample, bool has_queue, bool has_jitter) {
   const Sample& baseline = previous_samples_.front();
   if (has_queue && sample.viewer_bits_total == baseline.viewer_bits_total &&
       baseline.unacknowledged_viewer_bits == 0) {
@@ -154,7 +173,7 @@ void EgressLimiter::review_assumption(const Sample& sample, bool has_queue) {
     is_assumed_ = false;
     idle_delay_count_ = 0;
   }
-  const bool is_refuted = idle_delay_count_ >= kIdleDelayCount;
+  const bool is_refuted = idle_delay_count_ >= kIdleDelayCount || (is_assumed_ && has_jitter);
   if (is_assumed_ && (is_refuted || sample.time - decrease_time_ >= kDecreaseLifetime)) {
     is_assumed_ = false;
     confirmed_bps_ = ceiling_bps_;

@@ -15,7 +15,7 @@ namespace vmesh::delivery {
 // Jitter and a longer route raise the delay as a queue does. So a decrease is provisional, and must
 // shed no load, until the uplink has proved to be the bottleneck: its queue overflows, or it fails
 // to deliver the higher rate of a probe. A delay that begins in a surge counts as proof until it
-// persists at a far lower rate.
+// persists at a far lower rate, or returns faster than this node's egress could fill a queue.
 class EgressLimiter {
  public:
   struct Sample {
@@ -56,7 +56,9 @@ class EgressLimiter {
   void follow_delay(const Sample& sample, bool has_queue);
   void update_confirmed_rate(const Sample& sample);
   [[nodiscard]] bool may_assume_bottleneck(MonotonicTime now) const;
-  void review_assumption(const Sample& sample, bool has_queue);
+  // Returns true at the second onset of a delay that this node's egress cannot have caused.
+  bool detect_recurring_jitter(const Sample& sample);
+  void review_assumption(const Sample& sample, bool has_queue, bool has_jitter);
   void start_probe(const Sample& sample);
   void review_probe(const Sample& sample, bool has_queue);
   void confirm_bottleneck(MonotonicTime now);
@@ -80,6 +82,7 @@ class EgressLimiter {
   MonotonicTime confirmation_time_ = kDistantPast;
   bool is_assumed_ = false;   // The confirmation has only a rising demand as its evidence.
   int idle_delay_count_ = 0;  // Consecutive samples with a delay far below the peak rate.
+  MonotonicTime jitter_time_ = kDistantPast;  // Of the last onset, if the egress cannot explain it.
   // Of the last two samples with a delay and no egress to viewers, oldest first.
   std::array<MonotonicTime, 2> unloaded_delay_times_{kDistantPast, kDistantPast};
   bool is_provisional_ = false;
