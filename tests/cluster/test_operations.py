@@ -63,6 +63,7 @@ def test_cabinet_is_added_and_another_removed_without_loss(unstarted_cluster, cr
     stream.wait_for_progress()
     broadcaster.finish()
     stream.verify()
+    assert cluster.run_json_command("cluster", "up")["cabinet_count"] == 3
 
 
 def test_status_names_the_lost_etcd_members_without_a_quorum(unstarted_cluster):

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <memory>
+#include <set>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -44,8 +45,11 @@ void run_up(const UpOptions& options) {
       options.directory, [&](cluster::ClusterSpec& spec) { apply_options(options, spec); },
       options.timeout.value_or(cluster::kDefaultStartTimeout));
   const double elapsed_s = to_seconds(MonotonicClock::now() - start_time);
-  const std::size_t node_count = filter_by_role(manifest.processes, cluster::kNodeRole).size();
-  const std::size_t cabinet_count = manifest.spec.cabinet_sizes.size();
+  const auto nodes = filter_by_role(manifest.processes, cluster::kNodeRole);
+  std::set<std::string> cabinets;  // The spec also has the removed ones.
+  for (const cluster::Process& node : nodes) cabinets.insert(node.cabinet);
+  const std::size_t node_count = nodes.size();
+  const std::size_t cabinet_count = cabinets.size();
   const std::string path = cluster::get_manifest_path(options.directory);
   if (options.prints_json) {
     print_json({{"manifest", path},

@@ -299,7 +299,12 @@ void remove_processes(const fs::path& directory,
   Manifest manifest = read_own_manifest(directory);
   std::vector<Process> selected = manifest.processes;
   std::erase_if(selected, std::not_fn(is_selected));
-  stop_processes(selected, kGracePeriod);
+  try {
+    stop_processes(selected, kGracePeriod);
+  } catch (const Error& error) {
+    // A process that a hung disk blocks has SIGKILL pending, and runs no further instruction.
+    if (error.get_code() != "stop_failed") throw;
+  }
   std::erase_if(manifest.processes, is_selected);
   write_manifest(directory, manifest);
 }

@@ -24,7 +24,8 @@ def run_scenario(cluster, is_control):
     result = cluster.run_command("node", "remove", node_id, "--timeout", "50s", check=False)
     replicas = cluster.show_channel("final")["replicas"]
     got = f"replicas={replicas}, {(result.stdout + result.stderr).strip()}"
-    return node_id not in replicas, f"replicas without {node_id}", got
+    is_removed = result.returncode == 0 and node_id not in replicas
+    return is_removed, f"success, and replicas without {node_id}", got
 
 
 if __name__ == "__main__":
