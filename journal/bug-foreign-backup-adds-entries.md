@@ -21,6 +21,14 @@ An earlier note said that no rule exists, because a cluster that was rebuilt aft
 
 A restore reads the store once more. A rebuilt cluster with new channels, and a new authority or new nodes, needs `--allow-foreign`.
 
+## A direct request
+
+`POST /v1/restore` checked no origin. It now refuses a page of nodes that shares no channel and no node with a cluster that has had a channel, unless it has `allow_foreign`. A page of channels alone is invalid without its nodes.
+Checking such pages too would refuse the second page of a rebuilt cluster's own backup. `StoreOrderTest.RefusesBackupWithoutCommonChannelOrNode` covers it.
+
 ## What remains
 
-A cluster without channels accepts any backup. A backup of 0.3.0 names no authority, so a common node suffices. `POST /v1/restore` sees one page, and does not check the origin.
+**Open:** a cluster that has never had a channel accepts any backup. `operator/empty-cluster-accepts-foreign-backup` is the expected failure.
+The runbook's rebuild after the loss of every disk may have a new authority and new hosts, so its cluster, file and command can be exactly those of the mistake. Refusing one refuses the other.
+
+A backup of 0.3.0, and the body of a direct request, name no authority, so a node with the same id and host suffices.

@@ -3,8 +3,6 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
-#include <set>
-#include <utility>
 
 #include "control/backup.h"
 #include "core/channel.h"
@@ -42,7 +40,10 @@ void RestoreCheck::check_cluster(const client::AdminClient& admin, bool allows_f
       google::protobuf::util::JsonStringToMessage(admin.get_restore_target().dump(), &target);
   if (!status.ok()) throw Error("bad_response", "GET /v1/backup: {:.200}", status.ToString());
   control::StoredRecords stored;
-  for (const pb::NodeInfo& node : target.nodes()) stored.node_ids.insert(node.id());
+  for (const pb::NodeInfo& node : target.nodes()) {
+    stored.node_ids.insert(node.id());
+    stored.node_hosts.emplace(node.id(), node.host());
+  }
   for (const pb::ChannelConfig& config : target.channels())
     stored.channels[config.name()] = &config;
   const Json overview = admin.get_overview();
@@ -54,7 +55,7 @@ void RestoreCheck::check_cluster(const client::AdminClient& admin, bool allows_f
 
   // A cluster that was rebuilt after the loss of every disk has nothing in common with its backup.
   if (allows_foreign || stored.channels.empty() || control::has_common_channel(records_, stored) ||
-      (has_common_authority(admin) && has_common_node(target))) {
+      (has_common_authority(admin) && control::has_common_node(records_, stored))) {
     return;
   }
   throw Error("foreign_backup",
@@ -65,14 +66,6 @@ void RestoreCheck::check_cluster(const client::AdminClient& admin, bool allows_f
 bool RestoreCheck::has_common_authority(const client::AdminClient& admin) const {
   return authorities_.empty() ||
          std::ranges::find_first_of(authorities_, admin.list_authorities()) != authorities_.end();
-}
-
-bool RestoreCheck::has_common_node(const pb::Backup& stored) const {
-  std::set<std::pair<NodeId, std::string>> addresses;
-  for (const pb::NodeInfo& node : stored.nodes()) addresses.emplace(node.id(), node.host());
-  return std::ranges::any_of(records_.nodes(), [&](const pb::NodeInfo& node) {
-    return addresses.contains({node.id(), node.host()});
-  });
 }
 
 }  // namespace vmesh::cli

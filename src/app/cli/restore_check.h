@@ -20,7 +20,6 @@ class RestoreCheck {
 
  private:
   [[nodiscard]] bool has_common_authority(const client::AdminClient& admin) const;
-  [[nodiscard]] bool has_common_node(const pb::Backup& stored) const;
 
   pb::Backup records_;
   std::vector<std::string> authorities_;  // Empty in a backup of release 0.3.0.

@@ -234,7 +234,8 @@ Json AdminClient::restore_backup(const Json& backup) const {
     Json& restored = result["restored_" + kind] = Json::array();
     for (auto first = entries.begin(); first != entries.end();) {
       const auto last = first + std::min(kRestorePageSize, entries.end() - first);
-      const Json page = {{kind, Json::array_t(std::exchange(first, last), last)}};
+      const Json page = {{kind, Json::array_t(std::exchange(first, last), last)},
+                         {"allow_foreign", true}};
       const Json names =
           send_idempotent_mutation({"POST", "/v1/restore", page.dump()}).at("restored_" + kind);
       restored.insert(restored.end(), names.begin(), names.end());

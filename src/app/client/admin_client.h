@@ -58,6 +58,7 @@ class AdminClient {
   // Returns the key digests of the authorities that the caller's credentials trust.
   [[nodiscard]] std::vector<std::string> list_authorities() const;
   // Returns {"restored_nodes", "restored_channels"}.
+  // The caller checks the origin of `backup`, which a single page need not show.
   [[nodiscard]] Json restore_backup(const Json& backup) const;
   void accept_store() const;
   // `lifecycle` is "active", "drained" or "removing". Does not wait for the nodes.

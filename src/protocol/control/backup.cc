@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 #include <vector>
 
 #include "control/record_merge.h"
@@ -78,7 +79,10 @@ const pb::ChannelConfig* find_stored_channel(const StoredRecords& stored, const 
 
 StoredRecords list_stored_records(const StoreMirror& mirror) {
   StoredRecords stored;
-  for (const auto& [id, entry] : mirror.get_nodes()) stored.node_ids.insert(id);
+  for (const auto& [id, entry] : mirror.get_nodes()) {
+    stored.node_ids.insert(id);
+    stored.node_hosts.emplace(id, entry.record.info().host());
+  }
   for (const auto& [id, entry] : mirror.get_controllers()) stored.controller_ids.insert(id);
   for (const auto& [name, entry] : mirror.get_channels()) {
     stored.channels.emplace_hint(stored.channels.end(), name, &entry.record.config());
@@ -96,6 +100,17 @@ bool is_later_entry(const pb::NodeInfo& node, const pb::NodeInfo& stored) {
   return has_later_change(node, stored) && node.host() == stored.host() &&
          node.peer_port() == stored.peer_port() &&
          (get_lifecycle_stamp(node).first != 0 || node.lifecycle() != stored.lifecycle());
+}
+
+// A page of channels alone has no origin, but is invalid until the store has its nodes.
+void check_origin(const pb::Backup& page, const StoredRecords& stored) {
+  if (page.allow_foreign() || page.nodes().empty() || stored.channels.empty() ||
+      has_common_channel(page, stored) || has_common_node(page, stored)) {
+    return;
+  }
+  throw Error("foreign_backup",
+              "the request has none of this cluster's channels or nodes; if this cluster replaces "
+              "the backup's, set allow_foreign=true");
 }
 
 }  // namespace
@@ -180,11 +195,20 @@ bool has_common_channel(const pb::Backup& backup, const StoredRecords& stored) {
   });
 }
 
+bool has_common_node(const pb::Backup& backup, const StoredRecords& stored) {
+  return std::ranges::any_of(backup.nodes(), [&](const pb::NodeInfo& node) {
+    const auto entry = stored.node_hosts.find(node.id());
+    return entry != stored.node_hosts.end() && entry->second == node.host();
+  });
+}
+
 Restoration::Restoration(const std::string& body) : backup_(parse_backup(body)) {}
 
 std::optional<std::string> Restoration::advance_writes(ClusterState& state,
                                                        StoreVerifier& verifier) {
-  check_backup(backup_, list_stored_records(state.get_mirror()));
+  const StoredRecords stored = list_stored_records(state.get_mirror());
+  check_backup(backup_, stored);
+  if (!std::exchange(has_checked_origin_, true)) check_origin(backup_, stored);
   if (!restore_nodes(state, verifier) || !restore_channels(state, verifier)) return std::nullopt;
   return nlohmann::json{{"restored_nodes", restored_nodes_},
                         {"restored_channels", restored_channels_},

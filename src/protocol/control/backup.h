@@ -20,6 +20,7 @@ namespace vmesh::control {
 // What a backup is checked against.
 struct StoredRecords {
   std::set<NodeId> node_ids;
+  std::map<NodeId, std::string> node_hosts;
   std::set<NodeId> controller_ids;
   std::map<std::string, const pb::ChannelConfig*> channels;  // By name.
 };
@@ -29,6 +30,8 @@ void check_backup(const pb::Backup& backup, const StoredRecords& stored);
 
 // True if `backup` and `stored` have a channel in common, and so are of one cluster.
 [[nodiscard]] bool has_common_channel(const pb::Backup& backup, const StoredRecords& stored);
+// True if a node of `backup` has its id and host in `stored`.
+[[nodiscard]] bool has_common_node(const pb::Backup& backup, const StoredRecords& stored);
 
 // Adds the nodes, channels and changes that a backup has and the store lacks. An old backup undoes
 // nothing.
@@ -38,7 +41,7 @@ class Restoration {
   explicit Restoration(const std::string& body);
 
   // Starts the next writes. Returns the response's body once none is left. Throws
-  // Error("bad_backup").
+  // Error "bad_backup" or "foreign_backup".
   [[nodiscard]] std::optional<std::string> advance_writes(ClusterState& state,
                                                           StoreVerifier& verifier);
 
@@ -47,6 +50,7 @@ class Restoration {
   [[nodiscard]] bool restore_channels(ClusterState& state, StoreVerifier& verifier);
 
   pb::Backup backup_;
+  bool has_checked_origin_ = false;
   std::set<NodeId> restored_nodes_;
   std::set<std::string> restored_channels_;
 };
