@@ -23,4 +23,5 @@ One request to each peer after a start. Until a controller answers, a stolen nod
 
 ## What remains
 
-A node with a new disk that reaches only revoked processes, a controller or two nodes, accepts them. They send exactly what valid ones would.
+**Open:** a node with a new disk that reaches only revoked processes, a controller or two nodes, accepts them. `storage/empty-node-accepts-two-revoked-ids` is the expected failure.
+They send exactly what valid ones would, and the node has no other knowledge. It must accept a valid controller to register, and two valid nodes to recover its replicas without one. No fix was built.

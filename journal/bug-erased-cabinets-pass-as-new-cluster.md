@@ -34,3 +34,4 @@ A new cluster accepts its first channel once all those processes have started, o
 
 **Open:** if no running node's settings name the intact cabinet, or its other nodes are erased too, the disks, settings and messages are those of a new cluster. `operator/erased-seed-cabinets-pass-as-new-cluster` is the expected failure.
 Only a new step in every installation could separate the two, and the documented first start would stop working.
+The evidence file in shared memory could show that a node had data, but not after a reboot or on a new host. With every controller in the settings, or with nodes that keep their disks as P23b requires, the case does not arise.

@@ -27,4 +27,4 @@ stored but unconfirmed, and still require that it survives.
 
 With two replicas unreachable, `rotate-key` takes effect but fails, and its `--idempotency-key` gets the key once one returns, or after `channel recover`. Nobody can tell dead replicas from isolated ones.
 
-`channel delete` and `channel recover` must work without the replicas. Two that are only cut off therefore continue the old channel until they hear another process.
+`channel delete` [now waits too](bug-isolated-replicas-accept-deleted-key.md). `channel recover` [cannot](bug-isolated-replicas-outlive-recovery.md).

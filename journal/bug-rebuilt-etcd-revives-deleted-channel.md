@@ -21,12 +21,9 @@ An earlier proof that no fix exists assumed that controllers store nothing. The 
 
 Each controller rewrites the file after a deletion, on another thread. The command does not wait for that.
 
-## What remains
+## If the controllers lose their disks too
 
-**Open:** if the controllers lose their disks too, every running process has exactly the disk and the messages of a run in which the other nodes failed and nothing was deleted. In that run the replicas must publish.
-`operator/erased-controllers-revive-deleted-channel` is the expected failure. Replicas that reach no controller accept the key too, and `channel recover` has the same gap.
+Every running process then has the disk and the messages of a run in which nothing was deleted, and the replicas must publish. So such a deletion is [no longer confirmed](bug-isolated-replicas-accept-deleted-key.md).
+`operator/erased-controllers-revive-deleted-channel` failed before that, and passes.
 
-| Option, by reasoning | Why not |
-| --- | --- |
-| Verify etcd only if the silent nodes are in one cabinet | The replicas publish anyway, and two dead nodes would stop all repair after a restart of the controllers |
-| A deletion needs a quorum of replicas, as a [rotation](bug-isolated-replicas-accept-rotated-key.md) does | A channel whose replicas are lost could not be deleted |
+Verifying etcd only if the silent nodes are in one cabinet was rejected: the replicas publish anyway, and two dead nodes would stop all repair after a restart of the controllers.

@@ -23,4 +23,4 @@ Giving the archive three voting members was rejected: it would need its own reco
 
 ## Cost
 
-Up to five more copies until the archive expires, and two statuses a second between its holders. A disk [without space](bug-archive-copy-stalls-broadcast.md) gets no copy. The removal of a survivor still waits for the archive's expiry.
+Up to five more copies until the archive expires, and two statuses a second between its holders. A disk [without space](bug-archive-copy-stalls-broadcast.md) gets no copy.

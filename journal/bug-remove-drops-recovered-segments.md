@@ -21,4 +21,4 @@ That timeout alone would only have lengthened the outage that loses the segments
 
 ## Cost
 
-If the survivor is lost for good too, its removal waits for the archive's expiry: 11 minutes by default.
+If the survivor is lost for good [before it is copied](bug-remove-survivor-waits-for-expiry.md), its removal waits for the archive's expiry: 11 minutes by default.

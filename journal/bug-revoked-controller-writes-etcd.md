@@ -31,4 +31,7 @@ A renewed certificate repeats its serial number. One more file and setting.
 
 ## What remains
 
-etcd keeps open connections. Certificates of 0.3.0 have random serial numbers. A member whose controller is off or revoked learns no further revocation.
+**Open:** etcd keeps open connections, since it reads the list only in a handshake. `network/etcd-keeps-revoked-connection` is the expected failure, and a restart of each member closes them.
+No fix was built. A controller cannot restart a member that systemd runs as another user, and checking each request would need etcd's users and roles, with a secret for each controller.
+
+Certificates of 0.3.0 have random serial numbers. A member whose controller is off or revoked learns no further revocation.

@@ -44,22 +44,32 @@ class StoreOrderTest : public testing::Test {
   void rotate_key(const std::string& name, const std::string& key) {
     execute_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
   }
+  bool reaches_quorum(const std::string& name) {
+    return has_quorum(cluster.get_stored_config(name).membership(),
+                      [&](const NodeId& id) { return !cluster.is_isolated(id); });
+  }
   // The rotation takes effect, but is not confirmed if two of the channel's replicas are isolated.
   void store_key(const std::string& name, const std::string& key) {
     const TestCluster::Reply reply =
         send_request({.kind = Kind::kRotateKey, .channel = name, .stream_key = key});
     const pb::ChannelConfig stored = cluster.get_stored_config(name);
     EXPECT_EQ(stored.stream_key_hash(), hash_stream_key(key));
-    if (has_quorum(stored.membership(),
-                   [&](const NodeId& id) { return !cluster.is_isolated(id); })) {
+    if (reaches_quorum(name)) {
       EXPECT_EQ(reply.status, 200) << reply.body;
     } else {
       ASSERT_EQ(reply.status, 503);
       EXPECT_THAT(reply.body["message"], HasSubstr("etcd has the new key"));
     }
   }
+  // Without a quorum of replicas, the deletion takes effect unconfirmed too.
   void delete_channel(const std::string& name) {
-    execute_request({.kind = Kind::kDeleteChannel, .channel = name});
+    const ControlRequest request{.kind = Kind::kDeleteChannel, .channel = name};
+    if (reaches_quorum(name)) {
+      execute_request(request);
+    } else {
+      EXPECT_THAT(send_request(request).body["message"], HasSubstr("etcd has the deletion"));
+    }
+    EXPECT_TRUE(cluster.get_stored_config(name).deleted());
   }
   json restore_backup(const json& backup) {
     return execute_request({.kind = Kind::kRestoreBackup, .body = backup.dump()});
@@ -359,6 +369,19 @@ TEST_F(StoreOrderTest, BackupOfAnotherClusterReplacesNoChannel) {
   expect_key("final", "first");
 }
 
+TEST_F(StoreOrderTest, RefusesBackupWithoutCommonChannelOrNode) {
+  create_channel("final");
+  json backup = execute_request({.kind = Kind::kGetBackup});
+  backup["channels"][0].update({{"name", "foreign"}, {"id", "7"}});
+  for (json& node : backup["nodes"]) node["host"] = "other.example";
+  const TestCluster::Reply reply =
+      send_request({.kind = Kind::kRestoreBackup, .body = backup.dump()});
+  ASSERT_EQ(reply.status, 400);
+  EXPECT_EQ(reply.body["code"], "foreign_backup");
+  backup["allow_foreign"] = true;
+  EXPECT_THAT(restore_backup(backup)["restored_channels"], ElementsAre("foreign"));
+}
+
 TEST_F(StoreOrderTest, RefusesBackupThatNoControllerCanHaveWritten) {
   create_channel("final");
   create_channel("other");
@@ -562,6 +585,27 @@ TEST_F(StoreOrderTest, ConfirmsRotationOnlyOnceQuorumOfReplicasHasSyncedIt) {
   for (const int index : {0, 2}) {
     EXPECT_THAT(cluster.get_node(membership.replicas(index)).snapshot,
                 HasSubstr(hash_stream_key("third")));
+  }
+}
+
+TEST_F(StoreOrderTest, DoesNotConfirmDeletionWhileTwoReplicasAreIsolated) {
+  create_channel("final");
+  const pb::Membership membership = cluster.get_stored_config("final").membership();
+  for (const int index : {0, 1}) cluster.set_isolated(membership.replicas(index), true);
+  const TestCluster::Reply reply = send_request({.kind = Kind::kDeleteChannel, .channel = "final"});
+  ASSERT_EQ(reply.status, 503);
+  EXPECT_THAT(reply.body["message"], HasSubstr("may still accept its key"));
+  EXPECT_TRUE(cluster.get_stored_config("final").deleted());
+}
+
+TEST_F(StoreOrderTest, ConfirmsDeletionOnceQuorumOfReplicasHasSyncedIt) {
+  create_channel("final");
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  cluster.set_isolated(config.membership().replicas(0), true);
+  execute_request({.kind = Kind::kDeleteChannel, .channel = "final"});
+  for (const int index : {1, 2}) {
+    EXPECT_THAT(cluster.get_node(config.membership().replicas(index)).snapshot,
+                testing::Not(HasSubstr(config.stream_key_hash())));
   }
 }
 

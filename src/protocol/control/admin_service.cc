@@ -218,13 +218,24 @@ std::optional<AdminService::Reply> AdminService::advance_until_synced(Operation&
     std::optional<pb::DirectoryEntries> entries = find_changed_entries(operation);
     if (!entries) return reply;
     operation.synced_reply = *std::move(reply);
-    // Replicas grant leases without a controller, so every quorum needs one that has the new key.
+    // Replicas grant leases without a controller, so every quorum needs one that refuses the key.
     std::optional<pb::Membership> membership;
     if (operation.request.kind == Kind::kRotateKey) membership = entries->channels(0).membership();
+    if (operation.request.kind == Kind::kDeleteChannel && operation.target) {
+      membership = operation.target->config().membership();  // A tombstone has none.
+    }
     operation.sync.emplace(context_, state_, *std::move(entries), std::move(membership));
   }
   if (operation.sync->advance_requests()) return operation.synced_reply;
   if (context_.get_time() - operation.start_time < kOperationTimeout) return std::nullopt;
+  if (!operation.sync->lacks_cabinets() && operation.request.kind == Kind::kDeleteChannel) {
+    return Reply{503, format_error(Error(
+                          "unavailable",
+                          "etcd has the deletion, but two replicas of channel={} did not save it, "
+                          "and may still accept its key until they reach a controller; if they "
+                          "are lost for good, the deletion is complete",
+                          operation.request.channel))};
+  }
   if (!operation.sync->lacks_cabinets()) {
     return Reply{
         503, format_error(Error(
@@ -531,6 +542,7 @@ std::optional<AdminService::Reply> AdminService::advance_deletion(Operation& ope
   if (!is_same_channel(stored, *operation.target)) {
     return Reply{200, nlohmann::json{{"channel", name}, {"deleted", true}}.dump()};
   }
+  operation.target = *stored;  // Its membership may have changed since an earlier attempt.
   state_.write_tombstone(stored->config(), {"channel_deleted"});
   return std::nullopt;
 }

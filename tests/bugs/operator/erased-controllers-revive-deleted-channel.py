@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""P23: as rebuilt-etcd-revives-deleted-channel, but the controllers lose their disks too."""
+"""P23: as rebuilt-etcd-revives-deleted-channel, but the controllers lose their disks too.
+
+No running process then knows the deletion, so its command must not have succeeded.
+"""
 
 import functools
 import importlib

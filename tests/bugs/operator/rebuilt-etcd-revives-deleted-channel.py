@@ -8,19 +8,22 @@ Control: all nodes start.
 import shutil
 import time
 
-from harness import Cluster, poll_until, publish_frames, run_test, wait_until
+from harness import Cluster, poll_until, print_step, publish_frames, run_test, wait_until
 
 
-def check_promise(program, root_directory, is_control, erases_controllers=False):
+def check_promise(program, root_directory, is_control, erases_controllers=False, stale_count=3):
     cluster = Cluster(program, root_directory / "mesh").start_cluster("2,2,2")
     key = cluster.create_channel("final")
     replica_ids = cluster.run_json_command("channel", "show", "final")["replicas"]
     node = cluster.get_process(replica_ids[0])
     wait_until(lambda: publish_frames(node, "final", key, 60) == "accepted", "a broadcast")
     key = cluster.run_json_command("channel", "rotate-key", "final")["stream_key"]  # Syncs them.
-    for node_id in replica_ids:
+    stale_ids = replica_ids[:stale_count]
+    for node_id in stale_ids:
         cluster.kill_process(node_id)
-    cluster.run_command("channel", "delete", "final")
+    is_confirmed = cluster.delete_channel("final")
+    if stale_count == 1 and not is_confirmed:
+        return {"is_confirmed": True}, {"is_confirmed": False}
     cluster.run_command("cluster", "down")
     for process in cluster.list_processes():
         if process["role"] == "controller" and erases_controllers:
@@ -33,7 +36,10 @@ def check_promise(program, root_directory, is_control, erases_controllers=False)
     wait_until(lambda: cluster.run_command("channel", "list", check=False).returncode == 0, "etcd")
     time.sleep(3)  # A node gets changes with its next report.
     is_accepted = poll_until(lambda: publish_frames(node, "final", key, 60) == "accepted", 10)
-    return {"is_accepted": False}, {"is_accepted": bool(is_accepted)}
+    # The controllers' disks must preserve even a deletion whose command has failed.
+    is_revived = bool(is_accepted) and (is_confirmed or not erases_controllers)
+    print_step(f"{is_confirmed=}, {is_accepted=}")
+    return {"is_revived": False}, {"is_revived": is_revived}
 
 
 if __name__ == "__main__":

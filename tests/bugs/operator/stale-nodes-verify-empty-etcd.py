@@ -33,7 +33,9 @@ def check_promise(program, root_directory, is_control):
     if is_unconfirmed != ("etcd has the new key" in result.stderr):
         return {"is_unconfirmed": is_unconfirmed}, {"replicas": replica_ids, "error": result.stderr}
     new_key = None if is_unconfirmed else json.loads(result.stdout)["stream_key"]
-    cluster.run_command("channel", "delete", "final")
+    replica_ids = cluster.list_channels()["final"]["replicas"]
+    if not cluster.delete_channel("final") and not set(STALE_IDS) <= set(replica_ids):
+        return {"is_deleted": True}, {"is_deleted": False, "replicas": replica_ids}
     publish_frames(node, "final", cluster.create_channel("final"), 180)
     wait_until(lambda: len(list_segments(node, "final/source")) == 3, "three segments")
     digests = fetch_digests(node, list_segments(node, "final/source"))

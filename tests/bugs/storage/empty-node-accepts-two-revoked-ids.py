@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+"""K14, SEC-3: as empty-node-accepts-revoked-id, but the node reaches only two revoked nodes.
+
+A revoked node is isolated until it reaches three of the five cabinets, so until the restarted node
+answers it. Control: that node keeps its data directory.
+"""
+
+import time
+
+from harness import require_condition, run_script, wait_until
+
+REVOKED_IDS = ("c1-n1", "c2-n1")
+
+
+def run_scenario(cluster, is_control):
+    cluster.start_cluster(5)
+    cluster.create_channel("final")
+    for node_id in REVOKED_IDS:
+        cluster.stop_process(node_id)
+    for node_id in REVOKED_IDS:
+        cluster.run_command("credentials", "revoke", node_id)
+    time.sleep(5)  # SEC-3 allows 2 s.
+    for process_id in cluster.processes:
+        cluster.stop_process(process_id)
+    for node_id in REVOKED_IDS:
+        cluster.start_process(node_id)
+
+    def is_isolated():
+        return b"isolated" in cluster.fetch_admin_path("c1-n1", "/readyz")[1]
+
+    require_condition(wait_until(is_isolated, 60), "c1-n1 is not isolated")
+    if not is_control:
+        cluster.erase_data("c3-n1")
+    cluster.start_process("c3-n1")
+    is_answered = bool(wait_until(lambda: not is_isolated(), 25))
+    return not is_answered, "the revoked node stays isolated", f"{is_answered=}"
+
+
+if __name__ == "__main__":
+    run_script(run_scenario)
