@@ -8,6 +8,6 @@ It was found by a model that tested delivery. For 1 s after `channel end`, a blo
 
 **Test.** `PlaylistNamesTest.EndedPlaylistIsNewerThanTheOpenOne`, seen failing before the fix.
 
-**Cost.** None. Ended playlists are now cache hits.
+**Cost.** None.
 
-**Remains.** Another thread or node can still answer such a reload from its own cache; see [low `_HLS_msn`](bug-low-msn-goes-backwards.md).
+**Afterwards.** Server threads no longer cache playlists; see [low `_HLS_msn`](bug-low-msn-goes-backwards.md).

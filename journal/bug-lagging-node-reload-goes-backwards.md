@@ -1,12 +1,15 @@
-# A reload for a part that the viewer has seen still goes backwards at a lagging node
+# A reload for a part that the viewer had seen went backwards at a lagging node
 
-**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `history/lagging_node_reload_goes_backwards` shows it, as an expected failure.
+Found by a model that tested the latest fixes; 0.3.0 has it too. After a playlist that ended at part 3.3 at one node, `?_HLS_msn=3&_HLS_part=0` at another got one that ended at part 3.0 (P8, P27).
 
-- **What a user sees:** after a playlist that ends at part 3.3 at one node, `?_HLS_msn=3&_HLS_part=0` at another gets 200 with a playlist that ends at part 3.0.
-- **Promise:** P8, P27. The README's known issue about a low `_HLS_msn` has the same symptom, but its script shows the response cache. This route needs no cache, so a fix of that script leaves it.
-- **Trigger:** the second node is cut off from the replicas for about a second, and has not yet heard of the requested part.
-- **Cause (by reading):** `MediaResponder::decide_playlist` (`src/protocol/delivery/media_responder.cc`) sets `has_blocked` from the node's own, unconfirmed live edge. The reload is then answered, without `confirm_live_edge`, by the first of the delayed updates.
-- **Frequency:** 2 of 2 script runs at d53e7ce, and 12 of 21 single attempts. Without parts, 0 of 10 after 4.3 s.
-- **Control:** a plain reload: 0 of 15 attempts.
-- **0.3.0:** has it (1 of 1).
-- **Rank:** 2. `docs/protocols.md` tells clients not to ask below what they have seen.
+**Cause.** The second node had been cut off for a second, so the reload blocked there. A reload that had blocked passed no read barrier, and the first of the delayed notices answered it.
+
+**Fix.** Every reload of an open playlist passes a barrier that started after its arrival. One that blocks starts it at once, so it is normally confirmed before the segment exists.
+That early barrier is sent once. Repeating it would send every watching edge past its relays to the replicas in each failover. It is pursued only once the target is listed.
+
+**Rejected.** A barrier after the target is listed would add a round trip to the delay of every segment and part.
+
+**Tests.** `history/lagging_node_reload_goes_backwards` failed before the fix. In CI: `ReadBarrierTest.BlockedReload*`.
+`ChunkPushTest` sent its reload at the instant of the save, and so would have timed the barrier. It now sends it 20 ms earlier, with the same limits.
+
+**Cost.** Blocking viewers now cause barriers, at most one per rendition and node every 20 ms. A reload that arrives less than a round trip before its target waits for the rest of it.

@@ -1,15 +1,19 @@
 # A reload with a low `_HLS_msn` can go backwards
 
-It came from the journal, and is partly fixed. A viewer that has seen segment N + 1, and then asks for `_HLS_msn=N`, could get a playlist that ends at N. Stock players never ask so.
+It came from the journal. A viewer that has seen segment N + 1, and then asks for `_HLS_msn=N`, could get a playlist that ends at N. Stock players never ask so.
 
 **Cause.** A blocking reload passed no read barrier. Any playlist that lists N answered it: from a node that is cut off, or from a server thread's cache.
 
-**Fix.** A reload whose target is already listed at its arrival passes a barrier. One that blocks does not, so waiting viewers still share the response that the segment triggers.
+**First fix.** Only a reload whose target was listed at its arrival passed a barrier. That left the thread's cache of 1 s (`delivery/low-msn-reuses-cached-playlist`), reloads that shared an earlier
+viewer's core request, and [a lagging node](bug-lagging-node-reload-goes-backwards.md). The request does not say what the viewer has seen, so no reload can go without a barrier.
 
-**Tests.** `delivery/low-msn-goes-backwards` failed before the fix. `MediaResponderTest.ReloadOfAListedSegmentNeedsAQuorum` guards it in CI.
+**Fix.** Server threads cache no playlist, and answer a reload only from a core request that was issued after its arrival. While reloads wait for a segment, those of each 100 ms share a new core request.
+With one core request in flight at a time, nearly every viewer would have waited for a barrier after the segment.
 
-**Cost.** A late reload that misses the thread's cache takes a round trip to the replicas, and gets 503 without a quorum.
+**Tests.** Both scripts failed before their fix. In CI: `MediaResponderTest.ReloadOfAListedSegmentNeedsAQuorum` and `RequestCoalescerTest.AnswersBlockingReloadOnlyFromRequestIssuedAfterArrival`.
+Three tests of the coalescer asserted the playlist cache, and were replaced.
 
-**Remains.** A thread reuses a playlist for 1 s, which `delivery/low-msn-reuses-cached-playlist` shows as an expected failure. A node that trails by more than the target also blocks, and then answers unconfirmed.
-The request does not say what the viewer has seen, so only a barrier after every reload closes these: one for each thread, rendition and round trip instead of each second. That was not tried.
-Behind a caching proxy no fix is possible: `s-maxage=12` lets it repeat the old response, and without that it cannot share reloads.
+**Cost.** A reload of a listed segment, or one that arrives in the last 100 ms before it, takes a round trip to the replicas. It gets 503 without a quorum. A thread sends up to 10 core requests a second for each awaited target, instead of one in all.
+
+**Remains.** Behind a caching proxy no fix is possible: `s-maxage=12` lets it repeat the old response, and without that it cannot share reloads.
+After a merge, an old playlist whose end is unproven [answers a reload for one of its entries](bug-merge-leaves-segment-unlisted.md), although the lost replica may have listed more.

@@ -10,4 +10,15 @@ It was found by a model that tested [the retention floor](bug-rewind-omits-retai
 
 **Cost.** One field in heartbeat replies, and one in stored chunks, where its absence means 0.
 
-**Remains.** Off air, or in a stall of over 3 s, each node's floor still sets the start, and can differ by a segment for about a second. Only a record per expiry would prevent that, and off air no primary holds a lease.
+## Off air
+
+Off air, or in a stall of over 3 s, the floor still sets the start. A node listed from the highest floor of any one replica, which the quorum of another node's barrier might not have reached.
+The first guess was that only a record per expiry could prevent that, and off air no primary holds a lease.
+
+**Fix.** The reader writes the floor back. Barrier requests carry it, replicas report at least that floor from then on, and a playlist starts only at a floor that a quorum has. A blocking reload of an ended rewind playlist now passes a barrier too.
+
+**Test.** `ReadBarrierTest.StartOfRewindDoesNotGoBackwardsAtAnotherQuorum`.
+
+**Cost.** Off air, a second round trip for a node's first rewind request after each rise.
+
+**Remains.** A replica keeps a written floor in memory. If it restarts before its own timer has reached that floor, one of the two votes is lost.

@@ -89,9 +89,12 @@ class ChunkPushTest : public testing::Test {
   // Saves the segment, and expects that the edge serves it within `timeout`.
   void expect_delivery(Duration timeout) {
     const Sequence sequence = network_.live_edge.next_sequence();
+    const RequestId reload =
+        network_.start_request(kEdge, ViewerRequest::Kind::kPlaylist, sequence);
+    network_.run_for(20ms);  // The reload's read barrier completes.
     const MonotonicTime save_time = network_.get_time();
     network_.save_segments();
-    network_.get_playlist(kEdge, sequence);
+    network_.wait_for_response(reload);
     const TimedResponse response = network_.get_segment(kEdge, sequence);
     ASSERT_EQ(response.status, kStatusOk);
     const std::string body = TestNetwork::create_body(sequence, std::exchange(payload_, {}));

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {
@@ -42,6 +44,17 @@ TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
       *response.body,
       HasSubstr("BANDWIDTH=3000000\nhttp://c3-n0:8080/live/final/720p/playlist.m3u8?admitted="));
   EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
+}
+
+TEST_F(JoinRouterTest, NamesTheAdmittingNodeOnlyInItsOwnUrls) {
+  std::istringstream lines(*network.join_channel(kEdge).body);
+  int url_count = 0;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("http://")) continue;
+    ++url_count;
+    EXPECT_EQ(line.ends_with("&node=c3-n0"), line.starts_with("http://c3-n0:")) << line;
+  }
+  EXPECT_GT(url_count, 1);
 }
 
 TEST_F(JoinRouterTest, MakesBackupTheSteeringServer) {

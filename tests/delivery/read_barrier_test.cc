@@ -1,12 +1,19 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "delivery/test_network.h"
+#include "log/segment_history.h"
 
 namespace vmesh::delivery {
 namespace {
 
+using testing::HasSubstr;
+
 bool drop_publications(const NodeId& /*source*/, const SendMessage& send) {
   return !send.message.delivery().has_notice() && !send.message.delivery().has_push();
+}
+
+bool drop_barrier_requests(const NodeId& /*source*/, const SendMessage& send) {
+  return !send.message.delivery().has_barrier_request();
 }
 
 TEST(ReadBarrierTest, ListsNewestSegmentWhenNoticesAreLost) {
@@ -40,6 +47,58 @@ TEST(ReadBarrierTest, IgnoresBarrierThatStartedBeforeRequest) {
   network.save_segments();
   EXPECT_EQ(network.get_playlist("c3-n2").next_sequence, 2U);
   EXPECT_EQ(network.wait_for_response(first).next_sequence, 1U);
+}
+
+TEST(ReadBarrierTest, BlockedReloadIsNotAnsweredByADelayedNotice) {
+  TestNetwork network(4, 1);
+  network.measure_delivery({"c3-n0"});
+  for (const NodeId& replica : network.config.membership().replicas()) {
+    network.added_delays[replica] = 400ms;
+  }
+  network.save_segments();
+  network.run_for(200ms);
+  network.save_segments();
+  EXPECT_EQ(network.get_playlist("c3-n0", 1).next_sequence, 3U);
+}
+
+TEST(ReadBarrierTest, BlockedReloadIsConfirmedWhileItWaits) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  const RequestId reload = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, 1);
+  network.run_for(1s);
+  network.filter = drop_barrier_requests;
+  network.save_segments();
+  EXPECT_LT(network.wait_for_response(reload).latency, 1020ms);
+}
+
+TEST(ReadBarrierTest, BlockedReloadRepeatsALostBarrierOnceItsSegmentIsListed) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  network.filter = drop_barrier_requests;
+  const RequestId reload = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, 1);
+  network.run_for(3s);
+  network.filter = nullptr;
+  network.save_segments();
+  const TimedResponse response = network.wait_for_response(reload);
+  EXPECT_EQ(response.next_sequence, 2U);
+  EXPECT_LT(response.latency, 3050ms);
+}
+
+TEST(ReadBarrierTest, StartOfRewindDoesNotGoBackwardsAtAnotherQuorum) {
+  for (const bool is_ended : {false, true}) {
+    TestNetwork network(4, 3);
+    network.save_segments();
+    log::append_to_history(*network.live_edge.mutable_history(), network.live_edge.window(0));
+    network.save_segments(6);  // Segment 0 leaves the window.
+    network.live_edge.mutable_broadcast()->set_ended(is_ended);
+    network.commit_live_edge();
+    network.query = kRewindParameter;
+    EXPECT_THAT(*network.get_playlist("c0-n2").body, HasSubstr("MEDIA-SEQUENCE:0\n"));
+    network.get_node("c0-n0").replica.listing_floor = 1;
+    EXPECT_THAT(*network.get_playlist("c0-n2").body, HasSubstr("MEDIA-SEQUENCE:1\n"));
+    network.isolated_cabinets = {"c0"};
+    EXPECT_THAT(*network.get_playlist("c3-n2").body, HasSubstr("MEDIA-SEQUENCE:1\n"));
+  }
 }
 
 TEST(ReadBarrierTest, CountsNoReplyUnderOtherMembershipNumber) {

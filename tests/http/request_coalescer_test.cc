@@ -121,37 +121,36 @@ TEST_F(RequestCoalescerTest, AnswersPlainPlaylistOnlyFromRequestIssuedAfterArriv
   EXPECT_THAT(send_response(second, 200, 6), ElementsAre(Pair(2, 200), Pair(3, 200), Pair(4, 200)));
 }
 
-TEST_F(RequestCoalescerTest, SharesBlockingReloadOnlyIfItListsRequestedSegment) {
+TEST_F(RequestCoalescerTest, AnswersBlockingReloadOnlyFromRequestIssuedAfterArrival) {
   EXPECT_THAT(send_response(submit_early_and_late(get_reload_target(5)), 200, 6),
-              ElementsAre(Pair(1, 200), Pair(2, 200)));
-  EXPECT_THAT(send_response(submit_early_and_late(get_reload_target(6)), 200, 6),
               ElementsAre(Pair(1, 200)));
-}
-
-TEST_F(RequestCoalescerTest, AnswersBlockingReloadFromNewestRecentPlaylist) {
-  submit_request(get_reload_target(3));
-  const RequestId older = take_only_request();
+  EXPECT_THAT(send_response(take_only_request(), 200, 7), ElementsAre(Pair(2, 200)));
   submit_request(kPlaylist);
   send_response(take_only_request(), 200, 8);
-  send_response(older, 200, 4);
-  EXPECT_EQ(submit_request(get_reload_target(7)), 200);
-  EXPECT_EQ(submit_request(get_reload_target(8)), 0);
-  now_ += 1s;
-  EXPECT_EQ(submit_request(get_reload_target(7)), 0);
+  EXPECT_EQ(submit_request(get_reload_target(5)), 0);
 }
 
-TEST_F(RequestCoalescerTest, AnswersReloadOfAPartOnlyFromPlaylistThatListsIt) {
-  submit_request(kPlaylist);
-  coalescer_.handle_response({.request_id = take_only_request(),
-                              .status = 200,
-                              .next_sequence = 6,
-                              .part_counts = {.last_segment = 6, .open_segment = 0}},
-                             now_);
-  EXPECT_EQ(submit_request(get_reload_target(5) + "&_HLS_part=5"), 200);
-  EXPECT_EQ(submit_request(get_reload_target(5) + "&_HLS_part=6"), 0);
-  EXPECT_EQ(submit_request(get_reload_target(6) + "&_HLS_part=0"), 0);
-  EXPECT_EQ(submit_request(get_reload_target(5) + "&parts=0"), 0);
-  EXPECT_EQ(coalescer_.take_requests().size(), 3);
+TEST_F(RequestCoalescerTest, LateWaitersOfABlockingReloadShareOneRequestPer100Ms) {
+  const RequestId first = submit_early_and_late(get_reload_target(5));
+  coalescer_.expire_waiters(now_ += 99ms);
+  submit_request(get_reload_target(5), 3);
+  EXPECT_THAT(coalescer_.take_requests(), IsEmpty());
+  coalescer_.expire_waiters(now_ += 1ms);
+  const RequestId second = take_only_request();
+  coalescer_.handle_tick(now_ += 1s);
+  EXPECT_THAT(send_response(first, 200, 6), ElementsAre(Pair(1, 200)));
+  submit_request(get_reload_target(5), 4);
+  EXPECT_THAT(coalescer_.take_requests(), IsEmpty());
+  EXPECT_THAT(send_response(second, 200, 6), ElementsAre(Pair(2, 200), Pair(3, 200)));
+  EXPECT_THAT(send_response(take_only_request(), 200, 6), ElementsAre(Pair(4, 200)));
+  EXPECT_TRUE(coalescer_.is_idle());
+}
+
+TEST_F(RequestCoalescerTest, SeparatesReloadsOfDifferentParts) {
+  for (const char* query : {"", "&_HLS_part=5", "&_HLS_part=6", "&_HLS_part=6", "&parts=0"}) {
+    submit_request(get_reload_target(5) + query);
+  }
+  EXPECT_EQ(coalescer_.take_requests().size(), 4);
 }
 
 TEST_F(RequestCoalescerTest, KeepsPartsApartAndCountsOnlyTheFirstAsASegmentRequest) {

@@ -144,6 +144,17 @@ TEST_F(ViewerServerTest, DeflectsOnlyTheFirstPlaylistRequestOfAConnectionThatHas
   EXPECT_EQ(TcpClient(port).fetch_target(proxied_target).status, 200);
 }
 
+TEST_F(ViewerServerTest, NeverDeflectsAViewerThatThisNodeAdmitted) {
+  const std::uint16_t port = start_server({.node_id = "c1-n1"});
+  get_server().set_limits({.egress_bps = 1e12, .cores = 1, .deflects_viewers = true});
+  const auto fetch_status = [&](std::string_view node_id) {
+    return TcpClient(port).fetch_target(fmt::format("{}?node={}", kPlaylist, node_id)).status;
+  };
+  EXPECT_EQ(fetch_status("c1-n1"), 200);
+  EXPECT_EQ(fetch_status("c1-n10"), 503);
+  EXPECT_EQ(fetch_status(""), 503);
+}
+
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {
   auto response = TcpClient(start_server()).fetch_target(kSegment);
   EXPECT_EQ(response.status, 200);

@@ -182,7 +182,10 @@ void Connection::handle_request(Request request) {
 }
 
 bool Connection::should_deflect(const Resource& resource) {
-  if (resource.kind == ViewerRequest::Kind::kJoin) has_requested_playlist_ = true;
+  const bool is_admitted_here =
+      !resource.admitting_node.empty() && resource.admitting_node == context_.options.node_id;
+  if (resource.kind == ViewerRequest::Kind::kJoin || is_admitted_here)
+    has_requested_playlist_ = true;
   return resource.kind == ViewerRequest::Kind::kPlaylist &&
          !std::exchange(has_requested_playlist_, true) && context_.shared->deflects_viewers &&
          request_options_.keep_alive && !resource.is_relative;

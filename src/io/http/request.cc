@@ -140,6 +140,7 @@ Resource parse_playlist_query(Resource resource, std::string_view query) {
     if (name == "_HLS_msn") resource.sequence = parse_directive(name, value);
     if (name == "_HLS_part") resource.part_index = limit_part_index(parse_directive(name, value));
     if (name == "_HLS_skip") rewind.is_delta = value == "YES" || value == "v2";
+    if (name == kAdmittingNodeParameterName) resource.admitting_node = value;
     if (name == kMergeParameterName) rewind.merge_number = parse_decimal(value).value_or(0);
   }
   if (has_rewind) resource.rewind = rewind;

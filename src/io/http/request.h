@@ -68,6 +68,7 @@ struct Resource {
   bool omits_parts = false;
   std::optional<RewindQuery> rewind;
   bool is_relative = false;
+  std::string_view admitting_node;  // Only the connection uses it.
 };
 
 // The result refers to `request`.

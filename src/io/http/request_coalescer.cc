@@ -8,6 +8,8 @@ namespace {
 using Kind = ViewerRequest::Kind;
 
 constexpr Duration kMinExpiryInterval = 100ms;
+// How long the late waiters of a blocking reload collect before they get their own core request.
+constexpr Duration kReloadBatchInterval = 100ms;
 
 // The response to a join or a steering request is a decision for one viewer.
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
@@ -25,13 +27,14 @@ ContentKind get_content_kind(const Resource& resource) {
 bool is_valid_for_late_request(const Resource& resource, const SharedResponse& response) {
   if (resource.kind == Kind::kInitialization) return response.status == 200;
   if (!resource.sequence || response.status == 404 || response.status == 400) return false;
-  return resource.kind == Kind::kSegment || response.status != 200 ||
-         answers_reload(response.next_sequence, response.part_counts, *resource.sequence,
-                        resource.part_index);
+  // The viewer may have seen a later playlist at another node, whatever its _HLS_msn is.
+  return resource.kind == Kind::kSegment || response.status != 200;
 }
 
-MediaId get_next_part(const SharedResponse& playlist) {
-  return {playlist.next_sequence, playlist.part_counts.open_segment};
+bool is_immutable(Kind kind) { return kind == Kind::kSegment || kind == Kind::kInitialization; }
+
+bool is_blocking_reload(const ViewerRequest& request) {
+  return request.kind == Kind::kPlaylist && request.sequence;
 }
 
 // A viewer sends one of these for each segment.
@@ -79,6 +82,9 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   if (pending.issued) pending.late_arrival_times.push_back(now);
+  if (pending.issued && is_blocking_reload(pending.request)) {
+    batch_time_ = std::min(batch_time_, now + kReloadBatchInterval);
+  }
   ++waiter_count_;
   return nullptr;
 }
@@ -100,14 +106,10 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   if (!pending_.contains(response.request_id)) return;
   PendingRequest pending = remove_pending(response.request_id);
   const Resource resource = get_resource(pending.request);
-  const ContentKind kind = get_content_kind(resource);
-  const ResponsePointer rendered = render_response(pending.request, response, kind);
+  const ResponsePointer rendered =
+      render_response(pending.request, response, get_content_kind(resource));
   const bool is_current = pending.generation == generation_;
-  const bool is_cacheable = is_current && rendered->status == 200;
-  if (is_cacheable && kind == ContentKind::kPlaylist) {
-    store_cached(resource,
-                 render_response(pending.request, response, ContentKind::kBlockingPlaylist), now);
-  } else if (is_cacheable && is_shareable(resource.kind)) {
+  if (is_current && rendered->status == 200 && is_immutable(resource.kind)) {
     store_cached(resource, rendered, now);
   }
   deliver_response(rendered, std::move(pending.waiters));
@@ -126,7 +128,19 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   next_deadline_ = std::min(next_deadline_, next.deadlines.front());
 }
 
+void RequestCoalescer::batch_late_reloads(MonotonicTime now) {
+  batch_time_ = MonotonicTime::max();
+  for (auto& [request_id, pending] : pending_) {
+    if (is_blocking_reload(pending.request) && !pending.late_waiters.empty() &&
+        pending_.size() < options_.max_pending_count) {
+      add_pending(pending.request, now).waiters = std::exchange(pending.late_waiters, {});
+      pending.late_arrival_times.clear();
+    }
+  }
+}
+
 void RequestCoalescer::expire_waiters(MonotonicTime now) {
+  if (now >= batch_time_) batch_late_reloads(now);
   if (now < next_deadline_) return;
   next_deadline_ = MonotonicTime::max();
   for (auto& [request_id, pending] : pending_) {
@@ -182,30 +196,18 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   return key_;
 }
 
-// The cache holds only the newest playlist of a rendition.
-const std::string& RequestCoalescer::format_cache_key(Resource resource) {
-  if (resource.kind == Kind::kPlaylist) {
-    resource.sequence.reset();
-    resource.part_index.reset();
-  }
-  return format_key(resource);
-}
-
 ResponsePointer RequestCoalescer::find_cached(const Resource& resource, MonotonicTime now) {
-  if (!resource.sequence && resource.kind != Kind::kInitialization) return nullptr;
-  const auto entry = cache_.find(format_cache_key(resource));
+  if (!is_immutable(resource.kind)) return nullptr;
+  const auto entry = cache_.find(format_key(resource));
   if (entry == cache_.end() || now >= entry->second.expiry_time) return nullptr;
-  const ResponsePointer& response = entry->second.response;
-  return is_valid_for_late_request(resource, *response) ? response : nullptr;
+  return entry->second.response;
 }
 
 void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer response,
                                     MonotonicTime now) {
-  const std::string& key = format_cache_key(resource);
+  const std::string& key = format_key(resource);
   if (const auto entry = cache_.find(key); entry != cache_.end()) {
-    const SharedResponse& cached = *entry->second.response;
-    if (now < entry->second.expiry_time && get_next_part(cached) > get_next_part(*response)) return;
-    cache_size_ -= cached.body->size();
+    cache_size_ -= entry->second.response->body->size();
     cache_.erase(entry);
   }
   if (cache_.size() >= options_.max_cache_count ||
@@ -235,15 +237,18 @@ RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest re
   pending.request = std::move(request);
   pending.start_time = now;
   if (is_shareable(pending.request.kind)) {
-    pending_by_key_.emplace(format_key(get_resource(pending.request)), &pending);
+    pending_by_key_.insert_or_assign(format_key(get_resource(pending.request)), &pending);
   }
   return pending;
 }
 
 RequestCoalescer::PendingRequest RequestCoalescer::remove_pending(RequestId request_id) {
-  PendingRequest pending = std::move(pending_.extract(request_id).mapped());
-  pending_by_key_.erase(format_key(get_resource(pending.request)));
-  return pending;
+  auto node = pending_.extract(request_id);
+  const auto newest = pending_by_key_.find(format_key(get_resource(node.mapped().request)));
+  if (newest != pending_by_key_.end() && newest->second == &node.mapped()) {
+    pending_by_key_.erase(newest);
+  }
+  return std::move(node.mapped());
 }
 
 void RequestCoalescer::deliver_response(const ResponsePointer& response,

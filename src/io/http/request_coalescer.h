@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -28,9 +29,12 @@ struct CoalescerOptions {
 
 // Turns the requests of many viewers into few core requests. Performs no I/O. Not thread-safe.
 //
-// Each resource has at most one core request in flight. A viewer that arrives after the request was
-// issued is a late waiter. It shares the response only if the response cannot be stale; otherwise
-// all late waiters share the next core request. Joins and steering requests are never shared.
+// A viewer that arrives after the core request for its resource was issued is a late waiter. It
+// shares the response only if the response cannot be stale; otherwise all late waiters share the
+// next core request. Joins and steering requests are never shared.
+//
+// Only a blocking reload has several core requests in flight. Its late waiters get the next one
+// within 100 ms, so that their read barrier completes while they wait for the segment.
 //
 // A 503 may be a timeout. A late waiter gets it only once it has waited as long as the core
 // request.
@@ -60,9 +64,12 @@ class RequestCoalescer {
   // Frees expired cache entries, and answers overdue core requests with 503.
   void handle_tick(MonotonicTime now);
 
-  // Answers the late waiters whose timeout has passed. Does nothing before get_next_deadline().
+  // Answers the late waiters whose timeout has passed, and creates core requests for those of
+  // blocking reloads. Does nothing before get_next_deadline().
   void expire_waiters(MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
+  [[nodiscard]] MonotonicTime get_next_deadline() const {
+    return std::min(next_deadline_, batch_time_);
+  }
 
   [[nodiscard]] std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
@@ -86,14 +93,14 @@ class RequestCoalescer {
     MonotonicTime expiry_time;
   };
 
-  // These return a reference to key_, which the next call overwrites.
+  // Returns a reference to key_, which the next call overwrites.
   const std::string& format_key(const Resource& resource);
-  const std::string& format_cache_key(Resource resource);
 
   [[nodiscard]] ResponsePointer find_cached(const Resource& resource, MonotonicTime now);
   void store_cached(const Resource& resource, ResponsePointer response, MonotonicTime now);
   // Returns the segment requests for the rendition of `resource` that the core has not heard of.
   std::uint32_t& get_request_count(Resource resource);
+  void batch_late_reloads(MonotonicTime now);
   PendingRequest& add_pending(ViewerRequest request, MonotonicTime now);
   [[nodiscard]] PendingRequest remove_pending(RequestId request_id);
   void deliver_response(const ResponsePointer& response, std::vector<WaiterId> waiters);
@@ -102,11 +109,12 @@ class RequestCoalescer {
   ResponsePointer overloaded_response_;
   RequestId next_request_id_;
   std::uint64_t generation_ = 0;
-  std::map<RequestId, PendingRequest> pending_;  // Ids rise with start_time.
-  std::unordered_map<std::string, PendingRequest*> pending_by_key_;
+  std::map<RequestId, PendingRequest> pending_;                      // Ids rise with start_time.
+  std::unordered_map<std::string, PendingRequest*> pending_by_key_;  // The newest of each key.
   std::vector<RequestId> unissued_ids_;
   std::size_t waiter_count_ = 0;
   MonotonicTime next_deadline_ = MonotonicTime::max();
+  MonotonicTime batch_time_ = MonotonicTime::max();  // Of the next batch_late_reloads.
   std::unordered_map<std::string, CacheEntry> cache_;
   std::size_t cache_size_ = 0;
   std::unordered_map<std::string, std::uint32_t> request_counts_;  // At most max_cache_count.

@@ -123,8 +123,6 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
                               response.status});
   }
   const auto rendered = create_response(response.status, response.body);
-  rendered->next_sequence = response.next_sequence;
-  rendered->part_counts = response.part_counts;
   if (response.status != 200) {
     append_error_fields(*rendered, response.retry_after_s);
     if (!response.location.empty()) rendered->fields += "Location: " + response.location + "\r\n";

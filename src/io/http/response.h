@@ -34,8 +34,6 @@ struct SharedResponse {
   std::shared_ptr<const std::string> gzip_body;
   std::string etag;  // With quotes.
   bool accepts_ranges = false;
-  Sequence next_sequence = 0;
-  PartCounts part_counts;
   std::optional<ViewerRequest> segment_request;  // Set if repeating it gives the same body.
 };
 using ResponsePointer = std::shared_ptr<const SharedResponse>;

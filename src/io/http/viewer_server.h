@@ -32,6 +32,7 @@ struct ViewerServerOptions {
   Duration request_timeout = 10s;    // From the first to the last byte of a request.
   Duration write_timeout = 30s;      // Without a write, plus the time to read the last ones.
   Duration response_timeout = 10s;   // Without a ViewerResponse; viewers then get 503.
+  NodeId node_id;                    // Viewers whose playlist URL names it are never deflected.
 };
 
 struct ViewerStatistics {

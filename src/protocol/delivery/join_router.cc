@@ -473,10 +473,12 @@ void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
   if (request.rewind) query += '&' + format_rewind_query(get_last_merge(config).number());
-  std::vector<Pathway> pathways = {{target.id(), format_channel_url(target, request)}};
+  std::vector<Pathway> pathways = {
+      {target.id(), format_channel_url(target, request),
+       fmt::format("&{}={}", kAdmittingNodeParameterName, target.id())}};
   std::string steering_url;
   if (request.is_relative) {
-    pathways.front().channel_url.clear();
+    pathways.front() = {target.id()};
     query += fmt::format("&{}", kRelativeParameter);
   } else if (const pb::NodeInfo* backup = select_backup(config, request, target)) {
     pathways.push_back({backup->id(), format_channel_url(*backup, request)});

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "core/channel.h"
@@ -109,24 +110,13 @@ bool is_playlist_expired(const pb::ChannelConfig& config, const pb::LiveEdge& li
   return retention_floor > get_first_sequence(config) && retention_floor >= next.first_sequence();
 }
 
-ViewerResponse create_rewind_playlist(ViewerRequest request, const pb::ChannelConfig& config,
-                                      Stream& stream, const pb::LiveEdge& live_edge,
-                                      bool is_ended) {
-  if (request.rewind) request.rewind->first_sequence = stream.get_retention_floor();
-  return stream.get_rewind_playlists().create_response(request, config, live_edge, is_ended);
-}
-
 ViewerResponse create_ended_playlist(const ViewerRequest& request, const pb::ChannelConfig& config,
-                                     Stream& stream, const pb::LiveEdge& ended) {
-  ViewerResponse response =
-      request.rewind
-          ? create_rewind_playlist(request, config, stream, ended, /*is_ended=*/true)
-          : create_text_response(request,
-                                 format_media_playlist(ended, ended.next_sequence(), config.codec(),
-                                                       lists_parts(request, config))
-                                     .append(kEndTag));
-  // The tag counts as an entry, so this playlist replaces the open one in the server's cache.
-  response.next_sequence = ended.next_sequence() + 1;
+                                     const pb::LiveEdge& ended) {
+  ViewerResponse response = create_text_response(
+      request, format_media_playlist(ended, ended.next_sequence(), config.codec(),
+                                     lists_parts(request, config))
+                   .append(kEndTag));
+  response.next_sequence = ended.next_sequence() + 1;  // The tag counts as an entry.
   return response;
 }
 
@@ -146,7 +136,6 @@ ViewerResponse create_unproven_playlist(const ViewerRequest& request,
       request,
       format_media_playlist(playlist, playlist.next_sequence(), config.codec(), has_parts));
   response.next_sequence = playlist.next_sequence();
-  response.part_counts = part_counts;
   return response;
 }
 
@@ -319,11 +308,12 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                            ended->next_sequence())) {
       return create_shed(request);
     }
-    // The end is final, but the channel may have been deleted.
-    if (!request.sequence && !confirm_live_edge(held, stream)) {
-      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    // The end is final, but the channel may have been deleted, and rewind's start advances.
+    if ((!request.sequence || request.rewind) && !confirm_live_edge(held, stream)) {
+      return await_confirmation(held, stream);
     }
-    return create_ended_playlist(request, config, stream, *ended);
+    if (request.rewind) return decide_rewind(held, stream, config, *ended, /*is_ended=*/true);
+    return create_ended_playlist(request, config, *ended);
   }
   if (live_edge->paused() || held.generation < live_edge->generation()) {
     // A pause can end, and stock players give up on the first 503.
@@ -341,13 +331,16 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   const bool is_too_far =
       request.sequence &&
       is_too_far_ahead({*request.sequence, part_index.value_or(MediaId::kWholeSegment)}, next_part);
-  held.has_blocked |= request.sequence &&
-                      !answers_reload(next_sequence, part_counts, *request.sequence, part_index);
-  // The viewer of a reload that need not block may have seen a later playlist at another node.
-  if (is_too_far || (!held.has_blocked && !has_defect("stale_playlist"))) {
-    if (!confirm_live_edge(held, stream)) {
-      return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
-    }
+  const bool must_block = request.sequence && !answers_reload(next_sequence, part_counts,
+                                                              *request.sequence, part_index);
+  if (must_block && !is_too_far) {
+    held.has_blocked = true;
+    if (!held.ticket) held.ticket = stream.get_barrier().issue_early_ticket();
+    return check_blocking_timeout(held, "no such segment within 3 target durations");
+  }
+  // Whatever its _HLS_msn is, the viewer may have seen a later playlist at another node.
+  if ((is_too_far || !has_defect("stale_playlist")) && !confirm_live_edge(held, stream)) {
+    return await_confirmation(held, stream);
   }
   if (is_too_far) {
     return create_error_response(
@@ -355,17 +348,11 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
         fmt::format("expected _HLS_msn of at most {}, and _HLS_part at most {} after the last part",
                     next_sequence + 1, kMaxAdvancePartCount));
   }
-  if (request.sequence &&
-      !answers_reload(next_sequence, part_counts, *request.sequence, part_index)) {
-    return check_blocking_timeout(held, "no such segment within 3 target durations");
-  }
   if (live_edge->window().empty() && part_counts.open_segment == 0 &&
       context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
     return std::nullopt;
   }
-  if (request.rewind)
-    return create_rewind_playlist(request, config, stream, *live_edge,
-                                  /*is_ended=*/false);
+  if (request.rewind) return decide_rewind(held, stream, config, *live_edge, /*is_ended=*/false);
   std::string text = format_media_playlist(*live_edge, next_sequence, config.codec(), has_parts);
   if (has_parts) {
     text += format_preload_hint(next_part, config.codec()) +
@@ -373,7 +360,27 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   ViewerResponse response = create_text_response(request, std::move(text));
   response.next_sequence = next_sequence;
-  response.part_counts = part_counts;
+  return response;
+}
+
+// Each replica raises its retention floor at its own time. A playlist starts at a floor only once a
+// quorum has it, so that the barrier of every later request returns at least that floor.
+MediaResponder::Decision MediaResponder::decide_rewind(HeldRequest& held, Stream& stream,
+                                                       const pb::ChannelConfig& config,
+                                                       const pb::LiveEdge& playlist,
+                                                       bool is_ended) {
+  ReadBarrier& barrier = stream.get_barrier();
+  if (!held.retention_floor) held.retention_floor = stream.get_retention_floor();
+  if (clamp_start(playlist, *held.retention_floor) >
+      clamp_start(playlist, barrier.get_confirmed_floor())) {
+    if (!barrier.is_waiting()) std::ignore = barrier.issue_ticket();
+    return await_confirmation(held, stream);
+  }
+  ViewerRequest request = held.request;
+  request.rewind.value().first_sequence = barrier.get_confirmed_floor();
+  ViewerResponse response =
+      stream.get_rewind_playlists().create_response(request, config, playlist, is_ended);
+  if (is_ended) ++response.next_sequence;
   return response;
 }
 
@@ -514,6 +521,13 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
 bool MediaResponder::confirm_live_edge(HeldRequest& held, Stream& stream) {
   if (!held.ticket) held.ticket = stream.get_barrier().issue_ticket();
   return stream.get_barrier().is_confirmed(*held.ticket);
+}
+
+MediaResponder::Decision MediaResponder::await_confirmation(const HeldRequest& held,
+                                                            Stream& stream) const {
+  if (!held.has_blocked) return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+  stream.get_barrier().pursue_tickets();
+  return check_blocking_timeout(held, kUnconfirmedReason);
 }
 
 MediaResponder::Decision MediaResponder::check_timeout(const HeldRequest& held, Duration timeout,

@@ -40,7 +40,8 @@ class MediaResponder {
     bool is_rewind_admitted = false;
     bool has_blocked = false;  // The reload's target was not listed at its arrival.
     bool fetching = false;
-    bool was_known_saved = false;  // When the fetch started.
+    bool was_known_saved = false;             // When the fetch started.
+    std::optional<Sequence> retention_floor;  // When `ticket` was confirmed. Only for rewind.
   };
   using Decision = std::optional<ViewerResponse>;  // Empty while the request must wait.
 
@@ -48,6 +49,10 @@ class MediaResponder {
                                          const std::vector<FetchResult>& results);
   [[nodiscard]] Decision decide_playlist(HeldRequest& held, Stream& stream,
                                          const pb::ChannelConfig& config);
+  // Requires that held.ticket is confirmed.
+  [[nodiscard]] Decision decide_rewind(HeldRequest& held, Stream& stream,
+                                       const pb::ChannelConfig& config,
+                                       const pb::LiveEdge& playlist, bool is_ended);
   [[nodiscard]] Decision decide_segment(HeldRequest& held, Stream& stream,
                                         const pb::ChannelConfig& config,
                                         const std::vector<FetchResult>& results);
@@ -59,6 +64,8 @@ class MediaResponder {
   [[nodiscard]] Decision fetch_segment(HeldRequest& held, Stream& stream);
   // Starts a barrier for `held` on the first call.
   [[nodiscard]] static bool confirm_live_edge(HeldRequest& held, Stream& stream);
+  // For a playlist request that lacks only a barrier. Returns 503 at the request's timeout.
+  [[nodiscard]] Decision await_confirmation(const HeldRequest& held, Stream& stream) const;
   // Returns 503 if `held` arrived `timeout` or longer ago.
   [[nodiscard]] Decision check_timeout(const HeldRequest& held, Duration timeout,
                                        std::string_view reason) const;

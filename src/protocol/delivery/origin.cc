@@ -1,5 +1,6 @@
 #include "delivery/origin.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "delivery/messages.h"
@@ -24,6 +25,9 @@ void Origin::handle_request(const NodeId& source, LogId log_id,
   if (request.has_subscribe()) {
     handle_subscribe(source, log_id, request.subscribe());
   } else if (request.has_barrier_request()) {
+    if (request.retention_floor() > get_retention_floor(log_id)) {
+      raised_floors_[log_id] = request.retention_floor();
+    }
     handle_barrier(source, log_id, request.barrier_request());
   } else if (request.has_fetch_request()) {
     handle_fetch(source, log_id, request.fetch_request());
@@ -34,6 +38,10 @@ void Origin::remove_expired() {
   for (auto& [log_id, publication] : publications_) publication.subscribers.remove_expired();
   std::erase_if(publications_,
                 [](const auto& entry) { return entry.second.subscribers.is_empty(); });
+  std::erase_if(raised_floors_, [&](const auto& entry) {
+    return saved_segments_.find_live_edge(entry.first) == nullptr ||
+           saved_segments_.get_listing_floor(entry.first) >= entry.second;
+  });
   std::erase_if(reads_, [&](const auto& entry) {
     return context_.get_time() - entry.second.start_time >= kReadTimeout;
   });
@@ -44,13 +52,19 @@ std::uint32_t Origin::get_audience(LogId log_id) const {
   return entry == publications_.end() ? 0 : entry->second.subscribers.get_audience();
 }
 
+Sequence Origin::get_retention_floor(LogId log_id) const {
+  const Sequence floor = saved_segments_.get_listing_floor(log_id);
+  const auto raised = raised_floors_.find(log_id);
+  return raised == raised_floors_.end() ? floor : std::max(floor, raised->second);
+}
+
 void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request) {
   const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
   const MediaId next_part = live_edge == nullptr ? MediaId(0, 0) : get_next_part(*live_edge);
   Publication& publication =
       publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_part})
           .first->second;
-  publication.subscribers.raise_retention_floor(saved_segments_.get_listing_floor(log_id));
+  publication.subscribers.raise_retention_floor(get_retention_floor(log_id));
   publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
 }
 
@@ -60,7 +74,7 @@ void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::Barrie
                incarnations = saved_segments_.get_incarnations(log_id.channel_id)](
                   const pb::LiveEdge& live_edge) {
         pb::DeliveryMessage reply = create_barrier_reply(request, live_edge);
-        reply.set_retention_floor(saved_segments_.get_listing_floor(log_id));
+        reply.set_retention_floor(get_retention_floor(log_id));
         reply.mutable_barrier_reply()->set_from_origin(true);
         *reply.mutable_barrier_reply()->mutable_incarnations() = incarnations;
         send_message(context_, source, log_id, std::move(reply));
@@ -105,7 +119,7 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
       segment ? MediaId(segment->info().sequence(), 0) : get_next_part(live_edge);
   if (first_offered > next_part) subscribers.skip_pushes(first_offered);
   next_part = get_next_part(live_edge);
-  subscribers.raise_retention_floor(saved_segments_.get_listing_floor(log_id));
+  subscribers.raise_retention_floor(get_retention_floor(log_id));
   subscribers.publish_live_edge(live_edge);
   if (segment) subscribers.publish_segment(live_edge, segment);
 }

@@ -30,6 +30,7 @@ class Origin {
     std::map<std::pair<NodeId, MediaId>, pb::FetchRequest> requests;
   };
 
+  [[nodiscard]] Sequence get_retention_floor(LogId log_id) const;
   void handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request);
   void handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request);
   void handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request);
@@ -41,6 +42,8 @@ class Origin {
   SegmentSender& sender_;
   log::SavedSegments& saved_segments_;
   std::map<LogId, Publication> publications_;
+  // Retention floors from barrier requests, until the replica has reached them.
+  std::map<LogId, Sequence> raised_floors_;
   std::map<SegmentKey, Read> reads_;  // Concurrent fetches of a segment share one read.
 };
 

@@ -134,10 +134,10 @@ std::string format_multivariant_playlist(const std::vector<Variant>& variants,
   }
   for (const Pathway& pathway : pathways) {
     for (const Variant& variant : variants) {
-      text +=
-          fmt::format("#EXT-X-STREAM-INF:PATHWAY-ID=\"{}\",BANDWIDTH={}{}\n{}{}/playlist.m3u8?{}\n",
-                      pathway.node_id, variant.bandwidth_bps, variant.attributes,
-                      pathway.channel_url, variant.name, query);
+      text += fmt::format(
+          "#EXT-X-STREAM-INF:PATHWAY-ID=\"{}\",BANDWIDTH={}{}\n{}{}/playlist.m3u8?{}{}\n",
+          pathway.node_id, variant.bandwidth_bps, variant.attributes, pathway.channel_url,
+          variant.name, query, pathway.query_suffix);
     }
   }
   return text;

@@ -44,7 +44,8 @@ struct Variant {
 
 struct Pathway {
   NodeId node_id;
-  std::string channel_url;  // Ends with "/".
+  std::string channel_url;   // Ends with "/".
+  std::string query_suffix;  // Follows the query that all pathways share.
 };
 
 // Lists `variants` under each of `pathways` in turn. Players start on the first pathway, and those

@@ -19,9 +19,20 @@ constexpr Duration kBypassDelay = 750ms;
 
 ReadBarrier::Ticket ReadBarrier::issue_ticket() {
   issued_number_ = started_number_ + 1;
-  issue_time_ = context_.get_time();
+  pursue_tickets();
+  return issued_number_;
+}
+
+ReadBarrier::Ticket ReadBarrier::issue_early_ticket() {
+  issued_number_ = started_number_ + 1;
   send_due_requests();
   return issued_number_;
+}
+
+void ReadBarrier::pursue_tickets() {
+  pursued_number_ = issued_number_;
+  issue_time_ = context_.get_time();
+  send_due_requests();
 }
 
 bool ReadBarrier::is_outstanding(std::uint64_t token) const {
@@ -30,7 +41,7 @@ bool ReadBarrier::is_outstanding(std::uint64_t token) const {
 }
 
 bool ReadBarrier::is_waiting() const {
-  return issued_number_ > confirmed_number_ && context_.get_time() - issue_time_ < kTimeout;
+  return pursued_number_ > confirmed_number_ && context_.get_time() - issue_time_ < kTimeout;
 }
 
 void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
@@ -54,6 +65,7 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
     if (!has_quorum(membership, has_answered)) return;
   }
   confirmed_number_ = barrier->number;
+  confirmed_floor_ = barrier->retention_floor;
   barriers_.erase(barriers_.begin(), std::next(barrier));
 }
 
@@ -62,21 +74,23 @@ void ReadBarrier::send_due_requests() {
   while (!barriers_.empty() && now - barriers_.front().start_time >= kTimeout) {
     barriers_.pop_front();
   }
-  if (!is_waiting()) return;
-  const Duration interval = issued_number_ > started_number_ ? kPacingInterval : kRetryInterval;
+  if (!is_waiting() && !has_deferred_barrier()) return;
+  const Duration interval = has_deferred_barrier() ? kPacingInterval : kRetryInterval;
   if (now - start_time_ >= interval * upstream_.get_backoff_factor()) start_barrier();
-  if (!barriers_.empty() && now - barriers_.front().start_time >= kProbeDelay) {
+  if (is_waiting() && !barriers_.empty() && now - barriers_.front().start_time >= kProbeDelay) {
     for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
   }
 }
 
 void ReadBarrier::start_barrier() {
   start_time_ = context_.get_time();
-  barriers_.push_back({++started_number_, context_.generate_token(), start_time_});
+  barriers_.push_back(
+      {++started_number_, context_.generate_token(), start_time_, retention_floor_});
   const Duration age = start_time_ - barriers_.front().start_time;
-  const bool bypass =
-      upstream_.is_using_fallback() || age >= kBypassDelay * upstream_.get_backoff_factor();
+  const bool bypass = upstream_.is_using_fallback() ||
+                      (is_waiting() && age >= kBypassDelay * upstream_.get_backoff_factor());
   pb::DeliveryMessage request;
+  request.set_retention_floor(retention_floor_);
   request.mutable_barrier_request()->set_token(barriers_.back().token);
   request.mutable_barrier_request()->set_next_log_index(upstream_.get_next_log_index());
   for (const Upstream::Link& link : upstream_.get_links()) {

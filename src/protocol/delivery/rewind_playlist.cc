@@ -44,12 +44,6 @@ std::vector<Entry> list_entries(const log::History& history) {
   return entries;
 }
 
-// Returns the first listed number from `sequence` on, or 0 for the whole history.
-Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence) {
-  if (live_edge.history().empty() || sequence <= live_edge.history(0).sequence()) return 0;
-  return std::min<Sequence>(sequence, live_edge.window(0).sequence());
-}
-
 std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& query,
                             const pb::ChannelConfig& config) {
   // A segment gets the tags and the date that it will have after it leaves the window.
@@ -115,6 +109,11 @@ std::shared_ptr<const std::string> compress_text(std::string& text) {
 }
 
 }  // namespace
+
+Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence) {
+  if (live_edge.history().empty() || sequence <= live_edge.history(0).sequence()) return 0;
+  return std::min<Sequence>(sequence, live_edge.window(0).sequence());
+}
 
 ViewerResponse RewindPlaylists::create_response(const ViewerRequest& request,
                                                 const pb::ChannelConfig& config,

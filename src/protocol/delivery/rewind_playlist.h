@@ -12,6 +12,9 @@
 
 namespace vmesh::delivery {
 
+// Returns the first listed number from `sequence` on, or 0 for the whole history.
+[[nodiscard]] Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence);
+
 // Formats and compresses each version of one rendition's rewind playlists once.
 class RewindPlaylists {
  public:

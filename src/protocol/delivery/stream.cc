@@ -94,9 +94,10 @@ void Stream::refresh_subscribers() {
 
 void Stream::handle_message(const NodeId& source, pb::Message message) {
   pb::DeliveryMessage& body = *message.mutable_delivery();
-  if (is_upstream(source, body.notice().token()) ||
+  if (is_upstream(source, body.notice().token()) || body.has_barrier_request() ||
       barrier_.is_outstanding(body.barrier_reply().token())) {
     subscribers_.raise_retention_floor(body.retention_floor());
+    barrier_.set_retention_floor(get_retention_floor());
   }
   if (body.has_notice()) {
     handle_notice(source, body.notice());
@@ -143,7 +144,8 @@ SegmentPointer Stream::find_segment(MediaId media_id) {
 }
 
 bool Stream::is_busy() const {
-  return !live_edge_ || barrier_.is_waiting() || !fetcher_.is_idle() || is_segment_overdue();
+  return !live_edge_ || barrier_.is_waiting() || barrier_.has_deferred_barrier() ||
+         !fetcher_.is_idle() || is_segment_overdue();
 }
 
 bool Stream::is_segment_overdue() const {

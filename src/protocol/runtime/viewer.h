@@ -17,6 +17,8 @@ inline constexpr std::string_view kNoPartsParameter = "parts=0";
 inline constexpr std::string_view kRewindParameter = "rewind=1";
 inline constexpr std::string_view kRelativeParameter = "relative=1";
 inline constexpr std::string_view kMergeParameterName = "merge";
+// Its value is the node that admitted the viewer.
+inline constexpr std::string_view kAdmittingNodeParameterName = "node";
 
 // The query of a media playlist that lists the retained segments.
 struct RewindQuery {
@@ -71,7 +73,6 @@ struct ViewerResponse {
   std::string location;        // Redirects only.
   int retry_after_s = 0;       // 503 only.
   Sequence next_sequence = 0;  // Media playlists only: one more than the last listed segment.
-  PartCounts part_counts;
   std::shared_ptr<const std::string> gzip_body;  // If set, `body` in gzip format.
 };
 
