@@ -13,6 +13,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "client/broadcaster.h"
@@ -79,6 +80,32 @@ bool write_payload(int output, std::string_view payload) {
   const std::string bytes = std::string(size.begin(), size.end()).append(payload);
   return ::write(output, bytes.data(), bytes.size()) == std::ssize(bytes);
 }
+
+// Measures how long a connection had received no packet when it broke. The times at which packets
+// are delivered cannot show that, since the latency buffer delays them.
+class SilenceMeter {
+ public:
+  void sample_socket(SRTSOCKET socket) {
+    const MonotonicTime now = MonotonicClock::now();
+    SRT_TRACEBSTATS statistics{};
+    if (!throttle_.try_acquire(now, std::chrono::milliseconds(kPollTimeoutMs)) ||
+        srt_getsockstate(socket) != SRTS_CONNECTED ||
+        srt_bstats(socket, &statistics, /*clear=*/0) != 0) {
+      return;
+    }
+    if (std::exchange(packet_count_, statistics.pktRecvTotal) != statistics.pktRecvTotal)
+      arrival_time_ = now;
+    silence_ = now - arrival_time_;
+  }
+
+  [[nodiscard]] Duration get_silence() const { return silence_; }
+
+ private:
+  Throttle throttle_;
+  std::int64_t packet_count_ = -1;
+  MonotonicTime arrival_time_;
+  Duration silence_{};
+};
 
 class Publisher;
 using PublisherList = std::vector<std::weak_ptr<const Publisher>>;
@@ -166,12 +193,9 @@ class Publisher {
     srt_epoll_add_usock(poll_id, socket_, &events);
     std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
     std::optional<std::int32_t> next_sequence;
-    int latency_ms = 0;
-    int option_size = sizeof(latency_ms);
-    srt_getsockflag(socket_, SRTO_RCVLATENCY, &latency_ms, &option_size);
-    const std::chrono::milliseconds latency(latency_ms);
-    MonotonicTime packet_time = MonotonicClock::now();
+    SilenceMeter silence_meter;
     while (!is_finished_) {
+      silence_meter.sample_socket(socket_);
       SRT_MSGCTRL control = srt_msgctrl_default;
       const int size = srt_recvmsg2(socket_, packet.data(), packet.size(), &control);
       if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
@@ -181,11 +205,9 @@ class Publisher {
       }
       if (size <= 0 && wait_for_buffered_packet()) continue;
       if (size <= 0) {
-        const Duration silence = MonotonicClock::now() - packet_time;
-        is_interrupted_ = silence > 1s && silence + latency >= kMinInterruptionDuration;
+        is_interrupted_ = silence_meter.get_silence() >= kMinInterruptionDuration;
         break;
       }
-      packet_time = MonotonicClock::now();
       const bool follows_loss = next_sequence && control.pktseq != *next_sequence;
       next_sequence = control.pktseq == INT32_MAX ? 0 : control.pktseq + 1;
       if (follows_loss && !write_payload(output, {})) break;
