@@ -24,8 +24,9 @@ The first fix had two faults. A model that tested it found that the wait refused
 (`ClosedSessionTest.ChannelEndWithoutTheIngestNodeRefusesNoNewPublisher`). The script also still failed in half of its runs, even without `channel end`: a replica's recovery of an uncommitted tail, or the
 lease's release, fenced the appends that were queued in the link. For an unresumable native client, both now wait for the recorded disconnection or the timeout. The script then held in 12 of 12 runs.
 
-**Still open for that client.** The script failed again in a later run of CI, with 70 of 100 frames and up to 49% steal time, and is an expected failure again. The cause of that run is unknown.
-Such a session has no buffer of its own: its frames survive only in the queues of the peer links. Keeping them as a `BufferedSession` does has not been tried.
+That wait was not enough. The script failed again in CI, at up to 49% steal time, and in one of two runs with an outage of 7.5 s: the frames' only copy was in the queues of the peer links, which guarantee no delivery.
+A `TailResender` now keeps the uncommitted records of such a session for the session's timeout. It acquires the vacant log without a claim, and appends those that the tail lacks, unless another writer has
+followed: a later `READY` voids them. Two tests of `UnresumableClientTest` failed before. It holds about 8 MiB at most for a channel, and a drain waits for it.
 
 A power loss of all cabinets also lost 6.5 s despite a backup. That has no fix in the nodes: none ran to receive those frames, none was acknowledged,
 and RTMP senders do not resend. `vmesh publish` does.

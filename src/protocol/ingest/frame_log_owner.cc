@@ -66,6 +66,8 @@ void FrameLogOwner::release() {
 }
 
 void FrameLogOwner::finish() {
+  if (writer_ && writer_->find_committed_state() != nullptr && !writer_->is_replica_full())
+    uncommitted_tail_ = writer_->copy_uncommitted_tail();
   release();
   finished_ = true;
 }

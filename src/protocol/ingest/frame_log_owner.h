@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "log/move_policy.h"
 #include "log/writer.h"
@@ -20,6 +21,10 @@ class FrameLogOwner {
   // Releases the lease. The owner may then be destroyed.
   void finish();
   [[nodiscard]] bool is_finished() const { return finished_; }
+  // Returns the records that finish() left uncommitted, unless the replicas lack space for them.
+  [[nodiscard]] log::UncommittedTail take_uncommitted_tail() {
+    return std::exchange(uncommitted_tail_, {});
+  }
   // 0 until the channel is known.
   [[nodiscard]] ChannelId get_channel_id() const { return channel_id_; }
 
@@ -53,6 +58,7 @@ class FrameLogOwner {
   std::optional<log::Candidate> candidate_;
   std::optional<log::Writer> writer_;
   std::optional<log::MovePolicy> move_policy_;  // Set with writer_.
+  log::UncommittedTail uncommitted_tail_;
   bool finished_ = false;
   bool needs_single_frames_ = false;
 };

@@ -111,7 +111,29 @@ void IngestService::handle_disconnect(ConnectionId connection_id) {
   if (entry != sessions_.end()) entry->second->handle_disconnect();
 }
 
+bool IngestService::may_write(ChannelId channel_id, const Hello& hello) const {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  return config != nullptr && !config->membership().replicas().empty() &&
+         has_credentials(hello, *config);
+}
+
+void IngestService::resend_tail(Session& session) {
+  const Hello& hello = session.get_hello();
+  const ChannelId channel_id = session.get_channel_id();
+  log::UncommittedTail tail = session.take_uncommitted_tail();
+  if (hello.resumable || hello.role != Role::kNone || tail.records.empty() ||
+      !may_write(channel_id, hello)) {
+    return;
+  }
+  // An earlier resender has no lease, since this session had a later epoch.
+  resenders_.erase(channel_id);
+  resenders_.try_emplace(channel_id, context_, channel_id, hello, std::move(tail));
+}
+
 void IngestService::handle_channel_change(ChannelId channel_id) {
+  const auto resender = resenders_.find(channel_id);
+  if (resender != resenders_.end() && !may_write(channel_id, resender->second.get_hello()))
+    resender->second.finish();
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   if (config != nullptr && !config->membership().replicas().empty()) {
     for (auto& [connection_id, session] : sessions_) {
@@ -150,6 +172,10 @@ void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphan
   }
   visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
   refusals_.handle_tick();
+  std::erase_if(resenders_, [](const auto& entry) { return entry.second.is_finished(); });
+  for (auto& [connection_id, session] : sessions_) {
+    if (session->is_finished()) resend_tail(*session);
+  }
   std::erase_if(sessions_, [](const auto& entry) { return entry.second->is_finished(); });
   std::erase_if(finalizers_, [](const auto& entry) { return entry.second.is_finished(); });
 }

@@ -6,6 +6,7 @@
 
 #include "ingest/orphan_finalizer.h"
 #include "ingest/session.h"
+#include "ingest/tail_resender.h"
 
 namespace vmesh::ingest {
 
@@ -28,17 +29,23 @@ class IngestService {
   // `orphans` are the frame logs for which this node's replicas request finalization.
   void handle_tick(const std::vector<log::OrphanedFrameLog>& orphans);
 
-  [[nodiscard]] bool is_busy() const { return !sessions_.empty() || !finalizers_.empty(); }
+  [[nodiscard]] bool is_busy() const {
+    return !sessions_.empty() || !finalizers_.empty() || !resenders_.empty();
+  }
 
  private:
   void open_session(const IngestMessage& message);
   void start_session(Session& session, Resolution resolution);
   void resolve_channel(const Hello& hello, std::function<void(Resolution)> callback);
+  void resend_tail(Session& session);
+  // False after a deletion, a recovery or a new key.
+  [[nodiscard]] bool may_write(ChannelId channel_id, const Hello& hello) const;
 
   template <typename Visitor>
   void visit_owners(Visitor visitor) {
     for (auto& [connection_id, session] : sessions_) visitor(*session);
     for (auto& [channel_id, finalizer] : finalizers_) visitor(finalizer);
+    for (auto& [channel_id, resender] : resenders_) visitor(resender);
   }
 
   Context& context_;
@@ -46,6 +53,7 @@ class IngestService {
   RefusalReporter refusals_{context_};
   std::map<ConnectionId, std::unique_ptr<Session>> sessions_;
   std::map<ChannelId, OrphanFinalizer> finalizers_;
+  std::map<ChannelId, TailResender> resenders_;
 };
 
 }  // namespace vmesh::ingest

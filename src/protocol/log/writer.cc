@@ -337,6 +337,13 @@ const pb::LogState* Writer::find_committed_state() const {
   return commit_index_ == 0 ? nullptr : &committed_state_;
 }
 
+UncommittedTail Writer::copy_uncommitted_tail() const {
+  UncommittedTail tail{
+      epoch_, tail_.index + 1 - uncommitted_.size(), {uncommitted_.begin(), uncommitted_.end()}};
+  tail.records.insert(tail.records.end(), batch_.begin(), batch_.end());
+  return tail;
+}
+
 bool Writer::has_capacity() const { return uncommitted_bytes_ < kMaxUncommittedBytes; }
 
 Duration Writer::get_stall_duration() const {

@@ -13,6 +13,13 @@ namespace vmesh::log {
 // Returns the epoch-start record that continues grant.tail unchanged.
 [[nodiscard]] pb::Record create_first_record(const Grant& grant);
 
+// A writer's records after its commit index. Each has its state and body.
+struct UncommittedTail {
+  Epoch epoch = 0;
+  LogIndex first_index = 0;
+  std::vector<pb::Record> records;
+};
+
 // The holder of one epoch of one log: it appends records, commits them and renews the lease. Ingest
 // nodes and primaries use this same class. The directory must list the channel whenever a method
 // other than release is called.
@@ -57,6 +64,7 @@ class Writer {
   // The state after the last committed record. Null until the first record is committed.
   [[nodiscard]] const pb::LogState* find_committed_state() const;
   [[nodiscard]] bool is_all_committed() const { return batch_.empty() && uncommitted_.empty(); }
+  [[nodiscard]] UncommittedTail copy_uncommitted_tail() const;
   // False while so much is uncommitted that the owner should wait.
   [[nodiscard]] bool has_capacity() const;
   // How long the oldest uncommitted record has waited since the last commit. Beyond a lease
