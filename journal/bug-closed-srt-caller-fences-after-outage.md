@@ -1,11 +1,22 @@
-# An SRT caller that is gone still replaces a later publisher when its node returns
+# An SRT caller that was gone replaced a later publisher when its node returned
 
-**Open.** Found by a model that tested the latest fixes. No fix has been tried yet. `video/closed-srt-caller-fences-after-outage` shows it, as an expected failure.
+Found by a model that tested [the fix for abandoned callers](bug-abandoned-srt-caller-fences-publisher.md). An encoder gave up on a node that was cut off or paused, and connected to another one.
+When the first node returned, the working publisher got `fenced`. Release 0.3.0 has it too.
 
-- **Seen:** an encoder gives up on a node, and connects to another one. When the first node returns, the working publisher is disconnected with `fenced`, and the channel has no publisher.
-- **Promise:** P21, SRT-1.
-- **Trigger:** (a) the first node has no peer links for under 3 s, and the caller closes; (b) the node is paused, the caller is killed, and the node resumes within libsrt's 5 s timeout.
-- **Cause (from the code):** d602188 abandons the HELLO only if the node has been silent for 1 s and the socket is `SRTS_BROKEN`. In (a), `KEEPALIVE` renews `answer_time` in `Broadcaster::run_attempt`. In (b), the socket is not broken yet.
-- **Frequency:** (a) 3 of 3, (b) 3 of 3. **Control:** without the node's fault, both hold.
-- **0.3.0:** yes.
-- **Rank:** 2.
+## Cause
+
+Publishers were ordered by their claims, and the stalled node claimed last. The gateway withdrew a `HELLO` only if the node was silent and libsrt had noticed the caller's end.
+
+## Fix
+
+They are ordered by their connections. A session's first record has the age of its connection, and replicas report the current age. A new RTMP or SRT session is `fenced` if the open session's publisher connected
+over 500 ms after it. The gateway sends the time of the handshake, since a paused node reads the `HELLO` late. No two hosts' clocks are compared.
+
+## Tests
+
+`ClosedSessionTest.OnlyTheLaterOfTwoConnectionsReplacesTheOther` and `video/closed-srt-caller-fences-after-outage` failed before.
+
+## Cost and alternatives
+
+Ages are kept in memory, so after a replica's restart the last claim can still win. Withdrawing the `HELLO` of every closed caller would drop a short session that has no successor, and misses a killed caller for 6 s.
+Comparing with the session's start alone would refuse the later of two publishers that wait out the same outage.

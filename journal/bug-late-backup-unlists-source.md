@@ -16,6 +16,14 @@ The segment stays open until the backup completes it, or no longer expects to. T
 
 ## Cost and failed attempts
 
-The main publisher's last partial GOP is listed later by the backup's delay, at most 9 s, which is an exception to P7. For a backup over 6 s late, no design keeps
-P7, P20 and P25 together: the GOP's first half is due before its second exists, and the second must then lack a keyframe or be dropped. The safety promise was kept.
-An earlier fix only moved the split from 1 s to 2.5 s.
+The main publisher's last partial segment is listed later by the backup's delay, at most 9 s, which is an exception to P7. An earlier fix only moved the split from 1 s to 2.5 s.
+
+The exception first covered a complete last segment too. That one now ends at once, unless its audio is shorter than its video (`BackupPublisherTest.CompleteLastGopDoesNotWaitForALateBackup`, which failed before).
+
+## Why the rest of the exception is necessary
+
+Let the main publisher end inside a GOP at time 0, with a backup over 4 s late. At 4 s the backup has not reached that frame, so no node knows whether it will add any: the run in which it adds none needs the
+same decision as the run in which it does. If the partial segment is listed by then, it can never grow. The backup's rest of that GOP must then start a segment without a keyframe, which unlists `source` (P20),
+be dropped (P25), or be repeated from its keyframe (P7's "once"). Release 0.3.0 dropped it. A segment whose audio is short has the same choice between final silence and the backup's packets.
+
+So the earlier form of `LateBackupContinuesAMainThatHasEnded`, a segment within 3 s of `END` for a backup 9 s late, requires the split, and cannot be restored.

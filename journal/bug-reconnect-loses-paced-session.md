@@ -1,7 +1,25 @@
-# A new connection drops the rest of a closed session that the node paces
+# A new connection dropped the rest of a closed session that the node paced
 
-**Open.** Found by a model that tested [the fix of quick reconnections](bug-quick-reconnect-loses-closed-session.md). Release 0.3.0 has it too. `tests/bugs/ingest/reconnect_loses_paced_session.py` shows it.
+Found by a model that tested [the fix of quick reconnections](bug-quick-reconnect-loses-closed-session.md). Two ffmpeg commands without `-re` sent 16 s and 2 s. Both exited with 0,
+and about 400 of 540 pictures were saved, or 370 if the second used another node. Release 0.3.0 has it too.
 
-- **Trigger:** two ffmpeg commands without `-re` send 16 s and 2 s to one node. Both exit with 0, and about 400 of 540 pictures are saved. The lost ones were not acknowledged.
-- **Cause:** the pacer has paused the first connection, so its close is unread behind its data, and the session counts as live.
-- **Not built:** `POLLRDHUP` shows the close only if the rest fits the receive buffer, and the new publisher would then wait for all of that media, which is minutes at a low bitrate.
+## Cause
+
+The close of the first connection was unread behind its data, so its session counted as live. Another node knew nothing of that data at all.
+
+## Fix
+
+A session that the node pauses, or whose input is over twice as fast as real time, reports a backlog to the replicas (`BacklogReporter`). A new main publisher waits for it, and the first
+node then reads ahead of the pacer. If it reaches the close, the frames are saved first. If the sender slows to real time, or sends another 16 MiB or 120 s, it is still connected, and is replaced.
+
+## Tests
+
+`ClosedSessionTest.ReconnectionWaitsForUnreadFrames`, `ingest/reconnect_loses_paced_session` and `ingest/reconnect_elsewhere_loses_burst` failed before. Three more tests of `ClosedSessionTest` bound the wait for a
+live publisher and for a lost node.
+
+## Cost and alternatives
+
+The new publisher waits for the closed one's media in real time, for up to 2 minutes; `channel end` or `rotate-key` ends that. Replacing a live publisher at the pacer's limit takes up to 3 s, and one whose file ends within the
+read-ahead counts as closed. A session with a backlog polls the replicas every 50 ms. `vmesh publish` does not wait, and frames in an SRT latency buffer are no backlog.
+
+`POLLRDHUP` shows the close only if the rest fits the receive buffer. Saving the rest at once would let each new connection bypass the pacer.

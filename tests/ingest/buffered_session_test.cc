@@ -119,6 +119,12 @@ class PublisherCluster : public ScriptedCluster {
     return nodes[publisher.node].ingest_replies[publisher.connection_id].back();
   }
 
+  bool has_ready(const Publisher& publisher) {
+    return std::ranges::any_of(
+        nodes[publisher.node].ingest_replies[publisher.connection_id],
+        [](const SendIngest& reply) { return reply.type == ingest::kReady; });
+  }
+
   std::string show_channel() {
     deliver_input("z", ChannelStatusRequest{1, "live"});
     advance_time(130ms);
@@ -313,6 +319,82 @@ TEST(ClosedSessionTest, ReconnectionWaitsForFramesThatThePacerDelays) {
   EXPECT_EQ(cluster.get_last_reply(next).type, ingest::kReady);
 }
 
+// Delivers the frames before `end_picture` as fast as the node reads them, and then END, as the
+// socket buffers of a closed connection do. Returns the time until `successor` has READY.
+Duration drain_backlog(PublisherCluster& cluster, Publisher& publisher, int end_picture,
+                       const Publisher& successor) {
+  Duration elapsed{};
+  for (; elapsed < 60s && !cluster.has_ready(successor); elapsed += 10ms) {
+    while (publisher.next_picture < end_picture && !cluster.is_paused(publisher) &&
+           !cluster.is_closed(publisher)) {
+      cluster.send_frame(publisher);
+      if (publisher.next_picture == end_picture) cluster.send(publisher, ingest::kEnd);
+    }
+    cluster.advance_time(10ms);
+  }
+  return elapsed;
+}
+
+TEST(ClosedSessionTest, ReconnectionWaitsForUnreadFrames) {
+  for (const char* node_id : {"d", "y"}) {
+    for (const Duration read_duration : {2s, 60s}) {  // The pacer pauses the second.
+      PublisherCluster cluster;
+      Publisher& closed = cluster.connect({"d"});
+      cluster.send_burst(closed, read_duration);
+      const Publisher& next = cluster.connect({node_id});
+      cluster.advance_time(200ms);
+      EXPECT_LT(drain_backlog(cluster, closed, 600, next), 16s);
+      EXPECT_EQ(cluster.read_log().pictures, create_range(0, 600)) << node_id;
+    }
+  }
+}
+
+TEST(ClosedSessionTest, ReconnectionReplacesAnEndlessPacedPublisher) {
+  for (const char* node_id : {"d", "y"}) {
+    PublisherCluster cluster;
+    Publisher& old = cluster.connect({"d"});
+    cluster.send_burst(old, 60s);
+    EXPECT_LT(drain_backlog(cluster, old, INT_MAX, cluster.connect({node_id})), 3s) << node_id;
+  }
+}
+
+TEST(ClosedSessionTest, ReconnectionReplacesALivePublisherAtThePacersLimit) {
+  PublisherCluster cluster;
+  Publisher& old = cluster.connect({"d"});
+  cluster.picture_count = cluster.send_burst(old, 60s);
+  const Publisher& next = cluster.connect({.node = "y", .start_picture = 1000});
+  cluster.run_event(3s);
+  EXPECT_TRUE(cluster.has_ready(next));
+}
+
+TEST(ClosedSessionTest, BacklogOfALostNodeDelaysASuccessorForOneLease) {
+  PublisherCluster cluster;
+  cluster.send_burst(cluster.connect({"d"}), 60s);
+  cluster.advance_time(200ms);
+  cluster.isolated_nodes = {"d"};
+  const Publisher& next = cluster.connect({"y"});
+  cluster.advance_time(Settings().lease_duration + 200ms);
+  EXPECT_TRUE(cluster.has_ready(next));
+}
+
+TEST(ClosedSessionTest, OnlyTheLaterOfTwoConnectionsReplacesTheOther) {
+  for (const bool is_older_delayed : {false, true}) {
+    PublisherCluster cluster;
+    cluster.isolated_nodes = {"d", "y"};
+    const Publisher& older = cluster.connect({"d"});
+    cluster.advance_time(1s);
+    const Publisher& newer = cluster.connect({"y"});
+    cluster.advance_time(1s);
+    cluster.isolated_nodes.erase(is_older_delayed ? "y" : "d");
+    cluster.advance_time(200ms);
+    cluster.isolated_nodes.clear();
+    cluster.advance_time(200ms);  // For READY.
+    cluster.run_event(2s);
+    EXPECT_THAT(cluster.get_last_reply(older).body, HasSubstr("fenced"));
+    EXPECT_FALSE(cluster.is_closed(newer)) << is_older_delayed;
+  }
+}
+
 TEST_F(BufferedSessionTest, ChannelEndInAnOutageSavesTheBuffer) {
   const Publisher& publisher = connect({"d"});
   run_event(1s);
@@ -339,6 +421,61 @@ TEST_F(BufferedSessionTest, ChannelEndWaitsForTheNodeOfAnUnresumableClient) {
   EXPECT_TRUE(read_log().state.open());
   advance_time(7s);
   EXPECT_TRUE(read_log().state.broadcast().ended());
+}
+
+class UnresumableClientTest : public BufferedSessionTest {
+ protected:
+  // The node has received 10 frames that no replica has.
+  void SetUp() override {
+    Publisher& client = connect({.node = "d", .role = "", .hello_fields = R"(,"resumable":false)"});
+    run_event(1s);
+    advance_time(kBatchDuration);
+    isolated_nodes = {"d"};
+    run_event(400ms);
+    client.is_sending = false;
+    advance_time(1s);
+  }
+
+  void end_outage() {
+    advance_time(2s);
+    isolated_nodes.clear();
+    advance_time(2s);
+  }
+};
+
+TEST_F(UnresumableClientTest, ChannelEndInAnOutageSavesTheReceivedFrames) {
+  config.set_end_count(1);
+  publish_config();
+  end_outage();
+  expect_seamless_log();
+  EXPECT_TRUE(read_log().state.broadcast().ended());
+}
+
+TEST_F(UnresumableClientTest, InterruptedResendingRepeatsNoFrame) {
+  for (Duration duration = 10ms; duration < 150ms; duration += 20ms) {
+    isolated_nodes = {"a"};
+    advance_time(duration);
+    isolated_nodes = {"d"};
+    advance_time(800ms);
+  }
+  end_outage();
+  expect_seamless_log();
+}
+
+TEST_F(UnresumableClientTest, FramesAreDiscardedAfterAnotherReady) {
+  const Publisher& client = connect({.node = "y", .role = ""});
+  advance_time(200ms);
+  ASSERT_EQ(get_last_reply(client).body, ingest::encode_frame_index(25));
+  deliver_input("y", IngestClosed{client.connection_id});
+  end_outage();
+  expect_seamless_log(10);
+}
+
+TEST_F(UnresumableClientTest, FramesAreDiscardedAfterAKeyRotation) {
+  config.set_stream_key_hash(hash_stream_key("other"));
+  publish_config();
+  end_outage();
+  expect_seamless_log(10);
 }
 
 TEST_F(BufferedSessionTest, ChannelEndWithoutTheIngestNodeTakesTheSessionTimeout) {
@@ -775,6 +912,25 @@ TEST(BackupPublisherTest, LateBackupContinuesAMainThatHasEnded) {
     cluster.run_event(1s);
     cluster.expect_seamless_log(delay);
     EXPECT_EQ(cluster.get_last_reply(main).type, ingest::kEnd);
+  }
+}
+
+TEST(BackupPublisherTest, CompleteLastGopDoesNotWaitForALateBackup) {
+  for (const bool adds_frames : {false, true}) {
+    PublisherCluster cluster;
+    Publisher& main = cluster.connect({"d"});
+    Publisher& backup = cluster.connect({.node = "y", .role = "backup", .delay = 225});
+    cluster.run_event(12s);
+    cluster.send(main, ingest::kEnd);
+    main.is_sending = false;
+    cluster.run_event(400ms);
+    EXPECT_EQ(cluster.read_log().state.next_sequence(), 6);
+    cluster.run_event(adds_frames ? 10'600ms : 8600ms);
+    cluster.send(backup, ingest::kEnd);
+    cluster.advance_time(2s);
+    EXPECT_EQ(cluster.read_log().state.next_sequence(), adds_frames ? 7 : 6);
+    EXPECT_TRUE(cluster.read_log().state.media().segment_starts_with_keyframe());
+    cluster.expect_seamless_log(225);
   }
 }
 

@@ -182,7 +182,10 @@ class Broadcaster {
         {"version", ingest::kProtocolVersion},  {"channel", config_.channel},
         {"stream_key", config_.stream_key},     {"session_id", result_.session_id},
         {"attempt", result_.attempt_count - 1}, {"resumable", config_.nodes.size() > 1}};
-    if (!resends_frames()) hello["role"] = config_.role;
+    if (!resends_frames()) {
+      hello["role"] = config_.role;
+      hello["srt_connect_time_ms"] = config_.start_time.time_since_epoch() / 1ms;
+    }
     if (previous_session_id_) {
       hello["previous_session_id"] = *previous_session_id_;
     } else {

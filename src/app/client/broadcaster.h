@@ -34,6 +34,7 @@ struct BroadcastConfig {
   std::uint32_t fps = 30;
   std::uint64_t bitrate_bps = 6'000'000;
   std::uint64_t frame_count = std::numeric_limits<std::uint64_t>::max();
+  // With `role`, when the sender of `input` connected. The node must then be on this host.
   MonotonicTime start_time = MonotonicClock::now();
   Duration progress_timeout = 30s;  // Limit of the time without an acknowledged frame.
 

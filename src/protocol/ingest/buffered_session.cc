@@ -20,9 +20,18 @@ constexpr Duration kOfferInterval = 2s;
 constexpr Duration kEndTimeout = 2s;
 // A waiting publisher keeps its frames for this long even if it must then be paused.
 constexpr Duration kMinBufferDuration = 3s;
+// Message delays make another publisher's connection appear up to this much newer than it is.
+constexpr Duration kConnectTimeTolerance = 500ms;
 
-std::uint64_t get_main_session_id(const pb::FrameState& state) {
-  return state.has_takeover() ? state.takeover().main_session_id() : state.session_id();
+using log::get_main_session_id;
+
+// True if the segment in progress would end before any next frame, and a session's end would add no
+// silence and no held picture to it.
+bool is_segment_final(const pb::FrameState& state) {
+  const pb::StreamPosition& position = state.stream_position();
+  return state.media().is_segment_complete() && !state.media().awaits_picture() &&
+         position.audio_end_pts() * codec::kTicksPerSecond >=
+             position.frame_time() * position.audio_sample_rate();
 }
 
 Error create_ended_error() {
@@ -43,14 +52,16 @@ void BufferedSession::handle_frame(std::string payload, std::int64_t unix_time_m
   const double step_s =
       static_cast<double>(frame.position.frame_time() - previous_time) / codec::kTicksPerSecond;
   // A timestamp jump must not delay a live stream.
-  input_pacer_.add_input(from_seconds(step_s > 0 && step_s <= kSegmentSeconds ? step_s : 0),
-                         frame.payload.size(), frame.audio_packet_count);
+  const Duration step = from_seconds(step_s > 0 && step_s <= kSegmentSeconds ? step_s : 0);
+  input_pacer_.add_input(step, frame.payload.size(), frame.audio_packet_count);
+  backlog_.handle_frame(step, frame.payload.size());
   if (takeover_) takeover_->handle_frame(get_context().get_time());
 }
 
 void BufferedSession::handle_message(const NodeId& source, const pb::Message& message) {
   if (message.log().has_tail_reply()) {
     const pb::TailReply& reply = message.log().tail_reply();
+    backlog_.handle_reply(source, reply);
     if (!watcher_ || !watcher_->is_own_reply(reply)) return;
     if (watcher_->handle_reply(source, reply) && takeover_) {
       takeover_->handle_progress(watcher_->get_tail().state().frames(), get_context().get_time());
@@ -67,7 +78,8 @@ bool BufferedSession::has_input_ended() {
 
 bool BufferedSession::is_closing() {
   const bool has_handed_over = handover_start_time_ && find_writer() == nullptr;
-  return !is_finished() && log_session_ && has_input_ended() && !has_handed_over;
+  return !is_finished() && log_session_ && !has_handed_over &&
+         (has_input_ended() || backlog_.has_unread_input());
 }
 
 void BufferedSession::update_state() {
@@ -85,9 +97,27 @@ void BufferedSession::update_state() {
     }
     if (!is_finished()) check_timeouts();
   }
-  get_client().set_paused(buffer_.is_full() || !input_pacer_.accepts_frame() ||
-                          (log_session_ && !get_pacer().accepts_frame()));
+  pace_client();
   get_client().send_keepalive();
+}
+
+void BufferedSession::pace_client() {
+  if (get_client().is_paused()) {
+    backlog_.handle_pause(buffer_.is_full() ||
+                          input_pacer_.exceeds_lead(BacklogReporter::kMaxReadAhead));
+  }
+  // A session without a backlog ends within the round trips of a successor's claim.
+  const log::Writer* writer = find_writer();
+  const bool is_sent =
+      writer != nullptr && log_session_ && !backlog_.has_unread_input() &&
+      log_session_->get_next_index(writer->get_state().frames()) == buffer_.get_end_index();
+  backlog_.report_backlog(get_channel_id(), is_closing() && !is_sent ? log_session_.value().id : 0,
+                          /*is_writing=*/writer != nullptr);
+  const bool accepts_frame =
+      backlog_.is_reading_ahead()
+          ? input_pacer_.accepts_lead(BacklogReporter::kMaxReadAhead)
+          : input_pacer_.accepts_frame() && (!log_session_ || get_pacer().accepts_frame());
+  get_client().set_paused(buffer_.is_full() || !accepts_frame);
 }
 
 void BufferedSession::check_timeouts() {
@@ -213,6 +243,12 @@ void BufferedSession::end_or_hand_over() {
   if (!writer.get_state().frames().open() ||
       log::must_end_broadcast(get_config(), writer.get_state().frames()))
     return append_end();
+  if (watcher_ && watcher_->has_same_bitstream() && is_segment_final(writer.get_state().frames())) {
+    pb::Record record;
+    *record.mutable_state() = writer.get_state();
+    log::end_segment(*record.mutable_state()->mutable_frames());
+    writer.append(std::move(record));
+  }
   if (!try_hand_over()) append_end();
 }
 
@@ -242,8 +278,12 @@ void BufferedSession::advance_watch(TailWatcher& watcher) {
   const bool expects_frames =
       takeover_ && (picture || takeover_->is_late()) &&
       now - get_frame_time() < (picture ? kHandoverTimeout : kLateSilenceTimeout);
-  watcher.poll_replicas(takeover_.has_value(),
-                        expects_frames || (takeover_ && takeover_->can_continue(state)));
+  if (get_phase() == Phase::kStarting && get_hello().role == Role::kMain) {
+    watcher.poll_as_successor();
+  } else {
+    watcher.poll_replicas(takeover_.has_value(),
+                          expects_frames || (takeover_ && takeover_->can_continue(state)));
+  }
   if (takeover_ && watcher.has_quorum()) {
     // Frames before the log's last picture may have audio that it lacks, or be uncommitted there.
     const std::uint64_t end_index =
@@ -308,9 +348,13 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
     send_ready(0);
     return advance_wait(watcher);
   }
+  // This HELLO has waited out an outage, during which the encoder may have connected elsewhere.
+  if (state.open() && !is_ending &&
+      watcher.has_connected_after(connect_time_ + kConnectTimeTolerance))
+    return abort_session(create_fenced_error());
   // A claim would discard the last frames of the publisher's previous connection.
   awaits_closing_session_ = has_closing_session_(get_channel_id());
-  if (awaits_closing_session_) {
+  if (awaits_closing_session_ || (state.open() && watcher.has_backlog())) {
     contact_time_ = get_context().get_time();
     return;
   }
@@ -370,8 +414,9 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
     cause = pb::CAUSE_PUBLISH;
     log_session_ = {.id = get_hello().session_id};
     log::begin_session(record, get_hello().session_id, 1);
-    record.mutable_state()->mutable_frames()->mutable_takeover()->set_main_session_id(
-        main_session_id_);
+    pb::Takeover& takeover = *record.mutable_state()->mutable_frames()->mutable_takeover();
+    takeover.set_main_session_id(main_session_id_);
+    takeover.set_start_delay_ms((get_context().get_time() - connect_time_) / 1ms);
     start_pacing(record.state().frames(), /*is_retry=*/false);
   } else if (std::optional<Entry> entry = takeover_ ? takeover_->find_entry(state) : std::nullopt) {
     cause = pb::CAUSE_PUBLISHER_TAKEOVER;

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "ingest/backlog_reporter.h"
 #include "ingest/session.h"
 #include "ingest/tail_watcher.h"
 #include "ingest/takeover_policy.h"
@@ -19,6 +20,9 @@ class BufferedSession : public Session {
       : Session(client, context, refusals, std::move(hello)),
         has_closing_session_(std::move(has_closing_session)),
         input_pacer_(context, {}, /*is_retry=*/false),
+        backlog_(context),
+        connect_time_(
+            std::min(get_hello().connect_time.value_or(MonotonicTime::max()), context.get_time())),
         contact_time_(context.get_time()) {}
 
   void handle_message(const NodeId& source, const pb::Message& message) override;
@@ -45,6 +49,7 @@ class BufferedSession : public Session {
   [[nodiscard]] pb::Record create_first_record(const log::Grant& grant) override;
   void handle_frame(std::string payload, std::int64_t unix_time_ms) override;
   void update_state() override;
+  void pace_client();
 
   void advance_writer(log::Writer& writer);
   void append_frames(const log::Writer& writer);
@@ -76,6 +81,8 @@ class BufferedSession : public Session {
   bool awaits_closing_session_ = false;
   FrameBuffer buffer_;
   Pacer input_pacer_;  // Limits the frames that enter buffer_, with or without a writer.
+  BacklogReporter backlog_;
+  MonotonicTime connect_time_;
   std::optional<LogSession> log_session_;      // Empty while another publisher has the log.
   std::optional<TailWatcher> watcher_;         // Set without a writer, and at the end of the input.
   std::optional<TakeoverPolicy> takeover_;     // Set while the publisher waits.

@@ -95,6 +95,11 @@ Hello parse_hello(std::string_view body) {
                   "HELLO has previous_session_id, expected another session_id and no role");
     }
   }
+  if (json.contains("srt_connect_time_ms")) {
+    constexpr std::uint64_t kMaxTimeMs = Duration::max() / 1ms;
+    hello.connect_time = MonotonicTime(
+        std::chrono::milliseconds(get_integer(json, "srt_connect_time_ms", 0, kMaxTimeMs)));
+  }
   if (json.contains("srt_token")) {
     hello.srt_attestation = {get_string(json, "srt_token"), get_string(json, "gateway_secret")};
   }

@@ -7,6 +7,7 @@
 
 #include "core/error.h"
 #include "core/stream_key.h"
+#include "core/time.h"
 #include "proto/directory.pb.h"
 
 namespace vmesh::ingest {
@@ -26,6 +27,7 @@ struct Hello {
   std::uint32_t fps = 0;  // Synthetic codec only.
   bool resumable = true;  // The client resumes its session at another node without losing frames.
   Role role = Role::kNone;
+  std::optional<MonotonicTime> connect_time;  // Of an SRT caller, from the gateway on this host.
 };
 
 // Maps the random `seed` to a valid session_id for a new HELLO.

@@ -83,8 +83,12 @@ void Pacer::add_input(Duration duration, std::size_t byte_count, std::size_t aud
 }
 
 bool Pacer::accepts_frame(bool is_in_group) {
+  return accepts_lead(is_in_group ? kMaxGroupLead : Duration::zero());
+}
+
+bool Pacer::accepts_lead(Duration extra_lead) {
   apply_elapsed_time();
-  const Duration max_lead = is_in_group ? kMaxLead + kMaxGroupLead : kMaxLead;
+  const Duration max_lead = kMaxLead + extra_lead;
   const Duration delay =
       std::max(lead_ - max_lead, from_seconds((byte_count_ - kBurstBytes) / kMaxBytesPerSecond));
   if (delay <= Duration::zero()) return true;

@@ -30,6 +30,11 @@ class Pacer {
   // False while the connection must not be read. Requests a tick for the end of that time.
   // `is_in_group` permits a little more lead, for the B-frames of the last picture.
   [[nodiscard]] bool accepts_frame(bool is_in_group = false);
+  // The same, with a limit of kMaxLead + `extra_lead`.
+  [[nodiscard]] bool accepts_lead(Duration extra_lead);
+  [[nodiscard]] bool exceeds_lead(Duration extra_lead) const {
+    return lead_ > kMaxLead + extra_lead;
+  }
 
  private:
   void apply_elapsed_time();

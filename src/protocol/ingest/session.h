@@ -29,7 +29,8 @@ class Session : public FrameLogOwner {
   // Refuses the broadcaster unless its key is that of `config`.
   void check_stream_key(const pb::ChannelConfig& config);
 
-  // True while the session saves the rest of an input that has ended, which nobody will resend.
+  // True while the session saves the rest of an input that may have ended, which nobody will
+  // resend.
   [[nodiscard]] virtual bool is_closing() { return false; }
 
   // Sends ERROR and closes the connection.

@@ -17,6 +17,9 @@ class TailWatcher {
   // With `is_waiting`, the replicas list this node as that of a waiting publisher. See
   // pb::TailRequest.
   void poll_replicas(bool is_waiting, bool has_same_bitstream = false);
+  // These poll for a new main publisher, and for one with a backlog. See BacklogReporter.
+  void poll_as_successor();
+  void poll_backlog(std::uint64_t session_id);
   [[nodiscard]] bool is_own_reply(const pb::TailReply& reply) const {
     return reply.token() == token_;
   }
@@ -35,6 +38,10 @@ class TailWatcher {
   [[nodiscard]] bool has_same_bitstream() const {
     return has_reply_with(&Reply::has_same_bitstream);
   }
+  [[nodiscard]] bool has_backlog() const { return has_reply_with(&Reply::has_backlog); }
+  [[nodiscard]] bool has_successor() const { return has_reply_with(&Reply::has_successor); }
+  // True if the publisher of the tail's main session is known to have connected after `time`.
+  [[nodiscard]] bool has_connected_after(MonotonicTime time) const;
   [[nodiscard]] bool is_waiting_refused() const;
   // True if a quorum has received no frame and no new session for `duration`.
   [[nodiscard]] bool is_silent_for(Duration duration) const;
@@ -47,7 +54,13 @@ class TailWatcher {
     bool has_same_bitstream = false;
     bool refuses_waiting = false;
     Duration frame_age{};
+    bool has_backlog = false;
+    bool has_successor = false;
+    std::uint64_t main_session_id = 0;
+    MonotonicTime connect_time = kDistantPast;  // Of that session's publisher, at the latest.
   };
+
+  void send_request(pb::TailRequest request);
 
   // Returns null unless `replica` has answered recently.
   [[nodiscard]] const Reply* find_reply(const NodeId& replica) const;

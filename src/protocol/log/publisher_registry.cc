@@ -1,6 +1,9 @@
 #include "log/publisher_registry.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "log/sessions.h"
 
 namespace vmesh::log {
 namespace {
@@ -14,6 +17,27 @@ constexpr std::size_t kMaxWaitingNodeCount = 16;
 void PublisherRegistry::track_tail(const pb::FrameState& state, MonotonicTime frame_time) {
   frame_time_ = frame_time;
   history_.add_tail(state, frame_time);
+  const std::uint64_t session_id = get_main_session_id(state);
+  if (std::exchange(main_session_id_, session_id).value_or(session_id) != session_id) {
+    connect_time_ =
+        context_.get_time() - std::chrono::milliseconds(state.takeover().start_delay_ms());
+  }
+}
+
+void PublisherRegistry::exchange_backlog(const pb::TailRequest& request, pb::TailReply& reply) {
+  const MonotonicTime now = context_.get_time();
+  const MonotonicTime expiry_time = now + context_.get_settings().lease_duration;
+  const pb::FrameState& state = reply.tail().state().frames();
+  if (!state.open()) return;
+  if (request.backlog_session_id() != 0 && request.backlog_session_id() == state.session_id()) {
+    if (std::exchange(backlog_session_id_, state.session_id()) != state.session_id())
+      successor_until_ = kDistantPast;
+    backlog_until_ = expiry_time;
+  }
+  if (backlog_session_id_ != state.session_id() || now >= backlog_until_) return;
+  if (request.is_successor()) successor_until_ = expiry_time;
+  reply.set_has_backlog(true);
+  reply.set_has_successor(now < successor_until_);
 }
 
 void PublisherRegistry::handle_refusal(const pb::IngestRefusal& refusal) {
@@ -44,6 +68,9 @@ void PublisherRegistry::handle_tail_request(const NodeId& source, const pb::Tail
   reply.set_has_waiting_publisher(!waiting_until_.empty());
   reply.set_has_same_bitstream(now < same_bitstream_until_);
   reply.set_frame_age_ms((now - frame_time_.value_or(now)) / 1ms);
+  exchange_backlog(request, reply);
+  if (connect_time_ && main_session_id_ == get_main_session_id(reply.tail().state().frames()))
+    reply.set_connection_age_ms((now - *connect_time_) / 1ms);
   context_.send(source, std::move(message));
 }
 

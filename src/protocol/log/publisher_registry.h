@@ -22,11 +22,18 @@ class PublisherRegistry {
   void fill_status(pb::ReplicaStatus& status) const;
 
  private:
+  void exchange_backlog(const pb::TailRequest& request, pb::TailReply& reply);
+
   Context& context_;
   std::optional<pb::IngestRefusal> last_refusal_;
   std::deque<MonotonicTime> replacement_times_;
   std::map<NodeId, MonotonicTime> waiting_until_;  // By the node of a waiting publisher.
   MonotonicTime same_bitstream_until_ = kDistantPast;
+  std::uint64_t backlog_session_id_ = 0;
+  MonotonicTime backlog_until_ = kDistantPast;
+  MonotonicTime successor_until_ = kDistantPast;
+  std::optional<std::uint64_t> main_session_id_;
+  std::optional<MonotonicTime> connect_time_;  // Of that session's publisher.
   std::optional<MonotonicTime> frame_time_;
   PositionHistory history_;
 };

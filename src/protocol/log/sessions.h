@@ -19,6 +19,11 @@ inline constexpr Duration kContinuationTimeout = 30s;
 [[nodiscard]] std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
                                                             std::uint64_t session_id);
 
+// Returns the id of the last session that began without a takeover.
+[[nodiscard]] inline std::uint64_t get_main_session_id(const pb::FrameState& state) {
+  return state.has_takeover() ? state.takeover().main_session_id() : state.session_id();
+}
+
 // Completes the segment in progress, if it has a frame.
 void end_segment(pb::FrameState& state);
 
@@ -29,7 +34,7 @@ void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_
 [[nodiscard]] bool must_end_broadcast(const pb::ChannelConfig& config, const pb::FrameState& state);
 
 // True if an ingest node that is cut off from the replicas may hold the only copy of frames that
-// follow `state`. They are in a BufferedSession, or else in the queues of its peer links.
+// follow `state`. They are in a BufferedSession, or else in a TailResender.
 [[nodiscard]] bool may_receive_frames(const pb::FrameState& state);
 
 // Applies that request, and ends the open session, if any.
