@@ -20,6 +20,13 @@ That also covers a session older than the 64 that replicas remember.
 
 ## Cost and alternatives
 
-A client that omits the field must still compare `READY` with its last `ACK`: its `HELLO` equals that of a new session whose first attempts failed, so
-no node can refuse it. Remembering more than 64 sessions only moves the limit, because clients choose random 64-bit ids and the list travels in every epoch's first record; a Bloom filter
-would refuse new sessions. That case stays open, as `tests/bugs/ingest/forgotten_session_resumes.py`. The check follows the grant, since a check before it would slow every failover, so a live publisher has to resume once.
+The check follows the grant, since a check before it would slow every failover, so a live publisher has to resume once.
+
+## Why it stays open for a client without that field
+
+`ingest/forgotten_session_resumes` shows that case. Such a client must compare `READY` with its last `ACK`. No node can do better:
+
+- Its `HELLO`, an unknown id with an `attempt` above 0, equals that of a new session whose first connection failed. Refusing both breaks every client of 0.3.0 that starts during an outage.
+- Telling them apart needs the set of all ended ids. Clients choose those at random from 2^53 values, so the set grows without bound, against P22. A longer list only moves the limit, and a Bloom filter of fixed size
+  ends up refusing new sessions.
+- After a recovery without a survivor, no disk has that set at all.
