@@ -38,7 +38,7 @@ Rendition::Rendition(const std::vector<pb::Record>& records, codec::EncoderParam
       worker_(std::move(worker)),
       encoder_(codec::create_h264_encoder(parameters_, worker_)) {}
 
-bool Rendition::encode_record() {
+bool Rendition::encode_record(std::string* warnings) {
   const pb::Record& record = records_.at(index_);
   const pb::FrameState& input = record.state().frames();
   if (!has_frames_ && !record.has_frame()) {
@@ -61,7 +61,10 @@ bool Rendition::encode_record() {
     take_over();
     return false;
   }
-  if (!output.warning.empty()) throw std::runtime_error(output.warning);
+  if (!output.warning.empty()) {
+    if (warnings == nullptr) throw std::runtime_error(output.warning);
+    *warnings += output.warning;
+  }
   ++index_;
   *checkpoint_.mutable_parts() = parts;
   has_frames_ = !job.ends_segment;

@@ -40,8 +40,9 @@ class Rendition {
             bool has_parts, std::shared_ptr<codec::TranscodeWorker> worker);
 
   [[nodiscard]] bool has_finished() const { return index_ == records_.size(); }
-  // Returns false if the encoder needed a replay, which it then got instead.
-  bool encode_record();
+  // Returns false if the encoder needed a replay, which it then got instead. Appends the encoder's
+  // warning to `warnings`, or throws it if that is null.
+  bool encode_record(std::string* warnings = nullptr);
   // A new encoder continues after the last encoded record.
   void take_over();
   [[nodiscard]] const Segments& get_segments() const { return segments_; }

@@ -40,6 +40,12 @@ pid_t find_worker_pid() {
   return pid;
 }
 
+void kill_worker(int signal_number) {
+  const pid_t pid = find_worker_pid();
+  siginfo_t status{};
+  ASSERT_TRUE(kill(pid, signal_number) == 0 && waitid(P_PID, pid, &status, WEXITED | WNOWAIT) == 0);
+}
+
 TEST_F(SharedWorkerTest, StarvedWorkerLosesNoPicture) {
   publish_input(create_video_input(0.4, "15", "1920x1080") + "-preset superfast -bf 0");
   const auto connection = get_worker().open_connection();  // Starts the process.
@@ -84,11 +90,6 @@ TEST_F(SharedWorkerTest, FailureThatRepeatsWithoutProgressIsConcealed) {
   for (const auto& [signal_number, replay_count] : {std::pair{SIGSYS, 1}, {SIGKILL, 5}}) {
     Rendition& rendition = renditions.emplace_back(start_rendition(kTranscoded));
     ASSERT_TRUE(rendition.encode_record());
-    const auto kill_worker = [](int number) {
-      const pid_t pid = find_worker_pid();
-      siginfo_t status{};
-      ASSERT_TRUE(kill(pid, number) == 0 && waitid(P_PID, pid, &status, WEXITED | WNOWAIT) == 0);
-    };
     for (int count = 0; count < replay_count; ++count) {
       kill_worker(signal_number);
       ASSERT_FALSE(rendition.encode_record());
@@ -97,6 +98,30 @@ TEST_F(SharedWorkerTest, FailureThatRepeatsWithoutProgressIsConcealed) {
     EXPECT_THAT([&] { rendition.encode_record(); },
                 testing::ThrowsMessage<std::runtime_error>(
                     testing::StartsWith("worker_failed: vmesh-media was terminated by SIG")));
+  }
+}
+
+TEST_F(SharedWorkerTest, PacketThatEndsTheWorkerRepeatsThePreviousPicture) {
+  publish_input(create_video_input(4) + "-g 30 -sc_threshold 0 -b_strategy 0");
+  const Pictures input = decode_pictures("in.ts", kFit);
+  std::list<Rendition> renditions;  // They keep the worker, so that only one child exists.
+  // SIGPROF is the signal of the CPU limit.
+  for (const auto& [signal_number, failure_count] : {std::pair{SIGPROF, 1}, {SIGSYS, 2}}) {
+    Rendition& rendition = renditions.emplace_back(start_rendition(kTranscoded));
+    for (int index = 0; index < 10; ++index) ASSERT_TRUE(rendition.encode_record());
+    std::string warnings;
+    for (int count = 0; count < failure_count; ++count) {
+      kill_worker(signal_number);
+      rendition.encode_record(&warnings);
+    }
+    for (int index = 0; !rendition.has_finished(); ++index) {
+      ASSERT_TRUE(rendition.encode_record(&warnings));
+      if (index == 10) rendition.take_over();
+    }
+    EXPECT_THAT(warnings, testing::StartsWith("worker_failed: vmesh-media "));
+    Pictures expected = input;
+    for (int index = 8; index < 30; ++index) expected[index].pixels = input[7].pixels;
+    expect_pictures(decode_pictures(write_segments(rendition.get_segments())), expected);
   }
 }
 

@@ -91,6 +91,7 @@ class SharedDecoder {
 
   // The next packet does not depend on earlier ones.
   void open(Options options);
+  void close() { options_.reset(); }
   [[nodiscard]] bool is_open() const { return options_.has_value(); }
 
   // As in VideoDecoder. Both require is_open(), and throw DecoderUnavailable, after which the

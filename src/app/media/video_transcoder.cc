@@ -70,15 +70,26 @@ void VideoTranscoder::add_packet(const pb::VideoPacket& packet) {
   }
   // A keyframe discards the decoder's delayed pictures.
   if (packet.keyframe() && is_needed(state_.picture_time())) force_output(state_.picture_time());
-  if (packet.keyframe() && !request_.conceal()) {
+  // The packet that failed follows the last drawn picture, so a replay can safely restore that.
+  const bool restores_picture = request_.conceal() && request_.replay() &&
+                                state_.has_picture_time() && is_needed(state_.picture_time()) &&
+                                std::min(packet.dts(), time) <= state_.picture_time();
+  if (request_.conceal() && !restores_picture) {
+    decoder_.close();
+  } else if (packet.keyframe()) {
     open_decoder();
-  } else if (packet.recovery_point() && !decoder_.is_open() && !request_.conceal()) {
+  } else if (packet.recovery_point() && !decoder_.is_open()) {
     open_decoder();
     // libavcodec invents no reference for a first picture with frame_num 0, and so loses its part
     // of an intra refresh. This failed attempt becomes the reference.
     decoder_.decode(packet, /*references_only=*/true, pictures_);
   }
   if (decoder_.is_open()) decoder_.decode(packet, !is_needed(time), pictures_);
+  if (restores_picture && time == state_.picture_time()) {
+    force_output(time);
+    draw_picture(time);
+    decoder_.close();
+  }
   if (request_.replay()) return;
   while (state_.pending_times_size() > kMaxDelayedCount ||
          (!state_.pending_times().empty() && pictures_.contains(state_.pending_times(0)) &&

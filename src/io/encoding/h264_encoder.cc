@@ -1,6 +1,7 @@
 #include "encoding/h264_encoder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "codec/display.h"
 #include "codec/fmp4.h"
@@ -26,9 +27,16 @@ constexpr std::int64_t kMaxDecodingDelay = kTicksPerSecond / 100;
 constexpr std::int64_t kMinSampleDuration = 4;
 
 // Returns how many replays may fail without progress before the input is taken to be the cause.
-std::uint32_t get_max_replay_count(const Error& error) {
-  if (error.get_code() == kWorkerLost) return 5;
-  return error.get_code() == kWorkerCrashed ? 1 : 0;
+// With `holds_picture`, the cause is probably another rendition that has yet to give up the packet.
+std::uint32_t get_max_replay_count(const Error& error, bool holds_picture) {
+  constexpr std::uint32_t kMaxReplayCount = 5;
+  if (error.get_code() == kWorkerLost) return kMaxReplayCount;
+  if (error.get_code() == kWorkerCrashed) return holds_picture ? kMaxReplayCount : 1;
+  return holds_picture ? 1 : 0;
+}
+
+std::string format_failure(const Error& error) {
+  return fmt::format("worker_failed: {}", error.get_message());
 }
 
 // Returns `video` with the sample aspect ratio of its SPS, unless the container gave another.
@@ -197,14 +205,16 @@ class H264Encoder final : public Encoder {
         output.warning = "decoder_error: " + response.decoder_error();
       }
     } catch (const Error& error) {
-      needs_replay_ = state_.worker_failure_count() < get_max_replay_count(error);
-      output.warning =
-          needs_replay_ ? error.what() : fmt::format("worker_failed: {}", error.get_message());
-      if (needs_replay_) return count_worker_failure();
+      needs_replay_ = plan_replay(error, job.media.frame_time());
+      output.warning = needs_replay_ ? error.what() : format_failure(error);
+      if (needs_replay_) return;
       state_.set_failure_time(job.media.frame_time());
+      request.mutable_state()->clear_picture_time();
       request.set_conceal(true);
       response = call_worker(request);
     }
+    if (!job.replay && !state_.unreported_failure().empty())
+      output.warning = std::exchange(*state_.mutable_unreported_failure(), {});
     needs_replay_ = response.needs_replay();
     state_.mutable_transcode()->Swap(response.mutable_state());
     if (!response.avc_decoder_configuration().empty()) {
@@ -227,12 +237,24 @@ class H264Encoder final : public Encoder {
     }
   }
 
-  // The count is part of the state, so that it survives the replay and a takeover.
-  void count_worker_failure() {
+  // Records a failure at `time` in the state, so that it survives the replay and a takeover. The
+  // last replay only restores the picture that conceals the input. Returns false if none is left.
+  bool plan_replay(const Error& error, std::int64_t time) {
     pb::H264State state;
     state.ParseFromString(parameters_.state);
-    state.set_worker_failure_count(state.worker_failure_count() + 1);
+    const bool has_picture = state_.transcode().has_picture_time();
+    if (state_.worker_failure_count() <
+        get_max_replay_count(error, has_picture && state_.has_failure_time())) {
+      state.set_worker_failure_count(state.worker_failure_count() + 1);
+    } else if (has_picture && !state_.has_failure_time()) {
+      state.clear_worker_failure_count();
+      state.set_failure_time(time);
+      state.set_unreported_failure(format_failure(error));
+    } else {
+      return false;
+    }
     parameters_.state = state.SerializeAsString();
+    return true;
   }
 
   pb::TranscodeResponse call_worker(const pb::TranscodeRequest& request) {

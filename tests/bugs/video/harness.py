@@ -67,7 +67,7 @@ class Cluster:
         return json.loads(self.run_vmesh("channel", "show", name, "--json"))
 
 
-def kill_workers(cluster):
+def kill_workers(cluster, signal_number=signal.SIGKILL):
     with open(os.path.join(cluster.mesh_directory, "cluster.json")) as file:
         node_pids = [
             str(process["pid"])
@@ -79,7 +79,7 @@ def kill_workers(cluster):
     ).stdout
     for line in children.splitlines():
         if "transcode" in line:
-            os.kill(int(line.split()[0]), signal.SIGKILL)
+            os.kill(int(line.split()[0]), signal_number)
 
 
 def run_test(check, cabinet_count=4):
