@@ -95,7 +95,9 @@ void FrameBuilder::finish() {
   if (mode_ != Mode::kVideo || pending_audio_.empty()) return;
   // Audio that a multiplexer has only delayed is no pause of the video.
   const Ticks end_time = pending_audio_.back().time;
-  if (is_holding_ || end_time - frame_time_ >= kMaxFrameDuration) emit_hold_frames(end_time);
+  const Ticks picture_time =
+      std::clamp(max_presentation_time_, frame_time_, frame_time_ + kMaxSkew);
+  if (is_holding_ || end_time - picture_time >= kMaxFrameDuration) emit_hold_frames(end_time);
   while (!pending_audio_.empty()) {
     // Another format starts a segment, and so needs a later time than the last picture.
     if (pending_audio_.front().format != audio_format_) frame_time_ += frame_duration_;
@@ -166,6 +168,9 @@ void FrameBuilder::emit_video_frame(Video video) {
   }
   const PictureTime output = retimer_.map_picture(input, picture.is_keyframe);
   frame_time_ = output.time;
+  if (picture.is_keyframe) max_presentation_time_ = output.time;
+  max_presentation_time_ =
+      std::max(max_presentation_time_, output.time + output.composition_offset);
   is_holding_ = false;
   pb::MediaFrame& frame = emit_frame(video.duration, kEndOfTime);
   if (picture.config || changes_display) *frame.mutable_config() = config_;

@@ -69,6 +69,7 @@ class FrameBuilder {
   Ticks start_time_ = 0;  // Of the first frame. Earlier audio is dropped.
   Ticks frame_time_ = 0;  // Of the last frame.
   Ticks frame_duration_ = 0;
+  Ticks max_presentation_time_ = 0;  // Since the last keyframe.
   bool is_holding_ = false;
   PictureRetimer retimer_;  // For pictures that arrive after the hold frames of their time.
   pb::MediaConfig config_;

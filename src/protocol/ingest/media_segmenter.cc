@@ -33,6 +33,7 @@ constexpr std::int64_t kMaxJitter = 50 * kTicksPerMillisecond;
 constexpr std::int64_t kTimelineStart = 10 * kTicksPerSecond;
 // Covers timestamps in milliseconds, and is less than a frame at 240 fps.
 constexpr std::int64_t kReorderTolerance = 3 * kTicksPerMillisecond;
+constexpr std::int64_t kMaxGroupFrameCount = 17;           // A picture and 16 B-frames.
 constexpr std::int64_t kMaxTime = std::int64_t{1} << 45U;  // 12 years.
 // Exceeds any pause that a session survives. A longer gap is a timestamp jump.
 constexpr std::int64_t kMaxGapDuration = 30 * kTicksPerSecond;
@@ -286,14 +287,24 @@ class FrameStep {
     return std::max<std::int64_t>(media_.keyframe_tolerance(), error <= kMaxJitter ? 2 * error : 0);
   }
 
+  // True if the segment cannot include all B-frames that are shown before the frame's picture.
+  [[nodiscard]] bool starts_oversized_group(std::int64_t elapsed) const {
+    const std::int64_t group_duration =
+        frame_.video().composition_offset() - media_.reorder_delay() + duration_;
+    return frame_.has_video() && media_.segment_starts_with_keyframe() &&
+           elapsed >= kMinAlignedDuration && elapsed + group_duration > kMaxSegmentDuration &&
+           group_duration <= kMaxGroupFrameCount * duration_ + kAlignmentTolerance;
+  }
+
   [[nodiscard]] bool ends_segment_before() const {
     const std::int64_t elapsed = time_ - media_.segment_start_time();
     const std::int64_t last_interval = has_open_duration() ? time_ - media_.frame_time() : 0;
     if (elapsed + std::max(duration_, last_interval) > kMaxSegmentDuration) return true;
     const std::int64_t tolerance = get_keyframe_tolerance();
     if (!frame_.video().keyframe()) {
-      return elapsed + std::min(kAlignmentTolerance, duration_ / 2) >=
-                 kSegmentDuration + tolerance &&
+      return (elapsed + std::min(kAlignmentTolerance, duration_ / 2) >=
+                  kSegmentDuration + tolerance ||
+              starts_oversized_group(elapsed)) &&
              !is_reordered();
     }
     if (elapsed + kAlignmentTolerance + std::min(tolerance, 2 * kMaxJitter) >= kSegmentDuration &&
@@ -421,8 +432,10 @@ class FrameStep {
     const std::int64_t elapsed = media_.end_time() - media_.segment_start_time();
     const std::int64_t reorder_duration =
         frame_.has_video() ? media_.end_time() - media_.reorder_end_time() : 0;
+    // After a keyframe, the group before the next one may be shorter than the last group.
     return elapsed + duration_ / 2 >= kSegmentDuration + media_.keyframe_tolerance() ||
-           (elapsed >= kMinAlignedDuration && elapsed + reorder_duration > kMaxSegmentDuration);
+           (!media_.segment_starts_with_keyframe() && elapsed >= kMinAlignedDuration &&
+            elapsed + reorder_duration > kMaxSegmentDuration);
   }
 
   pb::FrameState state_;
