@@ -21,5 +21,4 @@ None known.
 
 ## Alternatives, mistakes and what remains
 
-With continuous timestamps, the discontinuity is still inside the GOP. Avoiding that would delay every keyframe by the audio's lag.
-`video/audio-change-without-jump-splits-gop` shows it: the source had segments of 11 and 49 pictures, and lost 49 pictures when each side of the discontinuity was decoded by itself.
+A splice with continuous timestamps has [its own entry](bug-audio-change-without-jump-splits-gop.md).

@@ -24,3 +24,5 @@ Over RTMP and SRT, audio that stops for over 1 s and then arrives late is still 
 
 No fix keeps the other promises. A real pause and a delay of 4 s send the same bytes for those 4 s. For the pause, P13 and P7 require the pictures to be saved and listed meanwhile, in segments that have both tracks (VID-6).
 P5 then forbids changing those segments when the audio arrives. `ingest/late_rtmp_audio_becomes_silence` stays an expected failure.
+
+A later check of this argument found it exact only for delays of over 5 s, since P13 and P7 together allow 7 s. Waiting that long would save the script's 4 s, but would stall every real pause, and fail at the next second.

@@ -518,6 +518,39 @@ TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceChangesAtItsKeyframe) 
   expect_playable(segments);
 }
 
+TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceWithoutAJumpChangesAtItsKeyframe) {
+  const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
+  encode_input(input + " -output_ts_offset 1");
+  encode_input(input + " -output_ts_offset 3 -ac 6", "surround.ts");
+  publish_session(demux_file("in.ts surround.ts"));
+  const Segments segments = encode_rendition(kSource);
+  EXPECT_EQ(segments.size(), 2);
+  expect_playable(segments);
+}
+
+TEST_F(IrregularInputTest, LowFrameRateWithBFramesIsCutAtItsKeyframes) {
+  for (const int fps : {2, 3, 4, 5}) {
+    SCOPED_TRACE(fmt::format("fps={}", fps));
+    encode_input(create_video_input(8, std::to_string(fps)) + create_audio_input(8) +
+                     fmt::format("-g {} -sc_threshold 0 -b_strategy 0", 2 * fps),
+                 "in.flv");
+    Pipeline channel;
+    channel.publish_session(demux_file("in.flv"));
+    const Segments segments = channel.encode_rendition(kSource);
+    EXPECT_EQ(segments.size(), 4);
+    for (const Segment& segment : segments) EXPECT_EQ(segment.media.video_frame_count(), 2 * fps);
+    expect_video(demux_file("in.flv"), "in.flv");
+  }
+}
+
+TEST_F(IrregularInputTest, PlaylistIsRefusedWithItsCause) {
+  for (const char* head : {"#EXTM3U\n", "ffconcat version 1.0\n", "<?xml?><MPD>"}) {
+    write_input("playlist", head);
+    EXPECT_THAT(run_command(fmt::format("'{}' demux playlist", get_media_program())),
+                testing::HasSubstr("is a playlist"));
+  }
+}
+
 TEST_F(IrregularInputTest, SegmentThatEndsAtAPartBoundaryOverlapsNoDecodingTime) {
   publish_input(create_video_input(4, "25") + "-g 48 -sc_threshold 0", "in.flv");
   expect_pictures(

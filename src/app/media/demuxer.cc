@@ -5,6 +5,7 @@ extern "C" {
 }
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -54,6 +55,14 @@ void check_status(int status, std::string_view action, std::string_view path) {
   throw Error("bad_input", "cannot {} input \"{}\": {}", action, path, describe_status(status));
 }
 
+// True if the regular file `descriptor` is an HLS, DASH or ffconcat playlist.
+bool is_playlist(int descriptor) {
+  std::string head(1024, '\0');
+  head.resize(std::max<ssize_t>(::pread(descriptor, head.data(), head.size(), 0), 0));
+  return head.starts_with("#EXTM3U") || head.starts_with("ffconcat version") ||
+         (head.starts_with('<') && head.find("<MPD") != std::string::npos);
+}
+
 void write_message(ingest::MessageType type, std::string_view body) {
   const std::string bytes = net::encode_ingest_message(type, body);
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() ||
@@ -98,6 +107,12 @@ class Demuxer {
         is_standard_input ? -1 : ::open(options_.path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!is_standard_input && file.get_value() < 0) {
       check_status(AVERROR(errno), "open", options_.path);
+    }
+    if (is_paced_ && is_playlist(is_standard_input ? STDIN_FILENO : file.get_value())) {
+      throw Error("bad_input",
+                  "input \"{}\" is a playlist, whose files the confined demultiplexer cannot open; "
+                  "run `ffmpeg -re -i PLAYLIST -c copy -f mpegts - | vmesh publish --input - ...`",
+                  options_.path);
     }
     codec::confine_process();
     do {
@@ -197,6 +212,10 @@ class Demuxer {
       const bool is_video = stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO;
       if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
         throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
+      }
+      if (is_video && input != nullptr && input->take_splice(packet->pos) &&
+          (packet->flags & AV_PKT_FLAG_KEY) != 0) {
+        normalizer_.mark_splice();
       }
       if (is_video && input != nullptr)
         packet = truncation_filter.filter_picture(std::move(packet), input->may_be_truncated());

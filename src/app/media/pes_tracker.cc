@@ -6,6 +6,7 @@ extern "C" {
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "codec/media_config.h"
 
@@ -17,6 +18,7 @@ constexpr std::int64_t kMinPauseDuration = codec::kTicksPerSecond / 4;
 constexpr std::string_view kStartCode{"\0\0\1", 3};
 constexpr std::size_t kTimeEnd = 14;  // In a PES header with a PTS.
 constexpr unsigned kAssociationTablePid = 0;
+constexpr unsigned kNullPid = 0x1fff;
 constexpr char kProgramMapTableId = 2;
 
 std::uint64_t get_byte(std::string_view bytes, std::size_t index) {
@@ -64,11 +66,18 @@ std::map<unsigned, unsigned> parse_program_map(std::string_view section) {
   return types;
 }
 
+// Returns `value` minus the previous one for `pid`, or 0 for the first.
+unsigned replace_value(std::map<unsigned, unsigned>& values, unsigned pid, unsigned value) {
+  return value - std::exchange(values.try_emplace(pid, value).first->second, value);
+}
+
 struct TransportPacket {
   explicit TransportPacket(std::string_view bytes) : pid(get_low_bits(bytes, 1, 13)) {
     const bool has_adaptation = (get_byte(bytes, 3) & 0x20U) != 0;
     const std::size_t offset = has_adaptation ? 5 + get_byte(bytes, 4) : 4;
     has_payload = (get_byte(bytes, 3) & 0x10U) != 0 && offset < bytes.size();
+    is_discontinuity = offset > 5 && (get_byte(bytes, 5) & 0x80U) != 0;
+    continuity_counter = get_low_bits(bytes, 2, 4);
     if (!has_payload) return;
     // An adaptation field without flags is only padding, and any other padding is 0xff.
     is_padded = has_adaptation &&
@@ -81,6 +90,7 @@ struct TransportPacket {
       starts_program_map = section.starts_with(kProgramMapTableId);
       const std::optional<std::string_view> table = verify_section(section);
       if (table && starts_program_map) stream_types = parse_program_map(*table);
+      if (table) table_version = get_byte(*table, 5);
       if (table && pid == kAssociationTablePid) table_pids = parse_association_table(*table);
       return;
     }
@@ -93,6 +103,9 @@ struct TransportPacket {
   }
 
   unsigned pid;
+  unsigned continuity_counter = 0;
+  unsigned table_version = 0;
+  bool is_discontinuity = false;
   bool has_payload = false;
   bool is_padded = false;
   bool starts_video = false;
@@ -109,7 +122,16 @@ void PesTracker::add_packet(std::string_view packet) {
   const TransportPacket parsed(packet);
   has_association_table_ |= parsed.pid == kAssociationTablePid;
   has_program_map_ |= has_association_table_ && parsed.starts_program_map;
-  if (parsed.stream_types) stream_types_[parsed.pid] = *parsed.stream_types;
+  has_discontinuity_ |= parsed.is_discontinuity;
+  if (parsed.stream_types) {
+    stream_types_[parsed.pid] = *parsed.stream_types;
+    has_discontinuity_ |= replace_value(table_versions_, parsed.pid, parsed.table_version) != 0;
+  }
+  if (parsed.has_payload && parsed.pid != kNullPid) {  // A counter may repeat.
+    has_discontinuity_ |=
+        replace_value(continuity_counters_, parsed.pid, parsed.continuity_counter) % 16 > 1;
+  }
+  starts_splice_ = parsed.starts_video && std::exchange(has_discontinuity_, false);
   if (parsed.starts_video) video_pids_.insert(parsed.pid);
   if (parsed.starts_video || parsed.starts_audio) media_pids_.insert(parsed.pid);
   if (!parsed.has_payload || !media_pids_.contains(parsed.pid)) return;

@@ -28,10 +28,17 @@ class PesTracker {
   [[nodiscard]] bool has_incomplete_picture() const;
   // True if `packet` is a table that changes a PID's stream type, or removes video or a program.
   [[nodiscard]] bool replaces_stream(std::string_view packet) const;
+  // True if the last packet starts the first picture after a discontinuity indicator, a gap in a
+  // continuity counter, or a new version of a program map table.
+  [[nodiscard]] bool starts_splice() const { return starts_splice_; }
   void flush() { has_video_ = false; }
 
  private:
   std::map<unsigned, std::map<unsigned, unsigned>> stream_types_;  // By table PID, then by PID.
+  std::map<unsigned, unsigned> continuity_counters_;               // By PID.
+  std::map<unsigned, unsigned> table_versions_;                    // By PID.
+  bool has_discontinuity_ = false;                                 // Since the last picture began.
+  bool starts_splice_ = false;
   std::set<unsigned> media_pids_;
   std::set<unsigned> video_pids_;
   std::set<unsigned> incomplete_pids_;

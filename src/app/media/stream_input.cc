@@ -21,6 +21,8 @@ constexpr int kIdleTimeoutMs = 100;
 constexpr std::size_t kPacketSize = PesTracker::kPacketSize;
 // libavformat reads this much of MPEG-TS before it returns a packet.
 constexpr std::size_t kProbeSize = 8192;
+// The pictures of another program are never asked for.
+constexpr std::size_t kMaxSpliceCount = 64;
 
 bool is_idle(int descriptor, int timeout_ms = kIdleTimeoutMs) {
   pollfd request{.fd = descriptor, .events = POLLIN};
@@ -51,6 +53,11 @@ bool StreamInput::resume_reading() {
 
 bool StreamInput::wait_for_data() const {
   return context_->buf_ptr < context_->buf_end || !ready_.empty() || !is_idle(descriptor_);
+}
+
+bool StreamInput::take_splice(std::int64_t position) {
+  return std::erase_if(splice_positions_, [&](std::int64_t start) { return start <= position; }) >
+         0;
 }
 
 std::optional<std::string> StreamInput::take_remainder() {
@@ -119,6 +126,10 @@ void StreamInput::scan_packets() {
     has_reached_table_ = tracker_.replaces_stream(packet);
     if (is_video_paused || has_reached_table_) break;
     tracker_.add_packet(packet);
+    if (!tracker_.starts_splice()) continue;
+    if (splice_positions_.size() == kMaxSpliceCount) splice_positions_.pop_front();
+    splice_positions_.push_back(
+        static_cast<std::int64_t>(total_size_ + ready_.size() + received_.size() - rest.size()));
   }
   const std::size_t size = received_.size() - (is_transport_stream_ ? rest.size() : 0);
   ready_.append(received_, 0, size);

@@ -5,6 +5,7 @@ extern "C" {
 }
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -44,6 +45,8 @@ class StreamInput {
   [[nodiscard]] bool resume_reading();
   // Returns false if no unread data exists or arrives within 100 ms.
   [[nodiscard]] bool wait_for_data() const;
+  // Returns true, once, if a splice precedes the picture at byte `position`.
+  [[nodiscard]] bool take_splice(std::int64_t position);
 
  private:
   int read_data(std::span<std::uint8_t> output);
@@ -62,6 +65,7 @@ class StreamInput {
   std::string ready_;
   std::size_t total_size_ = 0;  // That libavformat has read.
   PesTracker tracker_;
+  std::deque<std::int64_t> splice_positions_;
   bool is_transport_stream_ = true;  // Until a packet lacks its sync byte.
   int status_ = 0;
   bool has_ended_ = false;

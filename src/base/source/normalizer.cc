@@ -1,6 +1,7 @@
 #include "source/normalizer.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <tuple>
 #include <utility>
 
@@ -33,12 +34,32 @@ void Normalizer::add_video(std::string_view bytes, std::optional<Ticks> dts,
                        (is_keyframe && (!has_keyframe_ || splits_access_units_));
   has_keyframe_ |= is_keyframe;
   const std::size_t byte_count = picture->data.size();
+  const std::optional<Ticks> splice_timestamp =
+      find_splice_timestamp(*picture, dts, composition_offset);
   hold_packet({FrameBuilder::Video{std::move(*picture), std::move(display)}, input_position_,
-               byte_count, is_open},
+               byte_count, is_open, splice_timestamp},
               {.is_video = true,
                .timestamp = dts,
                .composition_offset = composition_offset,
                .is_keyframe = is_keyframe});
+}
+
+std::optional<Ticks> Normalizer::find_splice_timestamp(const Picture& picture,
+                                                       std::optional<Ticks> dts,
+                                                       Ticks composition_offset) {
+  if (!picture.config) return std::nullopt;
+  bool is_splice = std::exchange(follows_splice_, false);
+  if (picture.is_keyframe) {
+    const std::string& record = picture.config->avc_decoder_configuration();
+    is_splice |= !video_configuration_.empty() && video_configuration_ != record;
+    video_configuration_ = record;
+  }
+  // Paused audio is not awaited, and timeline_ waits at a jump.
+  if (!is_splice || !picture.is_keyframe || !dts || !audio_timestamp_ ||
+      std::abs(*dts - *audio_timestamp_) > kMaxSkew) {
+    return std::nullopt;
+  }
+  return *dts + composition_offset;
 }
 
 void Normalizer::skip_video(Ticks dts) {
@@ -68,6 +89,11 @@ bool Normalizer::extend_open_picture(const Picture& picture) {
 
 void Normalizer::add_audio(std::string_view bytes, std::optional<Ticks> pts) {
   for (auto& [format, data] : aac_.read_frames(bytes)) {
+    if (pts) audio_timestamp_ = pts;
+    for (HeldPacket& packet : held_packets_) {
+      if (format != audio_format_ || audio_timestamp_ > packet.awaited_audio_timestamp)
+        packet.awaited_audio_timestamp.reset();
+    }
     const Timeline::Packet timestamps{.timestamp = std::exchange(pts, std::nullopt),
                                       .sample_count = format.frame_sample_count,
                                       .sample_rate = format.sample_rate};
@@ -90,7 +116,10 @@ std::vector<Normalizer::Media> Normalizer::take_timed_packets(bool is_finished) 
   while (!held_packets_.empty()) {
     const bool may_wait =
         !is_finished && held_byte_count_ < kMaxHeldByteCount && !timeline_.is_lookahead_full();
-    if (may_wait && held_packets_.front().is_open) break;
+    if (const HeldPacket& oldest = held_packets_.front();
+        may_wait && (oldest.is_open || oldest.awaited_audio_timestamp)) {
+      break;
+    }
     const std::optional<Timeline::Timing> timing = timeline_.pop_timing(may_wait);
     if (!timing) break;
     HeldPacket packet = std::move(held_packets_.front());

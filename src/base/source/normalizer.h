@@ -29,6 +29,8 @@ class Normalizer {
   void skip_video(Ticks dts);
   // Pictures were lost. The next recovery point becomes a keyframe.
   void mark_video_loss() { h264_.mark_loss(); }
+  // The next keyframe starts another source. It waits for its audio, which may have a new format.
+  void mark_splice() { follows_splice_ = true; }
 
   // See AacReader for the accepted forms.
   void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
@@ -50,11 +52,16 @@ class Normalizer {
     Media media;
     std::uint64_t input_position = 0;
     std::size_t byte_count = 0;
-    bool is_open = false;  // A further slice or field may belong to it.
+    bool is_open = false;                          // A further slice or field may belong to it.
+    std::optional<Ticks> awaited_audio_timestamp;  // Set while a splice's keyframe waits.
   };
 
   // Returns false if `picture` starts a new frame.
   [[nodiscard]] bool extend_open_picture(const Picture& picture);
+  // Returns the timestamp of the audio for which `picture` must wait.
+  [[nodiscard]] std::optional<Ticks> find_splice_timestamp(const Picture& picture,
+                                                           std::optional<Ticks> dts,
+                                                           Ticks composition_offset);
   void hold_packet(HeldPacket packet, const Timeline::Packet& timestamps);
   [[nodiscard]] std::vector<Media> take_timed_packets(bool is_finished);
   void release_packets(bool is_finished);
@@ -65,7 +72,10 @@ class Normalizer {
   std::deque<HeldPacket> held_packets_;  // One for each packet in timeline_.
   std::size_t held_byte_count_ = 0;
   std::uint64_t input_position_ = 0;
-  AacFormat audio_format_;  // Of the last released packet.
+  AacFormat audio_format_;                // Of the last released packet.
+  std::optional<Ticks> audio_timestamp_;  // The last one.
+  std::string video_configuration_;       // Of the last keyframe.
+  bool follows_splice_ = false;
   bool has_keyframe_ = false;
   std::uint64_t sliceless_packet_count_ = 0;
   bool splits_access_units_ = false;  // The sender has sent a packet without a slice.
