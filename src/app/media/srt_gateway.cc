@@ -247,8 +247,9 @@ class Gateway {
     std::thread([listener] {
       while (true) srt_accept(listener, nullptr, nullptr);  // Publisher already has the socket.
     }).detach();
-    pollfd output{.fd = STDOUT_FILENO};  // Reports POLLHUP once the node has exited.
-    while (::poll(&output, 1, 1000) <= 0) {
+    // These report POLLHUP once the node has exited, or once no demultiplexer runs or can start.
+    std::array peers{pollfd{.fd = STDOUT_FILENO}, pollfd{.fd = codec::get_launcher_descriptor()}};
+    while (::poll(peers.data(), peers.size(), 1000) <= 0) {
       // No caller is admitted between this check and the exit.
       const std::lock_guard lock(count_mutex_);
       if (publisher_count_ == 0 && MonotonicClock::now() - count_time_ >= kIdleTimeout)

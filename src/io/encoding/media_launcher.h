@@ -14,6 +14,10 @@ namespace vmesh::codec {
 // Call it before any thread starts. Throws Error("worker_failed").
 void start_media_launcher(const std::vector<std::string>& arguments);
 
+// Returns a socket that reports POLLHUP once neither a launcher nor a process's supervisor, which
+// would fork another launcher, is left. Returns -1 unless this process has started a launcher.
+[[nodiscard]] int get_launcher_descriptor();
+
 // Returns nothing unless this process has a launcher. Otherwise returns a socket whose closing
 // kills the new process. Thread-safe. Throws Error("worker_failed").
 [[nodiscard]] std::optional<http::FileDescriptor> request_media_process(int input, int output);
