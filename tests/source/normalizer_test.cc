@@ -238,6 +238,22 @@ TEST(NormalizerTest, MovesChangedParameterSetsToTheConfiguration) {
   }
 }
 
+TEST(NormalizerTest, KeyframeAtASpliceWaitsOnlyUntilTheAudioOfItsTime) {
+  Normalizer normalizer(kMpegTsWrapPeriod);
+  normalizer.set_audio_configuration("\x11\x90");  // 1,920 ticks per packet.
+  normalizer.add_audio("first", 0);
+  for (Ticks index = 0; index < 10; ++index)
+    normalizer.add_video(create_picture(index == 0), index * 3000, 0);
+  normalizer.mark_splice();
+  normalizer.add_video(create_picture(true), 30'000, 0);
+  // Only the first frame of a PES packet has a timestamp.
+  for (int index = 1; index <= 16; ++index) {
+    ASSERT_TRUE(normalizer.find_held_position()) << index;
+    normalizer.add_audio("next", std::nullopt);
+  }
+  EXPECT_FALSE(normalizer.find_held_position());
+}
+
 TEST(NormalizerTest, SplitsAdtsFrames) {
   Normalizer normalizer(kMpegTsWrapPeriod);
   const std::string adts_frame = "\xff\xf1\x50\x80\x01\x3f\xfcxy";

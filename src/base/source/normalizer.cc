@@ -89,7 +89,11 @@ bool Normalizer::extend_open_picture(const Picture& picture) {
 
 void Normalizer::add_audio(std::string_view bytes, std::optional<Ticks> pts) {
   for (auto& [format, data] : aac_.read_frames(bytes)) {
-    if (pts) audio_timestamp_ = pts;
+    if (pts) {
+      audio_timestamp_ = pts;
+    } else if (audio_timestamp_) {
+      *audio_timestamp_ += format.frame_sample_count * kTicksPerSecond / format.sample_rate;
+    }
     for (HeldPacket& packet : held_packets_) {
       if (format != audio_format_ || audio_timestamp_ > packet.awaited_audio_timestamp)
         packet.awaited_audio_timestamp.reset();

@@ -73,7 +73,7 @@ class Normalizer {
   std::size_t held_byte_count_ = 0;
   std::uint64_t input_position_ = 0;
   AacFormat audio_format_;                // Of the last released packet.
-  std::optional<Ticks> audio_timestamp_;  // The last one.
+  std::optional<Ticks> audio_timestamp_;  // Of the last packet.
   std::string video_configuration_;       // Of the last keyframe.
   bool follows_splice_ = false;
   bool has_keyframe_ = false;
