@@ -1,6 +1,6 @@
 # Parts' durations are wrong at 2 fps and below
 
-**Open.** Known from earlier runs; a model that tested the known limits reproduced it. No fix has been tried yet. `tests/bugs/ingest/low_frame_rate_part_durations.py` shows it, as an expected failure.
+**Open.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/ingest/low_frame_rate_part_durations.py` shows it, as an expected failure.
 
 - **Trigger:** RTMP at 1 and 2 fps, with audio, to a low-latency channel.
 - **Got:** The parts of a 2.0 s segment add up to 1.36 s, or 1.02 s.
@@ -8,5 +8,8 @@
 
 **Cause.** A part ends at a frame, and its listed duration is clamped to `PART-TARGET`, 340 ms. Fewer than six frames in 2 s cannot cover a segment.
 
-**Options, by reading.** The true durations would exceed the target, which HLS forbids. `GAP` parts as padding would shift every `_HLS_part` index. Hold frames every 300 ms would work, but the normalizer does not know
-that a channel has parts, so they would change the frames of every slow stream, and the matching of backups.
+**Failed attempt.** The normalizer added hold frames every 250 ms to slow video with audio. The sums were then right, but each transcoded part needs a picture, so the renditions of an 8 s clip had 25 pictures
+instead of 17 for 16 frames, and 22 instead of 11 for 8. Video without audio, which has no clock between its frames, was unchanged. It was not kept, because repeated pictures are worse than wrong durations.
+
+**Options, by reading.** The true durations would exceed the target, which HLS forbids. `GAP` parts as padding would shift every `_HLS_part` index, unless the stored format had parts without bytes.
+Transcoded parts without a picture [make Shaka drop pictures](bug-parts-repeat-pictures.md). A larger `PART-TARGET`, chosen at the channel's creation, would be a new setting.

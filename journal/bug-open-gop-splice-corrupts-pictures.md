@@ -34,3 +34,5 @@ The rule now needs an intra picture, and either two missing references or an ord
 If the counters continue, a spliced stream and an intact one differ only in the pixels that the leading B-frames were predicted from. Both decode without an error, and the stream has no checksum of a picture.
 The timestamps are the only hint, so each guess fails one input: `video/splice-with-continuing-counters` (no jump, taken as intact) and `video/jump-at-recovery-point-loses-pictures` (a jump, taken as a splice) are expected failures.
 The first fix above broke the second script, which went unnoticed at first because most fixed scripts are not in CI.
+
+A later check agreed: reference list modifications and marking commands are relative to the counters too, so no slice header differs.
