@@ -19,4 +19,4 @@ The three reconnection tests of `ClosedSessionTest`, and `tests/bugs/video/srt-r
 ## Cost and alternatives
 
 `READY` waits for the closed session's end: about three round trips, or SRT's latency. A first draft limited that wait to 1.5 s, which the pacer can exceed.
-A publisher at another node still replaces a session whose node is cut off, or whose frames SRT's latency delays: no replica knows of those unacknowledged frames. It [waits for those that the pacer delays](bug-reconnect-loses-paced-session.md).
+A publisher at another node still replaces a session whose node is cut off: no replica knows of those unacknowledged frames. It [waits for those that the pacer delays](bug-reconnect-loses-paced-session.md).

@@ -19,7 +19,7 @@ live publisher and for a lost node.
 
 ## Cost and alternatives
 
-The new publisher waits for the closed one's media in real time, for up to 2 minutes; `channel end` or `rotate-key` ends that. Replacing a live publisher at the pacer's limit takes up to 3 s, and one whose file ends within the
-read-ahead counts as closed. A session with a backlog polls the replicas every 50 ms. `vmesh publish` does not wait, and frames in an SRT latency buffer are no backlog.
+The new publisher waits for the closed one's media in real time, for up to 2 minutes; `channel end` or `rotate-key` ends that. Replacing a live publisher at the pacer's limit took 1.5 to 2.4 s instead of 0.1 s, and 4.6 s with 6 Mbit/s of filler, which the byte limit does not count. One whose file ends within the
+read-ahead counts as closed. A session with a backlog polls the replicas every 50 ms. `vmesh publish` does not wait.
 
 `POLLRDHUP` shows the close only if the rest fits the receive buffer. Saving the rest at once would let each new connection bypass the pacer.

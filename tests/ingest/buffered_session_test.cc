@@ -349,6 +349,19 @@ TEST(ClosedSessionTest, ReconnectionWaitsForUnreadFrames) {
   }
 }
 
+TEST(ClosedSessionTest, ReconnectionWaitsForAnAnnouncedEnd) {
+  PublisherCluster cluster;
+  Publisher& closed = cluster.connect({"d"});
+  cluster.run_event(1s);
+  cluster.send(closed, ingest::kKeepalive);
+  const Publisher& next = cluster.connect({.node = "y", .start_picture = 1000});
+  cluster.run_event(4s);
+  cluster.send(closed, ingest::kEnd);
+  cluster.advance_time(300ms);
+  EXPECT_EQ(cluster.read_log().pictures, create_range(0, 125));
+  EXPECT_TRUE(cluster.has_ready(next));
+}
+
 TEST(ClosedSessionTest, ReconnectionReplacesAnEndlessPacedPublisher) {
   for (const char* node_id : {"d", "y"}) {
     PublisherCluster cluster;

@@ -232,6 +232,10 @@ class Broadcaster {
                error && !std::exchange(is_error_sent_, true)) {
       connection.send_message(ingest::kError,
                               format_error_json(error->get_code(), error->get_message()));
+    } else if (!is_end_announced_ && config_.is_sender_gone && config_.is_sender_gone()) {
+      // The sender's next session, at any node, then waits for the frames in the latency buffer.
+      connection.send_message(ingest::kKeepalive, "");
+      is_end_announced_ = true;
     } else if (*next_index_ == frame_count_) {
       connection.send_message(ingest::kEnd,
                               config_.is_input_interrupted() ? ingest::kImpliedEndBody : "");
@@ -326,6 +330,7 @@ class Broadcaster {
   std::optional<std::uint64_t> next_index_;  // Empty before READY.
   bool is_hello_sent_ = false;
   bool is_error_sent_ = false;
+  bool is_end_announced_ = false;
   bool is_end_sent_ = false;
 };
 

@@ -79,7 +79,7 @@ bool BufferedSession::has_input_ended() {
 bool BufferedSession::is_closing() {
   const bool has_handed_over = handover_start_time_ && find_writer() == nullptr;
   return !is_finished() && log_session_ && !has_handed_over &&
-         (has_input_ended() || backlog_.has_unread_input());
+         (has_input_ended() || is_end_announced() || backlog_.has_unread_input());
 }
 
 void BufferedSession::update_state() {
@@ -109,7 +109,7 @@ void BufferedSession::pace_client() {
   // A session without a backlog ends within the round trips of a successor's claim.
   const log::Writer* writer = find_writer();
   const bool is_sent =
-      writer != nullptr && log_session_ && !backlog_.has_unread_input() &&
+      writer != nullptr && log_session_ && has_input_ended() && !backlog_.has_unread_input() &&
       log_session_->get_next_index(writer->get_state().frames()) == buffer_.get_end_index();
   backlog_.report_backlog(get_channel_id(), is_closing() && !is_sent ? log_session_.value().id : 0,
                           /*is_writing=*/writer != nullptr);

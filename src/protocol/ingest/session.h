@@ -51,6 +51,8 @@ class Session : public FrameLogOwner {
   [[nodiscard]] std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   // True once check_stream_key has failed, even if the connection was already closed.
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+  // True once the client has announced that only frames which it has buffered precede its END.
+  [[nodiscard]] bool is_end_announced() const { return is_end_announced_; }
 
   void send_ready(std::uint64_t next_frame_index);
   void acknowledge_frames(std::uint64_t next_frame_index);
@@ -101,6 +103,7 @@ class Session : public FrameLogOwner {
   MonotonicTime frame_time_;                 // Of the last frame, or of READY.
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
   bool is_revoked_ = false;
+  bool is_end_announced_ = false;
   bool is_end_implied_ = false;  // END had kImpliedEndBody.
   std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
