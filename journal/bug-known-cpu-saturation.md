@@ -27,6 +27,14 @@ Only ending sessions would help then. That was not tried: their publishers resum
 
 - Refusing broadcasts only after 3 s above 200 ms admitted 27 channels: batches and pauses kept the delay lower until nothing was left to shed. Paused renditions now refuse them too.
 - Refusing a join before asking other nodes was dropped, since one saturated node would have turned away viewers that others could serve.
+- A read window of up to 256 records under a processing delay, instead of 64, left the lowest renditions up to 19 s late, against 17 s. A trace showed that they wait for the encoder, not for frames.
+- Resuming no rendition for 60 s after a saturation changed nothing measurable in four runs against four.
+
+**Where the time goes.** With 24 channels, the protocol threads take 63% of the core, the write-ahead logs 7%, and the encoders 27%. In the runs on a fast host, acknowledgements were at most 1 s late, and the lowest renditions up to 13 s.
+One node held 11 of them, and its encoder thread has a low priority, so it got less than they need. Minutes later, the same build acknowledged 7 to 29 s late.
+
+**A lead that was not reproduced.** A primary once kept its lease for 50 s without a commit on saturated cores. By reading, `PrimarySupervisor` allows that only while the rendition is paused, or its input does not advance, or the replica stores nothing.
+Otherwise the processing delay extends `progress_timeout` by at most 12 s.
 
 **Tests.** `tests/transcode/cpu_saturation_test.cc`. Six cluster tests at a time on four cores with 40% steal time caused no saturation.
 

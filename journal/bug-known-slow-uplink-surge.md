@@ -27,7 +27,19 @@ The rows are cumulative, except where stated. The host withheld about half of th
 
 - Socket pacing let the limit fall to 1 Mbit/s in one run, since a paced backlog looks like a slow uplink.
 - Postponing `degraded_link` moves did not help: replicas replaced the same primaries instead.
-- **What to try next:** the smaller window alone, with the loss scenarios as its control. Without it, one node still sent 121 Mbit/s to peers and lost 96%. The limiter also counts those bytes as carried.
+
+## After the fix of the flood
+
+Links now [slow down at a full queue](bug-short-queue-flood.md). Two runs at a time shared four cores:
+
+| Change | Longest gap, s | New epochs | Passed |
+| --- | --- | --- | --- |
+| None | 5.0, 4.6, 7.6, 7.0, 10.3, 9.9, 7.9, 7.7 | 3, 0, 0, 2, 0, 0, 1, 0 | 0 of 8 |
+| A fixed peer window of 24 KB | 11.0, 6.7, 6.5, 11.6 | 3, 1, 1, 2 | 0 of 4 |
+
+- The gaps also occur without a new epoch of a rendition. Blocking reloads waited up to 6.6 s, and single segments took up to 5.1 s.
+- In one run's log, the first lease moved before any node had shed load, and the other channel's publisher reconnected three times.
+- Bursts to peers still reach 28 Mbit/s for 250 ms, since links share no budget. Pacing them together at the egress limit was not tried: a wrong limit would then throttle replication.
 
 ## The first attempt
 

@@ -15,3 +15,6 @@
 **Open.** That was [seen near CPU saturation](processing-delay.md#open-defects), and on
 [four-core nodes with two H.264 ladders](ladder-placement.md). The load model counts encoders but not viewers or the protocol thread, and a vacant lease goes to the first standby whatever its
 load. Asking for spare cores first would lengthen every failover. The unexplained exit of a process in those runs was not examined.
+
+`tests/bugs/history/takeover_overloads_standby.py` shows it, as an expected failure: the first standby shares its core with a busy process. The rendition moved 2, 2 and 4 times, and once in the control.
+In one run, the second move came 0.8 s after the takeover. No fix was tried: a standby that encodes nothing has no measurement of its capacity, so asking it first would not help here.

@@ -16,4 +16,6 @@ In virtual time, at 2.4 times the path's rate, the queue peaked at about 500 ms 
 - Two links also stayed full for all 12 s, for a reason that was not found.
 - Publishers are also moved when no frame commits for 2 s, which a link below the demand causes under any window.
 
+A fixed window was tried later, one run each: 29 moves without it, 7 with 24 KB, and 18 with 8 KB. With 8 KB no lease expired, but publishers moved, and primaries were replaced for `no_progress`.
+
 A fix therefore needs leases and ingest to recognize a delay that every node shares. The deep queue at the ingest cabinet, and the first round trip of a new link, were not attempted.
