@@ -7,4 +7,6 @@
 - **Cause:** a 503 needs a TLS handshake, which is most of a join's cost, so refusing frees almost nothing. The newest connections run first, and the rest wait.
 - **No fix was tried.** No HTTP error is possible above the handshake rate. Closing a connection that has waited for over a second would end the wait, but a player cannot tell that
   from a failure, gets no `Retry-After`, and returns sooner.
+- **Measured** in the script's run, on a busy host: the viewer threads used 0.35 s of CPU for about 350 handshakes, so 1 ms a join, and the whole node got 0.6 s. The script's 1,500 joins need 1.5 s,
+  and its limit allows about 1 s, also for the protocol thread and the encoders. No order or refusal can answer them all. Closing late handshakes would also reset the end of a finite burst, as after a cabinet's loss, that is served today.
 - `cpu_quota_cabinet_loss`, which misses P10 for the same reason and sometimes P3 and P9, was not run again: the host had over 30% steal time.

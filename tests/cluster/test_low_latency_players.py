@@ -29,12 +29,20 @@ SourceBuffer.prototype.remove = function (start, end) {
   remove.call(this, start, end);
 };
 """
-RECORD_STATIONARY_SEEK = """
+# Chromium stays stalled by itself only after several stalls, and only if under 3 s arrive at once.
+HOLD_READY_STATE_UNTIL_SEEK = """
 const video = document.querySelector("video");
-let stallTime = null;
-video.addEventListener("waiting", () => video.seeking || (stallTime = video.currentTime));
-video.addEventListener("seeking", () => {
-  window.hasStationarySeek ||= Math.abs(video.currentTime - stallTime) < 0.05;
+const { get, set } = Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, "currentTime");
+Object.defineProperty(video, "readyState", { value: video.HAVE_CURRENT_DATA, configurable: true });
+Object.defineProperty(video, "currentTime", {
+  get,
+  set(time) {
+    if (Math.abs(time - get.call(video)) < 0.001) {
+      window.hasStationarySeek = true;
+      delete video.readyState;
+    }
+    set.call(video, time);
+  },
 });
 """
 
@@ -137,13 +145,10 @@ def test_page_seeks_if_the_browser_stays_stalled_with_a_full_buffer(browser, clu
     ingest, entry, _ = nodes
     open_player(browser, entry, "final?relative=1")
     browser.wait_for_text("#status", "Live")
-    browser.driver.execute_script(RECORD_STATIONARY_SEEK)
-
-    def stall_playback():
-        wait_until(lambda: get_live_distance(browser) < 1.5, "the hold-back")
-        with cluster.inject_fault("pause", [ingest]):
-            browser.wait_for_text("#status", "Buffering")
-        browser.wait_for_text("#status", "Live")
-        return evaluate_video(browser, "window.hasStationarySeek")
-
-    wait_until(stall_playback, "a seek to the same position")
+    with cluster.inject_fault("pause", [ingest]):
+        browser.wait_for_text("#status", "Buffering")
+        browser.driver.execute_script(HOLD_READY_STATE_UNTIL_SEEK)
+    wait_until(lambda: evaluate_video(browser, "window.hasStationarySeek"), "a stationary seek")
+    browser.wait_for_text("#status", "Live")
+    seek_time = evaluate_video(browser, "video.currentTime")
+    wait_until(lambda: evaluate_video(browser, "video.currentTime") > seek_time + 1, "playback")
