@@ -8,7 +8,6 @@
 #include "core/session_end.h"
 #include "host/data_directory.h"
 #include "host/process_routes.h"
-#include "security/etcd_crl.h"
 #include "security/secret.h"
 #include "system/system.h"
 
@@ -19,7 +18,6 @@ using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
 constexpr Duration kStoreWarningInterval = 10s;
-constexpr Duration kCrlWriteInterval = 1s;
 
 }  // namespace
 
@@ -37,6 +35,7 @@ ControllerServer::ControllerServer(ControllerConfig config)
            .credentials = credentials_,
            .revocations = &process_.get_revocations().get_list()},
           [this](const NodeId& source, pb::Message message) {
+            crl_writer_.handle_message(source, message);
             handle_input(PeerMessage{source, std::move(message)});
           },
           [this](const Event& event) { process_.report_event(event); }),
@@ -205,18 +204,8 @@ void ControllerServer::execute_effect(ControllerEffect& effect) {
 }
 
 void ControllerServer::update_etcd_crl() {
-  const security::RevocationList& list = process_.get_revocations().get_list();
-  if (crl_digest_ == list.get_digest() ||
-      !crl_throttle_.try_acquire(MonotonicClock::now(), kCrlWriteInterval)) {
-    return;
-  }
   try {
-    // With a new disk, the list may be empty only because no other controller has answered yet.
-    if (list.get_ids().empty() && !core_.can_declare_failures()) {
-      return security::ensure_etcd_crl(config_.etcd.crl_file);
-    }
-    security::write_etcd_crl(config_.etcd.crl_file, list.get_ids());
-    crl_digest_ = list.get_digest();
+    crl_writer_.update_file(core_.can_declare_failures(), MonotonicClock::now());
   } catch (const std::exception& error) {
     process_.report_event(
         {.severity = Severity::kWarning, .name = "revocations_not_saved", .detail = error.what()});

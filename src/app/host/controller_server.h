@@ -1,11 +1,11 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "control/controller_core.h"
 #include "etcd/etcd_client.h"
 #include "host/controller_config.h"
+#include "host/etcd_crl_writer.h"
 #include "host/etcd_member_manager.h"
 #include "host/process.h"
 #include "host/tombstone_file.h"
@@ -39,6 +39,7 @@ class ControllerServer {
   node::Process process_;
   ControllerCore core_;
   TombstoneFile tombstone_file_;
+  EtcdCrlWriter crl_writer_{config_.etcd.crl_file, process_.get_revocations().get_list()};
   net::PeerTransport transport_;
   net::AdminServer admin_server_;
   EtcdClient etcd_;
@@ -47,8 +48,6 @@ class ControllerServer {
   std::map<RequestId, net::AdminResponder> responders_;
   bool is_store_available_ = true;
   Throttle store_warning_throttle_;
-  std::optional<std::uint64_t> crl_digest_;  // Of the list in etcd_crl_file.
-  Throttle crl_throttle_;
 };
 
 }  // namespace vmesh::control

@@ -1,6 +1,7 @@
 #include "security/certificates.h"
 
 #include <fcntl.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <unistd.h>
 
@@ -171,18 +172,31 @@ Credentials issue_certificate(const Credentials& authority, const CertificateReq
   return sign_certificate(value, key.get(), issuer.get(), issuer_key.get());
 }
 
-std::string create_crl(const std::vector<std::string>& common_names) {
+std::string create_crl(const std::vector<std::string>& common_names,
+                       const std::string& previous_crl) {
   const auto key = generate_key();
   const auto issuer = create_certificate("vmesh revocations", key.get(), kAuthorityValidity);
   ASN1_TIME* start_time = X509_getm_notBefore(issuer.get());
-  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> crl(X509_CRL_new(), X509_CRL_free);
+  using CrlPointer = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
+  const CrlPointer previous(d2i_X509_CRL_bio(open_text(previous_crl).get(), nullptr),
+                            X509_CRL_free);
+  if (!previous) ERR_clear_error();
+  const CrlPointer crl(X509_CRL_new(), X509_CRL_free);
   check_result(crl && X509_CRL_set_version(crl.get(), X509_CRL_VERSION_2) == 1 &&
                    X509_CRL_set_issuer_name(crl.get(), X509_get_subject_name(issuer.get())) == 1 &&
                    X509_CRL_set1_lastUpdate(crl.get(), start_time) == 1 &&
                    X509_CRL_set1_nextUpdate(crl.get(), X509_get0_notAfter(issuer.get())) == 1,
                "create a revocation list");
+  const STACK_OF(X509_REVOKED)* entries = previous ? X509_CRL_get_REVOKED(previous.get()) : nullptr;
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    X509_REVOKED* entry = X509_REVOKED_dup(sk_X509_REVOKED_value(entries, index));
+    const bool is_added = entry != nullptr && X509_CRL_add0_revoked(crl.get(), entry) == 1;
+    if (!is_added) X509_REVOKED_free(entry);
+    check_result(is_added, "copy a revocation list");
+  }
   for (const std::string& common_name : common_names) {
     const SerialPointer serial = derive_serial(common_name);
+    if (previous && X509_CRL_get0_by_serial(previous.get(), nullptr, serial.get()) != 0) continue;
     X509_REVOKED* entry = X509_REVOKED_new();
     const bool is_added = entry != nullptr &&
                           X509_REVOKED_set_serialNumber(entry, serial.get()) == 1 &&

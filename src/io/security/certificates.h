@@ -43,8 +43,9 @@ struct CertificateRequest {
 
 // Returns a certificate revocation list in DER, of the derived serial numbers of `common_names`. It
 // is signed by a temporary key: etcd reads only the serial numbers. Throws
-// Error("bad_certificate").
-[[nodiscard]] std::string create_crl(const std::vector<std::string>& common_names);
+// Error("bad_certificate"). It also has the entries of `previous_crl`, if that is such a list.
+[[nodiscard]] std::string create_crl(const std::vector<std::string>& common_names,
+                                     const std::string& previous_crl = {});
 
 struct FileOptions {
   bool is_private = false;  // Mode 0600 instead of 0644.

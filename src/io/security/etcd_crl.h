@@ -13,6 +13,8 @@ namespace vmesh::security {
 
 // Replaces the file durably. Throws as storage::File does.
 void write_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids);
+// The same, but it keeps the entries that the file has.
+void extend_etcd_crl(const std::filesystem::path& path, const RevocationList::IdSet& ids);
 // Writes an empty list unless the file exists.
 void ensure_etcd_crl(const std::filesystem::path& path);
 
