@@ -18,12 +18,13 @@ A node's registration records the configured controllers that the store lacks. T
 ## A second regression
 
 The wait for a node in each controller's cabinet had no end. `operator/returning-node-undoes-restore` rebuilds a cluster by the runbook while one cabinet's only node is off, and its first command then never succeeded.
-That wait now ends after `replica_timeout`, when nodes count as lost elsewhere too. An intact node that starts later still brings its channels back, but the list is empty until then.
+That wait now ends after `replica_timeout`, when nodes count as lost elsewhere too. An intact node that starts later still brings its channels back, but the list is empty until then, unless [a controller has kept its disk](bug-late-node-passes-as-new-cluster.md).
 The unit test's second wait fell from 30 s to 15 s, and `RebuiltClusterDoesNotWaitForTheLostNodesOfARunningController` covers the end of the wait.
 
 ## Test
 
 `operator/erased-cabinets-pass-as-new-cluster` failed before, and passes. It took a list that keeps failing, which the promise allows, for a failed setup; it now starts the fourth cabinet and checks the list then.
+It also failed in about one run in four, probably because it stopped the cluster when the intact node had saved only the unfinished creation. With a wait of 3 s there, 14 runs of 14 passed.
 `StoreIsNotNewWhileCabinetOfAConfiguredControllerIsSilent` covers the controller.
 
 ## Cost

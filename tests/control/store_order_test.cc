@@ -506,6 +506,27 @@ TEST_F(StoreOrderTest, RebuiltClusterDoesNotWaitForTheLostNodesOfARunningControl
   EXPECT_EQ(send_request({.kind = Kind::kListChannels}).status, 200);
 }
 
+TEST_F(StoreOrderTest, StoreIsNotNewIfOneControllerHasReadAChannel) {
+  create_channel("final");
+  cluster.run_for(2s);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.set_isolated(id, true);
+  cluster.set_store(MemoryStore(++store_id));
+  for (const char* id : {"c2-controller", "c3-controller"}) cluster.start_controller(id);
+  cluster.run_for(5s);  // c1-controller discards its mirror, which would refill the erased nodes.
+  for (const auto& [id, node] : cluster.get_nodes()) {
+    if (get_cabinet(id) == "c1") continue;
+    erase_node(id);
+    cluster.set_isolated(id, false);
+  }
+  cluster.run_for(120s);
+  for (const char* id : {"c1-controller", "c2-controller"}) {
+    const TestCluster::Reply reply = send_request({.kind = Kind::kListChannels}, id);
+    EXPECT_EQ(reply.status, 503) << id << reply.body;
+  }
+  reconnect_nodes();
+  expect_key("final", "first");
+}
+
 TEST_F(StoreOrderTest, AcceptanceOfNewStoreReachesEveryController) {
   for (const auto& [id, node] : cluster.get_nodes()) erase_node(id);
   isolate_nodes("c1-n1");

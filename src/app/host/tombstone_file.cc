@@ -20,6 +20,7 @@ TombstoneFile::TombstoneFile(const std::filesystem::path& data_directory, Tombst
     : path_(data_directory / "tombstones"), cache_(cache), report_event_(std::move(report_event)) {
   const std::optional<std::string> bytes = storage::read_optional_file(path_);
   if (!bytes) return;
+  cache.record_channel();  // The first channel creates the file.
   try {
     pb::DirectoryEntries entries;
     if (!entries.ParseFromString(

@@ -111,6 +111,7 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
   state.has_verified_store =
       summary.has_verified_era() && summary.verified_era() == mirror_.get_era();
   if (state.has_verified_store && summary.is_empty_store_accepted()) accept_store();
+  has_heard_of_lost_channels_ |= summary.has_lost_channels();
   record_version(summary.highest_version());
   if (!std::ranges::all_of(summary.heard_controller_ids(), [&](const NodeId& id) {
         return is_controller_up(id) || is_flapping(id);
@@ -121,6 +122,11 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
     if (mirror_.find_node(node.id()) == nullptr) continue;
     update_node(node, now - std::chrono::milliseconds(node.report_age_ms()));
   }
+}
+
+bool FleetMonitor::has_lost_channels() const {
+  return mirror_.get_channels().empty() &&
+         (has_heard_of_lost_channels_ || context_.get_tombstones().has_seen_channel());
 }
 
 void FleetMonitor::accept_store() {
@@ -282,6 +288,7 @@ void FleetMonitor::send_summary() {
   if (mirror_.is_fresh() && mirror_.is_verified()) summary->set_verified_era(mirror_.get_era());
   // An acceptance must not outlive the first channel: the receiver may read an emptied store.
   summary->set_is_empty_store_accepted(is_store_accepted_ && mirror_.get_channels().empty());
+  summary->set_has_lost_channels(has_lost_channels());
   for (const auto& [controller_id, state] : controllers_) {
     if (now - state.summary_time < kRecentSummaryAge && !state.is_flapping &&
         state.summary_time - state.return_time >= kMinHeardDuration) {

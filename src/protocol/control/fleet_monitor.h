@@ -57,6 +57,8 @@ class FleetMonitor {
   // An operator's `cluster accept-store`, here or at another controller of this store.
   [[nodiscard]] bool is_store_accepted() const { return is_store_accepted_; }
   void accept_store();
+  // True if the store has no channel, although this controller or another has read one before.
+  [[nodiscard]] bool has_lost_channels() const;
   // True if it hears a node that has not uploaded its directory in the store's era.
   [[nodiscard]] bool hears_other_era() const;
   // True if it hears a controller that has verified the store.
@@ -113,6 +115,7 @@ class FleetMonitor {
   bool hears_majority_ = false;
   bool has_heard_node_ = false;
   bool is_store_accepted_ = false;
+  bool has_heard_of_lost_channels_ = false;
   MonotonicTime last_report_time_ = kDistantPast;
   Version highest_version_ = 0;
   std::set<StoreId> replaced_store_ids_;

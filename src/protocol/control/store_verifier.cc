@@ -83,7 +83,10 @@ bool StoreVerifier::has_node_beside_each_controller() const {
 void StoreVerifier::update_bootstrap() {
   const StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
-  if (mirror.get_channels().empty() && !has_expected_cabinets()) {
+  // If the cluster is known not to be new, the silent nodes may have its channels.
+  const bool awaits_nodes =
+      state_.get_monitor().has_lost_channels() && !has_node_beside_each_controller();
+  if (mirror.get_channels().empty() && (awaits_nodes || !has_expected_cabinets())) {
     bootstrap_deadline_.reset();
   } else {
     // A cabinet's nodes start with its controller, unless they are lost.

@@ -6,8 +6,12 @@
 
 namespace vmesh::control {
 
+void TombstoneCache::record_channel() {
+  if (!has_seen_channel()) ++change_count_;
+}
+
 void TombstoneCache::add_tombstone(const pb::ChannelConfig& config) {
-  if (!config.deleted()) return;
+  if (!config.deleted()) return record_channel();
   const auto known = tombstones_.find(config.name());
   if (known == tombstones_.end() ? tombstones_.size() >= kMaxChannelNameCount
                                  : !has_later_identity(config, known->second)) {

@@ -12,10 +12,14 @@ namespace vmesh::control {
 // store that is rebuilt from nodes which missed a deletion has that channel again.
 class TombstoneCache {
  public:
-  // Ignores a channel that is not deleted.
+  // Of a channel that is not deleted, it records only that there was one.
   void add_tombstone(const pb::ChannelConfig& config);
   // Returns the tombstone that deleted `config`, or a later generation of it, or null.
   [[nodiscard]] const pb::ChannelConfig* find_tombstone(const pb::ChannelConfig& config) const;
+
+  void record_channel();
+  // True if the cluster has had a channel, so that a store without any has lost its data.
+  [[nodiscard]] bool has_seen_channel() const { return change_count_ > 0; }
 
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] pb::DirectoryEntries create_entries() const;

@@ -5,6 +5,7 @@ Trigger: three cabinets lose every disk, and start without the fourth. Control: 
 """
 
 import shutil
+import time
 
 from harness import Cluster, poll_until, run_test, wait_until
 
@@ -14,6 +15,7 @@ def check_promise(program, root_directory, is_control, options=()):
     cluster.create_channel("final")
     path = cluster.directory / "c4-n1/data/directory"
     wait_until(lambda: path.exists() and b"final" in path.read_bytes(), "the saved directory")
+    time.sleep(3)  # That copy may still be of the unfinished creation, which no list shows.
     cluster.run_command("cluster", "down")
     for process in cluster.list_processes():
         if process["cabinet"] != "c4":
