@@ -14,7 +14,15 @@ REVOKED_IDS = ("c1-n1", "c2-n1")
 
 def run_scenario(cluster, is_control):
     cluster.start_cluster(5)
-    cluster.create_channel("final")
+
+    def has_saved_all_nodes(node_id):
+        path = cluster.get_data_directory(node_id) / "directory"
+        content = path.read_bytes() if path.exists() else b""
+        return all(other_id.encode() in content for other_id in cluster.node_ids)
+
+    require_condition(
+        wait_until(lambda: all(map(has_saved_all_nodes, cluster.node_ids)), 60), "no directory"
+    )
     for node_id in REVOKED_IDS:
         cluster.stop_process(node_id)
     for node_id in REVOKED_IDS:
@@ -28,7 +36,7 @@ def run_scenario(cluster, is_control):
     def is_isolated():
         return b"isolated" in cluster.fetch_admin_path("c1-n1", "/readyz")[1]
 
-    require_condition(wait_until(is_isolated, 60), "c1-n1 is not isolated")
+    require_condition(wait_until(is_isolated, 60), cluster.fetch_admin_path("c1-n1", "/readyz"))
     if not is_control:
         cluster.erase_data("c3-n1")
     cluster.start_process("c3-n1")
