@@ -9,6 +9,7 @@ Known from sweeps of `vmesh-sim --cpu-quota`: seeds 9, 19 and 110 broke P18, and
 | Subscriptions were repeated at the rate of the fastest source. They and their replies were half of a slow replica's messages, and its backlog outlasted the overload by 11 s | A repetition waits for twice that source's processing delay |
 | A capacity that was measured while the protocol thread was late bound for 6 s | It binds for 2 s |
 | A backfill that was paused again had shortened the backlog, so another 6 s of backfill followed (seed 98) | After 8 s since the first pause, a rendition on air returns under a new name |
+| A second backfill could still begin within those 8 s. After [later changes](bug-pause-outlasts-saturation.md), seeds 98 and 156 of 1 to 280 failed that way | A backfill that a pause interrupts is not repeated (`InterruptedBackfillIsNotRepeated`). That costs a new name which a second backfill might have saved |
 
 Nodes also [shed and batch](bug-known-cpu-saturation.md) now.
 

@@ -144,6 +144,31 @@ TEST_F(CpuSaturationTest, StopsSheddingUnderADelayBelowSaturation) {
   EXPECT_FALSE(is_refusing);
 }
 
+TEST_F(CpuSaturationTest, InterruptedBackfillIsNotRepeated) {
+  start_stream();
+  const auto saturate_until_pause = [&] {
+    const auto count_pauses = [&] {
+      return std::ranges::count_if(nodes["x"].events, [](const Event& event) {
+        return event.name == "rendition_paused" && event.log_id.number == kHighLog;
+      });
+    };
+    const auto pause_count = count_pauses();
+    processing_delays["x"] = 400ms;
+    for (int index = 0; index < 5 * kFps && count_pauses() == pause_count; ++index) send_frames(1);
+    ASSERT_GT(count_pauses(), pause_count);
+    processing_delays.clear();
+  };
+  saturate_until_pause();
+  nodes["x"].frame_cost = 33ms;  // Three renditions leave no time for a backlog.
+  send_frames(15);
+  saturate_until_pause();
+  ASSERT_TRUE(get_live_edge(kHighLog).paused());
+  nodes["x"].frame_cost = {};
+  send_frames(50);
+  EXPECT_FALSE(get_live_edge(kHighLog).paused());
+  EXPECT_EQ(get_live_edge(kHighLog).generation(), 1);
+}
+
 TEST_F(CpuSaturationTest, BatchesFramesOfLowLatencyChannel) {
   config.set_low_latency(true);
   start_stream();

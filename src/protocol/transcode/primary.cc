@@ -484,6 +484,7 @@ void Primary::send_checkpoint() {
 }
 
 void Primary::pause() {
+  has_interrupted_backfill_ |= backfill_start_time_.has_value();
   // No part is listed during a backfill.
   is_pausing_ |= encoded_.parts().count() > 0 && !encoded_.paused();
   if (!is_pausing_) commit_pause();
@@ -491,14 +492,18 @@ void Primary::pause() {
 
 void Primary::commit_pause() {
   stop();
-  if (!encoded_.paused()) pause_time_ = context_.get_time();
+  if (!encoded_.paused()) {
+    pause_time_ = context_.get_time();
+    has_interrupted_backfill_ = false;
+  }
   encoded_.set_paused(true);
   append_chunk();
 }
 
 void Primary::resume() {
-  // Backfills that were paused again have shortened the backlog, but not the viewers' wait.
-  const bool is_overdue = is_on_air() && context_.get_time() - pause_time_ > kMaxResumeBacklog;
+  // A node that lacked the CPU for one backfill would only lengthen the viewers' wait by another.
+  const bool is_overdue = is_on_air() && (has_interrupted_backfill_ ||
+                                          context_.get_time() - pause_time_ > kMaxResumeBacklog);
   if (is_overdue || get_backlog() > kMaxResumeBacklog) {
     // After a broadcast, the last record is the only boundary that will arrive.
     skip_to_live_edge(frame_commit_index_);

@@ -142,7 +142,8 @@ class Primary {
   std::uint32_t chunk_frame_count_ = 0;
   CheckpointSender checkpoint_sender_{context_, log_id_};
   std::optional<MonotonicTime> backfill_start_time_;
-  LogIndex session_end_index_ = 0;  // The latest `end_index` of encode_session_tail().
+  bool has_interrupted_backfill_ = false;  // Since pause_time_.
+  LogIndex session_end_index_ = 0;         // The latest `end_index` of encode_session_tail().
   LogIndex frame_commit_index_ = 0;
   MonotonicTime frame_commit_time_ = kDistantPast;
   std::uint32_t fps_;
