@@ -6,6 +6,7 @@
 #include "core/digest.h"
 #include "core/merge_archive.h"
 #include "core/overloaded.h"
+#include "core/rendition_names.h"
 #include "runtime/context.h"
 
 namespace vmesh::sim {
@@ -20,6 +21,17 @@ bool has_two_copies(const Map& map, const typename Map::key_type& key, const Pre
   return copies != map.end() && std::ranges::any_of(copies->second, [&](const auto& entry) {
            return entry.second.size() >= kSavedCabinetCount && matches(std::get<2>(entry.first));
          });
+}
+
+// A recovery changes the channel's id, but repeats no sequence number.
+ChannelId get_first_id(const pb::ChannelConfig& config) {
+  return config.archives().empty() ? config.id() : config.archives(0).id();
+}
+
+// Returns the rendition's name in the URL of the segment `key`, which may precede a recovery.
+std::string format_name(pb::ChannelConfig config, SegmentKey key, const pb::SegmentInfo& info) {
+  config.set_generation(get_generation(key.sequence));
+  return format_rendition_name(config, key.log_id.number, info.generation());
 }
 
 }  // namespace
@@ -92,8 +104,7 @@ void Auditor::observe_message(const NodeHost& node, const SendMessage& send) {
 void Auditor::observe_stored_segment(const StoreSegment& store) {
   const pb::ChannelConfig& config = *find_channel(store.key.log_id.channel_id);
   const pb::SegmentInfo& info = store.segment->info();
-  const std::string name = format_rendition_name(
-      get_rendition(config, store.key.log_id.number).name(), info.generation());
+  const std::string name = format_name(config, store.key, info);
   history_->record_segment({config.name(), name}, store.key.sequence, store.segment->body());
 
   auto& epochs = logs_[store.key.log_id].segment_epochs;
@@ -108,8 +119,7 @@ void Auditor::observe_deletion(NodeHost& node, SegmentKey key) const {
   const pb::ChannelConfig* config = find_channel(key.log_id.channel_id);
   if (config == nullptr || !node.get_disk().has_valid_segment(key)) return;
   const pb::SegmentInfo& info = node.get_disk().get_image().segments.at(key)->info();
-  const std::string name =
-      format_rendition_name(get_rendition(*config, key.log_id.number).name(), info.generation());
+  const std::string name = format_name(*config, key, info);
   // A replaced replica hands its segments over. A merge after a rollback moves some to its archive.
   const auto has_copy = [&](NodeHost* other) {
     return other != &node && other->get_disk().get_image().segments.contains(key);
@@ -144,7 +154,7 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
     copies[{record.epoch(), record.index(), payload}].insert(node.get_info().cabinet());
   };
   const pb::ChannelConfig* config = find_channel(log_id.channel_id);
-  const LogId viewer_log_id{config == nullptr ? log_id.channel_id : config->id(), log_id.number};
+  const LogId viewer_log_id{config == nullptr ? log_id.channel_id : get_first_id(*config), log_id.number};
   if (record.has_frame()) {
     const pb::FrameState& state = record.state().frames();
     add_copy(frames_[{state.session_id(), state.next_frame_index() - 1}], record.frame().payload());
@@ -162,14 +172,14 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
 bool Auditor::is_segment_saved(const RenditionKey& key, Sequence sequence,
                                std::string_view body) const {
   // The last chunk ends with the encoder's final state, which identifies the version.
-  return has_two_copies(last_chunks_, {get_log_id(key), sequence}, [&](const std::string& payload) {
+  return has_two_copies(last_chunks_, {get_first_log_id(key), sequence}, [&](const std::string& payload) {
     return body.empty() || body.ends_with(payload);
   });
 }
 
 bool Auditor::is_part_saved(const RenditionKey& key, MediaId part, std::string_view body) const {
   return has_two_copies(
-      last_part_chunks_, {get_log_id(key), part},
+      last_part_chunks_, {get_first_log_id(key), part},
       [&](const std::string& payload) { return body.empty() || body.ends_with(payload); });
 }
 
@@ -213,10 +223,17 @@ LogId Auditor::get_log_id(const RenditionKey& key) const {
   return {config.id(), number};
 }
 
+LogId Auditor::get_first_log_id(const RenditionKey& key) const {
+  return {get_first_id(cluster_->get_channels().at(key.channel)), get_log_id(key).number};
+}
+
 const pb::ChannelConfig* Auditor::find_channel(ChannelId channel_id) const {
   for (const auto& [name, config] : cluster_->get_channels()) {
     if (config.deleted()) continue;
     if (config.id() == channel_id) return &config;
+    for (const pb::ArchivedGeneration& archive : config.archives()) {
+      if (archive.id() == channel_id) return &config;
+    }
     for (const pb::Merge& merge : config.merges()) {
       if (get_merge_archive_id(config, merge) == channel_id) return &config;
     }

@@ -59,6 +59,7 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   void observe_message(const NodeHost& node, const SendMessage& send);
   void observe_stored_segment(const StoreSegment& store);
   void observe_deletion(NodeHost& node, SegmentKey key) const;
+  [[nodiscard]] LogId get_first_log_id(const RenditionKey& key) const;
   [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
 
   const Cluster* cluster_ = nullptr;

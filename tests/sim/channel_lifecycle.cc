@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/channel.h"
+
 namespace vmesh::sim {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr int kMaxAttemptCount = 10;
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kResponseTimeout = 20s;
 constexpr Duration kDeletionTimeout = 60s;
+constexpr Duration kRepairTimeout = 120s;  // P19.
+constexpr std::size_t kReplicaCount = 3;
 constexpr Duration kReloadInterval = 500ms;
 
 ViewerRequest create_playlist_request(const RenditionKey& key) {
@@ -24,6 +28,15 @@ Scenario draw_channel_lifecycle_scenario(Random& random, Topology topology) {
   Scenario scenario = draw_scenario(random, topology);
   while (scenario.profile != Profile::kChaos) scenario = draw_scenario(random, topology);
   scenario.profile = Profile::kChannelLifecycle;
+  return scenario;
+}
+
+Scenario draw_channel_recovery_scenario(Random& random, Topology topology) {
+  topology.channel_count = 1;
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kChannelRecovery;
+  scenario.retention = kDefaultRetention;
   return scenario;
 }
 
@@ -90,10 +103,79 @@ void ChannelLifecycle::check_deletion() {
   }
 }
 
+void ChannelLifecycle::recover_channel(Workload& workload, Auditor& auditor) {
+  environment_.run_for(random_.draw_duration(0s, 10s));
+  workload.set_limits({});
+  const pb::ChannelConfig config = faults_.draw_channel();
+  const NodeId& survivor_id = random_.draw_element(config.membership().replicas());
+  for (const NodeId& node_id : config.membership().replicas()) {
+    if (node_id == survivor_id) continue;
+    faults_.erase_disk(cluster_.get_node(node_id),
+                       random_.draw_duration(0s, random_.draw_element({2s, 20s})));
+  }
+  for (const auto& [key, segment] : cluster_.get_node(survivor_id).get_disk().get_image().segments) {
+    surviving_segments_[key] = {
+        .kind = ViewerRequest::Kind::kSegment,
+        .channel = config.name(),
+        .rendition = format_rendition_name(get_rendition(config, key.log_id.number).name(),
+                                           segment->info().generation()),
+        .sequence = key.sequence};
+  }
+  history_.record_lost_suffix(config.name());
+  auditor.record_lost_suffix(config.id());
+  Broadcaster& broadcaster = workload.get_channels().front().broadcaster;
+  broadcaster.vanish();
+  // No further fault loses synced data: the surviving disk has the only copy.
+  for (std::size_t count = random_.draw_index(4); count > 0; --count) {
+    const Duration duration = random_.draw_duration(0s, 8s);
+    faults_.schedule_fault(random_.draw_duration(0s, 12s), [this, duration] {
+      const Target target = faults_.draw_target();
+      random_.draw_bool(0.5) ? faults_.crash_or_cut_power(target, duration)
+                             : faults_.isolate(target, duration);
+    });
+  }
+  environment_.run_for(random_.draw_duration(0s, 8s));
+  const auto is_recovered = [&] {
+    const pb::ChannelConfig& current = cluster_.get_channels().at(config.name());
+    return current.id() != config.id() && current.initialized();
+  };
+  // The command is refused until the controllers know that the quorum is lost.
+  for (const MonotonicTime deadline = environment_.get_time() + kRepairTimeout; !is_recovered();) {
+    require(environment_.get_time() < deadline, "recovery", "channel={} was not recovered",
+            config.name());
+    send_request(RequestKind::kRecoverChannel, config.name(), [](const AdminResponse&) {});
+    std::ignore = environment_.run_until(is_recovered, kResponseTimeout);
+  }
+  broadcaster.start_session();
+  environment_.run_for(random_.draw_duration(0s, 12s));
+  faults_.heal_all();
+}
+
+void ChannelLifecycle::check_recovered_segments() {
+  for (const auto& [key, request] : surviving_segments_) {
+    wait_for_response("P3", cluster_.select_random_node(), request,
+                      [](const ViewerResponse& response) { return response.status == 200; });
+    const auto count_cabinets = [this, key = key] {
+      std::set<std::string> cabinets;
+      for (NodeHost* node : cluster_.get_nodes()) {
+        if (node->get_disk().has_valid_segment(key)) cabinets.insert(node->get_info().cabinet());
+      }
+      return cabinets.size();
+    };
+    const bool is_copied =
+        environment_.run_until([&] { return count_cabinets() >= kReplicaCount; }, kRepairTimeout);
+    require(is_copied, "P19", "rendition={}, sequence={} is in {} cabinets, expected {}",
+            request.rendition, key.sequence, count_cabinets(), kReplicaCount);
+  }
+}
+
 void ChannelLifecycle::send_request(RequestKind kind, const std::string& channel,
                                     const ControllerHost::ResponseCallback& callback) {
   environment_.trace(TraceLevel::kEvents, "OPERATOR", "{} channel={}",
-                     kind == RequestKind::kEndBroadcast ? "ends" : "deletes", channel);
+                     kind == RequestKind::kEndBroadcast     ? "ends"
+                     : kind == RequestKind::kRecoverChannel ? "recovers"
+                                                            : "deletes",
+                     channel);
   random_.draw_element(cluster_.get_cabinets())
       .controller->send_request({.kind = kind, .channel = channel}, callback);
 }

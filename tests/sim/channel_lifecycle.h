@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "sim/fault_injector.h"
@@ -9,7 +10,10 @@ namespace vmesh::sim {
 // Draws a scenario with Profile::kChannelLifecycle, and the settings of Profile::kChaos.
 [[nodiscard]] Scenario draw_channel_lifecycle_scenario(Random& random, Topology topology);
 
-// Acts as an operator: ends broadcasts and deletes channels.
+// Draws a scenario with Profile::kChannelRecovery, one channel and the default retention.
+[[nodiscard]] Scenario draw_channel_recovery_scenario(Random& random, Topology topology);
+
+// Acts as an operator: ends broadcasts, and deletes and recovers channels.
 class ChannelLifecycle {
  public:
   ChannelLifecycle(Cluster& cluster, History& history, FaultInjector& faults)
@@ -25,6 +29,10 @@ class ChannelLifecycle {
   void check_ended_playlists();
   // Deletes every channel during a fault. Afterwards no node may serve or store its segments.
   void check_deletion();
+  // Erases two replicas' disks, recovers the channel during faults, and restarts its broadcaster.
+  void recover_channel(Workload& workload, Auditor& auditor);
+  // Each segment that the surviving replica had stored must be served, and have three copies.
+  void check_recovered_segments();
 
  private:
   using RequestKind = control::ControlRequest::Kind;
@@ -46,6 +54,7 @@ class ChannelLifecycle {
   History& history_;
   FaultInjector& faults_;
   ViewerClient client_{cluster_, history_};
+  std::map<SegmentKey, ViewerRequest> surviving_segments_;
 };
 
 }  // namespace vmesh::sim

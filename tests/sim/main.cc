@@ -75,6 +75,7 @@ Totals run_seeds(const Arguments& arguments) {
           (arguments.options.runs_cpu_quota ? " --cpu-quota" : "") +
           (arguments.options.runs_degraded_link ? " --degraded-link" : "") +
           (arguments.options.runs_channel_lifecycle ? " --channel-lifecycle" : "") +
+          (arguments.options.runs_channel_recovery ? " --channel-recovery" : "") +
           (arguments.options.low_latency ? " --low-latency" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
@@ -120,6 +121,10 @@ int run_command(int argument_count, char** argument_values) {
   app.add_flag("--channel-lifecycle", arguments.options.runs_channel_lifecycle,
                "End broadcasts and delete channels during faults")
       ->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota");
+  app.add_flag("--channel-recovery", arguments.options.runs_channel_recovery,
+               "Recover a channel from one disk during faults")
+      ->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota",
+                 "--channel-lifecycle");
   app.add_flag("--low-latency", arguments.options.low_latency, "Create channels that have parts");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

@@ -25,6 +25,7 @@ enum class Profile : std::uint8_t {
   kSecondFailure,     // The same.
   kCpuQuota,          // The same.
   kChannelLifecycle,  // The same.
+  kChannelRecovery,   // The same.
 };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);

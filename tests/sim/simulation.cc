@@ -76,6 +76,11 @@ class Simulation {
         lifecycle_.end_broadcasts_with_faults();
         wait_for_full_service();
         break;
+      case Profile::kChannelRecovery:
+        lifecycle_.recover_channel(workload_, auditor_);
+        wait_for_full_service();
+        lifecycle_.check_recovered_segments();
+        break;
     }
     workload_.finish_sessions();
     workload_.fetch_retained_segments();
@@ -398,6 +403,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                     : options.runs_degraded_link     ? draw_degraded_link_scenario
                     : options.runs_cpu_quota         ? draw_cpu_quota_scenario
                     : options.runs_channel_lifecycle ? draw_channel_lifecycle_scenario
+                    : options.runs_channel_recovery  ? draw_channel_recovery_scenario
                                                      : draw_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;

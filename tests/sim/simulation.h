@@ -19,6 +19,7 @@ struct RunOptions {
   bool runs_degraded_link = false;      // The same.
   bool runs_cpu_quota = false;          // The same.
   bool runs_channel_lifecycle = false;  // Instead of the seed's profile.
+  bool runs_channel_recovery = false;   // The same.
   bool low_latency = false;             // The channels have parts, under any profile.
 };
 

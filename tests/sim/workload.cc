@@ -201,15 +201,18 @@ void Workload::finish_sessions() {
 }
 
 void Workload::check_source_has_no_gap() const {
-  std::map<std::string, std::set<Sequence>> sequences;  // By channel, under any name.
+  // By channel and generation, under any name.
+  std::map<std::pair<std::string, std::uint64_t>, std::set<Sequence>> sequences;
   for (const auto& [key, rendition] : history_.get_renditions()) {
     if (strip_generation(key.rendition) != kSourceRenditionName) continue;
     for (const auto& [sequence, segment] : rendition.segments)
-      sequences[key.channel].insert(sequence);
+      sequences[{key.channel, get_generation(sequence)}].insert(sequence);
   }
-  for (const auto& [channel, saved] : sequences) {
-    require(saved.size() == *saved.rbegin() + 1, "P7", "channel={} has a gap between source names",
-            channel);
+  for (const auto& [start, saved] : sequences) {
+    pb::ChannelConfig config;
+    config.set_generation(start.second);
+    require(get_first_sequence(config) + saved.size() == *saved.rbegin() + 1, "P7", "channel={} has a gap between source names",
+            start.first);
   }
 }
 
