@@ -736,11 +736,43 @@ TEST_F(MergeTest, ArchiveSurvivesARecoveryOfItsChannel) {
     EXPECT_TRUE(nodes["c"].segments.contains(key));
     EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 2).body, body);
   }
+  for (const char* node_id : {"d", "x"}) EXPECT_TRUE(nodes[node_id].segments.contains(key));
 
   config.clear_archives();
   publish_config();
   advance_time(2s);
   EXPECT_FALSE(nodes["c"].segments.contains(key));
+}
+
+TEST_F(MergeTest, ArchiveMovesWithTheReplicasOfItsChannel) {
+  send_frames(25);
+  roll_back_frames(40);
+  merge_tails();
+  return_excluded_replica("unmerged_data_archived");
+  readmit_replica();
+  const std::string playlist = fetch_playlist("source");
+  ASSERT_THAT(playlist, testing::EndsWith("\n3.seg\n#EXT-X-ENDLIST\n"));
+
+  pb::Membership& membership = *config.mutable_membership();
+  for (const char* node_id : {"d", "x", "y"}) {
+    start_node(node_id);
+    const NodeId removed_id = membership.replicas(0);
+    control::increment_membership_number(membership);
+    membership.mutable_next_replicas()->Add(membership.replicas().begin() + 1, membership.replicas().end());
+    membership.add_next_replicas(node_id);
+    membership.set_joining_process_token(nodes[node_id].core->create_report().process_token());
+    publish_config();
+    advance_time(3s);
+    *membership.mutable_replicas() = membership.next_replicas();
+    control::increment_membership_number(membership);
+    publish_config();
+    advance_time(3s);
+    nodes[removed_id].core.reset();
+    start_node("z");
+    advance_time(2s);
+    EXPECT_EQ(fetch_playlist("source"), playlist) << "without " << removed_id;
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 3).body, "60,61,62,63,64,");
+  }
 }
 
 TEST_F(MergeTest, ArchiveServesFinishedSegmentsWhileASurvivorIsDown) {

@@ -132,6 +132,62 @@ TEST_F(RecoveryArchiveTest, CopyLeavesSpaceForTheNextBroadcast) {
   EXPECT_EQ(nodes["d"].segments.size(), 2);
 }
 
+TEST_F(RecoveryArchiveTest, RetiringReplicaIsKeptWhileTheCopyLacksSpace) {
+  const Settings& settings = nodes["d"].settings;
+  const std::uint64_t free_bytes = settings.disk_reserve_bytes + settings.wal_file_bytes + 15'000;
+  deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes});
+  recover_channel();
+  const auto is_backfilled = [&] {
+    return std::ranges::any_of(nodes["d"].core->create_report().replicas(),
+                               [&](const pb::ReplicaReport& report) {
+                                 return report.channel_id() == config.id() && report.backfilled();
+                               });
+  };
+  EXPECT_TRUE(is_backfilled());
+  config.mutable_membership()->add_retiring_replicas("x");
+  publish_config();
+  advance_time(3s);
+  EXPECT_FALSE(is_backfilled());
+  deliver_input("d", ResourceSample{.disk_free_bytes = free_bytes + 100'000});
+  advance_time(3s);
+  EXPECT_TRUE(is_backfilled());
+}
+
+TEST_F(RecoveryArchiveTest, CopiedEmptyArchiveIsCompleteWithoutItsSurvivor) {
+  nodes["a"].wal_entries.clear();
+  nodes["a"].segments.clear();
+  start_node("a");
+  recover_channel();
+  isolated_nodes = {"a"};
+  advance_time(5s);
+  EXPECT_FALSE(get_channel_status("d").backfilling());
+}
+
+TEST_F(RecoveryArchiveTest, CopyWaitsForTheSilentSurvivorOfALaterRecovery) {
+  recover_channel();
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_backfill_reply();
+  };
+  for (const char* node_id : {"a", "y"}) replace_disk(node_id);
+  pb::ArchivedGeneration& archive = *config.add_archives();
+  archive.set_id(config.id());
+  archive.set_generation(1);
+  archive.mutable_membership()->set_number(2);
+  archive.mutable_membership()->add_survivors("d");
+  *archive.mutable_membership()->mutable_retiring_replicas() = config.membership().replicas();
+  config.set_id(kChannelId + 2);
+  config.set_generation(2);
+  config.set_initialized(false);
+  publish_config();
+  advance_time(300ms);
+  config.set_initialized(true);
+  publish_config();
+  advance_time(3s);
+  isolated_nodes = {"d"};
+  advance_time(5s);
+  EXPECT_TRUE(get_channel_status("y").backfilling());
+}
+
 TEST_F(RecoveryArchiveTest, CopiesExpireWithTheSurvivors) {
   recover_channel();
   ASSERT_EQ(nodes["d"].segments.size(), 2);

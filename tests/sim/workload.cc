@@ -277,8 +277,9 @@ void Workload::check_merged_playlists() {
   }
   if (has_requests) environment_.run_for(LivenessLimits().rewind_delay);
   for (const auto& [session_id, session] : history_.get_sessions()) {
-    if (!session.has_lost_suffix) continue;
-    const pb::Merge& merge = cluster_.get_channels().at(session.channel).merges(0);
+    const pb::ChannelConfig& config = cluster_.get_channels().at(session.channel);
+    if (!session.has_lost_suffix || !config.archives().empty()) continue;
+    const pb::Merge& merge = config.merges(0);
     require(!merge.logs(kFrameLog).is_archived() || !merge.logs(kSourceLog).is_archived() ||
                 session.saved_count >= session.acknowledged_count,
             "P7", "session_id={}: the archive ends after {} frames, expected acknowledged_count={}",

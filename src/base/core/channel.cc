@@ -62,6 +62,14 @@ std::string format_rendition_name(std::string_view name, std::uint32_t generatio
   return generation == 0 ? std::string(name) : fmt::format("{}.{}", name, generation + 1);
 }
 
+std::vector<NodeId> list_assigned_nodes(const pb::Membership& membership) {
+  std::vector<NodeId> node_ids = get_members(membership);
+  for (const NodeId& node_id : membership.retiring_replicas()) {
+    if (!contains_node(node_ids, node_id)) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
 std::vector<NodeId> get_members(const pb::Membership& membership) {
   std::vector<NodeId> members(membership.replicas().begin(), membership.replicas().end());
   for (const NodeId& node_id : membership.next_replicas()) {

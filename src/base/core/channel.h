@@ -63,6 +63,8 @@ template <typename Range>
 
 // Returns the union of membership.replicas and membership.next_replicas.
 [[nodiscard]] std::vector<NodeId> get_members(const pb::Membership& membership);
+// The members, and then the retiring replicas.
+[[nodiscard]] std::vector<NodeId> list_assigned_nodes(const pb::Membership& membership);
 [[nodiscard]] bool is_member(const pb::Membership& membership, const NodeId& node_id);
 
 // True if the members that satisfy `predicate` form a quorum.

@@ -17,10 +17,29 @@ const pb::Merge* find_next_merge(const pb::ChannelConfig& config, LogNumber numb
   return nullptr;
 }
 
+ChannelId derive_archive_id(ChannelId channel_id, const pb::Merge& merge) {
+  return channel_id + merge.epoch();
+}
+
 }  // namespace
 
 ChannelId get_merge_archive_id(const pb::ChannelConfig& config, const pb::Merge& merge) {
-  return config.id() + merge.epoch();
+  return derive_archive_id(config.id(), merge);
+}
+
+std::vector<ChannelId> list_archive_ids(const pb::ChannelConfig& config) {
+  std::vector<ChannelId> archive_ids;
+  const auto add_merge_archives = [&](const auto& owner) {
+    for (const pb::Merge& merge : owner.merges()) {
+      archive_ids.push_back(derive_archive_id(owner.id(), merge));
+    }
+  };
+  add_merge_archives(config);
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    archive_ids.emplace_back(archive.id());
+    add_merge_archives(archive);
+  }
+  return archive_ids;
 }
 
 pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
@@ -42,6 +61,9 @@ pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
   membership.set_number(merge.membership_number());
   membership.add_replicas(merge.excluded_replica());
   membership.mutable_replicas()->MergeFrom(merge.survivors());
+  for (const NodeId& node_id : list_assigned_nodes(config.membership())) {
+    if (!is_member(membership, node_id)) membership.add_retiring_replicas(node_id);
+  }
   int number = kFrameLog;
   for (pb::RenditionConfig& rendition : *archive.mutable_renditions()) {
     rendition.clear_handover();

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "core/ids.h"
 #include "core/parts.h"
@@ -15,7 +16,11 @@ namespace vmesh {
 [[nodiscard]] ChannelId get_merge_archive_id(const pb::ChannelConfig& config,
                                              const pb::Merge& merge);
 
-// Its first replica is the excluded one. It has no stream key.
+// Returns the ids that the archives of the recoveries and merges of `config` have, if they exist.
+[[nodiscard]] std::vector<ChannelId> list_archive_ids(const pb::ChannelConfig& config);
+
+// Its first replica is the excluded one. It has no stream key. The other nodes of `config` are
+// retiring replicas, which copy it without a vote.
 [[nodiscard]] pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
                                                             const pb::Merge& merge);
 

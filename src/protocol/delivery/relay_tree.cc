@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "core/channel.h"
+#include "core/merge_archive.h"
 #include "core/digest.h"
 
 namespace vmesh::delivery {
@@ -57,7 +58,10 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
   });
   for (const NodeId& node_id : retiring_ids) {
     if (is_member(config.membership(), node_id)) continue;
-    sources.push_back({.node_id = node_id, .role = Source::Role::kFetchOnly, .is_origin = true});
+    // A holder of a merge's archive serves its playlists once they have ended.
+    sources.push_back({.node_id = node_id,
+                       .role = is_merge_archive(config) ? role : Source::Role::kFetchOnly,
+                       .is_origin = true});
   }
 }
 
@@ -86,6 +90,12 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
                     const pb::NodeInfo& self) {
   Route route;
   route.membership = config.membership();
+  // The archive's replicas may be gone. A quorum of its channel's is one of the archive too, or has
+  // a holder, which confirms only a final live edge.
+  if (const pb::ChannelConfig* owner = directory.find_channel(get_base_name(config.name()));
+      owner != nullptr && is_merge_archive(config)) {
+    *route.membership.mutable_replicas() = owner->membership().replicas();
+  }
   route.relays = select_relays(directory, config, self.cabinet());
   for (const NodeId& node_id : route.relays) {
     if (node_id == self.id()) break;

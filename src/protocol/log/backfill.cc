@@ -218,7 +218,8 @@ bool Backfill::lacks_peer_records() const {
 bool Backfill::is_archive_incomplete(const pb::Membership& membership) const {
   const bool has_silent_survivor =
       std::ranges::any_of(membership.survivors(), [&](const NodeId& peer) {
-        return peer != context_.get_node_id() && !inventories_.contains(peer);
+        return peer != context_.get_node_id() && !inventories_.contains(peer) &&
+               !has_copied_peer(peer);
       });
   return lacks_peer_records() ||
          std::any_of(logs_.begin() + kSourceLog, logs_.end(), [&](const auto& log) {
@@ -240,12 +241,14 @@ void Backfill::update_copied_peers() {
   for (const auto& [peer, inventory] : inventories_) copied_peers_.insert(peer);
 }
 
+bool Backfill::has_archive_space() const {
+  return environment_.disk_share.allows_backfill && environment_.disk_share.archive_copy_bytes > 0;
+}
+
 bool Backfill::is_archive_in_progress(const pb::Membership& membership) const {
-  const DiskShare& share = environment_.disk_share;
-  if (!share.allows_backfill || share.archive_copy_bytes <= 0) return false;
   const bool awaits_inventory =
       (!inventory_deadline_ || context_.get_time() < *inventory_deadline_) &&
-      std::ranges::any_of(membership.retiring_replicas(), [&](const NodeId& peer) {
+      std::ranges::any_of(list_assigned_nodes(membership), [&](const NodeId& peer) {
         return peer != context_.get_node_id() && !inventories_.contains(peer);
       });
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {

@@ -49,9 +49,9 @@ class Backfill {
   // True if a peer holds a retained segment that this replica has not synced, or has not had time
   // to say whether it does.
   [[nodiscard]] bool is_in_progress(const pb::Membership& membership) const;
-  // The same for the archive of a recovery, whose records are copied as well. False while the disk
-  // has no space for a copy.
+  // The same for the copy of an archive, whose records are copied as well.
   [[nodiscard]] bool is_archive_in_progress(const pb::Membership& membership) const;
+  [[nodiscard]] bool has_archive_space() const;
   // True if a peer holds a missing segment of that archive, or a silent survivor may hold one.
   [[nodiscard]] bool is_archive_incomplete(const pb::Membership& membership) const;
   // Records the peers whose copy of that archive this replica holds in full. An archive does not

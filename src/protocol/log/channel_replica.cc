@@ -131,7 +131,7 @@ void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_lease_release()) {
     handle_release(source, number, body.lease_release(), /*is_withdrawal=*/true);
   } else if (message.membership_number() == config_.membership().number()) {
-    if (is_recovery_archive()) return handle_archive_message(source, message);
+    if (is_archive_holder()) return handle_archive_message(source, message);
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (is_active()) delay_tracker_.observe_logs();
@@ -159,7 +159,8 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
     is_idle_ = false;
     if (is_active()) backfill_.handle_former_replica_status(source, body.peer_status());
   }
-  if (!is_member(config_.membership(), source)) return;
+  const bool is_holder_request = body.has_copy_request() && is_merge_archive(config_);
+  if (!is_member(config_.membership(), source) && !is_holder_request) return;
   if (body.has_reconcile_request()) {
     handle_reconcile_request(source, body.reconcile_request());
   } else if (body.has_reconcile_reply() && is_valid(body.reconcile_reply())) {
@@ -204,30 +205,55 @@ void ChannelReplica::advance_archive() {
     logs_[number]->apply_proven_records();
   }
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
-    const auto& holders = config_.membership().retiring_replicas();
-    send_peer_status({holders.begin(), holders.end()});
+    send_peer_status(list_assigned_nodes(config_.membership()));
     backfill_.update_copied_peers();
   }
   if (!lifecycle_.is_former()) backfill_.handle_tick();
 }
 
-bool ChannelReplica::is_backfilling() const {
-  return backfill_.is_in_progress(config_.membership()) || is_backfilling_archive();
+bool ChannelReplica::is_archive_holder() const {
+  return is_recovery_archive() ||
+         (is_merge_archive(config_) && !is_member(config_.membership(), context_.get_node_id()));
 }
 
-bool ChannelReplica::is_backfilling_archive() const {
-  const auto is_in_progress = [&](ChannelId archive_id) {
+const RenditionStore* ChannelReplica::find_ended_archive_store(LogNumber number) const {
+  if (!is_merge_archive(config_) || lifecycle_.is_stopped() || number == kFrameLog ||
+      number >= logs_.size()) {
+    return nullptr;
+  }
+  const RenditionStore& store = logs_[number]->get_store();
+  return store.get_live_edge().broadcast().ended() ? &store : nullptr;
+}
+
+bool ChannelReplica::is_incomplete_copy() const {
+  if (!is_archive_holder()) return false;
+  if (is_recovery_archive()) return backfill_.is_archive_incomplete(config_.membership());
+  // A merge's archive starts at a renamed segment, so a gap proves nothing.
+  const auto has_copied = [&](const NodeId& peer) { return backfill_.has_copied_peer(peer); };
+  const auto has_ended = [&](const auto& log) {
+    return find_ended_archive_store(log->get_id().number) != nullptr;
+  };
+  return !has_copied(config_.membership().replicas(0)) &&
+         (std::ranges::none_of(list_assigned_nodes(config_.membership()), has_copied) ||
+          std::ranges::none_of(logs_, has_ended));
+}
+
+bool ChannelReplica::is_backfilling() const {
+  return backfill_.is_in_progress(config_.membership()) ||
+         is_backfilling_archive(/*waits_for_space=*/false);
+}
+
+bool ChannelReplica::is_backfilling_archive(bool waits_for_space) const {
+  return std::ranges::any_of(list_archive_ids(config_), [&](ChannelId archive_id) {
     const ChannelReplica* archive = find_replica_(archive_id);
     if (archive == nullptr || archive->lifecycle_.is_stopped()) return false;
     const pb::Membership& holders = archive->config_.membership();
-    return archive->is_recovery_archive()
-               ? archive->backfill_.is_archive_in_progress(holders)
-               : archive->is_active() && archive->backfill_.is_in_progress(holders);
-  };
-  return std::ranges::any_of(config_.archives(), is_in_progress, &pb::ArchivedGeneration::id) ||
-         std::ranges::any_of(config_.merges(), [&](const pb::Merge& merge) {
-           return is_in_progress(get_merge_archive_id(config_, merge));
-         });
+    if (!archive->is_archive_holder()) {
+      return archive->is_active() && archive->backfill_.is_in_progress(holders);
+    }
+    return (waits_for_space || archive->backfill_.has_archive_space()) &&
+           archive->backfill_.is_archive_in_progress(holders);
+  });
 }
 
 std::vector<NodeId> ChannelReplica::list_copied_archive_holders() const {
@@ -354,10 +380,11 @@ void ChannelReplica::handle_tick() {
   advance_lifecycle();
   if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
-  if (is_recovery_archive()) return advance_archive();
+  if (is_archive_holder()) return advance_archive();
   if (is_idle_) return;
   if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
-    send_peer_status(get_members(config_.membership()));
+    send_peer_status(is_merge_archive(config_) ? list_assigned_nodes(config_.membership())
+                                               : get_members(config_.membership()));
   }
   if (lifecycle_.is_former()) return;
   if (!is_active()) return request_busy_tick(context_);
@@ -552,13 +579,12 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   } else if (is_active()) {
     status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
     // Unlike readiness and repair, an operator also waits for space or for a silent survivor.
-    const auto is_incomplete = [&](const pb::ArchivedGeneration& generation) {
-      const ChannelReplica* archive = find_replica_(generation.id());
-      return archive != nullptr &&
-             archive->backfill_.is_archive_incomplete(archive->config_.membership());
+    const auto is_incomplete = [&](ChannelId archive_id) {
+      const ChannelReplica* archive = find_replica_(archive_id);
+      return archive != nullptr && archive->is_incomplete_copy();
     };
     status.set_backfilling(is_backfilling() ||
-                           std::ranges::any_of(config_.archives(), is_incomplete));
+                           std::ranges::any_of(list_archive_ids(config_), is_incomplete));
   }
   if (request_token != 0) {
     status.set_cabinet(context_.get_settings().self.cabinet());
@@ -625,8 +651,10 @@ std::deque<SegmentKey> ChannelReplica::list_renamed_segments(const pb::Merge& me
 pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
   lifecycle_.fill_report(report);
+  // This report releases a retiring replica, and with it a copy of each archive.
+  const bool waits_for_space = !config_.membership().retiring_replicas().empty();
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()) &&
-                        !is_backfilling_archive());
+                        !is_backfilling_archive(waits_for_space));
   for (const NodeId& holder : list_copied_archive_holders()) {
     report.add_copied_archive_holders(holder);
   }

@@ -59,6 +59,9 @@ class ChannelReplica {
   [[nodiscard]] bool is_active() const { return environment_.active; }
   // The archive of a recovery has no members. Its holders only copy what another one has.
   [[nodiscard]] bool is_recovery_archive() const { return config_.membership().replicas().empty(); }
+  // Returns the store of log `number` if this replica has the end of that log of a merge's archive.
+  // That live edge is final, so it needs no vote.
+  [[nodiscard]] const RenditionStore* find_ended_archive_store(LogNumber number) const;
   // True from the start of a member until it votes, and has copied the segments that it lacked.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {
@@ -87,7 +90,11 @@ class ChannelReplica {
   // True if this replica, or this node's replica of an archive of the channel, lacks segments that
   // a peer holds.
   [[nodiscard]] bool is_backfilling() const;
-  [[nodiscard]] bool is_backfilling_archive() const;
+  [[nodiscard]] bool is_backfilling_archive(bool waits_for_space) const;
+  // True if this replica only copies an archive: a recovery's, or a merge's without being a member.
+  [[nodiscard]] bool is_archive_holder() const;
+  // True if this holder lacks data that a peer has, or that a silent peer may have.
+  [[nodiscard]] bool is_incomplete_copy() const;
   [[nodiscard]] std::vector<NodeId> list_copied_archive_holders() const;
   void advance_lifecycle();
   [[nodiscard]] bool must_end_session() const;

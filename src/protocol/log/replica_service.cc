@@ -430,7 +430,10 @@ std::optional<SegmentKey> ReplicaService::find_stored_key(SegmentKey lower_bound
 }
 
 const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
-  const RenditionStore* store = find_active_store(log_id);
+  const ChannelReplica* replica = find_replica(log_id.channel_id);
+  if (replica == nullptr) return nullptr;
+  const RenditionStore* store =
+      replica->is_active() ? find_store(log_id) : replica->find_ended_archive_store(log_id.number);
   return store == nullptr ? nullptr : &store->get_live_edge();
 }
 
@@ -450,6 +453,8 @@ void ReplicaService::confirm_live_edge(LogId log_id,
                                        std::function<void(const pb::LiveEdge&)> callback) {
   if (RenditionStore* store = find_active_store(log_id)) {
     store->confirm_live_edge(std::move(callback));
+  } else if (const pb::LiveEdge* final_edge = find_live_edge(log_id)) {
+    callback(*final_edge);
   }
 }
 

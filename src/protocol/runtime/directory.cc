@@ -29,11 +29,12 @@ void add_archive_holders(const pb::ChannelConfig& config, const pb::ArchivedGene
   for (const pb::ArchivedGeneration& later : config.archives()) {
     if (later.generation() > archive.generation()) {
       add_holders(later.membership().retiring_replicas());
+      // That survivor may have the only copy that is left.
+      membership.mutable_survivors()->MergeFrom(later.membership().survivors());
     }
   }
   if (!config.initialized()) return;  // Its replicas may still change.
-  add_holders(get_members(config.membership()));
-  add_holders(config.membership().retiring_replicas());
+  add_holders(list_assigned_nodes(config.membership()));
 }
 
 // Has no members, candidates or stream key, so nothing can write its logs.
