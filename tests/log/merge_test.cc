@@ -758,7 +758,8 @@ TEST_F(MergeTest, ArchiveMovesWithTheReplicasOfItsChannel) {
     start_node(node_id);
     const NodeId removed_id = membership.replicas(0);
     control::increment_membership_number(membership);
-    membership.mutable_next_replicas()->Add(membership.replicas().begin() + 1, membership.replicas().end());
+    membership.mutable_next_replicas()->Add(membership.replicas().begin() + 1,
+                                            membership.replicas().end());
     membership.add_next_replicas(node_id);
     membership.set_joining_process_token(nodes[node_id].core->create_report().process_token());
     publish_config();

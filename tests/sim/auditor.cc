@@ -154,7 +154,8 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
     copies[{record.epoch(), record.index(), payload}].insert(node.get_info().cabinet());
   };
   const pb::ChannelConfig* config = find_channel(log_id.channel_id);
-  const LogId viewer_log_id{config == nullptr ? log_id.channel_id : get_first_id(*config), log_id.number};
+  const LogId viewer_log_id{config == nullptr ? log_id.channel_id : get_first_id(*config),
+                            log_id.number};
   if (record.has_frame()) {
     const pb::FrameState& state = record.state().frames();
     add_copy(frames_[{state.session_id(), state.next_frame_index() - 1}], record.frame().payload());
@@ -172,9 +173,9 @@ void Auditor::observe_durable_entry(NodeHost& node, const std::string& entry) {
 bool Auditor::is_segment_saved(const RenditionKey& key, Sequence sequence,
                                std::string_view body) const {
   // The last chunk ends with the encoder's final state, which identifies the version.
-  return has_two_copies(last_chunks_, {get_first_log_id(key), sequence}, [&](const std::string& payload) {
-    return body.empty() || body.ends_with(payload);
-  });
+  return has_two_copies(
+      last_chunks_, {get_first_log_id(key), sequence},
+      [&](const std::string& payload) { return body.empty() || body.ends_with(payload); });
 }
 
 bool Auditor::is_part_saved(const RenditionKey& key, MediaId part, std::string_view body) const {

@@ -113,7 +113,8 @@ void ChannelLifecycle::recover_channel(Workload& workload, Auditor& auditor) {
     faults_.erase_disk(cluster_.get_node(node_id),
                        random_.draw_duration(0s, random_.draw_element({2s, 20s})));
   }
-  for (const auto& [key, segment] : cluster_.get_node(survivor_id).get_disk().get_image().segments) {
+  for (const auto& [key, segment] :
+       cluster_.get_node(survivor_id).get_disk().get_image().segments) {
     surviving_segments_[key] = {
         .kind = ViewerRequest::Kind::kSegment,
         .channel = config.name(),

@@ -220,8 +220,10 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
       "P8", "first_sequence={} is out of order in the playlist that ends at {}",
       playlist.first_sequence, format_segment(key, next_sequence - 1));
   // A recovered channel continues at a much higher number.
-  const Sequence first_known = rendition.segments.empty() ? playlist.first_sequence : rendition.segments.begin()->first;
-  rendition.next_listed_sequence = std::max(rendition.next_listed_sequence, std::min(first_known, playlist.first_sequence));
+  const Sequence first_known =
+      rendition.segments.empty() ? playlist.first_sequence : rendition.segments.begin()->first;
+  rendition.next_listed_sequence =
+      std::max(rendition.next_listed_sequence, std::min(first_known, playlist.first_sequence));
   // A burst of segments can pass through the window between two reloads.
   for (Sequence& sequence = rendition.next_listed_sequence; sequence < next_sequence; ++sequence) {
     count_listed_frames(key, sequence);

@@ -211,8 +211,8 @@ void Workload::check_source_has_no_gap() const {
   for (const auto& [start, saved] : sequences) {
     pb::ChannelConfig config;
     config.set_generation(start.second);
-    require(get_first_sequence(config) + saved.size() == *saved.rbegin() + 1, "P7", "channel={} has a gap between source names",
-            start.first);
+    require(get_first_sequence(config) + saved.size() == *saved.rbegin() + 1, "P7",
+            "channel={} has a gap between source names", start.first);
   }
 }
 

@@ -4,8 +4,8 @@
 #include <tuple>
 
 #include "core/channel.h"
-#include "core/merge_archive.h"
 #include "core/digest.h"
+#include "core/merge_archive.h"
 
 namespace vmesh::delivery {
 namespace {
