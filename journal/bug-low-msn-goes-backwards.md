@@ -15,5 +15,14 @@ Three tests of the coalescer asserted the playlist cache, and were replaced.
 
 **Cost.** A reload of a listed segment, or one that arrives in the last 100 ms before it, takes a round trip to the replicas. It gets 503 without a quorum. A thread sends up to 10 core requests a second for each awaited target, instead of one in all.
 
+Scenarios ran before and after this fix and [the admitted viewers'](bug-known-admitted-viewer-refused.md), on four cores with up to 55% steal time, so the numbers are only hints:
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `uplink_overload`, rebuffering in four pairs | 0.2, 0.4, 1.0 and 5.4% | 1.6, 1.0, 1.7 and 13.8%. The cause is unknown; barriers share the full uplink |
+| `cpu_quota_surge`, share of time watched in four runs | 28 to 34% | 20 to 30%, with more steal time |
+| `low_latency_surge`, delay p99 in one run | 776 ms | 457 ms |
+| `low_latency_failover`, the same | 374 ms | 226 ms, and three takeovers overloaded a node (P17) |
+
 **Remains.** Behind a caching proxy no fix is possible: `s-maxage=12` lets it repeat the old response, and without that it cannot share reloads.
 After a merge, an old playlist whose end is unproven [answers a reload for one of its entries](bug-merge-leaves-segment-unlisted.md), although the lost replica may have listed more.
