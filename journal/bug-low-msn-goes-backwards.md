@@ -24,5 +24,5 @@ Scenarios ran before and after this fix and [the admitted viewers'](bug-known-ad
 | `low_latency_surge`, delay p99 in one run | 776 ms | 457 ms |
 | `low_latency_failover`, the same | 374 ms | 226 ms, and three takeovers overloaded a node (P17) |
 
-**Remains.** Behind a caching proxy no fix is possible: `s-maxage=12` lets it repeat the old response, and without that it cannot share reloads.
-After a merge, an old playlist whose end is unproven [answers a reload for one of its entries](bug-merge-leaves-segment-unlisted.md), although the lost replica may have listed more.
+**Remains.** [Behind a caching proxy](bug-low-msn-goes-backwards-behind-proxy.md) no fix is possible: `s-maxage=12` lets it repeat the old response, and without that it cannot share reloads.
+After a merge, an old playlist whose end is unproven [answers a reload for one of its entries](bug-merge-leaves-segment-unlisted.md), although [the lost replica may have listed more](bug-low-msn-goes-backwards-after-merge.md). Both have an expected failure.
