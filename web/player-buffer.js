@@ -7,6 +7,7 @@ const FAST_RATE = 1.06;
 const CATCH_UP_RATE = 1.2; // Not one of the rates in a browser's menu.
 const AUTOMATIC_RATES = [0, SLOW_RATE, 1, FAST_RATE, CATCH_UP_RATE]; // Any other is the viewer's.
 const EDGE_MARGIN_S = 0.05;
+const DECODER_LOOKAHEAD_S = 0.5;
 
 // Distances from the live edge in seconds. Except for `empty` and `live`, they apply when a segment
 // or a part arrives. Below `low` and above `high`, the rate changes until the distance is `target`,
@@ -38,6 +39,7 @@ export class BufferControl {
   #video;
   #followsLive;
   #previousTime = 0; // The position when the previous segment or part arrived.
+  #discontinuitySequence = null; // Of the previous segment or part.
 
   constructor(hls, video) {
     this.#hls = hls;
@@ -96,8 +98,19 @@ export class BufferControl {
     return readyState < HAVE_FUTURE_DATA && !seeking && this.getBufferedSeconds() >= target;
   }
 
+  // Media after a discontinuity can overlap the last pictures before it. If its decoder already has
+  // those, Chromium drops all pictures until the next keyframe. A seek flushes the decoder.
+  #flushDecoderAtDiscontinuity({ cc, start }) {
+    const isDiscontinuity = cc > (this.#discontinuitySequence ?? cc);
+    this.#discontinuitySequence = cc;
+    if (isDiscontinuity && Math.abs(start - this.#video.currentTime) < DECODER_LOOKAHEAD_S) {
+      this.#video.currentTime += 0;
+    }
+  }
+
   #handleSegment(fragment) {
     const video = this.#video;
+    this.#flushDecoderAtDiscontinuity(fragment);
     if (video.played.length === 0) return;
     const details = this.#hls.latestLevelDetails;
     const distance = this.getLiveDistance();
