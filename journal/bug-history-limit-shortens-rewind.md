@@ -12,6 +12,6 @@ Stored histories of 0.3.0 have no empty `config`, and read as before.
 
 **Cost.** Every notice carries the history: by calculation, 173 kB for a day at a variable frame rate, or 0.7 Mbit/s for each subscriber. Regular channels are unchanged.
 
-**Remains.** A limit must bound crafted input. About 500 sessions, plus one every 10 s, reach it.
+**Remains.** A limit must bound crafted input. [Many discontinuities](bug-discontinuities-shorten-rewind.md) reach it.
 
 **A wrong first fix.** The limit first rose with the retention, which [exhausted memory](bug-format-changes-exhaust-memory.md).

@@ -131,6 +131,26 @@ TEST_F(RewindPlaylistTest, ListsEveryRetainedSegmentOfIrregularDurations) {
   EXPECT_THAT(format_playlist(), HasSubstr("#EXTINF:1.990,\n500.seg\n#EXTINF:2.010,\n501.seg\n"));
 }
 
+TEST_F(RewindPlaylistTest, ListsEveryRetainedSegmentIfEachFollowsADiscontinuity) {
+  config.set_codec(pb::CODEC_H264);
+  config.set_retention_ms(24 * 3600 * 1000);
+  for (; discontinuity_sequence < 2400; ++discontinuity_sequence) add_segments(1, 1'000'000);
+  EXPECT_EQ(get_first_sequence(), 0);
+}
+
+TEST(SegmentHistoryTest, LongSpansDoNotRaiseTheLimitForShortOnes) {
+  pb::LiveEdge live_edge;
+  pb::SegmentInfo info;
+  for (int index = 0; index < 3000; ++index) {
+    info.set_discontinuity_sequence(index);
+    info.set_duration_us(index == 0 ? 3'600'000'000 : 25'000);
+    info.mutable_media()->set_unix_time_ms(1'800'000'000'000);
+    log::append_to_history(*live_edge.mutable_history(), info);
+    log::trim_history(*live_edge.mutable_history(), 24h);
+    ASSERT_LE(live_edge.ByteSizeLong(), 32 << 10);
+  }
+}
+
 TEST_F(RewindPlaylistTest, EachSessionKeepsItsInitializationSegment) {
   config.set_codec(pb::CODEC_H264);
   for (const char* record : {"a", "a", "b", "b", "b", "a", "a"}) {

@@ -17,10 +17,26 @@ std::int64_t get_duration_us(const pb::HistorySpan& span) {
   return duration_us;
 }
 
-std::size_t get_byte_count(const History& history) {
+// Every notice carries the history. A discontinuity takes up to 30 bytes, a new format 100, and
+// each change of the duration 4. The limits rise with the listed duration, which a publisher cannot
+// raise faster than real time.
+constexpr std::size_t kMinByteLimit = 16 << 10;
+constexpr std::size_t kMaxByteLimit = 256 << 10;
+constexpr std::size_t kSharedBytesPerSecond = 3;
+// Only the span itself can use these, so that hours of regular input admit no burst of short spans.
+constexpr std::size_t kSpanBytesPerSecond = 30;
+
+// `duration_us` is that of all spans.
+bool fits_byte_limit(const History& history, std::int64_t duration_us) {
   std::size_t byte_count = 0;
   for (const pb::HistorySpan& span : history) byte_count += span.ByteSizeLong();
-  return byte_count;
+  if (byte_count <= kMinByteLimit + duration_us / 1'000'000 * kSharedBytesPerSecond) return true;
+  if (byte_count > kMaxByteLimit) return false;
+  for (const pb::HistorySpan& span : history) {
+    byte_count -= std::min<std::size_t>(span.ByteSizeLong(),
+                                        get_duration_us(span) * kSpanBytesPerSecond / 1'000'000);
+  }
+  return byte_count <= kMinByteLimit;
 }
 
 bool has_last_config(const History& history, const pb::MediaConfig& config) {
@@ -81,9 +97,7 @@ void trim_history(History& history, Duration retention, Sequence floor) {
   while (!history.empty()) {
     const std::int64_t first_duration_us = history[0].durations_us(0);
     const std::int64_t excess_us = duration_us - std::min(retention, kMaxHistoryDuration) / 1us;
-    const std::size_t byte_limit =
-        kMinHistoryByteLimit + duration_us / 1'000'000 * kHistoryBytesPerSecond;
-    if (excess_us <= 0 && get_byte_count(history) <= byte_limit) return;
+    if (excess_us <= 0 && fits_byte_limit(history, duration_us)) return;
     const std::int64_t count = std::clamp<std::int64_t>(
         excess_us / std::max<std::int64_t>(first_duration_us, 1), 1, history[0].segment_counts(0));
     duration_us -= count * first_duration_us;

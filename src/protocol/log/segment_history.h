@@ -15,13 +15,8 @@ using History = google::protobuf::RepeatedPtrField<pb::HistorySpan>;
 
 // Bounds the text of a playlist to about 1.2 MB.
 inline constexpr Duration kMaxHistoryDuration = std::chrono::hours(24);
-// Every notice carries the history. A session takes about 30 bytes, a new format 100, and each
-// change of the duration 4. The limit rises with the listed duration, which a publisher cannot
-// raise faster than real time.
-inline constexpr std::size_t kMinHistoryByteLimit = 16 << 10;
-inline constexpr std::size_t kHistoryBytesPerSecond = 3;
 
-// Of LiveEdge.ended, which every notice carries too.
+// Of LiveEdge.ended, which every notice carries.
 inline constexpr int kMaxEndedCount = 32;
 
 // True if `span` has the format of the span before it.
@@ -32,8 +27,8 @@ inline constexpr int kMaxEndedCount = 32;
 // Adds the segment after the last one.
 void append_to_history(History& history, const pb::SegmentInfo& info);
 
-// Removes the segments below `floor`, and the oldest ones beyond `retention` of media or the limits
-// above.
+// Removes the segments below `floor`, and the oldest ones beyond `retention` of media or a limit
+// on the size.
 void trim_history(History& history, Duration retention, Sequence floor = 0);
 
 }  // namespace vmesh::log
