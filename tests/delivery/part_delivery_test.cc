@@ -116,6 +116,28 @@ TEST_F(PartDeliveryTest, NeverServesCorruptPart) {
   EXPECT_EQ(network_.event_counts["digest_mismatch"], 1);
 }
 
+TEST_F(PartDeliveryTest, DelaysReloadOfAShortFinalPartOnlyOffAir) {
+  const auto measure_reload_latency = [&](MediaId part) {
+    const TimedResponse response =
+        network_.wait_for_response(network_.start_part_request(kEdge, Kind::kPlaylist, part));
+    EXPECT_EQ(response.status, 200);
+    return response.latency;
+  };
+  for (const Duration part_duration : {1ms, 333ms}) {
+    const MediaId part(network_.live_edge.next_sequence(), 0);
+    network_.save_segments();
+    network_.live_edge.mutable_window()->rbegin()->mutable_parts(0)->set_duration_us(part_duration /
+                                                                                     1us);
+    network_.commit_live_edge();
+    network_.run_for(100ms);
+    EXPECT_LT(measure_reload_latency(part), 100ms);
+    network_.run_for(1s);
+    const Duration latency = measure_reload_latency(part);
+    EXPECT_EQ(latency >= 100ms, part_duration == 1ms);
+    EXPECT_LT(latency, 400ms);
+  }
+}
+
 TEST_F(PartDeliveryTest, RefusesPartsBeyondTheAdvanceLimit) {
   for (const MediaId part : {MediaId(1, 8), MediaId(3, 0)}) {
     EXPECT_EQ(get_part(part).status, kStatusNotFound);

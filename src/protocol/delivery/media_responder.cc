@@ -27,9 +27,19 @@ constexpr Duration kStopBlockingTimeout = 2s;
 constexpr Duration kSegmentTimeout = 4s;
 // A polling player that gets an empty playlist waits a whole target duration for the next one.
 constexpr Duration kFirstSegmentTimeout = 400ms;
+// Off air, video.js can repeat the reload of the last part, at intervals of that part's duration.
+constexpr Duration kMinOffAirReloadInterval = 100ms;
 constexpr std::string_view kUnconfirmedReason = "no quorum of replicas confirmed the live edge";
 // The Advance Part Limit of HLS.
 constexpr PartIndex kMaxAdvancePartCount = 3s / kPartTarget;
+
+// True if the playlist ends with segment `sequence`, and its last part is very short.
+bool ends_with_short_part(const pb::LiveEdge& live_edge, Sequence sequence) {
+  if (live_edge.window().empty() || !live_edge.open_segment().parts().empty()) return false;
+  const pb::SegmentInfo& last = *live_edge.window().rbegin();
+  return last.sequence() == sequence && !last.parts().empty() &&
+         last.parts().rbegin()->duration_us() < kMinOffAirReloadInterval / 1us;
+}
 
 ViewerResponse create_not_found(const ViewerRequest& request, std::string_view code) {
   return create_error_response(request, kStatusNotFound, code,
@@ -350,6 +360,11 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   if (live_edge->window().empty() && part_counts.open_segment == 0 &&
       context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
+    return std::nullopt;
+  }
+  if (request.sequence && part_index && ends_with_short_part(*live_edge, *request.sequence) &&
+      held.arrival_time > stream.get_advance_time() + kPartTarget &&
+      context_.get_time() - held.arrival_time < kMinOffAirReloadInterval) {
     return std::nullopt;
   }
   if (request.rewind) return decide_rewind(held, stream, config, *live_edge, /*is_ended=*/false);

@@ -59,6 +59,7 @@ class Stream {
   [[nodiscard]] const pb::LiveEdge* find_live_edge() const {
     return live_edge_ ? &*live_edge_ : nullptr;
   }
+  [[nodiscard]] MonotonicTime get_advance_time() const { return advance_time_; }
   // Returns a cached segment or part, or the part of a cached segment. Null on a miss.
   [[nodiscard]] SegmentPointer find_segment(MediaId media_id);
   // Every lower segment is past its retention. It is neither listed nor served from the cache.
