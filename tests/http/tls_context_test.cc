@@ -112,6 +112,13 @@ TEST_F(TlsContextTest, AcceptsARenewalIfBothChainsHaveAnExpiredIssuer) {
   EXPECT_EQ(errors_.pop(), "");
 }
 
+TEST_F(TlsContextTest, KeepsAValidLeafWithAnExpiredIssuerWhileTheRenewalIsNotYetValid) {
+  install_renewal(-2h, -1h);
+  const TlsContext context(options_);
+  install_renewal(1h);
+  EXPECT_THAT(errors_.pop(), HasSubstr("not yet valid"));
+}
+
 TEST_F(TlsContextTest, ExpiryTimeIsTheEarliestOfTheChain) {
   install_renewal(-1h, 1h);
   const TlsContext context(options_);

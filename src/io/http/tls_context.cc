@@ -93,10 +93,8 @@ bool has_validity_started(const X509* certificate) {
   return X509_cmp_current_time(X509_get0_notBefore(certificate)) < 0;
 }
 
-bool is_chain_valid(SSL_CTX* context) {
-  const std::vector<const X509*> certificates = list_certificates(context);
-  return std::ranges::none_of(certificates, has_expired) &&
-         std::ranges::all_of(certificates, has_validity_started);
+bool is_valid(const X509* certificate) {
+  return has_validity_started(certificate) && !has_expired(certificate);
 }
 
 OpenSslPointer<SSL_CTX> load_unexpired_context(const security::CredentialPaths& paths) {
@@ -229,7 +227,9 @@ void TlsContext::reload_files() {
   try {
     const OpenSslPointer<SSL_CTX> context = load_unexpired_context(options_.paths);
     // If the current chain is invalid too, the clock is behind, or clients bypass an intermediate.
-    if (is_chain_valid(ingest_context_.get())) {
+    const std::vector<const X509*> current = list_certificates(ingest_context_.get());
+    if (std::ranges::all_of(current, is_valid) ||
+        (is_valid(current.front()) && !is_valid(SSL_CTX_get0_certificate(context.get())))) {
       check_chain_validity(context.get(), options_.paths.certificate_file);
     }
     replace_contexts(context.get());

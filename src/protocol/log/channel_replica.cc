@@ -226,8 +226,9 @@ const RenditionStore* ChannelReplica::find_ended_archive_store(LogNumber number)
 }
 
 bool ChannelReplica::is_incomplete_copy() const {
-  if (!is_archive_holder()) return false;
   if (is_recovery_archive()) return backfill_.is_archive_incomplete(config_.membership());
+  // A member with a new disk copies nothing until it has reconciled with both of the others.
+  if (!is_archive_holder()) return !lifecycle_.is_intact();
   // A merge's archive starts at a renamed segment, so a gap proves nothing.
   const auto has_copied = [&](const NodeId& peer) { return backfill_.has_copied_peer(peer); };
   const auto has_ended = [&](const auto& log) {
@@ -257,6 +258,12 @@ bool ChannelReplica::is_backfilling_archive(bool waits_for_space) const {
 }
 
 std::vector<NodeId> ChannelReplica::list_copied_archive_holders() const {
+  // A holder may also have the only copy of a merge's archive.
+  const auto is_incomplete_merge_archive = [&](ChannelId archive_id) {
+    const ChannelReplica* archive = find_replica_(archive_id);
+    return archive != nullptr && !archive->is_recovery_archive() && archive->is_incomplete_copy();
+  };
+  if (std::ranges::any_of(list_archive_ids(config_), is_incomplete_merge_archive)) return {};
   std::map<NodeId, bool> is_copied_by_holder;
   for (const pb::ArchivedGeneration& generation : config_.archives()) {
     const ChannelReplica* archive = find_replica_(generation.id());
