@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runbook, "Replace a disk": a node without a listed problem must have a merge's archive again.
+"""Runbook, "Replace a disk": a node with a new disk must get a merge's archive again.
 
 Trigger: `node remove` has retired the two other nodes of the merge. Control: it has not.
 The other replicas are stopped at the end, so that only the new disk can serve the segments.
@@ -9,7 +9,7 @@ import importlib
 import shutil
 import time
 
-from harness import Cluster, run_test
+from harness import Cluster, poll_until, run_test
 
 merge_script = importlib.import_module("remove-drops-merge-archive")
 
@@ -27,6 +27,12 @@ def check_promise(program, root_directory, is_control):
     shutil.rmtree(node["data_directory"])
     cluster.start_process(node)
     time.sleep(15)
+
+    def list_problems():
+        return cluster.run_json_command("channel", "show", "final")["problems"]
+
+    if not poll_until(lambda: not list_problems(), 20):
+        return {"problems": []}, {"problems": list_problems()}
     merge_script.wait_until_healthy(cluster, replica_ids)
     for other in cluster.list_processes("node"):
         if other["id"] != node["id"] and other["id"] in replica_ids + merge_ids:
