@@ -10,7 +10,7 @@ The close of the first connection was unread behind its data, so its session cou
 ## Fix
 
 A session that the node pauses, or whose input is over twice as fast as real time, reports a backlog to the replicas (`BacklogReporter`). A new main publisher waits for it, and the first
-node then reads ahead of the pacer. If it reaches the close, the frames are saved first. If the sender slows to real time, or sends another 16 MiB or 120 s, it is still connected, and is replaced.
+node then reads ahead of the pacer. If it reaches the close, the frames are saved first. If the sender slows to real time, or sends another 16 MiB or 120 s, or [for another 2 s](bug-fast-publisher-delays-replacement.md), it is still connected, and is replaced.
 
 ## Tests
 

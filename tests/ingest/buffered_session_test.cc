@@ -380,6 +380,44 @@ TEST(ClosedSessionTest, ReconnectionReplacesALivePublisherAtThePacersLimit) {
   EXPECT_TRUE(cluster.has_ready(next));
 }
 
+TEST(ClosedSessionTest, ReconnectionReplacesAPublisherAboveTwiceRealTime) {
+  for (const char* node_id : {"d", "y"}) {
+    for (const Duration media_per_step : {200ms, 320ms, 800ms}) {  // 2.5, 4 and 10 times.
+      PublisherCluster cluster;
+      Publisher& old = cluster.connect({"d"});
+      cluster.send_burst(old, 2s);
+      const Publisher& next = cluster.connect({node_id});
+      for (Duration elapsed{}; elapsed < 3s; elapsed += 80ms) {
+        cluster.send_burst(old, media_per_step);
+        cluster.advance_time(80ms);
+      }
+      EXPECT_TRUE(cluster.has_ready(next)) << node_id << " " << media_per_step / 1ms;
+    }
+  }
+}
+
+TEST(ClosedSessionTest, DelayedClaimOfAnOlderConnectionDoesNotFenceANewerOne) {
+  for (const bool is_older_delayed : {false, true}) {
+    PublisherCluster cluster;
+    std::set<NodeId> delayed_nodes = {"d", "y"};
+    cluster.drop_filter = [&](const NodeId& source, const SendMessage& send) {
+      return send.message.log().has_lease_request() && delayed_nodes.contains(source);
+    };
+    const Publisher& older = cluster.connect({"d"});
+    cluster.advance_time(1s);
+    const Publisher& newer = cluster.connect({.node = "y", .session_id = 2});
+    cluster.advance_time(100ms);
+    delayed_nodes.erase(is_older_delayed ? "y" : "d");
+    cluster.advance_time(200ms);
+    delayed_nodes.clear();
+    cluster.advance_time(500ms);
+    cluster.run_event(2s);
+    EXPECT_THAT(cluster.get_last_reply(older).body, HasSubstr("fenced")) << is_older_delayed;
+    EXPECT_FALSE(cluster.is_closed(newer)) << is_older_delayed;
+    EXPECT_EQ(cluster.get_last_reply(newer).type, ingest::kAck) << is_older_delayed;
+  }
+}
+
 TEST(ClosedSessionTest, BacklogOfALostNodeDelaysASuccessorForOneLease) {
   PublisherCluster cluster;
   cluster.send_burst(cluster.connect({"d"}), 60s);

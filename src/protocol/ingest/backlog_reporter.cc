@@ -11,6 +11,8 @@ constexpr Duration kBurstThreshold = 250ms;
 constexpr Duration kBurstTimeout = 1s;
 // Exceeds Linux's default limits of a send buffer (4 MiB) and a receive buffer (6 MiB).
 constexpr std::size_t kMaxReadAheadByteCount = 16 << 20;
+// Exceeds the time in which the pacer admits that many bytes. Later frames were not yet buffered.
+constexpr Duration kReadAheadTimeout = 2s;
 // Exceeds the time in which a successor claims the log once no backlog is reported.
 constexpr Duration kRetryInterval = 3s;
 
@@ -21,7 +23,9 @@ void BacklogReporter::handle_frame(Duration duration, std::size_t byte_count) {
   burst_end_time_ = std::min(std::max(burst_end_time_, now - kBurstThreshold) + duration / 2,
                              now + kBurstTimeout);
   read_ahead_byte_count_ = has_successor_ ? read_ahead_byte_count_ + byte_count : 0;
-  if (read_ahead_byte_count_ > kMaxReadAheadByteCount) handle_pause(/*is_at_limit=*/true);
+  if (read_ahead_byte_count_ > kMaxReadAheadByteCount ||
+      (has_successor_ && now >= read_ahead_start_time_ + kReadAheadTimeout))
+    handle_pause(/*is_at_limit=*/true);
 }
 
 void BacklogReporter::handle_reply(const NodeId& source, const pb::TailReply& reply) {
@@ -48,6 +52,7 @@ void BacklogReporter::report_backlog(ChannelId channel_id, std::uint64_t session
   if (!watcher_) watcher_.emplace(context_, channel_id);
   // A node that cannot hear the replicas cannot save its backlog, and must delay nobody.
   watcher_->poll_backlog(is_writing || watcher_->has_quorum() ? session_id : 0);
+  if (!has_successor_) read_ahead_start_time_ = context_.get_time();
   has_successor_ = watcher_->has_successor();
 }
 

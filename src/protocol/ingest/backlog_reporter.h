@@ -9,7 +9,8 @@ namespace vmesh::ingest {
 // A publisher that sends faster than real time can close while its last frames are still in the
 // socket buffers: its backlog. Replicas then make a new main publisher, the successor, wait. For
 // that time the node reads ahead of the pacer, until it reaches the close, or until the publisher
-// has sent more than such buffers hold, or has slowed to real time.
+// has sent more than such buffers hold, or for longer than reading them takes, or has slowed to
+// real time.
 class BacklogReporter {
  public:
   static constexpr Duration kMaxReadAhead = 120s;  // Of media, beyond Pacer::kMaxLead.
@@ -34,6 +35,7 @@ class BacklogReporter {
   MonotonicTime burst_end_time_ = kDistantPast;
   MonotonicTime retry_time_ = kDistantPast;  // After a publisher has proved to be connected.
   bool has_successor_ = false;
+  MonotonicTime read_ahead_start_time_ = kDistantPast;  // Valid with has_successor_.
   std::size_t read_ahead_byte_count_ = 0;
 };
 

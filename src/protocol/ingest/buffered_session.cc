@@ -34,6 +34,13 @@ bool is_segment_final(const pb::FrameState& state) {
              position.frame_time() * position.audio_sample_rate();
 }
 
+// True if `tail` has an open main session that began after `earlier_tail`.
+bool has_new_main_session(const pb::LogSummary& tail, const pb::LogSummary& earlier_tail) {
+  const pb::FrameState& state = tail.state().frames();
+  return state.open() && log::get_position(tail) > log::get_position(earlier_tail) &&
+         get_main_session_id(state) != get_main_session_id(earlier_tail.state().frames());
+}
+
 Error create_ended_error() {
   return Error("session_closed", "an operator ended the broadcast with `vmesh channel end`");
 }
@@ -360,6 +367,7 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
   }
   main_session_id_ = get_hello().session_id;
   claimed_tail_.reset();
+  start_tail_ = watcher.get_tail();
   pb::SessionClaim claim;
   claim.set_session_id(get_hello().session_id);
   claim.set_attempt(get_hello().attempt + attempt_count_++);
@@ -410,6 +418,9 @@ pb::Record BufferedSession::create_first_record(const log::Grant& grant) {
   if (is_session_open_at_merge(get_config(), grant.tail.epoch(), state)) log_session_.reset();
   if (is_own_session(state)) {
     cause = pb::CAUSE_PUBLISHER_RESUMED;
+  } else if (!claimed_tail_ && has_new_main_session(grant.tail, start_tail_)) {
+    // Its publisher may have connected later. It resumes, and advance_start compares the two.
+    contact_time_ = get_context().get_time();
   } else if (!claimed_tail_ && !log::find_session_end(grant.tail, get_hello().session_id)) {
     cause = pb::CAUSE_PUBLISH;
     log_session_ = {.id = get_hello().session_id};

@@ -87,6 +87,7 @@ class BufferedSession : public Session {
   std::optional<TailWatcher> watcher_;         // Set without a writer, and at the end of the input.
   std::optional<TakeoverPolicy> takeover_;     // Set while the publisher waits.
   std::optional<log::Position> claimed_tail_;  // Of a conditional claim.
+  pb::LogSummary start_tail_;                  // The watched tail at an unconditional claim.
   std::uint64_t attempt_count_ = 0;
   std::uint64_t main_session_id_ = 0;  // The log's at READY. Another one fences a main publisher.
   std::optional<std::uint32_t>
