@@ -1,11 +1,10 @@
-# The player page did not play a broadcast of 3 s until its end
+# The player page does not play a broadcast of 3 s until its end
 
-It was a lead from an earlier test. The page read "Off air", and showed no picture until `channel end` or the next session.
+**Open.** It was a lead from an earlier test. The page reads "Off air", and shows no picture until `channel end` or the next session. `tests/bugs/video/page-ignores-short-broadcast.py` shows it, as an expected failure.
 
 **Cause.** `initialLiveManifestSize: 3` makes hls.js wait for three segments of a live playlist.
 
-**Fix.** Once the playlist has not advanced for 6 s, the page lowers that to 1. At the third segment it still joins again, for the complete variants.
+**Failed attempts.**
 
-**Test.** `test_page_plays_a_broadcast_of_two_segments_before_its_end`, seen failing before the fix.
-
-**Cost.** If the broadcast then continues, its first seconds can play twice.
+- The page lowered that to 1 once the playlist had not advanced for 6 s. That [skipped and repeated pictures](bug-page-repeats-short-broadcast.md), and was undone.
+- It also set the playlist's `startTimeOffset` to 0, and replaced the join at the third segment by the later check of the variants. Playback still began at frame 58, or 107 with parts, and one of three runs later went back by 83 frames.

@@ -222,8 +222,6 @@ function handlePlaylist(_, { details }) {
   }
   isOffAir = Date.now() - details.advancedDateTime > OFF_AIR_TIMEOUT_MS;
   if (isOffAir || !details.live) bufferControl.playRemainder();
-  // hls.js would wait for segments that a short broadcast never gets.
-  if (isOffAir && details.fragments.length > 0) hls.config.initialLiveManifestSize = 1;
   // The variants of a channel's first seconds are incomplete, and playback has not begun.
   initialSegmentCount ??= details.fragments.length;
   if (!details.live) {

@@ -1,6 +1,6 @@
 """The player page around the end of a broadcast, and without Media Source Extensions."""
 
-from support.player import evaluate_video, list_requested_urls, open_player, wait_for_segment
+from support.player import evaluate_video, list_requested_urls, open_player
 from support.video import Publisher, create_frames, create_video_channel, generate_clip
 from support.waiting import wait_until
 
@@ -36,18 +36,6 @@ def test_page_follows_broadcasts_without_an_ended_event(browser, cluster, tmp_pa
     wait_until(browser.find_element("#live").is_displayed, "the button Go live")
     browser.find_element("#live").click()
     browser.wait_for_text("#rendition", ".1000000001")
-    assert browser.list_script_errors() == []
-
-
-def test_page_plays_a_broadcast_of_two_segments_before_its_end(browser, cluster, tmp_path):
-    clip = generate_clip(tmp_path / "clip.mp4", 12, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
-    channel, node, frames = create_video_channel(cluster), cluster.nodes[0], create_frames(clip)
-    Publisher(channel, node, frames[: 3 * FPS], speed=8).run()
-    open_player(browser, node)
-    wait_until(lambda: evaluate_video(browser, "video.currentTime > 2"), "playback")
-    browser.wait_for_text("#status", "Off air")
-    Publisher(channel, node, frames, speed=8, session_id=2).run()
-    wait_for_segment(browser, 4)
     assert browser.list_script_errors() == []
 
 
