@@ -302,6 +302,91 @@ TEST_F(AdminServiceTest, RefusesRecoveryWhileChannelCanContinue) {
   EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
 }
 
+TEST_F(AdminServiceTest, RefusesRecoveryIfReplicasReturnWhileItsPlacementWaits) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  const auto set_failure = [&](bool is_failed) {
+    for (const int index : {0, 1}) {
+      cluster.set_isolated(config.membership().replicas(index), is_failed);
+    }
+  };
+  set_failure(true);
+  cluster.run_for(10s);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).disk_unavailable = true;
+  cluster.run_for(2s);
+  const RequestId request_id =
+      cluster.start_request("c2-controller", {.kind = Kind::kRecoverChannel, .channel = "final"});
+  cluster.run_for(2100ms);
+  set_failure(false);
+  cluster.run_for(600ms);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).disk_unavailable = false;
+  EXPECT_EQ(cluster.wait_for_reply(request_id).body["code"], "channel_has_quorum");
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+}
+
+class MergedChannelTest : public AdminServiceTest {
+ protected:
+  // The first two replicas merge without the third, which drops its logs. No replica is active.
+  void SetUp() override {
+    ASSERT_EQ(cluster.create_channel("final").status, 200);
+    config = cluster.get_stored_config("final");
+    for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).supports_merges = true;
+    set_activation(false);
+    cluster.set_isolated(get_replica_id(2), true);
+    ASSERT_TRUE(wait_for_event("tails_merged"));
+    get_replica(2).lost_channels = {config.id()};
+  }
+
+  [[nodiscard]] const NodeId& get_replica_id(int index) const {
+    return config.membership().replicas(index);
+  }
+  TestCluster::Node& get_replica(int index) { return cluster.get_node(get_replica_id(index)); }
+  bool wait_for_event(const std::string& name) {
+    return cluster.wait_until([&] { return cluster.get_event_count(name) > 0; }, 120s);
+  }
+  void erase_survivor_and_return_excluded_replica() {
+    get_replica(1).lost_channels = {config.id()};
+    cluster.set_isolated(get_replica_id(2), false);
+    cluster.run_for(4s);
+  }
+
+  pb::ChannelConfig config;
+};
+
+TEST_F(MergedChannelTest, RecoveryWaitsUntilTheExcludedReplicaIsIntact) {
+  get_replica(0).activates = true;
+  erase_survivor_and_return_excluded_replica();
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "unavailable");
+  get_replica(2).lost_channels.clear();
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "channel_has_quorum");
+  EXPECT_EQ(cluster.get_event_count("tails_merged"), 1);
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+}
+
+TEST_F(MergedChannelTest, RecoveryDoesNotWaitForAnExcludedReplicaWithAFailedDisk) {
+  get_replica(2).disk_unavailable = true;
+  erase_survivor_and_return_excluded_replica();
+  set_activation(true);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["generation"], 1);
+}
+
+TEST_F(MergedChannelTest, ExcludedReplicaIsNamedAfterAnAbortedReplacement) {
+  for (const int index : {0, 1}) get_replica(index).activates = true;
+  ASSERT_TRUE(wait_for_event("replica_replacement_started"));
+  cluster.set_isolated(get_replica_id(2), false);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_event_count("excluded_replica_returned"), 0);
+  cluster.set_isolated(get_replica_id(1), true);
+  ASSERT_TRUE(wait_for_event("replica_replacement_aborted"));
+  EXPECT_TRUE(wait_for_event("excluded_replica_returned"));
+}
+
+TEST_F(MergedChannelTest, ReplacementOfTheExcludedReplicaEndsTheExclusion) {
+  set_activation(true);
+  ASSERT_TRUE(wait_for_event("replica_replaced"));
+  EXPECT_THAT(cluster.get_stored_config("final").membership().survivors(), testing::IsEmpty());
+}
+
 TEST_F(AdminServiceTest, RefusesRecoveryAtControllerThatIsCutOff) {
   ASSERT_EQ(cluster.create_channel("final").status, 200);
   cluster.set_isolated("c2-controller", true);

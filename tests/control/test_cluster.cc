@@ -9,6 +9,24 @@
 #include "net/peer_authorization.h"
 
 namespace vmesh::control {
+namespace {
+
+void fill_merge_fields(const pb::ChannelConfig& config, const Context& context,
+                       pb::ReplicaReport& report) {
+  const pb::Membership& membership = config.membership();
+  if (membership.sealed()) {
+    report.set_active(false);
+    report.set_sealed_membership_number(membership.number());
+    for (LogNumber number = 0; number < get_log_count(config); ++number) report.add_sealed_logs();
+  } else if (!membership.survivors().empty() &&
+             contains_node(membership.replicas(), context.get_node_id()) &&
+             !contains_node(membership.survivors(), context.get_node_id())) {
+    report.set_active(false);
+    report.set_process_token(context.get_process_token());
+  }
+}
+
+}  // namespace
 
 pb::NodeInfo create_node_info(int cabinet, int number) {
   pb::NodeInfo info;
@@ -197,6 +215,7 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_channel_id(config.id());
       replica->set_intact(!node.lost_channels.contains(config.id()));
       replica->set_active(node.activates && replica->intact());
+      if (node.supports_merges) fill_merge_fields(config, *node.context, *replica);
       replica->set_reconciling(!replica->active());
       replica->set_reconciled_membership_number(config.membership().number());
       replica->set_backfilled(node.backfills);

@@ -30,6 +30,7 @@ class TestCluster {
     std::set<NodeId> contacted_ids;  // The destinations of its messages.
     bool activates = true;
     std::set<ChannelId> lost_channels;  // Its replicas of these are empty and inactive.
+    bool supports_merges = false;       // Its replicas obey a seal and an exclusion.
     bool backfills = true;
     std::vector<NodeId> copied_archive_holders;
     bool uploads = true;

@@ -601,6 +601,23 @@ TEST_F(SurvivorLossTest, SurvivorWithANewDiskNeedsNoSecondMerge) {
   expect_acknowledgements();
 }
 
+TEST_F(SurvivorLossTest, JointPhaseKeepsTheExclusionAndNeedsTheNewMemberForAReconciliation) {
+  pb::Membership& membership = *config.mutable_membership();
+  membership.set_number(membership.number() + 1);
+  for (const char* node_id : {"a", "b", "z"}) membership.add_next_replicas(node_id);
+  publish_config();
+  return_excluded_replica("merge_verified");
+  EXPECT_EQ(run_controller_step(), "none");
+  EXPECT_FALSE(get_status("c").active());
+  isolated_nodes = {"z"};  // It may have voted with replica a under the next membership.
+  start_node("a");
+  advance_time(1s);
+  EXPECT_FALSE(get_status("a").active());
+  isolated_nodes.clear();
+  advance_time(1s);
+  EXPECT_TRUE(get_status("a").active());
+}
+
 TEST_F(SurvivorLossTest, LaterProcessWithANewDiskIsNotIntact) {
   return_excluded_replica("merge_verified");
   readmit_replica();
@@ -610,6 +627,76 @@ TEST_F(SurvivorLossTest, LaterProcessWithANewDiskIsNotIntact) {
   advance_time(1s);
   EXPECT_FALSE(get_status("c").intact());
   EXPECT_EQ(run_controller_step(), "none");
+}
+
+// Replica a lacks 25 acknowledged frames, and survivor b is lost before a has copied them.
+class InterruptedMergeTest : public MergeTest {
+ protected:
+  // Only `holder` receives two further frames.
+  void interrupt_merge(const NodeId& holder) {
+    send_frames(20);
+    isolated_nodes = {"a"};
+    send_frames(25);
+    ASSERT_EQ(describe_last_reply(), "ACK 45");
+    if (!holder.empty()) {
+      isolated_nodes = {"a", holder == "b" ? "c" : "b"};
+      send_frames(2);
+    }
+    for (const char* node_id : {"b", "c", "y"}) nodes[node_id].core.reset();
+    isolated_nodes = {"a"};
+    for (const char* node_id : {"a", "b", "y"}) start_node(node_id);
+    advance_time(1s);
+    merge_tails();
+    nodes["b"].core.reset();
+    isolated_nodes.clear();
+    return_excluded_replica("merge_verified");
+  }
+
+  void expect_every_acknowledged_frame() {
+    EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+    merge_tails();
+    EXPECT_EQ(fetch(ViewerRequest::Kind::kSegment, "source", 1).status, 200);
+    EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.3", 2).body, "40,41,42,43,44,");
+    send_hello("y", create_hello(2, 1));
+    send_frames(3);
+    EXPECT_EQ(describe_last_reply(), "ACK 3");
+  }
+};
+
+TEST_F(InterruptedMergeTest, ExcludedReplicaSuppliesTheMergedTailsAlsoAfterARestart) {
+  interrupt_merge({});
+  start_node("c");
+  advance_time(1s);
+  expect_every_acknowledged_frame();
+}
+
+TEST_F(InterruptedMergeTest, SecondMergeOmitsFramesThatOnlyTheLostSurvivorHeld) {
+  interrupt_merge("b");
+  expect_every_acknowledged_frame();
+}
+
+TEST_F(InterruptedMergeTest, SecondMergeFollowsIfTheLostSurvivorReturnsWithANewDisk) {
+  interrupt_merge("b");
+  nodes["b"].wal_entries.clear();
+  nodes["b"].segments.clear();
+  start_node("b");
+  expect_every_acknowledged_frame();
+}
+
+TEST_F(InterruptedMergeTest, ExcludedReplicaDropsFramesBeyondTheMergedTail) {
+  interrupt_merge("c");
+  expect_every_acknowledged_frame();
+}
+
+TEST_F(InterruptedMergeTest, ExcludedReplicaWithANewDiskCausesNoSecondMerge) {
+  interrupt_merge({});
+  nodes["c"].wal_entries.clear();
+  nodes["c"].segments.clear();
+  start_node("c");
+  advance_time(1s);
+  EXPECT_EQ(run_controller_step(), "excluded_replica_returned");
+  EXPECT_EQ(run_controller_step(), "membership_sealed");
+  EXPECT_TRUE(control::has_inconsistent_tails(config, collect_reports()));
 }
 
 TEST_F(MergeTest, ExcludedReplicaKeepsUnmergedDataUntilExpiryWhileItsNodeVotesAgain) {

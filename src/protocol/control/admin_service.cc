@@ -12,6 +12,7 @@
 #include "control/slot_balance.h"
 #include "control/tail_merge.h"
 #include "core/channel.h"
+#include "core/merges.h"
 #include "core/stream_key.h"
 #include "source/publish_address.h"
 
@@ -409,6 +410,11 @@ std::optional<AdminService::Reply> AdminService::advance_recovery(Operation& ope
       return create_recovery_reply(config);
     }
   }
+  // Replicas may have returned while the placement waited for cabinets or lost a compare-and-swap.
+  if (operation.target && stored->config().initialized() &&
+      stored->config().generation() < operation.target->config().generation()) {
+    operation.target.reset();
+  }
   if (!operation.target) {
     std::optional<Reply> refusal = plan_recovery(operation, *stored);
     if (!operation.target) return refusal;
@@ -471,6 +477,11 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
                                          "replica={} of channel={} neither answers nor is marked "
                                          "down, so it may still hold the channel; try again",
                                          node_id, config.name()))};
+  }
+  if (is_excluded_replica_returning(config, state_.get_reports())) {
+    const LoadModel::Node* node =
+        state_.get_load_model().find_node(get_last_merge(config).excluded_replica());
+    if (node != nullptr && !node->is_removed && !node->disk_unavailable) return std::nullopt;
   }
   // Two intact disks hold every acknowledged frame. The channel's owner merges their tails.
   if (is_majority(&pb::ReplicaReport::intact) &&

@@ -67,7 +67,11 @@ NodeId find_difference(const NodeIds& left, const NodeIds& right) {
 
 RepairStep advance_membership(pb::Membership& membership, std::string_view name,
                               const NodeId& old_member, const NodeId& new_member) {
+  // A replica that a merge excluded stays so until it is replaced, and therefore gives no vote.
+  const NodeIds survivors =
+      contains_node(membership.replicas(), old_member) ? membership.survivors() : NodeIds();
   increment_membership_number(membership);
+  *membership.mutable_survivors() = survivors;
   return {name, fmt::format("old_member={}, new_member={}, membership_number={}", old_member,
                             new_member, membership.number())};
 }

@@ -56,9 +56,27 @@ MediaId get_saved_end(const pb::SealedLog& left, const pb::SealedLog& right) {
                                             : MediaId(0, 0)});
 }
 
+// True if the replica that the last merge excluded is sealed with the logs that it held before.
+// It copies no record until its readmission, which would have taken another membership number.
+bool has_retained_logs(const pb::ChannelConfig& config, const ChannelReports& reports,
+                       const std::vector<NodeId>& survivors) {
+  const pb::Merge& merge = get_last_merge(config);
+  return contains_node(survivors, merge.excluded_replica()) && !is_unverified(merge) &&
+         config.membership().number() == merge.membership_number() + 1 &&
+         reports.get_replica(config.id(), merge.excluded_replica())
+                 .sealed_logs(kFrameLog)
+                 .tail()
+                 .index() != 0;
+}
+
 // Returns nothing if the tails are inconsistent. Sets only the fields that the logs determine.
-std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const pb::ReplicaReport& left,
-                                     const pb::ReplicaReport& right) {
+std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const ChannelReports& reports,
+                                     const std::vector<NodeId>& survivors) {
+  const pb::ReplicaReport& left = reports.get_replica(config.id(), survivors.at(0));
+  const pb::ReplicaReport& right = reports.get_replica(config.id(), survivors.at(1));
+  // Two disks that precede the last merge hold every commit. Its tails may have further records,
+  // which only the lost survivor held.
+  const bool allows_lower_tails = has_retained_logs(config, reports, survivors);
   const pb::Merge& previous = get_last_merge(config);
   const pb::SealedLog& frames =
       select_recent_log(left.sealed_logs(kFrameLog), right.sealed_logs(kFrameLog));
@@ -83,7 +101,8 @@ std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const pb::
     highest_epoch =
         std::max({highest_epoch, left_log.promised_epoch(), right_log.promised_epoch()});
     if (merged.first_renamed_sequence() > merged.next_sequence() ||
-        log::get_position(recent.tail()) < log::get_position(earlier.tail()) ||
+        (!allows_lower_tails &&
+         log::get_position(recent.tail()) < log::get_position(earlier.tail())) ||
         recent.input().index() > frames.tail().index() ||
         recent.input().epoch() > frames.tail().epoch() ||
         (number == kSourceLog && recent.input().index() < frames.base_index())) {
@@ -94,10 +113,13 @@ std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const pb::
   return merge;
 }
 
-std::optional<pb::Merge> merge_tails(const pb::ChannelConfig& config, const ChannelReports& reports,
-                                     const std::vector<NodeId>& survivors) {
-  return merge_tails(config, reports.get_replica(config.id(), survivors.at(0)),
-                     reports.get_replica(config.id(), survivors.at(1)));
+// True if a tail of `merge` is below that of the last merge, which no reconciliation would accept.
+bool has_lower_tail(const pb::ChannelConfig& config, const pb::Merge& merge) {
+  const auto is_at_least = [](const pb::MergedLog& recent, const pb::MergedLog& earlier) {
+    return log::get_position(recent.tail()) >= log::get_position(earlier.tail());
+  };
+  return !config.merges().empty() &&
+         !std::ranges::equal(merge.logs(), get_last_merge(config).logs(), is_at_least);
 }
 
 RepairStep begin_membership(pb::Membership& membership, std::string_view name) {
@@ -111,13 +133,15 @@ std::optional<RepairStep> leave_sealed_phase(pb::ChannelConfig& config,
   pb::Membership& membership = *config.mutable_membership();
   const std::vector<NodeId> survivors = get_sealed_replicas(config, reports);
   if (survivors.size() < kSurvivorCount) return std::nullopt;
+  std::optional<pb::Merge> merge = merge_tails(config, reports, survivors);
+  const bool needs_merge =
+      merge && survivors.size() == kSurvivorCount && has_lower_tail(config, *merge);
   // The third replica has returned in time, so the usual reconciliation succeeds.
-  if (std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
+  if (!needs_merge && std::ranges::all_of(membership.replicas(), [&](const NodeId& node_id) {
         return reports.get_replica(config.id(), node_id).sealed_membership_number() != 0;
       })) {
     return begin_membership(membership, "membership_unsealed");
   }
-  std::optional<pb::Merge> merge = merge_tails(config, reports, survivors);
   if (!merge) return std::nullopt;
   RepairStep step = begin_membership(membership, "tails_merged");
   membership.mutable_survivors()->Add(survivors.begin(), survivors.end());
@@ -190,6 +214,12 @@ std::optional<RepairStep> readmit_replica(pb::ChannelConfig& config,
         std::ranges::none_of(membership.survivors(), is_empty)) {
       return std::nullopt;
     }
+    // Only the lost disk may have held the merged tails. The sealed reports show whether it did.
+    if (std::ranges::none_of(membership.survivors(), is_merged) &&
+        membership.number() == get_last_merge(config).membership_number() &&
+        !std::ranges::all_of(membership.survivors(), is_empty)) {
+      return seal_membership(membership);
+    }
     return begin_membership(membership, "replica_readmitted");
   }
   if (membership.joining_process_token() == report.process_token()) return std::nullopt;
@@ -208,6 +238,18 @@ RepairStep seal_membership(pb::Membership& membership) {
 bool has_inconsistent_tails(const pb::ChannelConfig& config, const ChannelReports& reports) {
   const std::vector<NodeId> survivors = get_sealed_replicas(config, reports);
   return survivors.size() == kSurvivorCount && !merge_tails(config, reports, survivors);
+}
+
+bool is_excluded_replica_returning(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  const auto& survivors = config.membership().survivors();
+  const auto is_intact = [&](const NodeId& id) {
+    return reports.get_replica(config.id(), id).intact();
+  };
+  const pb::ReplicaReport& report =
+      reports.get_replica(config.id(), get_last_merge(config).excluded_replica());
+  // Without a token, `intact` may describe logs that the node is about to drop.
+  return std::ranges::any_of(survivors, is_intact) && report.channel_id() != 0 &&
+         !(report.intact() && report.process_token() != 0);
 }
 
 Duration get_silence_duration(const pb::ChannelConfig& config, const ChannelReports& reports,
@@ -231,6 +273,8 @@ std::optional<RepairStep> update_merge(pb::ChannelConfig& config, const ChannelR
     return reports.get_replica(config.id(), node_id);
   };
   if (!membership.survivors().empty()) {
+    // The joint phase ends first. Until then, joining_process_token names the new member.
+    if (!membership.next_replicas().empty()) return std::nullopt;
     const NodeId& excluded = get_last_merge(config).excluded_replica();
     // Without a token, the report may describe logs that the node is about to drop.
     if (get_report(excluded).process_token() == 0 || is_lost(excluded)) return std::nullopt;

@@ -18,6 +18,11 @@ namespace vmesh::control {
 [[nodiscard]] bool has_inconsistent_tails(const pb::ChannelConfig& config,
                                           const ChannelReports& reports);
 
+// True if a survivor of the last merge is intact, and the excluded replica reports but does not yet
+// count as intact. It will after further steps of update_merge(), unless its disk has failed.
+[[nodiscard]] bool is_excluded_replica_returning(const pb::ChannelConfig& config,
+                                                 const ChannelReports& reports);
+
 // Returns the longest time for which a reconciling replica has had no reply from `node_id`. Unlike
 // a controller's own timer, it continues while no controller runs.
 [[nodiscard]] Duration get_silence_duration(const pb::ChannelConfig& config,
@@ -25,7 +30,7 @@ namespace vmesh::control {
 
 // Seals the membership of a channel that waits for a replica for which `is_lost` holds, merges the
 // tails of a sealed one, records the outcome of a merge, or admits the node of the excluded replica
-// again with empty logs.
+// again.
 [[nodiscard]] std::optional<RepairStep> update_merge(
     pb::ChannelConfig& config, const ChannelReports& reports,
     const std::function<bool(const NodeId&)>& is_lost);

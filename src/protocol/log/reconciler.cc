@@ -17,9 +17,10 @@ using NodeSet = google::protobuf::RepeatedPtrField<std::string>;
 
 // Returns the sets of `membership` whose quorums `node_id` may have been part of.
 std::vector<const NodeSet*> get_own_sets(const pb::Membership& membership, const NodeId& node_id) {
-  if (!membership.survivors().empty()) return {&membership.survivors()};
+  const NodeSet& voters =
+      membership.survivors().empty() ? membership.replicas() : membership.survivors();
   std::vector<const NodeSet*> sets;
-  for (const NodeSet* set : {&membership.replicas(), &membership.next_replicas()}) {
+  for (const NodeSet* set : {&voters, &membership.next_replicas()}) {
     if (contains_node(*set, node_id)) sets.push_back(set);
   }
   return sets;
@@ -108,8 +109,9 @@ std::vector<NodeId> Reconciler::select_sources_after_restart() const {
   const bool unused =
       !config_.initialized() &&
       std::ranges::none_of(replies_, [](const auto& entry) { return entry.second.used; });
-  for (const NodeSet* set : get_own_sets(config_.membership(), self)) {
-    if (!contains_node(*set, self)) return {};
+  const std::vector<const NodeSet*> sets = get_own_sets(config_.membership(), self);
+  if (sets.empty()) return {};  // A merge has excluded this replica.
+  for (const NodeSet* set : sets) {
     int intact_count = intact_ ? 1 : 0;
     for (const NodeId& peer : *set) {
       if (peer == self) continue;

@@ -132,6 +132,16 @@ void ReplicaService::advance_exclusion(ChannelId channel_id) {
   StoredChannel kept = delete_data(channel_id, stored, merge);
   kept.header.emplace().set_excluding_merge_number(
       stored.header.value_or(pb::ChannelHeader()).excluding_merge_number());
+  // Under the merge's own membership, the only survivor with the merged tails may have been lost.
+  // A replica that was not intact, or had stopped after a conflict, has no excluding_merge_number.
+  if (config.membership().number() == merge->membership_number() &&
+      kept.header->excluding_merge_number() == merge->number()) {
+    for (auto& [number, log] : copy_merged_logs(stored, *merge)) {
+      log.segment_sizes = std::move(kept.logs[number].segment_sizes);
+      kept.logs[number] = std::move(log);
+    }
+    write_stored_channel(channel_id, kept);
+  }
   start_replica(config, std::move(kept));
 }
 

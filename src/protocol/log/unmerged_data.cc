@@ -65,6 +65,29 @@ void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
   }
 }
 
+std::map<LogNumber, StoredLog> copy_merged_logs(const StoredChannel& stored,
+                                                const pb::Merge& merge) {
+  std::map<LogNumber, StoredLog> logs;
+  for (const auto& [number, log] : stored.logs) {
+    if (!log.header) return {};
+    const pb::MergedLog& merged = merge.logs(static_cast<int>(number));
+    const pb::LogSummary& base = log.header->base().summary();
+    // Trimmed records cannot be applied again under a new name.
+    const Sequence base_sequence = base.state().checkpoint().next_sequence();
+    if (number != kFrameLog && base_sequence > merged.first_renamed_sequence()) return {};
+    StoredLog& copy = logs[number] = {log.header, log.records};
+    const auto get_tail = [&] {
+      return copy.records.empty() ? get_position(base)
+                                  : get_position(copy.records.rbegin()->second);
+    };
+    const Position merged_tail = get_position(merged.tail());
+    if (get_tail() <= merged_tail) continue;
+    copy.records.erase(copy.records.upper_bound(merged_tail.index), copy.records.end());
+    if (get_tail() != merged_tail) return {};
+  }
+  return logs;
+}
+
 SegmentKey SegmentCopier::get_target_key() const {
   return {{target_id_, keys_.front().log_id.number}, keys_.front().sequence};
 }

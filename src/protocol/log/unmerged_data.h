@@ -3,6 +3,7 @@
 // What a replica that a merge has excluded holds beyond the merged tails.
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "log/wal_replay.h"
@@ -15,6 +16,11 @@ namespace vmesh::log {
 // Sets has_unmerged_commits and the lists of log numbers from the logs of the excluded replica.
 void fill_merge_report(const StoredChannel& stored, const pb::Merge& merge,
                        pb::ReplicaReport& report);
+
+// Returns the excluded replica's logs up to the tails of `merge`, without their segments. Those are
+// the logs of a replica that lags. Returns none if any log may have diverged from the merged one.
+[[nodiscard]] std::map<LogNumber, StoredLog> copy_merged_logs(const StoredChannel& stored,
+                                                              const pb::Merge& merge);
 
 // Copies segment files to another channel id, one at a time. It skips corrupt files, and retries
 // after I/O errors.

@@ -1,0 +1,26 @@
+# `channel recover` discarded acknowledged frames although two disks were intact
+
+Found by a model that tested the operator's commands (`operator/recover-ignores-returned-replica`).
+
+## How it showed
+
+After a merge, one survivor lost its disk, and started together with the excluded replica. A `channel recover` in the next seconds began a new generation, without the 40 frames of the open segment.
+
+## Cause
+
+1. The excluded replica counts as intact only once a controller has named its process. The command counted one intact disk until then.
+2. The command decided once, and then waited for three cabinets. Replicas that returned meanwhile supplied those cabinets, and did not change the decision.
+
+## Fix
+
+The command waits while a survivor is intact and the excluded replica reports, unless that node's disk has failed. It repeats its decision before each attempt to store the new generation.
+
+The first change alone left the script failing.
+
+## Test
+
+`MergedChannelTest.RecoveryWaitsUntilTheExcludedReplicaIsIntact`, `AdminServiceTest.RefusesRecoveryIfReplicasReturnWhileItsPlacementWaits` and the script.
+
+## Cost
+
+The command takes a few seconds longer in that state. It answers 503 if the wait exceeds its timeout.
