@@ -396,6 +396,35 @@ TEST(ClosedSessionTest, ReconnectionReplacesAPublisherAboveTwiceRealTime) {
   }
 }
 
+TEST(ClosedSessionTest, SuccessorStopsWaitingBeforeItsBufferOverflows) {
+  for (const char* node_id : {"d", "y"}) {
+    PublisherCluster cluster;
+    Publisher& closed = cluster.connect({"d"});
+    cluster.send_burst(closed, 60s);
+    const Publisher& next = cluster.connect({node_id});
+    cluster.advance_time(200ms);
+    cluster.send_burst(closed, 20s);
+    cluster.send(closed, ingest::kEnd);
+    cluster.advance_time(5s);
+    ASSERT_FALSE(cluster.has_ready(next));
+    cluster.send(next, ingest::kKeepalive, "buffer_filling");
+    cluster.advance_time(200ms);
+    EXPECT_TRUE(cluster.has_ready(next)) << node_id;
+  }
+}
+
+TEST(ClosedSessionTest, BufferReportAfterReadyAnnouncesNoEnd) {
+  PublisherCluster cluster;
+  const Publisher& live = cluster.connect({"d"});
+  cluster.run_event(1s);
+  cluster.send(live, ingest::kKeepalive, "buffer_filling");
+  cluster.run_event(1s);
+  EXPECT_FALSE(cluster.is_closed(live));
+  const Publisher& next = cluster.connect({"y"});
+  cluster.run_event(200ms);
+  EXPECT_TRUE(cluster.has_ready(next));
+}
+
 TEST(ClosedSessionTest, DelayedClaimOfAnOlderConnectionDoesNotFenceANewerOne) {
   for (const bool is_older_delayed : {false, true}) {
     PublisherCluster cluster;

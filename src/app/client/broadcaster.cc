@@ -97,7 +97,7 @@ class Broadcaster {
   void run_attempt() {
     ++result_.attempt_count;
     next_index_.reset();
-    is_hello_sent_ = is_error_sent_ = is_end_sent_ = false;
+    is_hello_sent_ = is_error_sent_ = is_buffer_reported_ = is_end_sent_ = false;
     const cluster::Process& node = get_node();
     IngestConnection connection(node.get_public_host(),
                                 config_.tls_context ? node.ingest_tls_port : node.ingest_port,
@@ -226,6 +226,10 @@ class Broadcaster {
     if (!is_hello_sent_) {
       connection.send_message(ingest::kHello, create_hello());
       is_hello_sent_ = true;
+    } else if (!next_index_ && !is_buffer_reported_ && config_.is_buffer_filling()) {
+      // The node then stops waiting for the previous session's backlog.
+      connection.send_message(ingest::kKeepalive, "buffer_filling");
+      is_buffer_reported_ = true;
     } else if (!next_index_ || is_end_sent_) {
       return;
     } else if (const auto error = get_input_error();
@@ -330,6 +334,7 @@ class Broadcaster {
   std::optional<std::uint64_t> next_index_;  // Empty before READY.
   bool is_hello_sent_ = false;
   bool is_error_sent_ = false;
+  bool is_buffer_reported_ = false;
   bool is_end_announced_ = false;
   bool is_end_sent_ = false;
 };

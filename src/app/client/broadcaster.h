@@ -44,6 +44,8 @@ struct BroadcastConfig {
   std::function<bool()> is_input_interrupted = [] { return false; };
   // Optional. True once the sender of `input` has disconnected, even if frames remain.
   std::function<bool()> is_sender_gone;
+  // Needs `role`. True if the buffer before `input` will overflow unless it is read soon.
+  std::function<bool()> is_buffer_filling = [] { return false; };
   // Receives "ready", "disconnected" and "ended", each with a description.
   std::function<void(const std::string& event, const std::string& detail)> on_event;
 

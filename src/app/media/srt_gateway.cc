@@ -154,6 +154,9 @@ class Publisher {
       config_.input = &input;
       config_.is_input_interrupted = [this] { return is_interrupted_.load(); };
       config_.is_sender_gone = [this] { return is_caller_gone(); };
+      config_.is_buffer_filling = [this] {
+        return get_buffered_packet_count() > kReceivePacketCount / 2;
+      };
       for (const auto& publisher : earlier_publishers) wait_for_closed_publisher(publisher);
       client::publish_session(config_);
     } catch (const Error& error) {
@@ -221,13 +224,15 @@ class Publisher {
   // After the peer closes, srt_recv fails whenever the next packet of the latency buffer is not yet
   // due. Returns false if the buffer is empty.
   [[nodiscard]] bool wait_for_buffered_packet() const {
-    int packet_count = 0;
-    int size = sizeof(packet_count);
-    if (srt_getsockflag(socket_, SRTO_RCVDATA, &packet_count, &size) != 0 || packet_count == 0) {
-      return false;
-    }
+    if (get_buffered_packet_count() == 0) return false;
     std::this_thread::sleep_for(2ms);
     return true;
+  }
+
+  [[nodiscard]] int get_buffered_packet_count() const {
+    int packet_count = 0;
+    int size = sizeof(packet_count);
+    return srt_getsockflag(socket_, SRTO_RCVDATA, &packet_count, &size) == 0 ? packet_count : 0;
   }
 
   const NodeLink& node_;

@@ -361,7 +361,8 @@ void BufferedSession::advance_start(const TailWatcher& watcher) {
     return abort_session(create_fenced_error());
   // A claim would discard the last frames of the publisher's previous connection.
   awaits_closing_session_ = has_closing_session_(get_channel_id());
-  if (awaits_closing_session_ || (state.open() && watcher.has_backlog())) {
+  if (!is_client_buffer_filling() &&
+      (awaits_closing_session_ || (state.open() && watcher.has_backlog()))) {
     contact_time_ = get_context().get_time();
     return;
   }

@@ -38,6 +38,8 @@ void Session::handle_client_message(IngestMessage message) {
                 (hello_.role != Role::kNone && message.body == kImpliedEndBody))) {
       is_end_implied_ = !message.body.empty();
       phase_ = Phase::kEnded;
+    } else if (message.type == kKeepalive && !message.body.empty() && hello_.role != Role::kNone) {
+      is_client_buffer_filling_ = true;  // In any phase, since it may have crossed READY.
     } else if (is_streaming && message.type == kKeepalive && hello_.role != Role::kNone) {
       is_end_announced_ = true;
     } else if (is_streaming && message.type == kError) {

@@ -53,6 +53,8 @@ class Session : public FrameLogOwner {
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
   // True once the client has announced that only frames which it has buffered precede its END.
   [[nodiscard]] bool is_end_announced() const { return is_end_announced_; }
+  // True once the client has reported that it would lose frames in a longer wait for READY.
+  [[nodiscard]] bool is_client_buffer_filling() const { return is_client_buffer_filling_; }
 
   void send_ready(std::uint64_t next_frame_index);
   void acknowledge_frames(std::uint64_t next_frame_index);
@@ -104,6 +106,7 @@ class Session : public FrameLogOwner {
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
   bool is_revoked_ = false;
   bool is_end_announced_ = false;
+  bool is_client_buffer_filling_ = false;
   bool is_end_implied_ = false;  // END had kImpliedEndBody.
   std::optional<Pacer> pacer_;
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
