@@ -123,10 +123,13 @@ One entry per design decision: the problem, each option with its figures, and wh
 One entry per bug: who found it, its cause, the fix and its test. The [known issues](../README.md#known-issues) are those that remain.
 
 - [An abandoned `HELLO` fenced a live publisher](bug-abandoned-srt-caller-fences-publisher.md)
+- [After a merge and an aborted replacement, a channel with two intact disks did not resume](bug-aborted-replacement-after-merge-stalls.md)
+- [`cluster accept-store` ended a new cluster's wait at one controller only](bug-accept-store-affects-one-controller.md)
 - [`channel show` listed no problem while a recovery's archive was only partly copied](bug-archive-copy-reported-complete.md)
 - [The copy of a recovery's archive stalled the next broadcast](bug-archive-copy-stalls-broadcast.md)
 - [archive_retention kept only the last playlist](bug-archive-retention-keeps-only-window.md)
 - [A change of audio format at a splice cut the next GOP](bug-audio-change-splits-gop.md)
+- [A change of audio format at a splice without a timestamp jump cut the next GOP](bug-audio-change-without-jump-splits-gop.md)
 - [Audio drift made a backup look like another encoder](bug-audio-drift-defeats-backup.md)
 - [Audio that ended before the video left a hole](bug-audio-hole-at-session-end.md)
 - [After a pause of MPEG-TS audio, old sound played seconds late](bug-audio-pause-replays-late-packets.md)
@@ -142,17 +145,20 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Replicas stayed in one cabinet after a node's move](bug-changed-cabinet-keeps-replicas.md)
 - [channel list called a stalled channel live](bug-channel-list-never-stalled.md)
 - [`node --check` called an expired HTTPS certificate valid](bug-check-accepts-expired-certificate.md)
-- [`node --check` accepts an HTTPS chain whose intermediate certificate has expired](bug-check-accepts-expired-intermediate.md)
+- [`node --check` accepted an HTTPS chain whose intermediate certificate had expired](bug-check-accepts-expired-intermediate.md)
 - [`node --check` accepted settings with which the node could not start](bug-check-accepts-unusable-settings.md)
 - [With one of three cabinets cut off, commands chose its controller](bug-cli-selects-isolated-controller.md)
 - [One node's wrong clock shifted the dates of later broadcasts](bug-clock-step-shifts-dates.md)
-- [An SRT caller that is gone still replaces a later publisher when its node returns](bug-closed-srt-caller-fences-after-outage.md)
+- [An SRT caller that was gone replaced a later publisher when its node returned](bug-closed-srt-caller-fences-after-outage.md)
 - [GET /v1/cluster needed etcd after a restart](bug-cluster-status-needs-etcd.md)
 - [A valid playlist request got another viewer's 400](bug-coalescer-key-collision.md)
 - [A confirmed change was lost with etcd in a power loss](bug-confirmed-change-lost-with-etcd.md)
 - [A continued session replaced acknowledged audio with silence](bug-continued-session-loses-audio.md)
 - [A continued session misordered B-frames in transcoded renditions](bug-continued-session-misorders-pictures.md)
+- [A continued session has a `source` segment that starts inside a GOP](bug-continued-session-splits-gop.md)
 - [A restart of all controllers delayed a merge](bug-controller-restart-delays-merge.md)
+- [A packet that ended the worker for good gave black pictures](bug-cpu-limit-gives-black-pictures.md)
+- [Large scenarios miss their limits on a short or saturated CPU](bug-cpu-overload-scenarios-miss-limits.md)
 - [`channel create` printed the URLs of a drained or dead node](bug-create-prints-unusable-node.md)
 - [One lost transport packet stopped Chromium in every rendition](bug-damaged-aac-frame-stops-players.md)
 - [Without etcd, the dashboard waited for a silent controller](bug-dashboard-waits-for-silent-controller.md)
@@ -160,14 +166,20 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [The decoder crash test raced the end of the other channels](bug-decoder-crash-test-races-other-channels.md)
 - [`channel delete` failed if two of three cabinets had full disks](bug-delete-fails-with-full-disks.md)
 - [A deleted channel's ended playlist replaced the live one](bug-deleted-playlist-returns.md)
+- [A direct restore in pages adds the channels of a cluster on other hosts](bug-direct-restore-accepts-foreign-channels.md)
+- [Frequent discontinuities drop retained segments from rewind](bug-discontinuities-shorten-rewind.md)
 - [A drain cancelled a running removal](bug-drain-cancels-removal.md)
 - [Two stopping cabinets redirected a viewer in a loop](bug-drain-redirect-loop.md)
 - [`node drain` believed a controller that heard nobody](bug-drain-returns-early.md)
 - [A drained node accepted an SRT caller, and closed it without a reason](bug-drained-node-accepts-srt-caller.md)
+- [A frame that the sender dropped cost later, intact pictures](bug-dropped-frame-discards-intact-pictures.md)
 - [An early backup turned a 4 s outage into 10 s of lost frames](bug-early-backup-loses-frames.md)
 - [Start codes inside a length-prefixed unit gave a black broadcast](bug-embedded-start-codes-black.md)
+- [An empty archive was reported as being copied while its survivor was down](bug-empty-archive-reported-backfilling.md)
+- [A cluster that has never had a channel accepts another cluster's backup](bug-empty-cluster-accepts-foreign-backup.md)
 - [A node with an empty disk accepted a revoked id](bug-empty-node-accepts-revoked-id.md)
 - [One node with a new disk verified an emptied etcd](bug-empty-node-verifies-empty-etcd.md)
+- [After the ingest node's loss, `channel end` kept the next publisher out for 10 s](bug-end-after-node-loss-refuses-publisher.md)
 - [`last_end` was `broadcaster_ended` after a killed encoder](bug-end-cause-after-encoder-kill.md)
 - [`last_end` blamed the broadcaster for a lost quorum](bug-end-cause-after-quorum-loss.md)
 - [`last_end` blamed the broadcaster for `rotate-key`](bug-end-cause-after-rotation.md)
@@ -179,6 +191,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Re-creation and recovery reused playlist URLs](bug-ended-playlist-reopens.md)
 - [A reload lost `EXT-X-ENDLIST` again](bug-endlist-disappears.md)
 - [Three erased cabinets passed as a new cluster](bug-erased-cabinets-pass-as-new-cluster.md)
+- [etcd keeps a revoked controller's open connections](bug-etcd-keeps-revoked-connection.md)
 - [etcd's NOSPACE alarm was not reported](bug-etcd-nospace-unreported.md)
 - [An idempotency key did not survive a rebuild of etcd](bug-etcd-rebuild-loses-idempotency.md)
 - [A clock that was behind kept controllers out of etcd](bug-etcd-rejects-certificate-when-clock-is-behind.md)
@@ -186,10 +199,13 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [An excluded replica deleted the last copy of listed segments](bug-excluded-replica-deletes-last-copy.md)
 - [Segments stayed on disk after a brief I/O error](bug-failed-deletion-never-retried.md)
 - [A replica with a full disk acquired an off-air frame log 40 times a second](bug-failed-disk-lease-churn.md)
+- [A connected publisher above twice real time delayed its replacement](bug-fast-publisher-delays-replacement.md)
 - [Another cluster's backup, or a refused one, added entries](bug-foreign-backup-adds-entries.md)
 - [Another cluster's data directory overwrote channels](bug-foreign-directory-overwrites-cluster.md)
 - [A session that the replicas had forgotten began again at frame 0](bug-forgotten-session-restarts.md)
+- [One publisher's format changes exhausted the replicas' memory](bug-format-changes-exhaust-memory.md)
 - [A controller on a former etcd was never fenced](bug-former-etcd-never-fenced.md)
+- [A certificate that was not yet valid replaced a working one with an expired cross-signed issuer](bug-future-leaf-replaces-cross-signed-chain.md)
 - [A large gzip playlist got status 200 and no body](bug-gzip-rewind-wrong-offset.md)
 - [A held preload hint got 503 after `channel end`](bug-held-hint-503-after-end.md)
 - [A `HELLO` of exactly 4,096 bytes was refused](bug-hello-at-limit-refused.md)
@@ -199,16 +215,21 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A hung disk was never reported or replaced](bug-hung-disk-undetected.md)
 - [Idle backups stalled another channel](bug-idle-backups-stall-channels.md)
 - [With a low descriptor limit, idle connections stalled a channel](bug-idle-connections-exhaust-descriptors.md)
+- [A merge of intact disks can list frames under both names](bug-intact-merge-lists-frames-twice.md)
 - [A replay of an intra refresh committed corrupt pictures](bug-intra-refresh-replay-corrupts.md)
+- [Two isolated replicas accepted a deleted channel's key](bug-isolated-replicas-accept-deleted-key.md)
 - [Two isolated replicas accepted a rotated key](bug-isolated-replicas-accept-rotated-key.md)
+- [Two isolated replicas continue a recovered channel](bug-isolated-replicas-outlive-recovery.md)
+- [Intermittent jitter that began in a surge withdrew renditions](bug-jitter-in-surge-sheds-renditions.md)
 - [Off air, a join offered a variant without segments](bug-join-offers-empty-variant.md)
 - [A join during a live broadcast led to an ended one](bug-join-offers-ended-broadcast.md)
 - [Joins at the start of a later broadcast got only the lowest rendition](bug-join-offers-lowest-only.md)
 - [A timestamp jump at a recovery point lost pictures of an intact bitstream](bug-jump-at-recovery-point-loses-pictures.md)
 - [Refused connections kept a broadcaster out](bug-junk-connections-block-ingest.md)
 - [RTMP clients without a key froze a node](bug-keyless-amf3-freezes-node.md)
-- [A killed SRT encoder with a latency of 5.5 s or more is reported as `broadcaster_ended`](bug-killed-srt-encoder-counts-as-ended.md)
-- [A saturated node refuses an admitted viewer's new connection](bug-known-admitted-viewer-refused.md)
+- [Without Landlock, the death of the gateway's launcher blocked SRT](bug-killed-launcher-blocks-srt.md)
+- [A killed SRT encoder with a latency of 5.5 s or more was reported as `broadcaster_ended`](bug-killed-srt-encoder-counts-as-ended.md)
+- [A saturated node refused an admitted viewer's new connection](bug-known-admitted-viewer-refused.md)
 - [A clock step at a primary erased rewind](bug-known-clock-step-erases-rewind.md)
 - [A cluster on a saturated core almost stops](bug-known-cpu-saturation.md)
 - [Past a node's CPU, HTTPS joins time out instead of being refused](bug-known-https-join-timeouts.md)
@@ -219,25 +240,30 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A merge with a rolled-back disk dropped acknowledged frames](bug-known-rolled-back-merge.md)
 - [Simulator seeds moved a lease under a CPU quota, or recovered late](bug-known-simulator-seeds.md)
 - [A surge on slow uplinks stalls another channel](bug-known-slow-uplink-surge.md)
-- [Takeovers can be uneven, and can overload their node](bug-known-uneven-takeovers.md)
-- [A reload for a part that the viewer has seen still goes backwards at a lagging node](bug-lagging-node-reload-goes-backwards.md)
+- [Takeovers were uneven, and can overload their node](bug-known-uneven-takeovers.md)
+- [A reload for a part that the viewer had seen went backwards at a lagging node](bug-lagging-node-reload-goes-backwards.md)
 - [Piped fragmented MP4 lost a third of its audio](bug-late-audio-becomes-silence.md)
 - [With a late backup, transcoded renditions omitted a session's last pictures](bug-late-backup-drops-last-pictures.md)
 - [A late backup lost frames when the main publisher disconnected](bug-late-backup-loses-frames.md)
 - [The switch to a late backup split a GOP, and removed source from joins](bug-late-backup-unlists-source.md)
 - [A late cookie request delayed a peer handshake](bug-late-cookie-request-delays-handshake.md)
+- [An intact node that started late did not protect its channels](bug-late-node-passes-as-new-cluster.md)
 - [Concurrent drains passed the cabinet guard](bug-lifecycle-guard-race.md)
 - [Live fragmented MP4 lost audio if its tracks had fragments of different lengths](bug-long-audio-fragments-become-silence.md)
-- [After an audio pause of over 10 s in MPEG-TS, audio from before the pause is still played at its end](bug-long-audio-pause-replays-late-packets.md)
+- [After an audio pause of over 10 s in MPEG-TS, audio from before the pause was played at its end](bug-long-audio-pause-replays-late-packets.md)
 - [A looped open-GOP excerpt lost pictures at each repetition](bug-loop-open-gop-freezes.md)
 - [A handover to a lossy backup dropped audio](bug-lossy-backup-drops-audio.md)
 - [One lossy cabinet disabled repair everywhere](bug-lossy-cabinet-disables-repair.md)
 - [An intact backup did not replace an SRT publisher that lost pictures](bug-lossy-srt-publisher-keeps-log.md)
 - [Parts' durations are wrong at 2 fps and below](bug-low-frame-rate-part-durations.md)
+- [At 2 to 5 fps with B-frames, regular GOPs unlisted the source](bug-low-frame-rate-unlists-source.md)
+- [After a merge, a reload with a low `_HLS_msn` goes backwards](bug-low-msn-goes-backwards-after-merge.md)
+- [Behind a caching proxy, a reload with a low `_HLS_msn` goes backwards](bug-low-msn-goes-backwards-behind-proxy.md)
 - [A reload with a low `_HLS_msn` can go backwards](bug-low-msn-goes-backwards.md)
 - [A reconnecting main publisher discarded a late backup's frames](bug-main-reconnect-defeats-late-backup.md)
 - [Matroska with field pictures and B-frames gave misordered pictures](bug-matroska-field-pictures-misordered.md)
 - [Two parsers of untrusted input were unconfined](bug-media-processes-unconfined.md)
+- [Memory rose in the soak, and on a saturated disk](bug-memory-grows-on-slow-disk.md)
 - [After a merge of two intact disks, the old playlist stayed at 503 if the third disk was replaced](bug-merge-blocks-retained-playlists.md)
 - [After a merge, a channel lacked its third copy for the retention period](bug-merge-delays-third-copy.md)
 - [A merge off air emptied rewind if nobody ran `channel end`](bug-merge-empties-rewind-without-end.md)
@@ -248,23 +274,31 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Each new decoder lost a picture if the SPS had no reorder depth](bug-missing-reorder-depth-loses-pictures.md)
 - [A moved replica acknowledged nothing, even when the other replica of its cabinet was dead](bug-moved-replica-stalls-channel.md)
 - [A jump at a configuration change moved a channel's dates by a day](bug-native-jump-shifts-dates.md)
+- [A controller with a new disk emptied etcd's revocation list](bug-new-controller-disk-clears-etcd-revocations.md)
+- [A merge's node with a new disk never copies the archive once another of its nodes is removed](bug-new-disk-never-copies-merge-archive.md)
 - [A late backup that had just connected repeated media](bug-new-late-backup-repeats.md)
 - [Each retried session got a new 120 s burst](bug-new-session-bypasses-pacing.md)
 - [Commands accepted a node's certificate as a controller's](bug-node-certificate-accepted-as-controller.md)
 - [A dead disk was never replaced while its channels were off air](bug-off-air-failed-disk-undetected.md)
 - [A channel whose replicas lacked space stayed refused](bug-off-air-replica-without-space-never-moves.md)
 - [Four old eras fenced the only etcd](bug-old-eras-fence-etcd.md)
-- [An open GOP after a step of 2 in `frame_num` shows corrupt pictures](bug-one-missing-reference-corrupts-open-gop.md)
+- [After the wait for a backlog, an older connection fenced a newer one](bug-older-successor-fences-newer.md)
+- [An open GOP after one missing reference picture showed corrupt pictures](bug-one-missing-reference-corrupts-open-gop.md)
 - [A splice of regular open GOPs gives corrupt pictures in every rendition](bug-open-gop-splice-corrupts-pictures.md)
+- [A splice with a new audio format splits the GOP if its timestamps overlap](bug-overlapping-splice-splits-gop.md)
 - [A paused publisher was closed for silence](bug-paced-rtmp-outage-disconnect.md)
 - [The page's rewind button moved, and native errors named the wrong cause](bug-page-controls-and-native-errors.md)
+- [The player page does not play a broadcast of 3 s until its end](bug-page-ignores-short-broadcast.md)
+- [The page skipped the start of a short broadcast, and replayed it later](bug-page-repeats-short-broadcast.md)
 - [A paused page resumed in the next broadcast](bug-page-resumes-in-next-broadcast.md)
+- [With parts, the page skipped the first segment after a pause of the broadcast](bug-page-skips-segment-after-off-air.md)
 - [The page stayed on "Ended", and missed the next broadcast](bug-page-stays-ended.md)
 - [The page threw an exception for each open part](bug-page-throws-for-open-parts.md)
 - [One client's parallel fetches of listed segments get 503 on an idle cluster](bug-parallel-fetches-503.md)
 - [With parts, decoding times went backwards between segments](bug-parts-overlap-decoding-times.md)
+- [With parts, 2 fps video repeats pictures](bug-parts-repeat-picture-at-2-fps.md)
 - [With parts, 5 fps video repeated a picture in every segment](bug-parts-repeat-pictures.md)
-- [After one saturation, a delay that is otherwise harmless keeps a rendition paused and broadcasts refused](bug-pause-outlasts-saturation.md)
+- [After one saturation, a delay that is otherwise harmless kept a rendition paused and broadcasts refused](bug-pause-outlasts-saturation.md)
 - [After one node's 8 s outage, a rendition stayed paused while that node was idle](bug-paused-beside-idle-node.md)
 - [A rendition that was paused at the end of a session stayed out of joins](bug-paused-rendition-absent-off-air.md)
 - [Timestamp jitter paused a rendition, which never resumed](bug-paused-rendition-never-resumes.md)
@@ -279,13 +313,17 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [vmesh publish overran --duration with a fast pipe](bug-publish-overruns-duration.md)
 - [vmesh publish did not read its pipe while it reconnected](bug-publish-pipe-not-buffered.md)
 - [`vmesh publish --input <(COMMAND)` said that its input did not exist](bug-publish-process-substitution-fails.md)
+- [`vmesh publish` refused a playlist file with a false reason](bug-publish-refuses-playlist-files.md)
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
 - [An immediate reconnection lost the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
+- [A rebuilt cluster's etcd kept the earlier cluster's revocations](bug-rebuilt-cluster-keeps-etcd-revocations.md)
 - [A rebuilt etcd revived a deleted channel while its witnesses were off](bug-rebuilt-etcd-revives-deleted-channel.md)
-- [A reconnection to another node drops a closed session's buffered frames](bug-reconnect-elsewhere-loses-closed-session.md)
-- [A new connection drops the rest of a closed session that the node paces](bug-reconnect-loses-paced-session.md)
+- [A reconnection to another node drops the frames of a node that is cut off](bug-reconnect-elsewhere-loses-closed-session.md)
+- [A new connection dropped the rest of a closed session that the node paced](bug-reconnect-loses-paced-session.md)
 - [`channel recover` lost a listed segment that the survivor had synced in its log](bug-recover-drops-listed-segment.md)
+- [`channel recover` discarded acknowledged frames although two disks were intact](bug-recover-ignores-returned-replica.md)
+- [After `channel recover`, a merge's archive kept one copy](bug-recover-omits-merge-archive.md)
 - [After `channel recover` on air, listed parts of the unfinished segment answered 503](bug-recover-open-parts-503.md)
 - [After `channel recover`, listed parts answered 503](bug-recover-parts-503.md)
 - [Recovery was refused without end after accept-store](bug-recover-refused-after-accept-store.md)
@@ -294,14 +332,19 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [After `channel recover`, retained segments kept one copy, and "Replace a disk" lost them](bug-recovered-segments-keep-one-copy.md)
 - [`channel recover` deleted a merge's archive](bug-recovery-deletes-merge-archive.md)
 - [A replica that missed a deletion and a re-creation kept the deleted segments](bug-recreation-keeps-deleted-segments.md)
+- [`cluster restore` applied part of a backup that it refused](bug-refused-backup-is-partly-applied.md)
 - [A node deleted files before it refused a later format](bug-refused-format-changes-files.md)
 - [A refused SRT caller took the channel off air](bug-refused-srt-caller-fences.md)
 - [Regular 2 s GOPs were cut one frame early](bug-regular-gop-misaligned.md)
 - [`node remove --cabinet` stopped an etcd member that the quorum needed](bug-remove-cabinet-breaks-etcd-quorum.md)
 - [Repair of a dead replica did not finish after a rendition was shed](bug-remove-dead-node-hangs.md)
+- [`node remove` left a merge's archive on the removed nodes](bug-remove-drops-merge-archive.md)
 - [`node remove` succeeded while the node held the only copy of retained segments](bug-remove-drops-recovered-segments.md)
 - [A node with a hung disk could not be removed](bug-remove-hung-disk-never-ends.md)
 - [A removal of all candidates of an off-air rendition never ended](bug-remove-off-air-candidates.md)
+- [`node remove` returned without moving an archive that lacked space](bug-remove-skips-archive-without-space.md)
+- [`node remove` of a recovery's survivor returned before a merge's archive was copied](bug-remove-survivor-outruns-merge-copy.md)
+- [`node remove` of a recovery's survivor timed out](bug-remove-survivor-waits-for-expiry.md)
 - [`node remove` believed a fenced controller](bug-remove-trusts-fenced-controller.md)
 - [A playlist that a merge renamed within a segment stayed at 503](bug-renamed-open-segment-playlist-503.md)
 - [Repair chose the same unusable node each time](bug-repair-retries-unreachable-target.md)
@@ -329,32 +372,42 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [One constant rise of the round trip withdrew renditions](bug-route-change-sheds-renditions.md)
 - [RTMP acknowledged pictures that a takeover had dropped](bug-rtmp-acknowledges-dropped-frames.md)
 - [One RTMP aggregate message froze a node](bug-rtmp-aggregate-freezes-node.md)
+- [RTMP resumes late after an outage of its TCP path](bug-rtmp-resumes-late-after-outage.md)
 - [Slices in separate RTMP messages became separate pictures](bug-rtmp-slice-per-message.md)
 - [A restart cleared the fence of a second etcd](bug-second-etcd-fence-lost.md)
+- [After a second recovery, the first archive counted as copied while its only source was silent](bug-second-recovery-reports-archive-complete.md)
 - [A replica that could not write segment files stayed active](bug-segment-write-failure-undetected.md)
 - [RTMP tags without a slice expired another channel's lease](bug-sei-prefix-freezes-node.md)
+- [With parts, Shaka loses most of a new session's first segment](bug-shaka-skips-segment-after-discontinuity.md)
 - [A rate limit on all links moves leases](bug-shared-rate-limit-moves-leases.md)
 - [Segments shorter than 2 s removed an ended playlist before its retention ended](bug-short-gop-drops-ended-playlist.md)
+- [Peer links sent many times the rate of an uplink with a short queue](bug-short-queue-flood.md)
 - [SIGTERM closes a held blocking reload without a redirect](bug-sigterm-cuts-held-reload.md)
 - [The simulator never ended a broadcast or deleted a channel](bug-simulator-never-ends-broadcasts.md)
-- [`vmesh publish` still misorders B-frames when it continues after an outage of a busy uplink](bug-slow-uplink-outage-misorders-pictures.md)
+- [`vmesh publish` misordered B-frames when it continued after an outage of a busy uplink](bug-slow-uplink-outage-misorders-pictures.md)
 - [A viewer that read slowly was disconnected](bug-slow-viewer-disconnected.md)
 - [B-frames were misordered if only some pictures had timestamps](bug-sparse-timestamps-misorder-bframes.md)
 - [Sparse MPEG-TS timestamps misordered pictures if the SPS had no frame rate](bug-sparse-timestamps-without-frame-rate.md)
 - [Sound drifted behind the picture at each splice](bug-splice-audio-drift.md)
+- [A splice with continuing picture counters gives corrupt pictures](bug-splice-with-continuing-counters.md)
 - [SRT above 21 Mbit/s did not survive a 4 s outage](bug-srt-high-bitrate-outage.md)
 - [The SRT gateway exited under a new publisher](bug-srt-idle-exit-race.md)
 - [An SRT loss ended a session without audio and with a long GOP](bug-srt-loss-long-gop-ends-session.md)
 - [Open-GOP video resumed with corrupt pictures after an SRT loss](bug-srt-loss-open-gop.md)
+- [An SRT reconnection to another node dropped the closed caller's latency buffer](bug-srt-reconnect-elsewhere-loses-buffer.md)
+- [An SRT caller's reconnection lost the previous call's buffered pictures](bug-srt-reconnect-loses-buffer.md)
 - [A connection that closed inside a picture committed it truncated](bug-srt-truncated-picture-defeats-backup.md)
 - [A staggered restart dropped frames from transcoded renditions](bug-staggered-restart-renames-renditions.md)
 - [A node that missed a re-creation answered 404 for listed parts](bug-stale-node-404-for-listed-part.md)
 - [A node that missed a rotation could accept the old key](bug-stale-node-accepts-rotated-key.md)
 - [Stale nodes verified an emptied etcd](bug-stale-nodes-verify-empty-etcd.md)
+- [The test of the page's seek in a stalled browser failed under load](bug-stalled-browser-test-times-out.md)
 - [With a still picture, a backup repeated 4 s](bug-still-picture-backup-repeats.md)
 - [A successor with another x264 changed the initialization segment](bug-successor-with-other-x264.md)
 - [After a merge, the loss of one survivor stalled the channel, although the third replica was back](bug-survivor-loss-after-merge-stalls.md)
+- [A survivor that failed during a merge stalled the channel, and acknowledged frames were lost](bug-survivor-loss-before-copy-stalls.md)
 - [A takeover acknowledged frames that were dropped](bug-takeover-acknowledges-dropped-frames.md)
+- [A takeover overloads its standby](bug-takeover-overloads-standby.md)
 - [A timed-out session's last segment had no audio](bug-timed-out-session-lacks-audio.md)
 - [One burst of timestamps paused a rendition without overload](bug-timestamp-burst-pauses-rendition.md)
 - [One wrong timestamp delayed the video permanently](bug-timestamp-outlier-desynchronizes.md)
@@ -364,7 +417,10 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Unacknowledged frames that outages still cost](bug-unacknowledged-frames-in-outages.md)
 - [Unbounded waits, and wrong assumptions about etcd](bug-unbounded-waits-and-etcd-mismatches.md)
 - [An undetected rollback made all of a controller's writes fail](bug-undetected-etcd-rollback.md)
+- [A segment that was never listed kept a merged playlist at 503](bug-unlisted-segment-blocks-merged-playlist.md)
+- [A client without `awaits_next_frame` misorders B-frames after a timeout](bug-unmarked-group-misorders-pictures.md)
 - [One unreadable segment blocked the backfill of all older ones](bug-unreadable-segment-blocks-backfill.md)
+- [`cluster up` counted removed cabinets](bug-up-counts-removed-cabinets.md)
 - [A local cluster could not restart after an interrupted removal](bug-up-fails-after-interrupted-remove.md)
 - [A local cluster could not restart after a revocation](bug-up-fails-after-revoke.md)
 - [After an upgrade from 0.3.0, the playlists that a merge had ended answered 503](bug-upgrade-blocks-merged-playlists.md)
@@ -373,9 +429,12 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [After an upgrade, `channel delete` still failed with full disks](bug-upgrade-leaves-no-spare-directory.md)
 - [Upgraded nodes deleted segments after 600 s](bug-upgrade-shortens-retention.md)
 - [A node that is down during the upgrade from 0.2.0 stalls its channels until a merge](bug-upgrade-with-node-down-stalls.md)
+- [A native client that vanishes can leave 1 s without audio](bug-vanished-client-leaves-audio-hole.md)
 - [video.js sometimes never started on a low-latency channel](bug-video-js-never-starts.md)
+- [Off air, video.js reloaded a playlist with parts up to 170 times a second](bug-video-js-polls-off-air-channel.md)
 - [Viewers could multiply the work of the protocol thread](bug-viewers-multiply-rewind-playlists.md)
 - [One waiting backup saturated the protocol thread](bug-waiting-backup-freezes-node.md)
+- [A live SRT caller that waited for a backlog lost frames](bug-waiting-srt-caller-loses-frames.md)
 - [`vmesh watch` verified nothing after a `channel end`](bug-watch-after-channel-end.md)
 - [On a starved machine, a watched rendition paused before unwatched ones](bug-watched-rendition-paused.md)
 - [One crash of a worker committed black pictures](bug-worker-crash-commits-black.md)
