@@ -316,6 +316,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [`vmesh publish` refused a playlist file with a false reason](bug-publish-refuses-playlist-files.md)
 - [Piped Matroska, raw H.264 and AVI showed B-frames in decoding order](bug-publish-reorders-bframes.md)
 - [An immediate reconnection lost the closed session's last frames](bug-quick-reconnect-loses-closed-session.md)
+- [A new connection can cost a closed RTMP publisher the data in its send buffer](bug-read-ahead-resets-closed-publisher.md)
 - [A replaced disk looked healthy before its backfill](bug-ready-before-backfill.md)
 - [A rebuilt cluster's etcd kept the earlier cluster's revocations](bug-rebuilt-cluster-keeps-etcd-revocations.md)
 - [A rebuilt etcd revived a deleted channel while its witnesses were off](bug-rebuilt-etcd-revives-deleted-channel.md)
@@ -359,6 +360,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A local restore discarded a healthy etcd](bug-restore-undoes-recent-change.md)
 - [Each resumption restarted the session timeout](bug-resume-extends-silent-session.md)
 - [The protocol thread's CPU time grew with a live channel's retained segments](bug-retained-segments-cost-cpu.md)
+- [An excluded replica that returns during its replacement gets no vote](bug-returned-replica-excluded-in-joint-phase.md)
 - [A node never converged with an etcd that had passed its revision](bug-returning-node-never-converges.md)
 - [A returning node undid a restore, and crashed the others](bug-returning-node-undoes-restore.md)
 - [`credentials revoke` needed etcd after the controllers had restarted](bug-revoke-needs-etcd.md)
@@ -404,6 +406,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [The test of the page's seek in a stalled browser failed under load](bug-stalled-browser-test-times-out.md)
 - [With a still picture, a backup repeated 4 s](bug-still-picture-backup-repeats.md)
 - [A successor with another x264 changed the initialization segment](bug-successor-with-other-x264.md)
+- [A survivor kept copying from the excluded replica after its loss](bug-survivor-copies-from-lost-excluded-replica.md)
 - [After a merge, the loss of one survivor stalled the channel, although the third replica was back](bug-survivor-loss-after-merge-stalls.md)
 - [A survivor that failed during a merge stalled the channel, and acknowledged frames were lost](bug-survivor-loss-before-copy-stalls.md)
 - [A takeover acknowledged frames that were dropped](bug-takeover-acknowledges-dropped-frames.md)

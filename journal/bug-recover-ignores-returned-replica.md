@@ -17,6 +17,9 @@ The command waits while a survivor is intact and the excluded replica reports, u
 
 The first change alone left the script failing.
 
+The first fix was incomplete: a model that tested it saw the script fail in 2 of 28 runs. The second seal clears `survivors`, and a controller with an older report of the excluded replica then counted one intact disk.
+A recovery of a sealed channel now waits until every replica that answers has reported under that seal. `RecoveryOfASealedChannelWaitsForCurrentReports` failed before that.
+
 ## Test
 
 `MergedChannelTest.RecoveryWaitsUntilTheExcludedReplicaIsIntact`, `AdminServiceTest.RefusesRecoveryIfReplicasReturnWhileItsPlacementWaits` and the script.

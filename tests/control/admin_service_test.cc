@@ -324,6 +324,23 @@ TEST_F(AdminServiceTest, RefusesRecoveryIfReplicasReturnWhileItsPlacementWaits) 
   EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
 }
 
+TEST_F(AdminServiceTest, RecoveryOfASealedChannelWaitsForCurrentReports) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  cluster.get_node(config.membership().replicas(0)).supports_merges = true;
+  set_activation(false);
+  cluster.set_isolated(config.membership().replicas(2), true);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_event_count("membership_sealed") > 0; }, 120s));
+  TestCluster::Node& unsealed_node = cluster.get_node(config.membership().replicas(1));
+  unsealed_node.lost_channels = {config.id()};
+  set_activation(true);
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["code"], "unavailable");
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+  unsealed_node.supports_merges = true;
+  EXPECT_EQ(send_request(Kind::kRecoverChannel).body["generation"], 1);
+}
+
 class MergedChannelTest : public AdminServiceTest {
  protected:
   // The first two replicas merge without the third, which drops its logs. No replica is active.

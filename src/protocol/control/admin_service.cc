@@ -495,6 +495,16 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
     operation.sealed_number = membership.number();
     return std::nullopt;
   }
+  // A report from before the seal may not show the disk that the seal counted as intact.
+  const auto has_outdated_report = [&](const NodeId& node_id) {
+    const LoadModel::Node* node = state_.get_load_model().find_node(node_id);
+    return has_answered(node_id) && !get_report(node_id).stopped() && node != nullptr &&
+           !node->is_removed && !node->disk_unavailable &&
+           get_report(node_id).sealed_membership_number() != config.membership().number();
+  };
+  if (config.membership().sealed() && std::ranges::any_of(replicas, has_outdated_report)) {
+    return std::nullopt;
+  }
   operation.sealed_number = 0;
   if (config.archives_size() >= kMaxArchiveCount) {
     return Reply{409, format_error(Error("too_many_recoveries",

@@ -123,7 +123,13 @@ std::vector<NodeId> Reconciler::select_sources_after_restart() const {
     if (2 * intact_count <= set->size() && !unused && !has_intact_archive_source()) return {};
   }
   std::vector<NodeId> sources;
-  for (const auto& [peer, reply] : replies_) sources.push_back(peer);
+  for (const auto& [peer, reply] : replies_) {
+    // No quorum waits for a replica that a merge has excluded, so its copy may never arrive.
+    const auto has_peer = [&peer = peer](const NodeSet* set) { return contains_node(*set, peer); };
+    if (config_.membership().survivors().empty() || std::ranges::any_of(sets, has_peer)) {
+      sources.push_back(peer);
+    }
+  }
   return sources;
 }
 
