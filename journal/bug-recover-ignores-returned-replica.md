@@ -19,6 +19,8 @@ The first change alone left the script failing.
 
 The first fix was incomplete: a model that tested it saw the script fail in 2 of 28 runs. The second seal clears `survivors`, and a controller with an older report of the excluded replica then counted one intact disk.
 A recovery of a sealed channel now waits until every replica that answers has reported under that seal. `RecoveryOfASealedChannelWaitsForCurrentReports` failed before that.
+The script then still failed in 2 of 25 runs. By reading, a seal can end before the next report, so a recovery now also waits 2 s after any change of the membership; `RecoveryWaitsForReportsThatFollowAMembershipChange` failed before that.
+The one further failure whose logs were kept had another cause: a second merge had kept every frame, under `source.3`, which the script did not read. It now reads both names.
 
 ## Test
 

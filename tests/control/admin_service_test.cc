@@ -341,6 +341,26 @@ TEST_F(AdminServiceTest, RecoveryOfASealedChannelWaitsForCurrentReports) {
   EXPECT_EQ(send_request(Kind::kRecoverChannel).body["generation"], 1);
 }
 
+TEST_F(AdminServiceTest, RecoveryWaitsForReportsThatFollowAMembershipChange) {
+  ASSERT_EQ(cluster.create_channel("final").status, 200);
+  const pb::ChannelConfig config = cluster.get_stored_config("final");
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).supports_merges = true;
+  set_activation(false);
+  cluster.set_isolated(config.membership().replicas(2), true);
+  cluster.run_for(10s);
+  const RequestId request_id =
+      cluster.start_request("c2-controller", {.kind = Kind::kRecoverChannel, .channel = "final"});
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_event_count("membership_sealed") > 0; }, 10s));
+  // For a second, the reports understate the intact disks, as older ones can.
+  TestCluster::Node& node = cluster.get_node(config.membership().replicas(1));
+  node.lost_channels = {config.id()};
+  cluster.run_for(1s);
+  node.lost_channels.clear();
+  EXPECT_EQ(cluster.wait_for_reply(request_id).status, 200);
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+}
+
 class MergedChannelTest : public AdminServiceTest {
  protected:
   // The first two replicas merge without the third, which drops its logs. No replica is active.

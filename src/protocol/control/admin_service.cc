@@ -495,6 +495,8 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
     operation.sealed_number = membership.number();
     return std::nullopt;
   }
+  // Another controller may have changed the membership on reports that this one does not have yet.
+  if (state_.get_membership_age(config.name()) < kReplicaQueryDuration) return std::nullopt;
   // A report from before the seal may not show the disk that the seal counted as intact.
   const auto has_outdated_report = [&](const NodeId& node_id) {
     const LoadModel::Node* node = state_.get_load_model().find_node(node_id);

@@ -44,8 +44,10 @@ def check_promise(program, root_directory, is_control):
         return publish_frames(survivor, "final", stream_key, 60) == "accepted"
 
     def count_lost_frames():
-        paths = list_segments(survivor, "final/source.2", "?rewind=1")
-        paths += [f"final/source.2/{number}.seg" for number in (2, 3)]
+        paths = []
+        for name in ("source.2", "source.3"):  # A second merge renames the open segment.
+            paths += list_segments(survivor, f"final/{name}", "?rewind=1")
+            paths += [f"final/{name}/{number}.seg" for number in (2, 3)]
         media = b"".join(fetch_path(survivor, path)[1] for path in paths)
         return sum(payload not in media for payload in payloads)
 
