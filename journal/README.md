@@ -392,6 +392,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Sparse MPEG-TS timestamps misordered pictures if the SPS had no frame rate](bug-sparse-timestamps-without-frame-rate.md)
 - [Sound drifted behind the picture at each splice](bug-splice-audio-drift.md)
 - [A splice with continuing picture counters gives corrupt pictures](bug-splice-with-continuing-counters.md)
+- [An SRT caller with a very large latency buffer cuts its predecessor's end short](bug-srt-caller-drops-latency-buffer.md)
 - [SRT above 21 Mbit/s did not survive a 4 s outage](bug-srt-high-bitrate-outage.md)
 - [The SRT gateway exited under a new publisher](bug-srt-idle-exit-race.md)
 - [An SRT loss ended a session without audio and with a long GOP](bug-srt-loss-long-gop-ends-session.md)

@@ -240,6 +240,20 @@ TEST_F(PeerSecurityTest, AnswersALateCookieRequestOnlyWithTheNewHello) {
   EXPECT_TRUE(server.verify_cookie(datagrams[0], "cookie"));
 }
 
+TEST_F(PeerSecurityTest, AnswersALateServerFlightWithoutRepeatingTheHello) {
+  DtlsSession client(*credentials, DtlsSession::Side::kClient, kMaxHelloSize);
+  DtlsSession server(*credentials, DtlsSession::Side::kServer, kMaxHelloSize);
+  client.continue_handshake({});
+  server.continue_handshake(client.take_datagrams().at(0));
+  std::this_thread::sleep_for(client.get_retransmission_timeout());
+  for (const std::string& records : server.take_datagrams()) client.continue_handshake(records);
+  for (const std::string& records : client.take_datagrams()) {
+    EXPECT_FALSE(DtlsSession::find_hello_sequence(records).has_value());
+    server.continue_handshake(records);
+  }
+  EXPECT_TRUE(server.is_established());
+}
+
 TEST_F(PeerSecurityTest, ResumesDatagramsAfterReceiverRestarts) {
   const auto sender = create_sender("a");
   const auto exchange_datagrams = [&] {

@@ -115,11 +115,11 @@ std::size_t DtlsSession::read_records(std::span<char> buffer) {
 
 // OpenSSL writes each message of a repeated flight separately.
 void DtlsSession::write_records(std::string_view records) {
-  // After a timeout, OpenSSL repeats the first ClientHello before it reads a cookie request. The
-  // server would read only that one.
-  if (find_hello_sequence(records) > 0 && !datagrams_.empty() &&
-      find_hello_sequence(datagrams_.back()) == 0) {
-    datagrams_.pop_back();
+  // After a timeout, OpenSSL repeats its ClientHello before it reads the answer. The server would
+  // read only that, and not the next flight in the same datagram.
+  if (!datagrams_.empty()) {
+    const auto unsent_sequence = find_hello_sequence(datagrams_.back());
+    if (unsent_sequence && unsent_sequence != find_hello_sequence(records)) datagrams_.pop_back();
   }
   if (output_ != nullptr) {
     *output_ += records;
