@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "delivery/chunk_buffer.h"
-#include "delivery/responses.h"
+#include "delivery/relay/chunk_buffer.h"
+#include "delivery/serving/responses.h"
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {

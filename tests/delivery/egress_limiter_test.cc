@@ -1,4 +1,4 @@
-#include "delivery/egress_limiter.h"
+#include "delivery/admission/egress_limiter.h"
 
 #include <gtest/gtest.h>
 

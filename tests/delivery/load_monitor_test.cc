@@ -1,10 +1,10 @@
-#include "delivery/load_monitor.h"
+#include "delivery/admission/load_monitor.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {

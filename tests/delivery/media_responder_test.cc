@@ -2,7 +2,7 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
-#include "delivery/push_message.h"
+#include "delivery/relay/push_message.h"
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {

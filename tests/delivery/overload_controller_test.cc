@@ -1,4 +1,4 @@
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "delivery/responses.h"
+#include "delivery/serving/responses.h"
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {

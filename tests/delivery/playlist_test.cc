@@ -1,4 +1,4 @@
-#include "delivery/playlist.h"
+#include "delivery/serving/playlist.h"
 
 #include <gtest/gtest.h>
 

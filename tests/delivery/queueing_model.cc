@@ -6,7 +6,7 @@
 #include <array>
 #include <numeric>
 
-#include "delivery/playlist.h"
+#include "delivery/serving/playlist.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {

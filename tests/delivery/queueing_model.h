@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 
 namespace vmesh::delivery {
 

@@ -1,4 +1,4 @@
-#include "delivery/relay_tree.h"
+#include "delivery/relay/relay_tree.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {

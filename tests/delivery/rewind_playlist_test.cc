@@ -1,10 +1,10 @@
-#include "delivery/rewind_playlist.h"
+#include "delivery/serving/rewind_playlist.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "delivery/playlist.h"
+#include "delivery/serving/playlist.h"
 #include "log/segment_history.h"
 
 namespace vmesh::delivery {

@@ -1,4 +1,4 @@
-#include "delivery/segment_cache.h"
+#include "delivery/relay/segment_cache.h"
 
 #include <gtest/gtest.h>
 

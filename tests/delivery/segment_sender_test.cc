@@ -1,4 +1,4 @@
-#include "delivery/segment_sender.h"
+#include "delivery/relay/segment_sender.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "delivery/steering.h"
+#include "delivery/serving/steering.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include "core/channel.h"
 #include "core/digest.h"
 #include "core/error.h"
-#include "delivery/messages.h"
+#include "delivery/relay/messages.h"
 
 namespace vmesh::delivery {
 namespace {

@@ -1,4 +1,4 @@
-#include "delivery/upstream.h"
+#include "delivery/relay/upstream.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

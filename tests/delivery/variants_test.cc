@@ -1,4 +1,4 @@
-#include "delivery/variants.h"
+#include "delivery/serving/variants.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "core/cause.h"
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 
 namespace vmesh::node {
 

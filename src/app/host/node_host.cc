@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "core/overloaded.h"
-#include "delivery/overload_controller.h"
+#include "delivery/admission/overload_controller.h"
 #include "host/core_metrics.h"
 #include "host/data_directory.h"
 #include "host/process_routes.h"

@@ -7,9 +7,9 @@
 #include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/rendition_names.h"
-#include "delivery/messages.h"
-#include "delivery/responses.h"
-#include "delivery/steering.h"
+#include "delivery/relay/messages.h"
+#include "delivery/serving/responses.h"
+#include "delivery/serving/steering.h"
 
 namespace vmesh::delivery {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "delivery/join_router.h"
-#include "delivery/media_responder.h"
-#include "delivery/origin.h"
-#include "delivery/overload_controller.h"
-#include "delivery/stream_table.h"
+#include "delivery/admission/join_router.h"
+#include "delivery/admission/overload_controller.h"
+#include "delivery/relay/origin.h"
+#include "delivery/relay/stream_table.h"
+#include "delivery/serving/media_responder.h"
 #include "log/saved_segments.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"

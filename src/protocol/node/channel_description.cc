@@ -10,7 +10,7 @@
 #include "core/channel.h"
 #include "core/rendition_names.h"
 #include "core/session_end.h"
-#include "delivery/variants.h"
+#include "delivery/serving/variants.h"
 #include "node/channel_diagnosis.h"
 
 namespace vmesh::node {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/digest.h"
-#include "delivery/push_message.h"
+#include "delivery/relay/push_message.h"
 
 namespace vmesh::transcode {
 

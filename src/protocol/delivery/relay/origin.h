@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "delivery/relay/subscriber_table.h"
+#include "log/saved_segments.h"
+#include "runtime/context.h"
+
+namespace vmesh::delivery {
+
+// Serves subscriptions, barriers and fetches from this node's own replicas. Never forwards a
+// request. `saved_segments` must run no callback after this object is destroyed.
+class Origin {
+ public:
+  Origin(Context& context, SegmentSender& sender, log::SavedSegments& saved_segments);
+  Origin(const Origin&) = delete;
+  Origin& operator=(const Origin&) = delete;
+
+  void handle_request(const NodeId& source, LogId log_id, const pb::DeliveryMessage& request);
+  void remove_expired();
+  [[nodiscard]] std::uint32_t get_audience(LogId log_id) const;
+
+ private:
+  struct Publication {
+    SubscriberTable subscribers;
+    MediaId next_part;  // Of the last published live edge.
+  };
+  struct Read {
+    MonotonicTime start_time;
+    std::map<std::pair<NodeId, MediaId>, pb::FetchRequest> requests;
+  };
+
+  [[nodiscard]] Sequence get_retention_floor(LogId log_id) const;
+  void handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request);
+  void handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request);
+  void handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request);
+  void finish_read(SegmentKey key, const log::SegmentRead& result);
+  void publish_change(LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  void publish_chunks(LogId log_id, const PartialSegment& partial);
+
+  Context& context_;
+  SegmentSender& sender_;
+  log::SavedSegments& saved_segments_;
+  std::map<LogId, Publication> publications_;
+  // Retention floors from barrier requests, until the replica has reached them.
+  std::map<LogId, Sequence> raised_floors_;
+  std::map<SegmentKey, Read> reads_;  // Concurrent fetches of a segment share one read.
+};
+
+}  // namespace vmesh::delivery
