@@ -268,6 +268,7 @@ class NodeCore::Services {
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
     }
+    context_.get_timers().run_due_timers(now);
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();

@@ -16,6 +16,7 @@
 #include "runtime/liveness_sessions.h"
 #include "runtime/saturation_detector.h"
 #include "runtime/statistics.h"
+#include "runtime/timer_queue.h"
 
 namespace vmesh {
 
@@ -50,10 +51,15 @@ class Context {
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
 
+  // The core runs the due timers at the start of each tick.
+  [[nodiscard]] TimerQueue& get_timers() { return timers_; }
+
   // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
   void request_tick(MonotonicTime time) { tick_request_ = std::min(tick_request_, time); }
   void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
-  [[nodiscard]] MonotonicTime get_tick_request() const { return tick_request_; }
+  [[nodiscard]] MonotonicTime get_tick_request() const {
+    return std::min(tick_request_, timers_.get_wakeup_time());
+  }
 
   void set_link_source(LinkEstimateSource source) { link_source_ = std::move(source); }
   // The link of a node to itself has only the processing delay of this process, and is never
@@ -97,6 +103,7 @@ class Context {
   std::uint64_t process_token_ = generate_token();
   MonotonicTime now_;
   MonotonicTime tick_request_ = MonotonicTime::max();
+  TimerQueue timers_;
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
   std::map<NodeId, MonotonicTime> handshake_times_;
   LinkEstimateSource link_source_ = [this](const NodeId&) {
