@@ -6,6 +6,7 @@
 #include "core/digest.h"
 #include "core/error.h"
 #include "delivery/relay/messages.h"
+#include "runtime/payload_field.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -284,6 +285,7 @@ void TestNetwork::execute_effects(const NodeId& node_id) {
 
 void TestNetwork::transmit_message(const NodeId& source, SendMessage send) {
   ++message_count;
+  inline_payload(send);
   const std::string cabinet = get_cabinet(send.destination);
   const bool is_remote = get_cabinet(source) != cabinet;
   const bool is_isolated =

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "runtime/context.h"
+#include "runtime/payload_field.h"
 
 namespace vmesh::sim {
 
@@ -100,6 +101,7 @@ LinkEstimate Process::get_link(const NodeId& peer) const {
 
 void Process::execute(SendMessage& effect) {
   count_operation();
+  inline_payload(effect);
   Environment& environment = get_environment();
   const std::size_t size = effect.message.ByteSizeLong();
   environment.add_to_fingerprint(size);

@@ -12,6 +12,7 @@
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
 #include "node/node_core.h"
+#include "runtime/payload_field.h"
 
 namespace vmesh::test {
 
@@ -248,6 +249,7 @@ class ScriptedCluster {
   }
 
   void route_message(const NodeId& source, SendMessage& send) {
+    inline_payload(send);
     if ((drop_filter && drop_filter(source, send)) || isolated_nodes.contains(source) ||
         isolated_nodes.contains(send.destination) || send.destination == "controller") {
       return;

@@ -180,27 +180,26 @@ void ControllerServer::handle_input(ControllerInput input) {
 }
 
 void ControllerServer::execute_effect(ControllerEffect& effect) {
-  std::visit(
-      Overloaded{
-          [&](SendMessage& send) { transport_.send(send.destination, send.lane, send.message); },
-          [&](UpdatePeer& update) { transport_.update_peer(update.node); },
-          [&](StoreRead& read) {
-            etcd_.read_entries(read, [this](StoreReadResult result) {
-              report_store_result(result.error);
-              handle_input(std::move(result));
-            });
-          },
-          [&](StoreWrite& write) {
-            etcd_.write_entry(write,
-                              [this](StoreWriteResult result) { handle_input(std::move(result)); });
-          },
-          [&](AdminResponse& response) {
-            responders_.at(response.request_id)({response.status, std::move(response.json)});
-            responders_.erase(response.request_id);
-          },
-          [&](Event& event) { process_.report_event(event); },
-      },
-      effect);
+  std::visit(Overloaded{
+                 [&](SendMessage& send) { transport_.send(std::move(send)); },
+                 [&](UpdatePeer& update) { transport_.update_peer(update.node); },
+                 [&](StoreRead& read) {
+                   etcd_.read_entries(read, [this](StoreReadResult result) {
+                     report_store_result(result.error);
+                     handle_input(std::move(result));
+                   });
+                 },
+                 [&](StoreWrite& write) {
+                   etcd_.write_entry(
+                       write, [this](StoreWriteResult result) { handle_input(std::move(result)); });
+                 },
+                 [&](AdminResponse& response) {
+                   responders_.at(response.request_id)({response.status, std::move(response.json)});
+                   responders_.erase(response.request_id);
+                 },
+                 [&](Event& event) { process_.report_event(event); },
+             },
+             effect);
 }
 
 void ControllerServer::update_etcd_crl() {

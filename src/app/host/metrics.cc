@@ -36,6 +36,18 @@ auto create_sample_reader(Metrics::Reader read_value,
   };
 }
 
+auto create_family_reader(std::vector<std::string> labels, Metrics::FamilyReader read_values) {
+  return [labels = std::move(labels), read_values = std::move(read_values)] {
+    Samples samples;
+    for (const auto& [key, value] : read_values()) {
+      prometheus::ClientMetric& sample = samples.emplace_back(create_sample({}, value));
+      for (const std::string& label : labels)
+        sample.label.push_back({label, key.at(sample.label.size())});
+    }
+    return samples;
+  };
+}
+
 prometheus::ClientMetric create_histogram_sample(const DelayHistogram& histogram) {
   prometheus::ClientMetric sample;
   sample.histogram.sample_sum = histogram.sum_seconds;
@@ -89,15 +101,14 @@ void Metrics::add_gauge_family(std::string name, std::string help, std::vector<s
                                FamilyReader read_values) {
   state_->polled_metrics.push_back(
       {std::move(name), std::move(help), prometheus::MetricType::Gauge,
-       [labels = std::move(labels), read_values = std::move(read_values)] {
-         Samples samples;
-         for (const auto& [key, value] : read_values()) {
-           prometheus::ClientMetric& sample = samples.emplace_back(create_sample({}, value));
-           for (const std::string& label : labels)
-             sample.label.push_back({label, key.at(sample.label.size())});
-         }
-         return samples;
-       }});
+       create_family_reader(std::move(labels), std::move(read_values))});
+}
+
+void Metrics::add_counter_family(std::string name, std::string help,
+                                 std::vector<std::string> labels, FamilyReader read_values) {
+  state_->polled_metrics.push_back(
+      {std::move(name), std::move(help), prometheus::MetricType::Counter,
+       create_family_reader(std::move(labels), std::move(read_values))});
 }
 
 void Metrics::add_histogram(std::string name, std::string help, const DelayHistogram& histogram) {

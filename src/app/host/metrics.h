@@ -34,9 +34,11 @@ class Metrics {
   // Adds the series with label=value to the counter `name`. Calls for one name are consecutive.
   void add_labeled_counter(std::string name, std::string help, std::string label, std::string value,
                            Reader read_value);
-  // Adds a gauge with one series for each entry that `read_values` returns, labeled with its key.
+  // Each adds one series for each entry that `read_values` returns, labeled with its key.
   void add_gauge_family(std::string name, std::string help, std::vector<std::string> labels,
                         FamilyReader read_values);
+  void add_counter_family(std::string name, std::string help, std::vector<std::string> labels,
+                          FamilyReader read_values);
   // `histogram` must outlive each format_text call.
   void add_histogram(std::string name, std::string help, const DelayHistogram& histogram);
 

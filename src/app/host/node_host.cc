@@ -253,7 +253,7 @@ void NodeHost::charge_peer_traffic() {
 void NodeHost::execute_effect(Effect effect) {
   std::visit(
       Overloaded{
-          [this](SendMessage& send) { transport_.send(send.destination, send.lane, send.message); },
+          [this](SendMessage& send) { transport_.send(std::move(send)); },
           [this](UpdatePeer& update) { transport_.update_peer(update.node); },
           [this](AppendWal& append) { wal_commands_.emplace_back(std::move(append)); },
           [this](RotateWal& rotate) { wal_commands_.emplace_back(rotate); },

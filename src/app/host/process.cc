@@ -102,6 +102,15 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                        create_reader(&Statistics::rejected_input_count));
   metrics_.add_counter("vmesh_peer_sent_packets_total", "Packets sent to peers.",
                        create_reader(&Statistics::sent_packet_count));
+  metrics_.add_counter_family(
+      "vmesh_peer_sent_messages_total", "Messages sent to peers.", {"kind"}, [&transport] {
+        Metrics::Family values;
+        const Statistics statistics = transport.get_statistics();
+        for (const auto& [kind, count] : statistics.sent_message_counts) {
+          values[{net::format_message_kind(kind)}] = static_cast<double>(count);
+        }
+        return values;
+      });
   metrics_.add_counter("vmesh_peer_lost_packets_total", "Packets of messages that peers missed.",
                        create_reader(&Statistics::lost_packet_count));
   metrics_.add_counter("vmesh_peer_handshakes_total", "Completed handshakes with peers.",

@@ -11,13 +11,17 @@ std::size_t PartialSegment::get_size() const {
 }
 
 std::string PartialSegment::copy_from(std::size_t offset) const {
-  std::string bytes;
+  return share_from(offset).copy_bytes();
+}
+
+Payload PartialSegment::share_from(std::size_t offset) const {
+  Payload shared(owner);
   for (const std::string_view payload : payloads) {
     const std::size_t skipped_size = std::min(offset, payload.size());
-    bytes += payload.substr(skipped_size);
+    shared.append_piece(payload.substr(skipped_size));
     offset -= skipped_size;
   }
-  return bytes;
+  return owner ? shared : Payload(shared.copy_bytes());
 }
 
 }  // namespace vmesh

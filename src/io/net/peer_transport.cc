@@ -11,6 +11,7 @@
 #include "link/link.h"
 #include "net/association_table.h"
 #include "net/peer_authorization.h"
+#include "runtime/payload_field.h"
 #include "system/system.h"
 
 namespace vmesh::net {
@@ -102,6 +103,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return;
     }
     Peer& peer = entry->second;
+    ++statistics_.sent_message_counts[get_message_kind(message)];
     // Status queries concern no lease.
     peer.is_urgent |= message.has_log() && !message.log().has_status_request() &&
                       !message.log().has_status_reply();
@@ -437,8 +439,9 @@ PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::update_peer(const pb::NodeInfo& node) { implementation_->update_peer(node); }
 
-void PeerTransport::send(const NodeId& destination, Lane lane, const pb::Message& message) {
-  implementation_->send(destination, lane, message);
+void PeerTransport::send(SendMessage effect) {
+  inline_payload(effect);
+  implementation_->send(effect.destination, effect.lane, effect.message);
 }
 
 void PeerTransport::set_faults(const EmulatedFaults& faults) {

@@ -3,10 +3,12 @@
 #include <boost/asio/io_context.hpp>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "net/message_kind.h"
 #include "net/revocation_bootstrap.h"
 #include "runtime/effects.h"
 #include "runtime/link_estimate.h"
@@ -41,6 +43,7 @@ struct PeerStatistics {
   std::uint64_t handshake_count = 0;        // Completed.
   std::uint64_t connection_count = 0;       // DTLS associations now.
   std::uint64_t queued_bytes = 0;           // Waiting or unacknowledged now.
+  std::map<MessageKind, std::uint64_t> sent_message_counts;  // To other processes.
 };
 
 struct LinkStatus {
@@ -72,7 +75,10 @@ class PeerTransport {
 
   // Connects on demand. `destination` may be this process. A datagram uses kStream if it is too
   // large. The messages of one handler of the event loop share packets.
-  void send(const NodeId& destination, Lane lane, const pb::Message& message);
+  void send(SendMessage effect);
+  void send(const NodeId& destination, Lane lane, pb::Message message) {
+    send({destination, lane, std::move(message)});
+  }
 
   // Replaces the emulated isolation.
   void set_faults(const EmulatedFaults& faults);

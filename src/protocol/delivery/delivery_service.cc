@@ -209,7 +209,10 @@ void DeliveryService::handle_stream_message(const NodeId& source, const pb::Chan
   Stream* stream =
       is_demand ? &streams_.get_stream(config, log_id.number) : streams_.find_stream(log_id);
   if (stream == nullptr) return;
-  if (body.has_chunk_push()) return stream->handle_chunk_push(source, body.chunk_push());
+  if (body.has_chunk_push()) {
+    return stream->handle_chunk_push(source,
+                                     std::move(*message.mutable_delivery()->mutable_chunk_push()));
+  }
   stream->handle_message(source, std::move(message));
   update_stream(log_id);
   join_router_.handle_live_edge(log_id.channel_id);

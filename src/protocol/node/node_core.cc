@@ -14,6 +14,7 @@
 #include "node/drain_monitor.h"
 #include "node/isolation_monitor.h"
 #include "runtime/busy_tick.h"
+#include "runtime/payload_field.h"
 #include "transcode/transcode_service.h"
 
 namespace vmesh::node {
@@ -82,6 +83,7 @@ class NodeCore::Services {
       for (Effect& effect : batch) {
         auto* send = std::get_if<SendMessage>(&effect);
         if (send != nullptr && send->destination == context_.get_node_id()) {
+          inline_payload(*send);
           is_tick_needed_ |= needs_tick(send->message);
           handle_message(send->destination, std::move(send->message));
           continue;

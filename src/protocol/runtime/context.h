@@ -86,8 +86,9 @@ class Context {
   [[nodiscard]] pb::Message create_message(LogId log_id) const;
 
   // `destination` may be this node: the message is then handled after the current input.
-  void send(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream) {
-    emit(SendMessage{destination, lane, std::move(message)});
+  void send(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream,
+            Urgency urgency = Urgency::kAwaited) {
+    emit(SendMessage{destination, lane, std::move(message), {}, urgency});
   }
   void emit(Effect effect) { effects_.push_back(std::move(effect)); }
 

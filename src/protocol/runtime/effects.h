@@ -11,6 +11,7 @@
 #include "codec/encoder.h"
 #include "core/error.h"
 #include "core/ids.h"
+#include "core/payload.h"
 #include "proto/message.pb.h"
 #include "proto/segment.pb.h"
 #include "runtime/viewer.h"
@@ -28,10 +29,30 @@ enum class Lane : std::uint8_t {
 };
 inline constexpr std::size_t kMaxDatagramMessageSize = 1150;
 
+// Whether anyone would notice the round trip that repairs a lost packet of a message.
+enum class Urgency : std::uint8_t {
+  kAwaited,  // On a lossy link, it gets parity or a duplicate.
+  kAhead,    // It gets neither, and its acknowledgement waits for other traffic.
+};
+
+// The receiver's queue for a message of a reliable lane, in descending priority. Leases use
+// Lane::kDatagram, which precedes them all. The order within a log holds only within a class.
+enum class MessageClass : std::uint8_t {
+  kRecord,     // Log records and control messages.
+  kPush,       // The traffic of established subscriptions.
+  kBarrier,    // Read barriers.
+  kFetch,      // Segments on request.
+  kAdmission,  // New streams and joins.
+};
+
 struct SendMessage {
   NodeId destination;
   Lane lane = Lane::kStream;
   pb::Message message;
+  // Travels beside `message` without being serialized, and arrives in its find_payload_field.
+  Payload payload;
+  Urgency urgency = Urgency::kAwaited;
+  MessageClass message_class = MessageClass::kRecord;
 };
 
 // Tells the transport the address of a peer.

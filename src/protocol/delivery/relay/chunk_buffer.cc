@@ -5,16 +5,28 @@
 
 namespace vmesh::delivery {
 
-bool ChunkBuffer::add_chunks(const pb::ChunkPush& push) {
-  if (push.sequence() != sequence_) {
+namespace {
+
+// Bounds the work per chunk, and the memory of tiny ones.
+constexpr std::size_t kMaxBufferCount = 1024;
+
+}  // namespace
+
+bool ChunkBuffer::add_chunks(pb::ChunkPush push) {
+  if (push.sequence() != partial_.sequence) {
     if (push.offset() != 0) return false;
-    sequence_ = push.sequence();
-    payload_.clear();
+    release_through(partial_.sequence);
+    partial_.sequence = push.sequence();
   }
-  if (push.offset() > payload_.size()) return false;
+  const std::size_t size = partial_.get_size();
+  if (push.offset() > size || partial_.payloads.size() >= kMaxBufferCount) return false;
   const std::size_t end_offset = push.offset() + push.payload().size();
-  if (end_offset <= payload_.size() || end_offset > kMaxSize) return false;
-  payload_.append(push.payload(), payload_.size() - push.offset());
+  if (end_offset <= size || end_offset > kMaxSize) return false;
+  if (!buffers_) partial_.owner = buffers_ = std::make_shared<std::deque<std::string>>();
+  // Bytes that the buffer has already would not count toward kMaxSize.
+  partial_.payloads.emplace_back(
+      buffers_->emplace_back(push.offset() == size ? std::move(*push.mutable_payload())
+                                                   : push.payload().substr(size - push.offset())));
   return true;
 }
 
@@ -39,7 +51,9 @@ bool restore_body(pb::Push& push, const PartialSegment& partial) {
 }
 
 void ChunkBuffer::release_through(Sequence sequence) {
-  if (sequence_ <= sequence) std::string().swap(payload_);
+  if (partial_.sequence > sequence) return;
+  partial_ = {partial_.sequence};
+  buffers_.reset();
 }
 
 }  // namespace vmesh::delivery

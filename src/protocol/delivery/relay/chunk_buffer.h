@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
+#include <memory>
 #include <string>
 
 #include "core/partial_segment.h"
@@ -19,16 +21,17 @@ class ChunkBuffer {
   static constexpr std::size_t kMaxSize = std::size_t{8} << 20;
 
   // The start of another segment replaces the contents. Returns false if `push` adds nothing.
-  bool add_chunks(const pb::ChunkPush& push);
+  bool add_chunks(pb::ChunkPush push);
   // Frees the payload, unless it belongs to a segment after `sequence`.
   void release_through(Sequence sequence);
 
   // Valid until the next change.
-  [[nodiscard]] PartialSegment get_partial_segment() const { return {sequence_, {payload_}}; }
+  [[nodiscard]] const PartialSegment& get_partial_segment() const { return partial_; }
 
  private:
-  Sequence sequence_ = 0;
-  std::string payload_;
+  PartialSegment partial_;
+  // The received buffers, which partial_ and the messages that forward them share.
+  std::shared_ptr<std::deque<std::string>> buffers_;
 };
 
 }  // namespace vmesh::delivery

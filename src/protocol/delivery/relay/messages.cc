@@ -3,19 +3,32 @@
 #include "delivery/relay/push_message.h"
 
 namespace vmesh::delivery {
+namespace {
+
+// A reply to a barrier or an admission request completes work that has begun, like a push.
+MessageClass get_message_class(const pb::DeliveryMessage& body) {
+  if (body.has_barrier_request()) return MessageClass::kBarrier;
+  if (body.has_fetch_request() || body.has_fetch_reply()) return MessageClass::kFetch;
+  return body.has_admit_request() ? MessageClass::kAdmission : MessageClass::kPush;
+}
+
+}  // namespace
 
 Duration get_reply_timeout(const Context& context, const NodeId& peer) {
   return std::max(kMinReplyTimeout, 2 * context.get_link(peer).get_reply_timeout());
 }
 
 void send_message(Context& context, const NodeId& destination, LogId log_id,
-                  pb::DeliveryMessage body) {
+                  pb::DeliveryMessage body, Payload payload) {
   const Lane lane = body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()
                         ? Lane::kBulk
                         : Lane::kStream;
+  const Urgency urgency = body.has_chunk_push() ? Urgency::kAhead : Urgency::kAwaited;
+  const MessageClass message_class = get_message_class(body);
   pb::Message message = context.create_message(log_id);
   *message.mutable_delivery() = std::move(body);
-  context.send(destination, std::move(message), lane);
+  context.emit(SendMessage{destination, lane, std::move(message), std::move(payload), urgency,
+                           message_class});
 }
 
 const pb::SegmentInfo* find_window_entry(const pb::LiveEdge& live_edge, Sequence sequence) {

@@ -15,7 +15,7 @@ inline constexpr Duration kMinReplyTimeout = 150ms;
 
 // Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries bytes of a segment.
 void send_message(Context& context, const NodeId& destination, LogId log_id,
-                  pb::DeliveryMessage body);
+                  pb::DeliveryMessage body, Payload payload = {});
 
 // Returns the value of a next_log_index field. `live_edge` may be null.
 [[nodiscard]] inline LogIndex get_next_log_index(const pb::LiveEdge* live_edge) {

@@ -22,14 +22,14 @@ constexpr Duration kFetchDeadlineDelay = 1s;
 constexpr Duration kMaxQueueDuration = 5s;
 constexpr std::size_t kMaxTransferCount = 8192;
 
-// Sets `copy` to `segment` without the first `omitted_size` bytes of its chunks' payloads.
-void copy_segment(const pb::Segment& segment, std::size_t omitted_size, pb::Segment& copy) {
-  *copy.mutable_info() = segment.info();
-  if (segment.has_payload_offset()) copy.set_payload_offset(segment.payload_offset());
-  const std::size_t offset = omitted_size == 0 ? 0 : segment.payload_offset();
-  copy.mutable_body()
-      ->assign(segment.body(), 0, offset)
-      .append(segment.body(), offset + omitted_size);
+// Returns the body of `segment` without the first `omitted_size` bytes of its chunks' payloads.
+Payload share_body(const SegmentPointer& segment, std::size_t omitted_size) {
+  const std::string_view body = segment->body();
+  const std::size_t offset = omitted_size == 0 ? 0 : segment->payload_offset();
+  Payload payload(segment);
+  payload.append_piece(body.substr(0, offset));
+  payload.append_piece(body.substr(offset + omitted_size));
+  return payload;
 }
 
 }  // namespace
@@ -45,8 +45,7 @@ bool SegmentSender::try_send_chunks(const NodeId& destination, LogId log_id, std
   push.set_token(token);
   push.set_sequence(partial.sequence);
   push.set_offset(offset);
-  push.set_payload(partial.copy_from(offset));
-  send_message(context_, destination, log_id, std::move(message));
+  send_message(context_, destination, log_id, std::move(message), partial.share_from(offset));
   return true;
 }
 
@@ -89,7 +88,7 @@ void SegmentSender::handle_tick() {
     Transfer& transfer = entry.mapped();
     if (now - transfer.queue_time > kMaxQueueDuration) continue;
     charge_uplink(transfer.get_size());
-    send_segment(entry.key(), std::move(transfer.message), *transfer.segment);
+    send_segment(entry.key(), std::move(transfer.message), transfer.segment);
   }
   if (!schedule_.empty()) context_.request_tick(drain_time_ - kBurstDuration / 2);
 }
@@ -99,7 +98,7 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
   const MonotonicTime now = context_.get_time();
   // A relay that is also a replica subscribes to itself.
   if (key.destination == context_.get_node_id()) {
-    return send_segment(key, std::move(message), *segment);
+    return send_segment(key, std::move(message), segment);
   }
   if (transfers_.size() >= kMaxTransferCount) return;
   const auto [entry, inserted] =
@@ -121,11 +120,13 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
 }
 
 void SegmentSender::send_segment(const TransferKey& key, pb::DeliveryMessage message,
-                                 const pb::Segment& segment) {
-  copy_segment(segment, message.push().omitted_size(),
-               message.has_push() ? *message.mutable_push()->mutable_segment()
-                                  : *message.mutable_fetch_reply()->mutable_segment());
-  send_message(context_, key.destination, key.log_id, std::move(message));
+                                 const SegmentPointer& segment) {
+  pb::Segment& header = message.has_push() ? *message.mutable_push()->mutable_segment()
+                                           : *message.mutable_fetch_reply()->mutable_segment();
+  *header.mutable_info() = segment->info();
+  if (segment->has_payload_offset()) header.set_payload_offset(segment->payload_offset());
+  Payload body = share_body(segment, message.push().omitted_size());
+  send_message(context_, key.destination, key.log_id, std::move(message), std::move(body));
 }
 
 void SegmentSender::charge_uplink(std::size_t size) {

@@ -63,7 +63,7 @@ class SegmentSender {
 
   void queue_transfer(TransferKey key, pb::DeliveryMessage message, const SegmentPointer& segment);
   void send_segment(const TransferKey& key, pb::DeliveryMessage message,
-                    const pb::Segment& segment);
+                    const SegmentPointer& segment);
   void charge_uplink(std::size_t size);
   [[nodiscard]] Duration compute_duration(std::size_t size) const;
 

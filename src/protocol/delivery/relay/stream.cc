@@ -112,8 +112,8 @@ void Stream::handle_message(const NodeId& source, pb::Message message) {
   }
 }
 
-void Stream::handle_chunk_push(const NodeId& source, const pb::ChunkPush& push) {
-  if (is_upstream(source, push.token()) && chunks_.add_chunks(push)) {
+void Stream::handle_chunk_push(const NodeId& source, pb::ChunkPush push) {
+  if (is_upstream(source, push.token()) && chunks_.add_chunks(std::move(push))) {
     subscribers_.publish_chunks(chunks_.get_partial_segment());
   }
 }

@@ -48,7 +48,7 @@ class Stream {
   // The caller runs update afterwards.
   void handle_message(const NodeId& source, pb::Message message);
   // Buffers and forwards the chunks. Changes nothing that update or a viewer can see.
-  void handle_chunk_push(const NodeId& source, const pb::ChunkPush& push);
+  void handle_chunk_push(const NodeId& source, pb::ChunkPush push);
   // Runs timers and answers other nodes. Returns the fetches that finished since the last call.
   [[nodiscard]] std::vector<FetchResult> run_timers();
   // Removes lapsed subscribers, and updates the audience that this node reports.
