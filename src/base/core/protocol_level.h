@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace vmesh {
+
+// Numbers the revisions of the protocol between processes.
+using ProtocolLevel = std::uint16_t;
+
+// The levels that this program supports. Two processes exchange messages only if their ranges
+// overlap.
+inline constexpr ProtocolLevel kMinProtocolLevel = 1;
+inline constexpr ProtocolLevel kMaxProtocolLevel = 1;
+
+}  // namespace vmesh
