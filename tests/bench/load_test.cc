@@ -6,6 +6,7 @@
 #include "playlist.h"
 #include "reference_codec.h"
 #include "session.h"
+#include "steering.h"
 
 namespace vmesh::bench {
 namespace {
@@ -82,14 +83,38 @@ TEST(PlaylistTest, RejectsSegmentLongerThanTargetDuration) {
 }
 
 TEST(PlaylistTest, ResolvesAbsoluteAndRelativeVariants) {
-  const std::vector<Url> urls = parse_multivariant_playlist(
+  const auto [variants, steering_url] = parse_multivariant_playlist(
       "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n720p.2/playlist.m3u8\n"
       "#EXT-X-STREAM-INF:BANDWIDTH=1\nhttp://127.0.0.2:81/live/a/360p/playlist.m3u8?t=1\n",
       {{"127.0.0.1", 80}, "/live/a/index.m3u8", ""});
-  ASSERT_EQ(urls.size(), 2);
-  EXPECT_EQ(urls[0].get_directory_name(), "720p.2");
-  EXPECT_EQ(urls[1].endpoint, (Endpoint{"127.0.0.2", 81}));
-  EXPECT_EQ(urls[1].add_blocking_sequence(3).query, "t=1&_HLS_msn=3");
+  ASSERT_EQ(variants.size(), 2);
+  EXPECT_EQ(variants[0].url.get_directory_name(), "720p.2");
+  EXPECT_EQ(variants[1].url.endpoint, (Endpoint{"127.0.0.2", 81}));
+  EXPECT_EQ(variants[1].url.add_blocking_sequence(3).query, "t=1&_HLS_msn=3");
+  EXPECT_FALSE(steering_url);
+}
+
+TEST(SteeringTest, OrdersListedAndClonedPathwaysByPriority) {
+  const auto [listed, steering_url] = parse_multivariant_playlist(
+      "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"steering.json?listed=a.b\",PATHWAY-ID=\"a\"\n"
+      "#EXT-X-STREAM-INF:PATHWAY-ID=\"a\"\nhttp://127.0.0.2:81/live/a/360p/playlist.m3u8\n"
+      "#EXT-X-STREAM-INF:PATHWAY-ID=\"b\"\nhttp://127.0.0.3:82/live/a/360p/playlist.m3u8\n",
+      {{"127.0.0.1", 80}, "/live/a/index.m3u8", ""});
+  EXPECT_EQ(steering_url.value().query, "listed=a.b");
+  const auto manifest = parse_steering_manifest(
+      R"({"VERSION": 1, "TTL": 5, "PATHWAY-PRIORITY": ["c", "a"], "PATHWAY-CLONES":
+          [{"ID": "c", "BASE-ID": "b", "URI-REPLACEMENT": {"HOST": "127.0.0.4"}}]})");
+  const std::vector<Variant> variants = steer_variants(listed, manifest.value());
+  ASSERT_EQ(variants.size(), 2);
+  EXPECT_EQ(variants[0].pathway, "c");
+  EXPECT_EQ(variants[0].url.endpoint, (Endpoint{"127.0.0.4", 82}));
+  EXPECT_EQ(variants[1].url.endpoint, (Endpoint{"127.0.0.2", 81}));
+}
+
+TEST(SteeringTest, RejectsManifestWithoutPathways) {
+  EXPECT_FALSE(parse_steering_manifest(R"({"VERSION": 1, "TTL": 5, "PATHWAY-PRIORITY": []})"));
+  EXPECT_FALSE(parse_steering_manifest(R"({"VERSION": 1, "TTL": 5})"));
+  EXPECT_FALSE(parse_steering_manifest("not JSON"));
 }
 
 TEST(PlaylistTest, HttpsVariantUsesTls) {

@@ -7,6 +7,7 @@ import pytest
 from history_builder import DELAY_S, RENDITIONS, HistoryBuilder
 
 from vmesh_bench.history import History, read_remote_logs
+from vmesh_bench.measures import RANKS
 from vmesh_bench.node_logs import AUDITED_EVENTS
 from vmesh_bench.report import INFINITE
 from vmesh_bench.scenario import PASS_KEYS, validate_scenario
@@ -265,7 +266,8 @@ def test_only_quotas_that_demand_exhausts_excuse_refusal(
 
 
 @pytest.mark.parametrize(
-    ("time_s", "duration_s", "violates"), [(7, 1, True), (7, 3, False), (25, 3, True)],
+    ("time_s", "duration_s", "violates"),
+    [(7, 1, True), (7, 3, False), (25, 3, True)],
     ids=["before the overload", "during it", "after the recovery time"],
 )
 def test_blocking_reload_is_refused_at_the_end_of_its_wait(history, time_s, duration_s, violates):
@@ -430,7 +432,7 @@ def test_steady_delay_is_split_into_stages(history):
     history.add_record("segment_cached", arrival_s - 0.008, node="n2", **fields)
     history.add_record("segment_cached", arrival_s - 0.003, node="n7", **fields)
     stages = history.create_report()["steady_stages"]
-    assert stages["encode"] == {"count": 1, "p50_ms": 2, "p99_ms": 2, "max_ms": 2}
+    assert stages["encode"] == {"count": 1, **dict.fromkeys(RANKS, 2)}
     assert (stages["relay"]["p50_ms"], stages["viewer_link"]["p50_ms"]) == (7, 3)
 
 
@@ -511,3 +513,14 @@ def test_missing_remote_log_invalidates_run(history, tmp_path):
     (tmp_path / "n7").rmdir()
     add_remote_logs(history, tmp_path)
     assert not history.create_report()["valid"]
+
+
+def test_failover_delay_covers_rendition_that_lost_only_a_relay(history):
+    history.add_fault(10, None, kind="power_loss", node="n4")
+    history.delay_arrivals(10, 13)
+    assert history.create_report()["measured"]["failover_delay_max_ms"] == pytest.approx(20)
+
+    history.add_record("segment_cached", 8, node="n4", channel="a", rendition="720p", sequence=3)
+    report = history.create_report()
+    assert report["measured"]["failover_delay_max_ms"] == pytest.approx(1033.3, abs=0.1)
+    assert report["failovers"]["by_lost_roles"]["relay"]["count"] == 1

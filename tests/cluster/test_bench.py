@@ -72,3 +72,17 @@ def test_topology_delays_and_drops_real_packets(vmesh, tmp_path):
     assert 0 < links["lost_count"] < 0.03 * links["packet_count"]
     # A commit needs a round trip between cabinets.
     assert report["steady_delay"]["p50_ms"] >= 80
+
+
+def test_fleet_rehearsal_passes_with_every_host_and_leaves_nothing(vmesh, tmp_path):
+    output, scenario = tmp_path / "output", SMOKE_SCENARIO.with_name("fleet_smoke.json")
+    arguments = ["fleet", "rehearse", scenario, "--out", output]
+    vmesh.wait_for_command(start_bench(vmesh, tmp_path, *arguments))
+    report = json.loads((output / "report.json").read_text())
+    assert report["passed"] and report["unchecked_promises"] == []
+    assert len(report["hardware"]) == len(list(output.glob("host*/result.json.xz"))) == 7
+    assert report["faults"][0]["move_count"] > 0
+    assert report["response_times"]["steering"]["count"] > 0
+    assert report["time_table"]["phases"]["node_ready"]["count"] == 9
+    assert "| **Failover delay** |" in (output / "table.md").read_text()
+    assert list((tmp_path / "temporary").iterdir()) == []

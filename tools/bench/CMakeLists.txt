@@ -21,14 +21,14 @@ add_library(vmesh-clock-offset MODULE clock_offset.cc)
 set_target_properties(vmesh-clock-offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
 # vmesh-bench is the Python package as one executable archive.
-file(GLOB python_sources CONFIGURE_DEPENDS vmesh_bench/*.py)
+file(GLOB_RECURSE python_sources CONFIGURE_DEPENDS vmesh_bench/*.py)
 set(archive ${CMAKE_BINARY_DIR}/vmesh-bench)
 set(staging_directory ${CMAKE_CURRENT_BINARY_DIR}/archive)
 add_custom_command(
   OUTPUT ${archive}
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${staging_directory}
-  COMMAND ${CMAKE_COMMAND} -E make_directory ${staging_directory}/vmesh_bench
-  COMMAND ${CMAKE_COMMAND} -E copy ${python_sources} ${staging_directory}/vmesh_bench
+  COMMAND ${CMAKE_COMMAND} -E copy_directory ${CMAKE_CURRENT_SOURCE_DIR}/vmesh_bench
+          ${staging_directory}/vmesh_bench
   COMMAND /usr/bin/python3 -m zipapp ${staging_directory} --main vmesh_bench.cli:main
           --python /usr/bin/python3 --output ${archive}
   DEPENDS ${python_sources} vmesh-load vmesh-link vmesh-clock-offset

@@ -3,9 +3,7 @@
 namespace vmesh::bench {
 namespace {
 
-constexpr Seconds kOfferInterval = 1;
 constexpr Seconds kJoinTimeout = 2.05;
-constexpr Seconds kSampleInterval = 1;
 constexpr Seconds kSampleAttemptTimeout = 1;
 constexpr Seconds kSampleRetryDelay = 0.1;
 constexpr Seconds kSampleDeadline = 4;
@@ -27,8 +25,10 @@ ChannelDriver::ChannelDriver(const Context& context, Verifier& verifier, const C
     if (channel.low_latency) part_probes_.emplace_back(context, channel, probes_.back());
   }
   const Seconds first_segment_time = channel.broadcasts.front().start_s + kSegmentDuration;
-  offer_timer_.schedule_at(first_segment_time + context.loop.draw_uniform(0, kOfferInterval));
-  sample_timer_.schedule_at(first_segment_time + context.loop.draw_uniform(0, kSampleInterval));
+  offer_timer_.schedule_at(first_segment_time +
+                           context.loop.draw_uniform(0, context.plan.join_interval_s));
+  sample_timer_.schedule_at(first_segment_time +
+                            context.loop.draw_uniform(0, context.plan.sample_interval_s));
 }
 
 void ChannelDriver::apply_fault(const ClientFaultPlan& fault) {
@@ -50,13 +50,14 @@ void ChannelDriver::request_offer() {
 }
 
 void ChannelDriver::handle_offer(const HttpResponse& response) {
-  offer_timer_.schedule_at(response.start_time + kOfferInterval);
+  offer_timer_.schedule_at(response.start_time + context_.plan.join_interval_s);
   if (response.status != 200) {
     const Stream& stream = context_.history.get_stream(channel_.name, "");
     return context_.history.record_failure("probe", "join", stream, -1, response);
   }
   std::set<std::string> names;
-  for (const Url& url : parse_multivariant_playlist(response.body, response.url)) {
+  for (const Variant& variant : parse_multivariant_playlist(response.body, response.url).variants) {
+    const Url& url = variant.url;
     const std::string_view name = url.get_directory_name();
     if (!names.emplace(name).second) continue;
     for (std::size_t index = 0; index < probes_.size(); ++index) {
@@ -75,7 +76,7 @@ void ChannelDriver::start_sample() {
   if (sample_probe_ != nullptr) return request_sample(failed_host_);
   Probe& probe = probes_[context_.loop.draw_index(probes_.size())];
   const auto& segments = probe.get_retained_segments();
-  if (segments.empty()) return sample_timer_.schedule_after(kSampleInterval);
+  if (segments.empty()) return sample_timer_.schedule_after(context_.plan.sample_interval_s);
   // Early expiry shows first in the oldest segment, so a quarter of the samples take that one.
   const bool takes_oldest = context_.loop.draw_index(4) == 0;
   sample_ = segments[takes_oldest ? 0 : context_.loop.draw_index(segments.size())];
@@ -110,7 +111,7 @@ void ChannelDriver::handle_sample(HttpResponse& response) {
                                                   {"status", response.status}});
   }
   sample_probe_ = nullptr;
-  sample_timer_.schedule_after(kSampleInterval);
+  sample_timer_.schedule_after(context_.plan.sample_interval_s);
 }
 
 }  // namespace vmesh::bench

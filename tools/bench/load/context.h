@@ -29,7 +29,10 @@ struct Context {
 
   // Includes withdrawn nodes. A request to the result doubles as their health check.
   [[nodiscard]] const NodePlan& select_any_node() const {
-    return plan.nodes[loop.draw_index(plan.nodes.size())];
+    const bool is_local =
+        !plan.local_nodes.empty() && loop.draw_uniform(0, 1) < plan.local_join_fraction;
+    const std::vector<NodePlan>& nodes = is_local ? plan.local_nodes : plan.nodes;
+    return nodes[loop.draw_index(nodes.size())];
   }
 };
 

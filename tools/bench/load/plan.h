@@ -63,6 +63,7 @@ struct ViewerGroupPlan {
   std::string group;
   bool is_blocking = false;
   bool uses_https = false;
+  bool uses_steering = false;
   bool abr = false;
   bool routes_per_request = false;
   bool obeys_retry_after = false;
@@ -73,8 +74,8 @@ struct ViewerGroupPlan {
   Seconds timeout_s = 0;
   Seconds retry_s = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewerGroupPlan, group, is_blocking, uses_https, abr,
-                                   routes_per_request, obeys_retry_after, rendition_weights,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewerGroupPlan, group, is_blocking, uses_https, uses_steering,
+                                   abr, routes_per_request, obeys_retry_after, rendition_weights,
                                    behind_live_s, mean_session_s, downlink_kbps, timeout_s, retry_s)
 
 // `count` viewers, whose join and leave times are uniform in the given ranges.
@@ -104,17 +105,23 @@ struct Plan {
   Seconds duration_s = 0;  // Viewers leave by then.
   Seconds end_s = 0;
   double zipf_exponent = 0;
+  Seconds join_interval_s = 0;    // Between the joins of a channel's probes.
+  Seconds sample_interval_s = 0;  // Between their requests for a retained segment.
   std::string history_path;
   std::string traffic_path;
   std::string source_address;  // Of viewers and probes. Empty lets the kernel choose.
   std::vector<NodePlan> nodes;
+  // Viewers send local_join_fraction of their joins to these, and the rest to any node.
+  std::vector<NodePlan> local_nodes;
+  double local_join_fraction = 0;
   std::vector<ChannelPlan> channels;
   std::vector<ViewerGroupPlan> viewer_groups;
   std::vector<AudiencePlan> audiences;
   std::vector<ClientFaultPlan> faults;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s, zipf_exponent,
-                                   history_path, traffic_path, source_address, nodes, channels,
-                                   viewer_groups, audiences, faults)
+                                   join_interval_s, sample_interval_s, history_path, traffic_path,
+                                   source_address, nodes, local_nodes, local_join_fraction,
+                                   channels, viewer_groups, audiences, faults)
 
 }  // namespace vmesh::bench

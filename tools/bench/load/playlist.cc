@@ -77,19 +77,23 @@ std::optional<MediaPlaylist> parse_media_playlist(std::string_view text) {
   return playlist;
 }
 
-std::vector<Url> parse_multivariant_playlist(std::string_view text, const Url& base) {
-  std::vector<Url> urls;
-  if (consume_line(text) != "#EXTM3U") return urls;
-  bool expects_uri = false;
+MultivariantPlaylist parse_multivariant_playlist(std::string_view text, const Url& base) {
+  MultivariantPlaylist playlist;
+  if (consume_line(text) != "#EXTM3U") return playlist;
+  std::string_view stream_tag;
   while (!text.empty()) {
     const std::string_view line = consume_line(text);
-    if (line.starts_with("#EXT-X-STREAM-INF:")) expects_uri = true;
+    if (line.starts_with("#EXT-X-CONTENT-STEERING:")) {
+      playlist.steering_url = base.resolve_reference(find_attribute(line, "SERVER-URI=\""));
+    }
+    if (line.starts_with("#EXT-X-STREAM-INF:")) stream_tag = line;
     if (!is_uri(line)) continue;
-    if (!expects_uri) return {};
-    urls.push_back(base.resolve_reference(line));
-    expects_uri = false;
+    if (stream_tag.empty()) return {};
+    playlist.variants.push_back(
+        {base.resolve_reference(line), std::string(find_attribute(stream_tag, "PATHWAY-ID=\""))});
+    stream_tag = {};
   }
-  return urls;
+  return playlist;
 }
 
 }  // namespace vmesh::bench

@@ -50,8 +50,20 @@ struct MediaPlaylist {
 // Returns nothing if `text` is not a valid, open live media playlist.
 [[nodiscard]] std::optional<MediaPlaylist> parse_media_playlist(std::string_view text);
 
-// Returns the variants' URLs in order; none if `text` is not a multivariant playlist.
-[[nodiscard]] std::vector<Url> parse_multivariant_playlist(std::string_view text, const Url& base);
+struct Variant {
+  Url url;
+  std::string pathway;              // Empty without content steering.
+  std::size_t rendition_index = 0;  // Set by the viewer.
+};
+
+struct MultivariantPlaylist {
+  std::vector<Variant> variants;
+  std::optional<Url> steering_url;
+};
+
+// The result has no variant if `text` is not a multivariant playlist.
+[[nodiscard]] MultivariantPlaylist parse_multivariant_playlist(std::string_view text,
+                                                               const Url& base);
 
 // Returns "720p" for "720p.2".
 [[nodiscard]] inline std::string_view get_base_name(std::string_view rendition_name) {

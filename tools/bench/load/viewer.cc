@@ -31,6 +31,12 @@ Viewer::Viewer(const Context& context, Popularity& popularity, const AudiencePla
       request_timer_(context.loop, [this] { send_next_request(); }),
       leave_time_(std::min(context.plan.duration_s,
                            context.loop.draw_uniform(audience.leave_s[0], audience.leave_s[1]))) {
+  if (group_.uses_steering) {
+    steering_ = std::make_unique<SteeringClient>(
+        context, group_,
+        SteeringClient::Callbacks{std::bind_front(&Viewer::get_pathway, this),
+                                  std::bind_front(&Viewer::apply_steering, this)});
+  }
   session_timer_.schedule_at(context.loop.draw_uniform(audience.join_s[0], audience.join_s[1]));
 }
 
@@ -111,6 +117,7 @@ void Viewer::end_session() {
     context_.history.record_startup(group_.group, false, context_.loop.get_time() - attempt_time_);
   }
   client_.cancel();
+  if (steering_) steering_->stop_polling();
   request_timer_.cancel();
   variants_.clear();
   channel_ = nullptr;
@@ -164,20 +171,39 @@ void Viewer::handle_join(const HttpResponse& response) {
       std::exchange(renditions_, std::vector<RenditionState>(renditions_.size()));
   variants_.clear();
   const auto& names = channel_->rendition_names;
-  for (Url& url : parse_multivariant_playlist(response.body, response.url)) {
+  MultivariantPlaylist playlist = parse_multivariant_playlist(response.body, response.url);
+  for (Variant& variant : playlist.variants) {
+    const Url& url = variant.url;
     const auto index = static_cast<std::size_t>(
         std::ranges::find(names, get_base_name(url.get_directory_name())) - names.begin());
     if (index == names.size()) continue;
     Stream& stream = context_.history.get_stream(channel_->name, url.get_directory_name());
     renditions_[index] = {&stream,
                           previous[index].stream == &stream ? previous[index].playlist : nullptr};
-    variants_.push_back({std::move(url), index});
+    variant.rendition_index = index;
+    variants_.push_back(std::move(variant));
   }
   needs_join_ = false;
   variant_offset_ = 0;
   failure_count_ = 0;
   select_rendition(rendition_index_);
+  if (steering_ && playlist.steering_url && !variants_.empty()) {
+    listed_variants_ = variants_;
+    steering_->start_polling(*channel_, std::move(*playlist.steering_url));
+  } else if (steering_) {
+    steering_->stop_polling();
+  }
   continue_at(renditions_[rendition_index_].stream ? 0 : join_time_ + kSegmentDuration / 2);
+}
+
+void Viewer::apply_steering(const SteeringManifest& manifest) {
+  std::vector<Variant> variants = steer_variants(listed_variants_, manifest);
+  for (const Variant& listed : listed_variants_) {
+    if (std::ranges::count(variants, listed.rendition_index, &Variant::rendition_index) == 0)
+      return;
+  }
+  variants_ = std::move(variants);
+  variant_offset_ = 0;
 }
 
 void Viewer::request_playlist() {
@@ -405,16 +431,26 @@ void Viewer::select_rendition(std::size_t index) {
   }
 }
 
-Viewer::Variant& Viewer::select_variant() {
-  const auto count = static_cast<std::size_t>(
-      std::ranges::count(variants_, rendition_index_, &Variant::rendition_index));
+const Variant& Viewer::select_variant() {
   if (group_.routes_per_request && failure_count_ == 0) {
-    variant_offset_ = context_.loop.draw_index(count);
+    variant_offset_ = context_.loop.draw_index(static_cast<std::size_t>(
+        std::ranges::count(variants_, rendition_index_, &Variant::rendition_index)));
   }
+  return get_variant(rendition_index_);
+}
+
+const Variant& Viewer::get_variant(std::size_t index) const {
+  const auto count =
+      static_cast<std::size_t>(std::ranges::count(variants_, index, &Variant::rendition_index));
   std::size_t remaining = variant_offset_ % count;
   return *std::ranges::find_if(variants_, [&](const Variant& variant) {
-    return variant.rendition_index == rendition_index_ && remaining-- == 0;
+    return variant.rendition_index == index && remaining-- == 0;
   });
+}
+
+// Every pathway lists the same renditions, so any of them tells.
+std::string Viewer::get_pathway() const {
+  return get_variant(variants_.front().rendition_index).pathway;
 }
 
 Seconds Viewer::get_timeout() const { return group_.timeout_s > 0 ? group_.timeout_s : kNever; }

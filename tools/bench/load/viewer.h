@@ -3,12 +3,14 @@
 #include "context.h"
 #include "playback.h"
 #include "popularity.h"
+#include "steering.h"
 
 namespace vmesh::bench {
 
 // An HLS player with one connection. It joins through the multivariant playlist, fails over to
-// redundant variants, adapts its rendition, and hashes every segment. With blocking reloads, it
-// fetches the segment in progress by its parts, if the playlist lists them.
+// redundant variants, follows content steering, adapts its rendition, and hashes every segment.
+// With blocking reloads, it fetches the segment in progress by its parts, if the playlist lists
+// them.
 class Viewer {
  public:
   Viewer(const Context& context, Popularity& popularity, const AudiencePlan& audience);
@@ -18,10 +20,6 @@ class Viewer {
   void record_interval();
 
  private:
-  struct Variant {
-    Url url;
-    std::size_t rendition_index;
-  };
   // What one session knows about one rendition.
   struct RenditionState {
     Stream* stream = nullptr;  // Null while the rendition is not offered.
@@ -37,6 +35,7 @@ class Viewer {
   void send_next_request();
   void request_join();
   void handle_join(const HttpResponse& response);
+  void apply_steering(const SteeringManifest& manifest);
   void request_playlist();
   void handle_playlist(const HttpResponse& response);
   void record_reload_time(std::int64_t sequence, const HttpResponse& response);
@@ -58,7 +57,11 @@ class Viewer {
   // Selects the nearest offered rendition at or below `index`, else above. Without ABR, only
   // `index` itself.
   void select_rendition(std::size_t index);
-  [[nodiscard]] Variant& select_variant();
+  [[nodiscard]] const Variant& select_variant();
+  // Returns the variant that the last request for rendition `index` used. Requires that it is
+  // offered.
+  [[nodiscard]] const Variant& get_variant(std::size_t index) const;
+  [[nodiscard]] std::string get_pathway() const;
   [[nodiscard]] Seconds get_timeout() const;
 
   const Context& context_;
@@ -66,6 +69,7 @@ class Viewer {
   const AudiencePlan& audience_;
   const ViewerGroupPlan& group_;
   HttpClient client_;
+  std::unique_ptr<SteeringClient> steering_;  // Null unless the group uses steering.
   Timer session_timer_;
   Timer request_timer_;
   Seconds leave_time_;
@@ -83,6 +87,7 @@ class Viewer {
   Seconds behind_live_ = 0;
   Seconds earliest_play_time_ = 0;
   Playback playback_;
+  std::vector<Variant> listed_variants_;  // As the join gave them. Only kept with steering.
   std::vector<Variant> variants_;
   std::vector<RenditionState> renditions_;
   std::string failed_host_;

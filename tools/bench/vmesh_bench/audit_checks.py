@@ -1,7 +1,9 @@
 """Checks of the cluster's own state, from its admin API and its logs."""
 
+import bisect
 import math
 from collections import Counter, defaultdict
+from operator import itemgetter
 
 from .common import SEGMENT_S, Json
 from .history import SegmentKey, get_base_name, get_segment_key
@@ -36,12 +38,9 @@ def list_unlogged_copies(
         roles = timeline.get_roles(key[0], kill["time_s"]) or {"replicas": []}
         end_s = min(kill["time_s"], seen_s)
         for node in set(kill["targets"]).intersection(roles["replicas"]):
-            logged_s = [
-                item["time_s"]
-                for item in history["segment_synced"]
-                if item["node"] == node and item["time_s"] <= kill["time_s"]
-            ]
-            if max([created_s, *logged_s]) <= end_s:
+            syncs = timeline.syncs_by_node[node]
+            index = bisect.bisect_right(syncs, kill["time_s"], key=itemgetter("time_s"))
+            if max(created_s, syncs[index - 1]["time_s"] if index else -math.inf) <= end_s:
                 nodes.add(node)
     return nodes
 

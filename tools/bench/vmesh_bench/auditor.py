@@ -11,7 +11,6 @@ from .local_cluster import LocalCluster
 from .node_logs import read_log_records
 from .recorder import Recorder
 
-MIN_POLL_INTERVAL_S = 1.0
 MAX_CHANNEL_QUERIES_PER_S = 250
 
 
@@ -27,8 +26,14 @@ class Auditor:
     """Polls on its own thread until the recorder stops, and records changes."""
 
     def __init__(
-        self, cluster: Cluster, names: list[str], recorder: Recorder, local: LocalCluster | None
+        self,
+        scenario: Json,
+        cluster: Cluster,
+        names: list[str],
+        recorder: Recorder,
+        local: LocalCluster | None,
     ) -> None:
+        self._min_interval_s = scenario["probes"]["status_interval_s"]
         self._cluster, self._names, self._recorder, self._local = cluster, names, recorder, local
         self._states: dict[str, Json] = {}
         self._membership: Json = {}
@@ -38,7 +43,7 @@ class Auditor:
         return list(self._states.values())
 
     def _poll(self) -> None:
-        interval_s = max(MIN_POLL_INTERVAL_S, len(self._names) / MAX_CHANNEL_QUERIES_PER_S)
+        interval_s = max(self._min_interval_s, len(self._names) / MAX_CHANNEL_QUERIES_PER_S)
         time_s = self._recorder.get_time()
         with ThreadPoolExecutor(16) as executor:
             while self._recorder.wait_until(time_s):

@@ -6,6 +6,7 @@ import json
 import random
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from .schedule import Channel
 
 DEFAULT_ADMIN_PORT = 9090
 CREATE_TIMEOUT_S = 60
+CREATE_CONCURRENCY = 16
 
 
 def load_credentials(directory: Path) -> ssl.SSLContext:
@@ -146,6 +148,21 @@ class Cluster:
                 if "status=503" not in str(error) or time.monotonic() > deadline:
                     raise BenchError(f"cannot create channel={channel.name}: {error}") from error
                 time.sleep(0.2)
+
+    def create_channels(self, channels: list[Channel]) -> tuple[dict[str, str], list[float]]:
+        """Return the stream key of each name, and the duration of each creation."""
+
+        def time_creation(channel: Channel) -> tuple[str, float]:
+            start_time = time.monotonic()
+            return self.create_channel(channel), time.monotonic() - start_time
+
+        executor = ThreadPoolExecutor(CREATE_CONCURRENCY)
+        try:
+            results = list(executor.map(time_creation, channels))
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+        keys = {channel.name: key for channel, (key, _) in zip(channels, results)}
+        return keys, [duration_s for _, duration_s in results]
 
     def delete_channels(self, names: list[str]) -> None:
         """Leaves the channels in place if no controller answers."""

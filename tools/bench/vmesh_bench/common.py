@@ -12,10 +12,16 @@ MAX_RECOVERY_S = 4.0
 FAULT_WINDOW_S = 5 * SEGMENT_S
 CLOCK_TOLERANCE_S = 0.05  # Between the wall clocks of two hosts.
 STOPPING_KINDS = ("crash", "power_loss")
+# JSON has no infinity, and a number keeps comparisons against limits working.
+INFINITE = 1e9
 
 
 class BenchError(Exception):
     """A failure whose message is complete enough to show without a traceback."""
+
+
+class StopSignalError(BenchError):
+    """The program received a signal to stop."""
 
 
 def read_json(path: Path) -> Any:

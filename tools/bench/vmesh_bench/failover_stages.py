@@ -1,7 +1,7 @@
 """Splits segment delays into stages, from the events in the nodes' logs."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from operator import itemgetter
 
 from .common import Json
@@ -10,7 +10,6 @@ from .measures import list_window_segments, summarize_ms
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
 
 STAGES = ("detection", "acquire", "replay", "commit", "delivery")
-# Every cabinet with a viewer of the rendition also has its relay.
 ALL_ROLES = ["ingest", "replica", "primary", "probe"]
 MAX_REPORTED_SAMPLES = 20
 EVENTS = ("lease_requested", "lease_acquired", "segment_appended", "segment_synced")
@@ -18,16 +17,17 @@ STEADY_STAGES = ("encode", "commit", "relay", "viewer_link")
 
 
 def list_lost_roles(timeline: Timeline, fault: Fault, rendition: RenditionKey) -> list[str]:
-    roles = timeline.get_roles(rendition[0], fault.onset_s) or {"ingest": None, "replicas": []}
+    roles = timeline.get_roles(rendition[0], fault.onset_s) or {"replicas": []}
     hosts = [item.host for item in timeline.segments[rendition] if item.arrival_s <= fault.onset_s]
     processes = timeline.history.processes
-    holders = {
-        "ingest": [roles["ingest"]],
+    holders: dict[str, Sequence[str | None]] = {
+        "ingest": timeline.list_ingest_nodes(rendition[0], fault.onset_s),
         "replica": roles["replicas"],
         "primary": [timeline.get_primary(rendition, fault.onset_s)],
         "probe": [key for key in fault.targets if processes[key]["host"] in hosts[-1:]],
     }
-    return [role for role in ALL_ROLES if not fault.targets.isdisjoint(holders[role])]
+    lost_roles = [role for role in ALL_ROLES if not fault.targets.isdisjoint(holders[role])]
+    return lost_roles or ["standby" if rendition in fault.affected_renditions else "relay"]
 
 
 class StageSplitter:
@@ -61,6 +61,8 @@ class StageSplitter:
     def find_steady_ends(self, rendition: RenditionKey, segment: ExpectedSegment) -> list[float]:
         """Return when each of STEADY_STAGES ended; nothing if an event is missing."""
         cache_s = self._cache_times_s.get((rendition, segment.sequence, segment.host), 0.0)
+        if not cache_s:
+            return []
         ends_s = [*self._find_commit(rendition, segment), cache_s, segment.arrival_s]
         return ends_s if all(ends_s) else []
 
@@ -93,13 +95,12 @@ class StageSplitter:
         return list_times("segment_appended")[-1], list_times("segment_synced")[:2][-1]
 
 
-def list_samples(timeline: Timeline) -> Iterator[Json]:
+def list_samples(timeline: Timeline, splitter: StageSplitter) -> Iterator[Json]:
     """Yield the samples of failover_delay_p99_ms."""
-    splitter = StageSplitter(timeline)
     for fault in timeline.faults:
         if fault.record["liveness"] != "bounded":
             continue
-        for rendition in sorted(fault.affected_renditions):
+        for rendition in sorted(fault.affected_renditions | fault.relayed_renditions):
             if segments := list_window_segments(timeline, fault, rendition):
                 segment = max(segments, key=ExpectedSegment.get_delay)
                 yield {
@@ -112,25 +113,25 @@ def list_samples(timeline: Timeline) -> Iterator[Json]:
                 }
 
 
-def describe_failovers(timeline: Timeline) -> Json:
-    samples = sorted(list_samples(timeline), key=itemgetter("delay_ms"), reverse=True)
+def describe_failovers(timeline: Timeline, splitter: StageSplitter) -> Json:
+    samples = sorted(list_samples(timeline, splitter), key=itemgetter("delay_ms"), reverse=True)
     delays_s: dict[str, list[float]] = defaultdict(list)
     for sample in samples:
-        delays_s["+".join(sample["lost_roles"]) or "standby"].append(sample["delay_ms"] / 1e3)
+        delays_s["+".join(sample["lost_roles"])].append(sample["delay_ms"] / 1e3)
     return {
         "by_lost_roles": {roles: summarize_ms(items) for roles, items in sorted(delays_s.items())},
         "worst": samples[:MAX_REPORTED_SAMPLES],
     }
 
 
-def describe_steady_stages(timeline: Timeline) -> Json:
-    splitter = StageSplitter(timeline)
+def describe_steady_stages(timeline: Timeline, splitter: StageSplitter) -> Json:
     durations_s: dict[str, list[float]] = defaultdict(list)
-    for rendition, segment in timeline.list_steady_segments():
+    for rendition, segment in timeline.steady_segments:
         if ends_s := splitter.find_steady_ends(rendition, segment):
             for stage, start_s, end_s in zip(STEADY_STAGES, [segment.due_s, *ends_s], ends_s):
                 durations_s[stage].append(end_s - start_s)
-            durations_s["until_cached"].append(ends_s[-2] - segment.due_s)
+            for name, end_s in zip(("until_appended", "until_synced", "until_cached"), ends_s):
+                durations_s[name].append(end_s - segment.due_s)
     return {stage: summarize_ms(items) for stage, items in durations_s.items()}
 
 

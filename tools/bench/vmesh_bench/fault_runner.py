@@ -14,8 +14,6 @@ from .scenario import CLIENT_ROLES
 from .schedule import Schedule, ScheduledFault, create_random, is_instantaneous
 from .targets import TargetResolver
 
-# A role is resolved this long before the onset, so that the lookup does not shift the phase.
-RESOLVE_LEAD_S = 0.2
 # A node stays eligible as a target, and as a source of channel state, under these faults.
 HARMLESS_KINDS = ("bad_input", "clock_step")
 
@@ -46,7 +44,7 @@ class FaultRunner:
         used: set[str] = set()
         try:
             for index, onset_s in enumerate(scheduled.onsets_s):
-                if not self._recorder.wait_until(onset_s - RESOLVE_LEAD_S):
+                if not self._recorder.wait_until(onset_s - self._resolver.lead_s):
                     return
                 target = fault["target"]
                 if scheduled.client_role or target["role"] in CLIENT_ROLES:

@@ -1,9 +1,12 @@
 """Loads and merges the recorded histories of a run."""
 
 import json
+import zlib
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
+from functools import cached_property
 from operator import itemgetter
 from pathlib import Path
 
@@ -24,6 +27,11 @@ def get_base_name(rendition: str) -> str:
     return rendition.partition(".")[0]
 
 
+def combine_hashes(hashes: Iterable[int]) -> int:
+    """Return a 32-bit digest of the hashes of successive segments, in order."""
+    return zlib.crc32(array("Q", hashes))
+
+
 class History:
     """The records of each type, in time order."""
 
@@ -31,8 +39,9 @@ class History:
         self.scenario = scenario
         self.end_s: float = scenario["duration_s"] + scenario["drain_s"]
         self._records: dict[str, list[Json]] = defaultdict(list)
+        self._first_times: dict[str, dict[SegmentKey, float]] = {}
         self.add_records(records)
-        runs = self["run"]
+        runs = [item for item in self["run"] if "processes" in item]
         self.run: Json = runs[0] if runs else {"processes": [], "channels": []}
         self.processes: dict[str, Json] = {item["id"]: item for item in self.run["processes"]}
         self.channels: dict[str, Json] = {item["name"]: item for item in self.run["channels"]}
@@ -45,12 +54,28 @@ class History:
             self._records[record["type"]].append(record)
         for items in self._records.values():
             items.sort(key=itemgetter("time_s"))
+        self._first_times.clear()
 
     def get_cabinet(self, process_id: str) -> str:
         return str(self.processes.get(process_id, {}).get("cabinet"))
 
     def get_first_times(self, record_type: str) -> dict[SegmentKey, float]:
-        return {get_segment_key(item): item["time_s"] for item in reversed(self[record_type])}
+        if record_type not in self._first_times:
+            records = reversed(self[record_type])
+            self._first_times[record_type] = {get_segment_key(i): i["time_s"] for i in records}
+        return self._first_times[record_type]
+
+    @cached_property
+    def correct_segments(self) -> dict[SegmentKey, Json]:
+        """The first record of each segment that has the reference codec's bytes."""
+        segments = reversed(self["segment"])
+        return {get_segment_key(item): item for item in segments if item["verdict"] == "correct"}
+
+    def group_records(self, record_type: str, field: str) -> dict[str, list[Json]]:
+        groups: dict[str, list[Json]] = defaultdict(list)
+        for record in self[record_type]:
+            groups[record[field]].append(record)
+        return groups
 
 
 def read_records(path: Path) -> Iterable[Json]:

@@ -128,14 +128,13 @@ def check_acknowledgements(timeline: Timeline) -> Violations:
 
 def check_sessions(timeline: Timeline) -> Violations:
     """P13 and P21: a session ends only as its broadcaster or a second publisher ends it."""
-    sessions = timeline.history["session"]
-    for session in sessions:
+    for session in timeline.history["session"]:
         channel, outcome, time_s = session["channel"], session["outcome"], session["time_s"]
         name = f"{channel} session {session['session_id']}"
         fps = timeline.history.channels[channel]["fps"]
         acknowledged_s = session["start_s"] + session["acknowledged_count"] / fps
         wait_s = timeline.measure_wait(channel, acknowledged_s, time_s)
-        starts_s = [item["start_s"] for item in sessions if item["channel"] == channel]
+        starts_s = [item["start_s"] for item in timeline.sessions[channel]]
         is_replaced = any(session["start_s"] < start_s <= time_s + 0.1 for start_s in starts_s)
         if outcome == "vanished" and session["ending"] == "fenced":
             if timeline.get_liveness_start(channel, time_s - MAX_RECOVERY_S, time_s) < time_s - 1:

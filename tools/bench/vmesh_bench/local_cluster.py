@@ -25,7 +25,8 @@ def get_encoder_cores(scenario: Json) -> float:
     return float(sum(group["count"] * sum(group["encode_cores"]) for group in scenario["channels"]))
 
 
-def create_node_options(scenario: Json, recorder: Recorder) -> Json:
+def create_node_options(scenario: Json, recorder: Recorder, node_count: int) -> Json:
+    """`node_count` of the scenario's nodes run on this machine."""
     topology, machine_cores = scenario["topology"], len(os.sched_getaffinity(0))
     options = {
         "log_level": "debug",
@@ -35,9 +36,10 @@ def create_node_options(scenario: Json, recorder: Recorder) -> Json:
     if topology["node_storage_mib"]:
         options["storage_limit_mib"] = topology["node_storage_mib"]
         recorder.record_emulation("node_storage_mib: the node option storage_limit_mib")
-    if sum(topology["cabinets"]) > 4 * machine_cores:
+    if node_count > 4 * machine_cores:
         options["http_threads"] = 1
-    if (cores := get_encoder_cores(scenario)) > MAX_ENCODER_SHARE * machine_cores:
+    cores = get_encoder_cores(scenario) * node_count / sum(topology["cabinets"])
+    if cores > MAX_ENCODER_SHARE * machine_cores:
         options["encoder_cost_mode"] = "timer"
         recorder.record_emulation(
             f"encode_cores: timers on modelled cores (encoder_cost_mode=timer), because the "
@@ -89,7 +91,10 @@ class LocalCluster:
         sizes = scenario["topology"]["cabinets"]
         argv = [self._vmesh, "cluster", "up", "--dir", str(self.directory)]
         argv += ["--cabinet-sizes", ",".join(map(str, sizes))]
-        for key, value in create_node_options(scenario, self._recorder).items():
+        for key in ("zones", "regions"):
+            if numbers := scenario["topology"][key]:
+                argv += [f"--{key}", ",".join(map(str, numbers))]
+        for key, value in create_node_options(scenario, self._recorder, sum(sizes)).items():
             argv += ["--node-option", f"{key}={value}"]
         run_command(argv, timeout_s=START_TIMEOUT_S)
         self.cluster = Cluster(self.directory / "cluster.json", RUNNER_ADDRESS)
@@ -148,7 +153,9 @@ class LocalCluster:
             self.cpu_groups.add_process(process_id, child.pid)
             self.stopped_ids.discard(process_id)
 
-    def wait_for_processes(self, process_ids: list[str], path: str, timeout_s: float) -> None:
+    def wait_for_processes(
+        self, process_ids: list[str], path: str, timeout_s: float, interval_s: float = 0.02
+    ) -> None:
         """Wait until `path` answers 200 at each node and controller of `process_ids`."""
         deadline = time.monotonic() + timeout_s
         for process_id in process_ids:
@@ -159,7 +166,7 @@ class LocalCluster:
                 except BenchError:
                     if time.monotonic() > deadline:
                         raise
-                    time.sleep(0.02)
+                    time.sleep(interval_s)
 
     def measure_resources(self) -> Json:
         anonymous_kib = descriptor_count = 0

@@ -85,13 +85,13 @@ class LocalFaults:
             "power_loss: dropped packets, then SIGKILL; unsynced writes survive in the page cache"
         )
         self._local.send_signal(targets, signal.SIGSTOP)
-        self.network.partition(owner, self._get_hosts(targets), "both", "all")
+        self._isolate(owner, targets, "both", "all")
         self._kill(targets)
         for target in targets:
             if path := self._cluster.processes[target].get("evidence_file"):
                 Path(path).unlink(missing_ok=True)
         yield
-        self.network.remove(owner)
+        self._reconnect(owner)
         self._restart(targets)
 
     def _inject_restart(self, _: Json, owner: str, targets: list[str]) -> Iterator[None]:
@@ -113,9 +113,9 @@ class LocalFaults:
                 "partition of an etcd member: also SIGSTOP, since etcd cannot bind a source address"
             )
         self._local.send_signal(frozen, signal.SIGSTOP)
-        self.network.partition(owner, self._get_hosts(targets), **arguments)
+        self._isolate(owner, targets, **arguments)
         yield
-        self.network.remove(owner)
+        self._reconnect(owner)
         self._local.send_signal(frozen, signal.SIGCONT)
 
     def _inject_degrade_link(
@@ -163,6 +163,12 @@ class LocalFaults:
                 self._update_disk_faults(nodes)
                 yield
             self._update_disk_faults(nodes)
+
+    def _isolate(self, owner: str, targets: list[str], direction: str, peers: str) -> None:
+        self.network.partition(owner, self._get_hosts(targets), direction, peers)
+
+    def _reconnect(self, owner: str) -> None:
+        self.network.remove(owner)
 
     def _get_hosts(self, process_ids: list[str]) -> list[str]:
         return [self._cluster.processes[item]["host"] for item in process_ids]

@@ -10,6 +10,7 @@ from .history import History
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
 
 Measures = dict[str, float | None]  # None: the run has no sample.
+RANKS = {"p50_ms": 0.5, "p90_ms": 0.9, "p99_ms": 0.99, "p99.9_ms": 0.999, "max_ms": 1.0}
 
 
 def compute_percentile(counts: Counter[float], fraction: float) -> float | None:
@@ -22,11 +23,13 @@ def compute_percentile(counts: Counter[float], fraction: float) -> float | None:
     return None
 
 
-def summarize_ms(values_s: Iterable[float]) -> Json:
-    counts = Counter(value * 1e3 for value in values_s)
-    ranks = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1.0}
-    percentiles = {name: compute_percentile(counts, rank) for name, rank in ranks.items()}
+def summarize_counts_ms(counts: Counter[float]) -> Json:
+    percentiles = {name: compute_percentile(counts, rank) for name, rank in RANKS.items()}
     return {"count": counts.total(), **percentiles}
+
+
+def summarize_ms(values_s: Iterable[float]) -> Json:
+    return summarize_counts_ms(Counter(value * 1e3 for value in values_s))
 
 
 def merge_histograms_ms(histograms_us: Iterable[list[list[int]]]) -> Counter[float]:
@@ -39,13 +42,11 @@ def merge_histograms_ms(histograms_us: Iterable[list[list[int]]]) -> Counter[flo
 
 def summarize_response_times(history: History) -> Json:
     summaries: Json = {}
-    ranks = {"p50_ms": 0.5, "p99_ms": 0.99, "p99.9_ms": 0.999, "max_ms": 1.0}
     for request in sorted({item["request"] for item in history["response_times"]}):
         counts = merge_histograms_ms(
             item["histogram_us"] for item in history["response_times"] if item["request"] == request
         )
-        percentiles = {name: compute_percentile(counts, rank) for name, rank in ranks.items()}
-        summaries[request] = {"count": counts.total(), **percentiles}
+        summaries[request] = summarize_counts_ms(counts)
     return summaries
 
 
@@ -63,9 +64,10 @@ def list_window_segments(
     ]
 
 
-def list_failover_delays(timeline: Timeline, fault: Fault) -> list[float]:
+def list_failover_delays(timeline: Timeline, fault: Fault, has_relays: bool = True) -> list[float]:
     """Return the worst delay in the window of each rendition with a role on the target."""
-    windows = [list_window_segments(timeline, fault, item) for item in fault.affected_renditions]
+    renditions = fault.affected_renditions | (fault.relayed_renditions if has_relays else set())
+    windows = [list_window_segments(timeline, fault, item) for item in renditions]
     return [max(item.get_delay() for item in segments) for segments in windows if segments]
 
 
@@ -132,13 +134,10 @@ def measure_experience(history: History, groups: set[str]) -> Measures:
 
 def count_worst_moves(timeline: Timeline) -> int:
     """Return the most moves of one rendition within one broadcast."""
-    sessions = timeline.history["session"]
     counts: Counter[tuple[RenditionKey, int]] = Counter()
     for move in timeline.moves:
-        started_count = sum(
-            item["channel"] == move.rendition[0] and item["start_s"] <= move.time_s
-            for item in sessions
-        )
+        sessions = timeline.sessions[move.rendition[0]]
+        started_count = sum(item["start_s"] <= move.time_s for item in sessions)
         counts[move.rendition, started_count] += 1
     return max(counts.values(), default=0)
 
@@ -160,6 +159,7 @@ def measure_memory_growth(history: History) -> float | None:
 def measure_retained_subscriptions(history: History) -> float | None:
     """Return the nodes' subscriptions at duration_s, as a percentage of their peak."""
     changes = [(item["time_s"], 1) for item in history["stream_opened"]]
+    changes += [(item["time_s"], item["change"]) for item in history["stream_count"]]
     changes += [(item["time_s"], -1) for item in history["stream_closed"]]
     count = peak_count = 0
     for time_s, change in sorted(changes):
@@ -177,9 +177,16 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     history = timeline.history
     bounded = [fault for fault in timeline.faults if fault.record["liveness"] == "bounded"]
     steady = summarize_ms(timeline.list_steady_delays())
-    failover = summarize_ms(
-        delay for fault in bounded for delay in list_failover_delays(timeline, fault)
+    failover, without_relays = (
+        summarize_ms(
+            delay
+            for fault in bounded
+            for delay in list_failover_delays(timeline, fault, has_relays)
+        )
+        for has_relays in (True, False)
     )
+    # Renditions that lost only a relay can outnumber the others, and must not hide their tail.
+    failover_p99s_ms = [item["p99_ms"] for item in (failover, without_relays) if item["count"]]
 
     def get_worst(key: str) -> float:
         return max((fault[key] or 0 for fault in faults), default=0)
@@ -188,7 +195,8 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     measures: Measures = {
         "max_recovery_s": get_worst("recovery_s"),
         "steady_delay_p99_ms": steady["p99_ms"],
-        "failover_delay_p99_ms": failover["p99_ms"],
+        "failover_delay_p99_ms": max(failover_p99s_ms, default=None),
+        "failover_delay_max_ms": failover["max_ms"],
         **measure_experience(history, {item["group"] for item in groups if item["scored"]}),
         "max_moves_per_rendition": count_worst_moves(timeline),
         "max_bystander_moved_pct": get_worst("bystander_moved_pct"),
@@ -200,6 +208,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     return measures, {
         "steady_delay": steady,
         "failover_delay": failover,
+        "failover_delay_without_relays": without_relays,
         "moves_without_fault": sum(
             move.time_s not in timeline.disturbances for move in timeline.moves
         ),

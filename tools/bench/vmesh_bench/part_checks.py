@@ -6,7 +6,7 @@ from collections import defaultdict
 from .audit_checks import list_unlogged_copies
 from .common import Json
 from .history import SegmentKey, get_base_name, get_segment_key
-from .safety_checks import DURATION_TOLERANCE_S, index_correct_segments
+from .safety_checks import DURATION_TOLERANCE_S
 from .timeline import Timeline
 from .violations import Violation, Violations, format_segment
 
@@ -67,7 +67,7 @@ def check_part_frames(timeline: Timeline) -> Violations:
     """The parts of a verified segment have exactly its frames, in order."""
     parts = index_first_records(timeline, "part")
     final_keys = {get_part_key(item) for item in timeline.history["part_entry"] if item["is_final"]}
-    for key, segment in index_correct_segments(timeline.history).items():
+    for key, segment in timeline.history.correct_segments.items():
         remaining, index = segment.get("frame_hashes", []), 0
         while part := parts.get((key, index)):
             hashes = part["frame_hashes"]

@@ -96,6 +96,7 @@ def create_viewer_group_plan(group: Json) -> Json:
     return {key: group[key] for key in copied} | {
         "is_blocking": group["reload"] == "blocking",
         "uses_https": group["https"],
+        "uses_steering": group["steering"],
         "routes_per_request": group["routing"] == "per_request",
         "mean_session_s": group["mean_session_s"] or 0,
         "downlink_kbps": group["downlink_kbps"] or 0,
@@ -109,11 +110,12 @@ def create_audiences(scenario: Json, schedule: Schedule) -> list[Json]:
     names = [group["group"] for group in scenario["viewers"]]
     references = [channel.reference for channel in schedule.channels]
     ramp_s = sum(group["count"] for group in scenario["viewers"]) / INITIAL_JOINS_PER_S
-    join_s = [0, ramp_s + 2 * SEGMENT_S if ramp_s > SEGMENT_S else SEGMENT_S]
-    rows = [
-        (index, -1, group["count"], join_s, [end_s, end_s])
-        for index, group in enumerate(scenario["viewers"])
-    ]
+    default_ramp_s = ramp_s + 2 * SEGMENT_S if ramp_s > SEGMENT_S else SEGMENT_S
+    rows = []
+    for index, group in enumerate(scenario["viewers"]):
+        ramp_s = default_ramp_s if group["ramp_s"] is None else group["ramp_s"]
+        join_s = [group["start_s"], group["start_s"] + ramp_s]
+        rows.append((index, -1, group["count"], join_s, [end_s, end_s]))
     for surge in scenario["surges"]:
         peak_s = surge["at_s"] + surge["ramp_s"]
         fall_s = end_s if surge["hold_s"] is None else peak_s + surge["hold_s"]
@@ -149,9 +151,10 @@ def create_client_faults(scheduled: ScheduledFault) -> list[Json]:
 
 
 def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) -> int:
-    # A viewer holds one descriptor, and one more after a silent disconnect.
+    # A viewer holds one descriptor, one more after a silent disconnect, and one for steering.
+    descriptor_count = 2 + any(group["steering"] for group in scenario["viewers"])
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    max_viewer_count = min(MAX_VIEWERS_PER_PROCESS, (descriptor_limit - 64) // 2)
+    max_viewer_count = min(MAX_VIEWERS_PER_PROCESS, (descriptor_limit - 64) // descriptor_count)
     viewer_count = sum(audience["count"] for audience in audiences)
     total_bps = sum(
         item["count"] * get_mean_bitrate_bps(scenario, scenario["viewers"][item["group_index"]])
@@ -164,14 +167,18 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
     if any(group["low_latency"] for group in scenario["channels"]):
         request_load = PARTS_PER_SEGMENT * viewer_count / MAX_VIEWERS_PER_PROCESS
         preferred_count = max(preferred_count, request_load)
-    if scenario["platform"] == "multi_host":
+    if scenario["platform"] == "multi_host" and scenario["topology"]["local_join_pct"] is None:
         preferred_count = max(preferred_count, viewer_count / MIN_VIEWERS_PER_PROCESS)
     load: float = max(viewer_count / max_viewer_count, min(useful_count, preferred_count))
     return math.ceil(load / shard.count)
 
 
 def create_plans(
-    scenario: Json, schedule: Schedule, stream_keys: dict[str, str], shard: Shard
+    scenario: Json,
+    schedule: Schedule,
+    stream_keys: dict[str, str],
+    shard: Shard,
+    has_viewers: bool = True,
 ) -> list[Json]:
     """Return one plan per process. Publishes and probes the channels in `stream_keys`."""
     is_local = scenario["platform"] == "single_machine"
@@ -190,7 +197,11 @@ def create_plans(
             "duration_s": scenario["duration_s"],
             "end_s": scenario["duration_s"] + scenario["drain_s"],
             "zipf_exponent": scenario["popularity"]["zipf_exponent"],
+            "join_interval_s": scenario["probes"]["join_interval_s"],
+            "sample_interval_s": scenario["probes"]["sample_interval_s"],
             "source_address": format_address(network, len(plans)) if is_local else "",
+            "local_nodes": [],
+            "local_join_fraction": (scenario["topology"]["local_join_pct"] or 0) / 100,
             "channels": channels,
             "viewer_groups": [create_viewer_group_plan(group) for group in scenario["viewers"]],
             "audiences": [],
@@ -211,7 +222,7 @@ def create_plans(
         add_plan(PROBE_NETWORK, {"channels": process_channels})
 
     audiences = create_audiences(scenario, schedule)
-    process_count = count_viewer_processes(scenario, audiences, shard)
+    process_count = count_viewer_processes(scenario, audiences, shard) if has_viewers else 0
     for process_index in range(process_count):
         offset, stride = process_index * shard.count + shard.index, process_count * shard.count
         parts = [item | {"count": len(range(offset, item["count"], stride))} for item in audiences]

@@ -1,14 +1,18 @@
 """Checks a history, and writes report.json and the timeline plot."""
 
-import math
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from . import audit_checks, liveness_checks, part_checks, safety_checks
-from .common import RETENTION_S, Json, write_json
-from .failover_stages import describe_failovers, describe_steady_stages, format_stages
-from .history import History, load_history
+from .common import INFINITE, RETENTION_S, Json, write_json
+from .failover_stages import (
+    StageSplitter,
+    describe_failovers,
+    describe_steady_stages,
+    format_stages,
+)
+from .history import History
 from .measures import (
     Measures,
     compute_percentile,
@@ -18,11 +22,11 @@ from .measures import (
     summarize_response_times,
 )
 from .node_costs import summarize_node_costs
+from .time_table import describe_time, sum_experiences
+from .time_table_text import format_time_table
 from .timeline import Timeline
 from .violations import Violation
 
-# JSON has no infinity, and a number keeps comparisons against limits working.
-INFINITE = 1e9
 MAX_EXAMPLES_PER_PROMISE = 50
 REPORTED_FIELDS = ("promise", "time_s", "message")
 
@@ -107,19 +111,18 @@ def list_notes(history: History) -> list[str]:
         notes.append("no node logs: P1 is not checked, and P11 and P12 use polled roles")
     elif skew_s := history["logs_collected"][0].get("skew_s"):
         notes.append(f"logs of other hosts: P1 and P2 allow {skew_s * 1e3:.0f} ms of clock skew")
+    notes += [
+        f"probes: thinned to {key}={value:g}"
+        for key, value in history.scenario["probes"].items()
+        if value != 1
+    ]
     if history.scenario["duration_s"] <= RETENTION_S:
         notes.append("max_rss_growth_pct: from half of duration_s, which is under one retention")
     return list(dict.fromkeys(notes))
 
 
 def summarize_load(history: History) -> Json:
-    seconds: dict[int, Counter[str]] = {}
-    for item in history["interval"]:
-        totals = seconds.setdefault(math.floor(item["time_s"] + 0.01), Counter())
-        totals.update(request_count=item["playlist_count"] + item["segment_count"])
-        totals.update(segment_count=item["segment_count"], segment_bytes=item["segment_bytes"])
-        for experience in item["groups"].values():
-            totals.update(experience)
+    seconds = sum_experiences(history)
     failures: Counter[str] = Counter()
     for item in history["failure"]:
         failures[f"{item['request']} {item['status']} {item['code']}".strip()] += item["count"]
@@ -131,7 +134,7 @@ def summarize_load(history: History) -> Json:
         "segment_bytes": sum(item["segment_bytes"] for item in seconds.values()),
         "recomputed_segment_count": len(history["segment"]),
         "failed_requests": dict(failures.most_common()),
-        "seconds": dict(sorted(seconds.items())),
+        "seconds": seconds,
     }
 
 
@@ -160,6 +163,7 @@ def create_report(timeline: Timeline) -> Json:
         f"{promise} is unchecked: the source was withdrawn, so it needs the nodes' logs"
         for promise in sorted({item.promise for item in findings if not item.is_proven})
     ]
+    splitter = StageSplitter(timeline)
     failed_limits = list_failed_limits(limits, measures)
     report: Json = round_numbers(
         {
@@ -178,8 +182,9 @@ def create_report(timeline: Timeline) -> Json:
             "violations": examples,
             "faults": faults,
             **details,
-            "steady_stages": describe_steady_stages(timeline),
-            "failovers": describe_failovers(timeline),
+            "steady_stages": describe_steady_stages(timeline, splitter),
+            "failovers": describe_failovers(timeline, splitter),
+            "time_table": describe_time(timeline, splitter),
             "response_times": summarize_response_times(history),
             "node_costs": summarize_node_costs(history),
             "load": summarize_load(history),
@@ -194,18 +199,19 @@ def create_report(timeline: Timeline) -> Json:
     return report
 
 
-def write_report(directories: list[Path]) -> Json:
-    timeline = Timeline(load_history(directories))
+def write_report(history: History, directory: Path) -> Json:
+    timeline = Timeline(history)
     report = create_report(timeline)
+    (directory / "table.md").write_text(format_time_table(report, history.scenario))
     seconds = report["load"].pop("seconds")
-    write_json(directories[0] / "report.json", report)
+    write_json(directory / "report.json", report)
     try:
         # A generator host needs no matplotlib.
         from .plot import draw_timeline
     except ImportError as error:
         print(f"no timeline.png: {error}; install python3-matplotlib")
     else:
-        draw_timeline(timeline, seconds, directories[0] / "timeline.png")
+        draw_timeline(timeline, seconds, directory / "timeline.png")
     return report
 
 
@@ -217,10 +223,12 @@ def format_summary(report: Json) -> str:
         lines.append(f"{key:26}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
     lines.append(f"moves without a fault: {report['moves_without_fault']}")
     lines += format_stages(report)
+    if report["violation_counts"]:
+        lines.append(f"violations: {report['violation_counts']}")
     for item in report["violations"][:10]:
         lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
     lines += [f"unchecked without the nodes' logs: {item}" for item in report["unchecked_promises"]]
-    lines += [f"invalid: {reason}" for reason in report["invalid_reasons"]]
+    lines += [f"invalid: {reason}" for reason in report["invalid_reasons"][:20]]
     lines += [f"failed: {failure}" for failure in report["failed_limits"]]
     lines.append("PASSED" if report["passed"] else "FAILED" if report["valid"] else "INVALID")
     return "\n".join(lines)

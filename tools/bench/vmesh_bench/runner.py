@@ -1,25 +1,24 @@
 """Runs one scenario and writes its history. Cleans up after any outcome."""
 
 import contextlib
-import json
 import os
 import platform
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from .auditor import Auditor, record_log_events
 from .cluster import Cluster
-from .common import BenchError, Json, write_json
+from .common import BenchError, Json, StopSignalError, write_json
 from .fault_runner import FaultRunner
+from .generators import Generators
 from .link_emulator import set_loopback_mtu
 from .local_cluster import LocalCluster
 from .local_faults import LocalFaults
@@ -30,8 +29,6 @@ from .schedule import Schedule, create_schedule
 from .targets import TargetResolver
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-GENERATOR_EXIT_TIMEOUT_S = 120
-GENERATOR_NICENESS = -18
 CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 MAX_KEPT_LOG_BYTES = 256 << 20
 
@@ -65,13 +62,56 @@ def print_progress(message: str) -> None:
 
 def raise_interrupt(signal_number: int, _: object) -> None:
     ignore_stop_signals()
-    raise BenchError(f"interrupted by {signal.Signals(signal_number).name}")
+    raise StopSignalError(f"interrupted by {signal.Signals(signal_number).name}")
 
 
 def ignore_stop_signals() -> None:
     """Keeps a signal from interrupting the cleanup."""
     for signal_number in STOP_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
+
+
+def describe_run(cluster: Cluster, schedule: Schedule) -> Json:
+    """Return the processes and the channels, for the record "run"."""
+    return {
+        "processes": [
+            {key: process[key] for key in ("id", "role", "cabinet", "host")}
+            for process in cluster.processes.values()
+        ],
+        "channels": [
+            {"name": item.name, "renditions": item.get_rendition_names()}
+            | {key: item.group[key] for key in ("fps", "ladder_kbps", "encode_cores")}
+            for item in schedule.channels
+        ],
+    }
+
+
+def start_threads(
+    threads: list[threading.Thread], recorder: Recorder, stack: contextlib.ExitStack
+) -> None:
+    """`stack` stops the recorder, and joins the threads."""
+    for thread in threads:
+        thread.start()
+        stack.callback(thread.join)
+        stack.callback(recorder.stop_event.set)
+
+
+@contextlib.contextmanager
+def record_failures(recorder: Recorder) -> Iterator[contextlib.ExitStack]:
+    """A failure or a stop signal makes the run invalid. No signal interrupts the cleanup."""
+    try:
+        for signal_number in STOP_SIGNALS:
+            signal.signal(signal_number, raise_interrupt)
+        with contextlib.ExitStack() as stack:
+            try:
+                yield stack
+            finally:
+                ignore_stop_signals()
+    except (BenchError, OSError) as error:
+        recorder.record_invalid(str(error))
+    finally:
+        for signal_number in STOP_SIGNALS:
+            signal.signal(signal_number, signal.SIG_DFL)
 
 
 class Runner:
@@ -84,26 +124,16 @@ class Runner:
         self._recorder = Recorder(self._history_directory / f"{options.shard.index}-runner.jsonl")
         self._local: LocalCluster | None = None
         self._local_faults: LocalFaults | None = None
+        self._counter_times_s = [scenario["duration_s"] / 2, scenario["duration_s"] - 0.3]
 
     def run(self) -> None:
         """A failure of the harness is recorded in the history, and makes the run invalid."""
         write_json(self._options.output_directory / "scenario.json", self._scenario)
         self._recorder.write_record("hardware", **describe_hardware())
-        try:
-            for signal_number in STOP_SIGNALS:
-                signal.signal(signal_number, raise_interrupt)
-            with contextlib.ExitStack() as stack:
-                try:
-                    directory = stack.enter_context(tempfile.TemporaryDirectory("-vmesh-bench"))
-                    cluster = stack.enter_context(self._open_cluster(Path(directory)))
-                    self._run_load(cluster, Path(directory), stack)
-                finally:
-                    ignore_stop_signals()
-        except (BenchError, OSError) as error:
-            self._recorder.record_invalid(str(error))
-        finally:
-            for signal_number in STOP_SIGNALS:
-                signal.signal(signal_number, signal.SIG_DFL)
+        with record_failures(self._recorder) as stack:
+            directory = stack.enter_context(tempfile.TemporaryDirectory("-vmesh-bench"))
+            cluster = stack.enter_context(self._open_cluster(Path(directory)))
+            self._run_load(cluster, Path(directory), stack)
 
     @contextlib.contextmanager
     def _open_cluster(self, directory: Path) -> Iterator[Cluster]:
@@ -146,12 +176,9 @@ class Runner:
         shard = self._options.shard
         channels = schedule.channels[shard.index :: shard.count]
         print_progress(f"creating {len(channels)} channels")
-        executor = ThreadPoolExecutor(16)
-        try:
-            keys = executor.map(cluster.create_channel, channels)
-            return {channel.name: key for channel, key in zip(channels, keys)}
-        finally:
-            executor.shutdown(wait=False, cancel_futures=True)
+        keys, durations_s = cluster.create_channels(channels)
+        self._recorder.write_record("phase", name="channel_created", durations_s=durations_s)
+        return keys
 
     def _run_load(self, cluster: Cluster, directory: Path, stack: contextlib.ExitStack) -> None:
         scenario, options, recorder = self._scenario, self._options, self._recorder
@@ -173,48 +200,20 @@ class Runner:
             shard_index=options.shard.index,
             shard_count=options.shard.count,
             process_count=len(plans),
-            processes=[
-                {key: process[key] for key in ("id", "role", "cabinet", "host")}
-                for process in cluster.processes.values()
-            ],
-            channels=[
-                {"name": item.name, "renditions": item.get_rendition_names()}
-                | {key: item.group[key] for key in ("fps", "ladder_kbps", "encode_cores")}
-                for item in schedule.channels
-            ],
+            **describe_run(cluster, schedule),
         )
-        common = {"start_monotonic_s": recorder.start_monotonic_s, "nodes": cluster.nodes}
-        generators = [
-            self._start_generator(plan | common, directory, index, stack)
-            for index, plan in enumerate(plans)
-        ]
+        program = options.program_directory / "vmesh-load"
+        generators = Generators(program, directory, recorder, stack)
+        for index, plan in enumerate(plans):
+            history_path = self._history_directory / f"{options.shard.index}-load-{index}.jsonl"
+            generators.start_process(plan | {"nodes": cluster.nodes}, history_path)
         if options.shard.index == 0:
-            traffic_paths = [directory / f"traffic-{index}.json" for index in range(len(plans))]
-            self._start_threads(cluster, schedule, traffic_paths, stack)
+            self._start_threads(cluster, schedule, generators.traffic_paths, stack)
         print_progress(f"running {scenario['duration_s']} s of load in {len(plans)} processes")
-        self._wait_for_generators(generators)
+        end_s = scenario["duration_s"] + scenario["drain_s"]
+        generators.wait_for_exit(end_s, self._record_node_counters)
         for process_id in self._local.list_unexpected_exits() if self._local else []:
             recorder.write_record("unexpected_exit", process=process_id)
-
-    def _start_generator(
-        self, plan: Json, directory: Path, index: int, stack: contextlib.ExitStack
-    ) -> subprocess.Popen[bytes]:
-        history_name = f"{self._options.shard.index}-load-{index}.jsonl"
-        paths = {
-            "history_path": str(self._history_directory / history_name),
-            "traffic_path": str(directory / f"traffic-{index}.json"),
-        }
-        plan_path = directory / f"plan-{index}.json"
-        plan_path.write_text(json.dumps(plan | paths))
-        argv = [self._options.program_directory / "vmesh-load", plan_path]
-        generator = stack.enter_context(subprocess.Popen(argv, start_new_session=True))
-        stack.callback(generator.kill)
-        # The generator must not run late when the nodes use every core. This needs privileges.
-        with contextlib.suppress(OSError):
-            os.setpriority(os.PRIO_PROCESS, generator.pid, GENERATOR_NICENESS)
-            # Where the kernel schedules by session, only the session's niceness counts.
-            Path(f"/proc/{generator.pid}/autogroup").write_text(str(GENERATOR_NICENESS))
-        return generator
 
     def _start_threads(
         self,
@@ -224,38 +223,18 @@ class Runner:
         stack: contextlib.ExitStack,
     ) -> None:
         names = [channel.name for channel in schedule.channels]
-        auditor = Auditor(cluster, names, self._recorder, self._local)
+        auditor = Auditor(self._scenario, cluster, names, self._recorder, self._local)
         resolver = TargetResolver(cluster, auditor.get_states, traffic_paths)
         faults = FaultRunner(
             self._scenario, schedule, cluster, resolver, self._recorder, self._local_faults
         )
-        for thread in [auditor.thread, *faults.threads]:
-            thread.start()
-            stack.callback(thread.join)
-            stack.callback(self._recorder.stop_event.set)
+        start_threads([auditor.thread, *faults.threads], self._recorder, stack)
 
     def _record_node_counters(self) -> None:
-        if self._local:
+        times_s = self._counter_times_s
+        if self._local and times_s and self._recorder.get_time() >= times_s[0]:
+            times_s.pop(0)
             counters: Counter[str] = Counter()
             for node in self._local.cluster.nodes:
                 counters.update(read_process_counters(self._local.get_pid(node["id"])))
             self._recorder.write_record("node_counters", counters=counters)
-
-    def _wait_for_generators(self, generators: list[subprocess.Popen[bytes]]) -> None:
-        duration_s = self._scenario["duration_s"]
-        end_s = duration_s + self._scenario["drain_s"]
-        counter_times_s = [duration_s / 2, duration_s - 0.3]
-        while True:
-            if counter_times_s and self._recorder.get_time() >= counter_times_s[0]:
-                counter_times_s.pop(0)
-                self._record_node_counters()
-            statuses = [generator.poll() for generator in generators]
-            if any(statuses):
-                raise BenchError(f"vmesh-load exited with {next(filter(None, statuses))}")
-            if None not in statuses and self._recorder.get_time() >= end_s:
-                return
-            if self._recorder.get_time() > end_s + GENERATOR_EXIT_TIMEOUT_S:
-                raise BenchError(
-                    f"vmesh-load still runs {GENERATOR_EXIT_TIMEOUT_S} s after the end"
-                )
-            time.sleep(0.1)

@@ -4,7 +4,7 @@ import hashlib
 from collections import defaultdict
 
 from .common import CLOCK_TOLERANCE_S, RETENTION_S, SEGMENT_S, Json
-from .history import History, SegmentKey, get_base_name, get_segment_key
+from .history import History, SegmentKey, combine_hashes, get_base_name, get_segment_key
 from .violations import Violation, Violations, format_segment
 
 MALFORMED_STATUS = -2
@@ -33,14 +33,27 @@ def check_bodies(history: History) -> Violations:
             yield Violation(promise, segment["time_s"], message)
 
 
-def index_correct_segments(history: History) -> dict[SegmentKey, Json]:
-    segments = reversed(history["segment"])
-    return {get_segment_key(item): item for item in segments if item["verdict"] == "correct"}
+def check_body_ranges(history: History) -> Violations:
+    """P5 and P6 for viewers on other hosts, which report one digest for successive segments."""
+    hashes: dict[tuple[str, str], dict[int, int]] = defaultdict(dict)
+    for item in reversed(history["segment"] if history["body_range"] else []):
+        hashes[item["channel"], item["rendition"]][item["sequence"]] = item["hash"]
+    for item in history["body_range"]:
+        sequences = range(item["sequence"], item["sequence"] + item["count"])
+        name = f"{format_segment(get_segment_key(item))} to {sequences[-1]}"
+        known = hashes[item["channel"], item["rendition"]]
+        if not all(map(known.__contains__, sequences)):
+            if item["time_s"] < history.end_s - SEGMENT_S:
+                yield Violation(
+                    "P6", item["time_s"], f"{name} reached viewers, but not all a probe"
+                )
+        elif combine_hashes(map(known.__getitem__, sequences)) != item["digest"]:
+            yield Violation("P5", item["time_s"], f"{name} differ between viewers and the probe")
 
 
 def check_continuity(history: History) -> Violations:
     """P4, P6 and P7: consecutive segments continue the frames and the encoder state."""
-    segments = index_correct_segments(history)
+    segments = history.correct_segments
     frame_owners: dict[tuple[str, str, int, int], SegmentKey] = {}
     for key, segment in sorted(segments.items()):
         channel, rendition, sequence = key
@@ -69,7 +82,7 @@ def check_continuity(history: History) -> Violations:
 def check_alignment(history: History) -> Violations:
     """P20: segment N is the same GOP in every rendition."""
     references: dict[tuple[str, int], list[int]] = {}
-    for key, segment in sorted(index_correct_segments(history).items()):
+    for key, segment in sorted(history.correct_segments.items()):
         frames = [segment[name] for name in ("session_id", "first_frame_index", "frame_count")]
         gop_frames = history.channels[key[0]]["fps"] * SEGMENT_S
         name, time_s = format_segment(key), segment["time_s"]
@@ -81,7 +94,7 @@ def check_alignment(history: History) -> Violations:
 
 def check_entries(history: History) -> Violations:
     """P4, P8 and P20: every playlist describes a segment in the same, correct way."""
-    segments = index_correct_segments(history)
+    segments = history.correct_segments
     fields = ("uri", "duration_s", "discontinuity", "target_duration_s")
     entries: dict[SegmentKey, Json] = {}
     for entry in history["entry"]:
@@ -175,7 +188,7 @@ def check_ingest(history: History) -> Violations:
     """P7 and P21: acknowledgements never regress, and a resume point keeps served frames."""
     fetch_times = history.get_first_times("body")
     served: dict[int, list[tuple[float, int]]] = defaultdict(list)
-    for key, segment in index_correct_segments(history).items():
+    for key, segment in history.correct_segments.items():
         end_index = segment["first_frame_index"] + segment["frame_count"]
         served[segment["session_id"]].append((fetch_times[key], end_index))
     for event in history["ingest"]:
@@ -206,6 +219,7 @@ def check_bad_input(history: History) -> Violations:
 
 CHECKS = (
     check_bodies,
+    check_body_ranges,
     check_continuity,
     check_alignment,
     check_entries,

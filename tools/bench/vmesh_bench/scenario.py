@@ -25,6 +25,7 @@ PASS_KEYS = (
     "max_recovery_s",
     "steady_delay_p99_ms",
     "failover_delay_p99_ms",
+    "failover_delay_max_ms",
     "startup_p99_ms",
     "max_rebuffer_pct",
     "min_watch_pct",
@@ -56,6 +57,8 @@ def validate_encode_cores(value: Any, key: str) -> Any:
 
 TOPOLOGY = {
     "cabinets": expect_list(expect_integer(1, 250), 3, 254),
+    "zones": allow_missing(expect_list(expect_integer(1, 254))),
+    "regions": allow_missing(expect_list(expect_integer(1, 254))),
     "node_cores": allow_missing(expect_number(0.01, 1024)),
     "node_uplink_mbps": allow_missing(POSITIVE),
     "node_storage_mib": allow_missing(expect_integer(1)),
@@ -66,6 +69,12 @@ TOPOLOGY = {
     "mtu": allow_missing(expect_integer(576, 65_520)),
     "node_options": allow_missing(expect_list(expect_text(r"\w+=.+", "KEY=VALUE")), []),
     "load_generator_vms": allow_missing(expect_integer(), 0),
+    "nodes_per_host": allow_missing(expect_integer(1, 100), 1),
+    "local_join_pct": allow_missing(PERCENT),
+}
+PROBES = {
+    key: allow_missing(expect_number(1, 3600), 1)
+    for key in ("join_interval_s", "sample_interval_s", "status_interval_s")
 }
 CHURN = {
     "mean_live_s": allow_missing(POSITIVE),
@@ -94,7 +103,10 @@ VIEWER = {
     "count": allow_missing(expect_integer(), 0),
     "reload": allow_missing(expect_choice("poll", "blocking"), "poll"),
     "rendition_weights": allow_missing(expect_list(NUMBER, 1), [1, 1, 1, 1]),
+    "start_s": allow_missing(NUMBER, 0),
+    "ramp_s": allow_missing(NUMBER),
     "https": FLAG,
+    "steering": FLAG,
     "abr": FLAG,
     "mean_session_s": allow_missing(POSITIVE),
     "behind_live_s": allow_missing(expect_list(NUMBER, 2, 2), [0, 0]),
@@ -143,7 +155,7 @@ FAULT_ARGUMENTS: dict[str, Json] = {
 }
 TARGET = {
     "role": expect_choice(*CHANNEL_ROLES, *FLEET_ROLES, *CLIENT_ROLES),
-    "scope": allow_missing(expect_choice("node", "cabinet"), "node"),
+    "scope": allow_missing(expect_choice("node", "cabinet", "zone"), "node"),
     "channel": allow_missing(CHANNEL_REFERENCE),
     "rendition": allow_missing(expect_integer()),
     "count": allow_missing(expect_integer(1)),
@@ -170,6 +182,7 @@ SCENARIO = {
     "drain_s": allow_missing(expect_number(0, 1e6), 0),
     "topology": expect_object(TOPOLOGY),
     "channels": expect_list(expect_object(CHANNEL), 1),
+    "probes": allow_missing(expect_object(PROBES), {}),
     "popularity": allow_missing(expect_object(POPULARITY), {}),
     "viewers": allow_missing(expect_list(expect_object(VIEWER)), []),
     "surges": allow_missing(expect_list(expect_object(SURGE)), []),
@@ -214,6 +227,12 @@ def validate_scenario(document: Any) -> Json:
         for index, name in enumerate(names):
             if name in names[:index]:
                 raise create_error(f"{section}[{index}].{key}", name, "a unique name")
+    cabinet_count = len(scenario["topology"]["cabinets"])
+    for key in ("zones", "regions"):
+        if (numbers := scenario["topology"][key]) is not None and len(numbers) != cabinet_count:
+            raise create_error(
+                f"topology.{key}", numbers, f"{cabinet_count} numbers, one per cabinet"
+            )
     if not any(group["count"] for group in scenario["channels"]):
         raise create_error("channels[0].count", 0, "at least one channel")
     for section, validate in (
@@ -243,7 +262,8 @@ def validate_channel_group(scenario: Json, group: Json, key: str) -> None:
     group["encode_cores"] = cores[len(cores) - count :]
 
 
-def validate_viewer_group(_: Json, group: Json, key: str) -> None:
+def validate_viewer_group(scenario: Json, group: Json, key: str) -> None:
+    validate_time(scenario, group["start_s"], f"{key}.start_s", scenario["duration_s"])
     if not any(group["rendition_weights"]):
         weights = group["rendition_weights"]
         raise create_error(f"{key}.rendition_weights", weights, "a positive weight")

@@ -11,6 +11,9 @@ from .schedule import Channel
 
 
 class TargetResolver:
+    # A role is resolved this long before the onset, so that the lookup does not shift the phase.
+    lead_s = 0.2
+
     def __init__(
         self, cluster: Cluster, get_states: Callable[[], list[Json]], traffic_paths: list[Path]
     ) -> None:
@@ -22,10 +25,15 @@ class TargetResolver:
     ) -> list[str]:
         """`excluded` lists the earlier targets of the role `each`."""
         is_coordinator = target["role"] == "coordinator"
-        by_cabinet = target["scope"] == "cabinet" or is_coordinator
+        scope = "cabinet" if is_coordinator and target["scope"] == "node" else target["scope"]
+        zones = {
+            node["cabinet"]: node.get("zone") or node["cabinet"]
+            for node in self._cluster.list_processes("node")
+        }
 
         def get_unit(process_id: str) -> str:
-            return str(self._cluster.processes[process_id]["cabinet"]) if by_cabinet else process_id
+            cabinet = self._cluster.processes[process_id]["cabinet"]
+            return str({"node": process_id, "cabinet": cabinet, "zone": zones[cabinet]}[scope])
 
         live_ids = self._cluster.list_healthy_ids("node")
         generator.shuffle(live_ids)
@@ -55,8 +63,15 @@ class TargetResolver:
             process_id
             for process_id, process in self._cluster.processes.items()
             if get_unit(process_id) in units[:count]
-            and (target["scope"] == "cabinet" or (process["role"] != "node") == is_coordinator)
+            and (target["scope"] != "node" or (process["role"] != "node") == is_coordinator)
         ]
+
+    def _read_channel_state(self, name: str) -> Json:
+        return self._cluster.get_channel_state(name)
+
+    def _read_etcd_members(self) -> list[Json]:
+        members: list[Json] = self._cluster.query_any("controller", "/v1/cluster")["etcd"]
+        return members
 
     def _sort_spare(self, node_ids: list[str]) -> list[str]:
         """Put nodes in cabinets without an etcd member or a controller first."""
@@ -67,7 +82,7 @@ class TargetResolver:
         return sorted(node_ids, key=lambda node_id: weights[processes[node_id]["cabinet"]])
 
     def _rank_coordinators(self, generator: random.Random) -> list[str]:
-        members = self._cluster.query_any("controller", "/v1/cluster")["etcd"]
+        members = self._read_etcd_members()
         leaders = {member["id"] for member in members if member["leader"]}
         etcd_ids = self._cluster.list_healthy_ids("etcd")
         controller_ids = self._cluster.list_healthy_ids("controller")
@@ -91,7 +106,7 @@ class TargetResolver:
     def _list_holders(
         self, target: Json, channel: Channel, generator: random.Random, live_ids: list[str]
     ) -> list[str]:
-        state = self._cluster.get_channel_state(channel.name)
+        state = self._read_channel_state(channel.name)
         names = channel.get_rendition_names()
         index = target["rendition"]
         name = generator.choice(names[1:] or names) if index is None else names[index]

@@ -4,6 +4,7 @@ import bisect
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cached_property
 from operator import itemgetter
 
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, STOPPING_KINDS, Json
@@ -80,6 +81,8 @@ class Fault:
     merged_channels: dict[str, float] = field(default_factory=dict)
     affected_channels: set[str] = field(default_factory=set)
     affected_renditions: set[RenditionKey] = field(default_factory=set)
+    # Those of which a target cached a segment shortly before the onset.
+    relayed_renditions: set[RenditionKey] = field(default_factory=set)
 
     def get_name(self) -> str:
         return f"{self.record['id']}#{self.record['repeat_index']}"
@@ -91,15 +94,24 @@ def get_refusal_time_s(failure: Json) -> float:
     return float(failure["time_s"] + wait_s)
 
 
+def is_relay_evidence(cache_time_s: float, onset_s: float) -> bool:
+    """True if a node that cached a segment at `cache_time_s` counts as a relay at `onset_s`."""
+    return onset_s - 2 * SEGMENT_S <= cache_time_s <= onset_s
+
+
 class Timeline:
     def __init__(self, history: History) -> None:
         self.history = history
         self.renditions: list[RenditionKey] = [
             (name, item) for name, info in history.channels.items() for item in info["renditions"]
         ]
-        self.roles: dict[str, list[Json]] = defaultdict(list)
-        for record in history["roles"]:
-            self.roles[record["channel"]].append(record)
+        self.roles = history.group_records("roles", "channel")
+        self.sessions = history.group_records("session", "channel")
+        self.syncs_by_node = history.group_records("segment_synced", "node")
+        self._frame_leases = history.group_records("frame_lease_acquired", "channel")
+        self._node_ids = {key for key, item in history.processes.items() if item["role"] == "node"}
+        self._encoder_cores = sum(sum(item["encode_cores"]) for item in history.channels.values())
+        self._timed_segments: dict[RenditionKey, list[ExpectedSegment]] = {}
         self.withdrawals = self._find_withdrawals()
         self.overload = self._find_overload()
         self.segments = self._list_expected_segments()
@@ -127,16 +139,23 @@ class Timeline:
         started = [epoch for epoch in epochs if min(epochs[epoch].values()) <= time_s]
         return next(iter(epochs[max(started)])) if started else None
 
+    def list_ingest_nodes(self, channel: str, time_s: float) -> list[str]:
+        """Return the holder by the last poll and by the logs, since either can be behind."""
+        roles = self.get_roles(channel, time_s)
+        leases = [item for item in self._frame_leases[channel] if item["time_s"] <= time_s]
+        return ([roles["ingest"]] if roles else []) + [item["node"] for item in leases[-1:]]
+
     def count_surviving_nodes(self, time_s: float) -> int:
         active = [item for item in self.faults if item.onset_s <= time_s <= item.end_s]
-        nodes = {key for key, item in self.history.processes.items() if item["role"] == "node"}
-        return len(nodes.difference(*(item.targets for item in active)))
+        lost = {target for item in active for target in item.targets}
+        return len(self._node_ids) - len(lost & self._node_ids)
 
     def are_encoders_overloaded(self, time_s: float) -> bool:
         """Estimate it from the scenario, whatever the cluster declares."""
-        cores = sum(sum(channel["encode_cores"]) for channel in self.history.channels.values())
-        node_cores = self.history.scenario["topology"]["node_cores"] or math.inf
-        return bool(cores / node_cores >= OVERLOAD_THRESHOLD * self.count_surviving_nodes(time_s))
+        node_count = self._encoder_cores / (
+            self.history.scenario["topology"]["node_cores"] or math.inf
+        )
+        return bool(node_count >= OVERLOAD_THRESHOLD * self.count_surviving_nodes(time_s))
 
     def find_resume_time(self, channel: str, time_s: float) -> float:
         """Return the next arrival in the lowest rendition, which is never withdrawn."""
@@ -164,20 +183,23 @@ class Timeline:
     def list_timed_segments(self, rendition: RenditionKey) -> list[ExpectedSegment]:
         """Return the segments whose delay is meaningful."""
         last_due_s = self.history.end_s - SEGMENT_S
-        return [
-            item
-            for item in self.segments[rendition]
-            if not item.is_abandoned
-            and (item.arrival_s < math.inf or item.due_s < last_due_s)
-            and not self.is_withdrawn(rendition, item)
-        ]
+        if rendition not in self._timed_segments:
+            self._timed_segments[rendition] = [
+                item
+                for item in self.segments[rendition]
+                if not item.is_abandoned
+                and (item.arrival_s < math.inf or item.due_s < last_due_s)
+                and not self.is_withdrawn(rendition, item)
+            ]
+        return self._timed_segments[rendition]
 
     def is_withdrawn(self, rendition: RenditionKey, segment: ExpectedSegment) -> bool:
         # A rendition that returns under a new name never gets the segments of its pause.
         end_s = min(segment.arrival_s, segment.due_s + MAX_RECOVERY_S)
         return self.withdrawals[rendition].overlaps(segment.due_s, end_s)
 
-    def list_steady_segments(self) -> list[tuple[RenditionKey, ExpectedSegment]]:
+    @cached_property
+    def steady_segments(self) -> list[tuple[RenditionKey, ExpectedSegment]]:
         return [
             (rendition, item)
             for rendition in self.renditions
@@ -186,7 +208,7 @@ class Timeline:
         ]
 
     def list_steady_delays(self) -> list[float]:
-        return [item.get_delay() for _, item in self.list_steady_segments()]
+        return [item.get_delay() for _, item in self.steady_segments]
 
     def _is_disturbed(self, segment: ExpectedSegment) -> bool:
         # A segment that was already this late when a fault began is not excused by it.
@@ -310,7 +332,7 @@ class Timeline:
                 has_role = True
             elif roles := self.get_roles(channel, onset_s):
                 holders = [
-                    roles["ingest"],
+                    *self.list_ingest_nodes(channel, onset_s),
                     *roles["replicas"],
                     self.get_primary(rendition, onset_s),
                 ]
@@ -323,6 +345,11 @@ class Timeline:
             fetched = [item for item in self.segments[rendition] if item.arrival_s <= onset_s]
             if has_role or (fetched and fetched[-1].host in hosts):
                 fault.affected_renditions.add(rendition)
+        fault.relayed_renditions = {
+            (item["channel"], get_base_name(item["rendition"]))
+            for item in self.history["segment_cached"]
+            if item["node"] in fault.targets and is_relay_evidence(item["time_s"], onset_s)
+        }
         return fault
 
     def _find_merged_channels(self, fault: Fault) -> None:
