@@ -19,7 +19,8 @@ set(VMESH_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefin
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 # GCC 12 reports false positives for these inside libstdc++ and Boost.
 add_compile_options(
-  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-stringop-overread;-Wno-maybe-uninitialized;-Wno-tsan>")
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-restrict;-Wno-stringop-overread>"
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
 if(VMESH_TEST_HOOKS)
   add_compile_definitions(VMESH_TEST_HOOKS)
 endif()
@@ -47,6 +48,15 @@ pkg_check_modules(IO_PACKAGES REQUIRED IMPORTED_TARGET libgcrypt libseccomp libu
 pkg_check_modules(APP_PACKAGES REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
                   libavcodec libavformat libavutil libswscale srt x264)
+
+# Precompiled headers. They hold no header of the project, so that no edit invalidates them.
+set(COMMON_HEADERS
+    <algorithm> <chrono> <deque> <functional> <map> <memory> <optional> <random> <set> <span>
+    <string> <unordered_map> <variant> <vector> <fmt/format.h> <google/protobuf/extension_set.h>
+    <google/protobuf/map_field_inl.h> <google/protobuf/message.h>)
+set(NETWORK_HEADERS
+    <filesystem> <boost/asio/io_context.hpp> <boost/asio/ip/tcp.hpp> <boost/asio/post.hpp>
+    <boost/asio/steady_timer.hpp>)
 
 add_subdirectory(proto)
 add_subdirectory(web)

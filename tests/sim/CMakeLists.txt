@@ -3,6 +3,7 @@ list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
 add_library(simulator_library STATIC ${sources})
 target_include_directories(simulator_library PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator_library PUBLIC vmesh_app)
+target_precompile_headers(simulator_library REUSE_FROM vmesh_app)
 
 add_executable(vmesh-sim main.cc)
 target_link_libraries(vmesh-sim simulator_library)
