@@ -5,6 +5,7 @@ unshare -rn python3 tests/cluster/generate_upgrade_fixture.py RELEASE/build/vmes
 
 import hashlib
 import json
+import re
 import subprocess
 import sys
 import tarfile
@@ -51,7 +52,9 @@ def write_fixture(cluster, work_directory, output_directory):
     broadcaster = Broadcaster(channel, cluster.nodes, OPEN_FRAME_COUNT, sends_end=False).start()
     broadcaster.finish()
     time.sleep(1)
-    paths += [f"final/{name}/{10**9 + index}.seg" for name in BITRATES for index in range(3)]
+    join = fetch_body(node, "final/index.m3u8").decode()
+    suffix = expected["rendition_suffix"] = re.search("/final/source([^/]*)/", join)[1]
+    paths += [f"final/{name}{suffix}/{10**9 + n}.seg" for name in BITRATES for n in range(3)]
     expected["digests"] = {
         path: hashlib.sha256(fetch_body(node, path)).hexdigest() for path in paths
     }

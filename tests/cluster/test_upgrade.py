@@ -7,6 +7,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
+import pytest
 from support.cluster import BITRATES, Channel
 from support.codec import Segment
 from support.etcd import call_etcd
@@ -18,6 +19,10 @@ from support.waiting import wait_until
 
 RELEASE_0_2_0 = Path(__file__).parent / "release_0_2_0"
 RELEASE_0_3_0 = Path(__file__).parent / "release_0_3_0"
+RELEASE_0_4_0 = Path(__file__).parent / "release_0_4_0"
+with_recovery_fixture = pytest.mark.parametrize(
+    "fixture", [RELEASE_0_3_0, RELEASE_0_4_0], ids=lambda path: path.name
+)
 OPEN_SEQUENCE = 10**9 + 3  # The segment of channel "final" that was in progress.
 
 
@@ -53,6 +58,8 @@ def start_on_released_data(cluster, fixture):
         shutil.rmtree(process["data_directory"])
     with tarfile.open(fixture / "nodes.tar.xz") as archive:
         archive.extractall(cluster.directory)
+    for path in cluster.directory.glob("*/data/authorities"):
+        path.unlink()  # The documented step for a new authority.
     restore_etcd_records(cluster, fixture)
     return cluster.start(cabinet_sizes="1,1,1")
 
@@ -67,7 +74,8 @@ def check_session_resumes(cluster, expected):
         assert int.from_bytes(connection.receive_until(MessageType.READY)) == frame_count
         connection.send_bytes(create_frame(frame_count, b"new") + encode_message(MessageType.END))
         connection.receive_until(MessageType.END)
-    for rendition in BITRATES:
+    for base_name in BITRATES:
+        rendition = base_name + expected.get("rendition_suffix", "")
         fetch_body(node, f"final/{rendition}/playlist.m3u8?_HLS_msn={OPEN_SEQUENCE}")
         previous, segment = (
             Segment(fetch_body(node, f"final/{rendition}/{sequence}.seg"))
@@ -75,7 +83,7 @@ def check_session_resumes(cluster, expected):
         )
         assert segment.initial_state == previous.final_state
         assert segment.first_frame_index + len(segment.frames) == frame_count + 1
-        if rendition == "source":
+        if base_name == "source":
             digests = [compute_digest(data) for _, data in segment.frames]
             assert digests == [*expected["unsaved_frames"], compute_digest(b"new")]
 
@@ -120,7 +128,7 @@ def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_p
     check_cluster_continues(unstarted_cluster, RELEASE_0_2_0, retentions, tmp_path / "clip.mp4")
 
 
-def check_state_of_release_0_3_0(cluster):
+def check_control_state(cluster, fixture):
     """Each channel has its key and generation, and each revocation holds."""
     backup_path = cluster.directory / "backup.json"
     cluster.run_command("cluster", "backup", "--out", backup_path)
@@ -131,13 +139,13 @@ def check_state_of_release_0_3_0(cluster):
         return [
             [config.get(field) for field in fields]
             for config in configs
-            if config["name"] in read_expected(RELEASE_0_3_0)["stream_keys"]
+            if config["name"] in read_expected(fixture)["stream_keys"]
         ]
 
     identities = list_identities(backup_path)
-    assert identities == list_identities(RELEASE_0_3_0 / "backup.json")
+    assert identities == list_identities(fixture / "backup.json")
     assert len(identities) == 5 and all(all(identity[:3]) for identity in identities)
-    expected = {"revoked_ids": read_expected(RELEASE_0_3_0)["revoked_ids"]}
+    expected = {"revoked_ids": read_expected(fixture)["revoked_ids"]}
     for node in cluster.nodes:
         wait_until(
             lambda: json.loads(cluster.fetch_admin(node, "/v1/revocations").body) == expected,
@@ -145,24 +153,28 @@ def check_state_of_release_0_3_0(cluster):
         )
 
 
-def test_cluster_continues_on_the_data_of_release_0_3_0(unstarted_cluster, tmp_path):
-    cluster, stream_keys = unstarted_cluster, read_expected(RELEASE_0_3_0)["stream_keys"]
+@with_recovery_fixture
+def test_cluster_continues_on_the_data_of_a_release(unstarted_cluster, tmp_path, fixture):
+    cluster, stream_keys = unstarted_cluster, read_expected(fixture)["stream_keys"]
     retentions = dict.fromkeys([*stream_keys, "idle"], 600)
-    check_cluster_continues(cluster, RELEASE_0_3_0, retentions, tmp_path / "clip.mp4")
-    check_state_of_release_0_3_0(cluster)
+    check_cluster_continues(cluster, fixture, retentions, tmp_path / "clip.mp4")
+    check_control_state(cluster, fixture)
     for node in cluster.nodes:
         assert b"#EXT-X-ENDLIST" in fetch_body(node, "ended/source/playlist.m3u8")
-    for name, path in (("merged", "source.2/4.seg"), ("recovered", "source/1000000002.seg")):
+    suffix = read_expected(fixture).get("rendition_suffix", "")
+    next_paths = {"merged": "source.2/4.seg", "recovered": f"source{suffix}/1000000002.seg"}
+    for name, path in next_paths.items():
         Broadcaster(Channel(name, stream_keys[name]), cluster.nodes, GOP_FRAMES).start().finish()
         rendition, sequence = path.removesuffix(".seg").split("/")
         fetch_body(node, f"{name}/{rendition}/playlist.m3u8?_HLS_msn={sequence}")
         assert len(Segment(fetch_body(node, f"{name}/{path}")).frames) == GOP_FRAMES
 
 
-def test_new_cluster_restores_a_backup_of_release_0_3_0(unstarted_cluster):
+@with_recovery_fixture
+def test_new_cluster_restores_a_backup_of_a_release(unstarted_cluster, fixture):
     cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
-    cluster.run_command("cluster", "restore", "--from", RELEASE_0_3_0 / "backup.json")
-    check_state_of_release_0_3_0(cluster)
+    cluster.run_command("cluster", "restore", "--from", fixture / "backup.json")
+    check_control_state(cluster, fixture)
 
 
 def test_up_adds_the_revocation_list_of_etcd_to_an_earlier_directory(unstarted_cluster):
