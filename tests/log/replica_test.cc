@@ -448,7 +448,7 @@ TEST_F(ReplicaTest, ChannelLosesTheDiskReserveOnceItsBitrateRises) {
   // A whole segment of larger frames, which no playlist shows yet.
   nodes["x"].encoder_hangs = true;
   for (int index = 600; index < 620; ++index) {
-    send_ingest(ingest::kFrame, ingest::encode_frame_index(index) + std::string(1000, 'x'));
+    send_ingest(ingest::kFrame, ingest::encode_frame_index(index).append(1000, 'x'));
   }
   EXPECT_FALSE(may_use_reserve());
 }
