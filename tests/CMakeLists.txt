@@ -11,6 +11,10 @@ target_precompile_headers(test_headers PRIVATE ${COMMON_HEADERS} <filesystem> <g
 file(GLOB test_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
 list(TRANSFORM test_sources REPLACE "/.*" "" OUTPUT_VARIABLE components)
 list(REMOVE_DUPLICATES components)
+if(VMESH_SANITIZE STREQUAL thread)
+  # These test state machines on one thread, in which ThreadSanitizer can find nothing.
+  list(REMOVE_ITEM components delivery ingest link log source transcode)
+endif()
 foreach(component ${components})
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${component}/CMakeLists.txt)
     add_subdirectory(${component})

@@ -19,15 +19,14 @@ def read_script_names(file_name):
     return [line for line in lines if not line.startswith("#")]
 
 
-def pytest_addoption(parser):
-    parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
-    parser.addoption("--fixed-bugs", action="store_true", help="also run the scripts of fixed bugs")
-
-
 def pytest_generate_tests(metafunc):
-    cases = dict.fromkeys(read_script_names("open_bugs.txt"), True)
-    cases |= dict.fromkeys(read_script_names("regressions.txt"), False)
-    if metafunc.config.getoption("fixed_bugs"):
+    selection = metafunc.config.getoption("bugs")
+    cases = {}
+    if selection != "regressions":
+        cases |= dict.fromkeys(read_script_names("open_bugs.txt"), True)
+    if selection != "open":
+        cases |= dict.fromkeys(read_script_names("regressions.txt"), False)
+    if selection == "all":
         for path in sorted(DIRECTORY.glob("*/*.py")):
             if path.stem not in LIBRARY_NAMES:
                 cases.setdefault(f"{path.parent.name}/{path.stem}", False)

@@ -3,7 +3,6 @@ import ctypes
 import os
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -16,11 +15,6 @@ from support.stream import Stream  # noqa: E402
 from support.video import create_video_channel  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
-
-
-def pytest_addoption(parser):
-    parser.addoption("--vmesh", default="build/vmesh", help="path of the program under test")
-    parser.addoption("--firefox", action="store_true", help="use Firefox; needs geckodriver")
 
 
 @pytest.fixture(autouse=True)
@@ -42,9 +36,9 @@ def tmp_path(tmp_path, request):
 
 
 @pytest.fixture
-def vmesh(request, tmp_path):
+def vmesh(program_path, tmp_path):
     """The program. A sanitizer report from any process that it starts fails the test."""
-    program = Vmesh(Path(request.config.getoption("vmesh")).resolve(), tmp_path)
+    program = Vmesh(program_path, tmp_path)
     yield program
     program.stop_commands()
     program.check_sanitizer_reports()
