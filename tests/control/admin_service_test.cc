@@ -99,8 +99,8 @@ TEST(ConcurrentCreationTest, SpreadsEncoderLoadWhenSixControllersPlaceAtOnce) {
       loads[rendition.candidates(0)] += get_rendition_cost({}, rendition);
     }
   }
-  // The mean is 1.09 cores, and the costliest rendition needs 0.48.
-  EXPECT_THAT(loads, testing::Each(testing::Pair(testing::_, testing::Le(1'570'000))));
+  // The mean is 1.09 cores, and a ladder needs 0.91, so some nodes must have two.
+  EXPECT_THAT(loads, testing::Each(testing::Pair(testing::_, testing::Le(1'820'000))));
 }
 
 TEST(ConcurrentCreationTest, BalancesSlotsAndReplicasWhenSixControllersPlaceAtOnce) {

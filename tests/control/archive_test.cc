@@ -45,6 +45,7 @@ TEST_F(ArchiveTest, SurvivorOfARecoveryIsRemovedOnlyAfterItsSegmentsHaveExpired)
 }
 
 TEST_F(ArchiveTest, SurvivorIsRemovedOnceEveryReplicaHasCopiedIt) {
+  cluster.get_node(survivor).holds_leases = false;  // As a drain has it release them.
   start_removal({survivor});
   cluster.run_for(30s);
   const pb::Membership membership = cluster.get_stored_config("final").membership();

@@ -158,7 +158,10 @@ TEST(PlacementTest, SpreadsTakeoversOfThousandNodesEvenly) {
   EXPECT_EQ(spread.max_node_takeover_count, 1);
   EXPECT_LE(spread.max_cores_after_loss, kBudgetCores);
   EXPECT_LE(spread.off_slot_count, 1250 * 12 / 100);
+  // A node that gets a second ladder passes its costliest takeovers on, once.
+  EXPECT_LE(fleet.repair_candidates(), 1250 / 4);
   EXPECT_EQ(fleet.repair_candidates(), 0);
+  EXPECT_LE(fleet.measure_spread().max_cores_after_loss, 0.7 * kBudgetCores);
 }
 
 TEST(PlacementTest, GivesPausedRenditionAStandbyWithSpareCores) {
@@ -248,6 +251,23 @@ TEST(PlacementTest, GivesEachH264LadderOneDecoderAndSpreadsItsTakeovers) {
   EXPECT_EQ(spread.decoder_count, 250);
   EXPECT_LE(spread.max_bound_excess, 0);
   EXPECT_LE(spread.max_cores_after_loss, 0.71 * kBudgetCores);
+}
+
+TEST(PlacementTest, StartsAllPrimariesOfAChannelOnOneNodeWithSeparateStandbys) {
+  for (const char* codec : {"synthetic", "h264"}) {
+    Fleet fleet(12, 8);
+    ASSERT_TRUE(fleet.add_channels(120, codec));
+    for (int pass = 0; fleet.repair_candidates() != 0; ++pass) ASSERT_LT(pass, 10);
+    EXPECT_LE(fleet.measure_spread().max_bound_excess, 0);
+    for (const pb::ChannelRecord& record : fleet.records) {
+      std::set<NodeId> standby_ids;
+      for (const auto& rendition : record.config().renditions()) {
+        EXPECT_EQ(rendition.candidates(0), record.config().renditions(0).candidates(0));
+        standby_ids.insert(rendition.candidates(1));
+      }
+      EXPECT_EQ(std::ssize(standby_ids), record.config().renditions_size());
+    }
+  }
 }
 
 TEST(PlacementTest, SplitsH264LadderThatFitsNoNode) {
@@ -380,6 +400,25 @@ TEST(CandidateRepairTest, ReplacesSuppressedFirstCandidateOnlyOffAir) {
     reports.add_replica(record.config().membership().replicas(0), report, {});
     EXPECT_EQ(update_candidates(record, fleet.model, reports).has_value(), !is_on_air);
     EXPECT_EQ(contains_node(record.config().renditions(0).candidates(), first), is_on_air);
+  }
+}
+
+TEST(CandidateRepairTest, RegroupsSplitLadderOnlyOffAir) {
+  Fleet fleet(6, 1);
+  ASSERT_TRUE(fleet.add_channels(1));
+  pb::ChannelRecord& record = fleet.records[0];
+  fleet.set_cabinet(record.config().renditions(0).candidates(0)[1] - '0', NodeHealth::kDown);
+  fleet.repair_candidates();
+  for (const bool is_on_air : {true, false}) {
+    pb::ReplicaReport report;
+    report.set_channel_id(record.config().id());
+    report.set_active(true);
+    report.set_on_air(is_on_air);
+    ChannelReports reports;
+    reports.add_replica(record.config().membership().replicas(0), report, {});
+    EXPECT_EQ(regroup_vacant_ladder(record, fleet.model, reports).has_value(), !is_on_air);
+    EXPECT_EQ(list_primary_group(record, 0) == list_renditions(record.config()), !is_on_air);
+    EXPECT_FALSE(regroup_vacant_ladder(record, fleet.model, reports));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "control/load_model.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "core/channel.h"
 #include "core/digest.h"
@@ -32,21 +33,18 @@ Microcores get_rendition_cost(const pb::ChannelRecord& record,
   return compute_cost(record, rendition, false);
 }
 
-std::vector<int> list_decoding_renditions(const pb::ChannelConfig& config) {
-  std::vector<int> indexes;
-  for (int index = 0; index < config.renditions_size(); ++index) {
-    if (has_decoder(config.renditions(index))) indexes.push_back(index);
-  }
+std::vector<int> list_renditions(const pb::ChannelConfig& config) {
+  std::vector<int> indexes(static_cast<std::size_t>(config.renditions_size()));
+  std::iota(indexes.begin(), indexes.end(), 0);
   return indexes;
 }
 
-std::vector<int> list_decoder_group(const pb::ChannelRecord& record, int index) {
-  const pb::RenditionConfig& rendition = record.config().renditions(index);
-  if (!has_decoder(rendition)) return {index};
-  std::vector<int> indexes = list_decoding_renditions(record.config());
+std::vector<int> list_primary_group(const pb::ChannelRecord& record, int index) {
+  const NodeId& primary_id = record.config().renditions(index).candidates(0);
+  std::vector<int> indexes = list_renditions(record.config());
   std::erase_if(indexes, [&](int other_index) {
     const auto& candidates = record.config().renditions(other_index).candidates();
-    return candidates.empty() || candidates[0] != rendition.candidates(0);
+    return candidates.empty() || candidates[0] != primary_id;
   });
   return indexes;
 }
@@ -55,7 +53,8 @@ std::vector<int> list_decoder_group(const pb::ChannelRecord& record, int index) 
 Microcores get_group_cost(const pb::ChannelRecord& record, const std::vector<int>& indexes) {
   Microcores cost = 0;
   for (const int index : indexes) {
-    cost += compute_cost(record, record.config().renditions(index), index != indexes.back());
+    const pb::RenditionConfig& rendition = record.config().renditions(index);
+    cost += compute_cost(record, rendition, has_decoder(rendition) && index != indexes.back());
   }
   return cost;
 }
@@ -122,7 +121,8 @@ void LoadModel::set_channel(const pb::ChannelRecord& record) {
     const Node* primary =
         rendition.candidates().empty() ? nullptr : find_node(rendition.candidates(0));
     if (primary == nullptr) continue;
-    const bool shares_decoder = index != list_decoder_group(record, index).back();
+    const bool shares_decoder =
+        has_decoder(rendition) && index != list_primary_group(record, index).back();
     for (int rank = 0; rank < rendition.candidates_size(); ++rank) {
       const Role::Kind standby_kind = rank == 1 ? Role::Kind::kFirstStandby : Role::Kind::kStandby;
       add_role(rendition.candidates(rank),

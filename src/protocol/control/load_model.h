@@ -29,13 +29,11 @@ enum class NodeHealth : std::uint8_t {
 [[nodiscard]] Microcores get_rendition_cost(const pb::ChannelRecord& record,
                                             const pb::RenditionConfig& rendition);
 
-// Returns the indexes of the renditions that have a decoder.
-[[nodiscard]] std::vector<int> list_decoding_renditions(const pb::ChannelConfig& config);
-
-// Returns the indexes of the renditions of `record` whose primaries share a decoder with that of
-// rendition `index`, and `index` itself, in ascending order.
-[[nodiscard]] std::vector<int> list_decoder_group(const pb::ChannelRecord& record, int index);
-
+// Returns the indexes of all renditions.
+[[nodiscard]] std::vector<int> list_renditions(const pb::ChannelConfig& config);
+// Returns the indexes of the renditions of `record` that have the first candidate of rendition
+// `index`, in ascending order.
+[[nodiscard]] std::vector<int> list_primary_group(const pb::ChannelRecord& record, int index);
 // Returns the CPU that these renditions need together on one node.
 [[nodiscard]] Microcores get_group_cost(const pb::ChannelRecord& record,
                                         const std::vector<int>& indexes);

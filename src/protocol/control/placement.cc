@@ -9,7 +9,6 @@
 
 #include "control/slot_balance.h"
 #include "core/digest.h"
-#include "core/rendition_cost.h"
 
 namespace vmesh::control {
 namespace {
@@ -193,16 +192,29 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
   });
 }
 
-// Returns the node for all renditions with a decoder, or null if none has the reserve for them.
+// Returns the node for all primaries of `record`, or null if none has the reserve for them.
 const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& record,
-                               const std::set<NodeId>& avoided_nodes) {
-  const std::vector<int> ladder = list_decoding_renditions(record.config());
-  if (ladder.empty()) return nullptr;
-  const Microcores cost = get_group_cost(record, ladder);
-  const Node* node =
-      choose_primary(model, record.config().slot(), cost,
-                     {.avoided_nodes = &avoided_nodes, .seed = record.config().id()});
-  return has_reserve(*node, cost) ? node : nullptr;
+                               Constraints constraints) {
+  const Microcores cost = get_group_cost(record, list_renditions(record.config()));
+  constraints.seed = record.config().id();
+  const Node* node = choose_primary(model, record.config().slot(), cost, constraints);
+  return node != nullptr && has_reserve(*node, cost) ? node : nullptr;
+}
+
+// Gives rendition `index` the first candidate `primary` and new standbys, and updates `model`.
+// Returns false, and changes nothing, if too few cabinets are left.
+bool set_primary(LoadModel& model, pb::ChannelRecord& record, int index, const Node& primary) {
+  pb::RenditionConfig replacement = record.config().renditions(index);
+  replacement.clear_candidates();
+  replacement.add_candidates(primary.id);
+  while (replacement.candidates_size() < kCandidateCount) {
+    const Node* standby = choose_next_candidate(model, record, replacement, {});
+    if (standby == nullptr) return false;
+    replacement.add_candidates(standby->id);
+  }
+  *record.mutable_config()->mutable_renditions(index) = std::move(replacement);
+  model.set_channel(record);
+  return true;
 }
 
 double get_mean_utilization(const LoadModel& model) {
@@ -224,7 +236,7 @@ const Node* choose_less_loaded_primary(const LoadModel& model, const pb::Channel
   const Node* primary = model.find_node(rendition.candidates(0));
   const double mean = get_mean_utilization(model);
   if (cost == 0 || primary == nullptr || get_utilization(*primary, 0) < kBusyUtilization ||
-      get_utilization(*primary, -cost) <= mean) {
+      get_utilization(*primary, -cost) < mean) {
     return nullptr;
   }
   const pb::ChannelConfig& config = record.config();
@@ -236,7 +248,9 @@ const Node* choose_less_loaded_primary(const LoadModel& model, const pb::Channel
   const Node* best = choose_node(model, constraints, [&](const Node& node) {
     return std::tuple(get_utilization(node, 0) > mean, get_utilization(node, cost / 2) > mean);
   });
-  return best != nullptr && get_utilization(*best, 0) <= mean ? best : nullptr;
+  const bool is_better = best != nullptr && get_utilization(*best, 0) <= mean &&
+                         get_utilization(*best, 0) < get_utilization(*primary, -cost);
+  return is_better ? best : nullptr;
 }
 
 }  // namespace
@@ -262,9 +276,9 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
 
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_candidates();
   // Only the primaries share a node. Separate standbys spread the catch-up after its loss.
-  const Node* ladder_node = choose_ladder_node(model, record, avoided_nodes);
+  const Node* ladder_node = choose_ladder_node(model, record, {.avoided_nodes = &avoided_nodes});
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) {
-    if (ladder_node != nullptr && has_decoder(rendition)) rendition.add_candidates(ladder_node->id);
+    if (ladder_node != nullptr) rendition.add_candidates(ladder_node->id);
     // The replicas' three cabinets qualify, so there is always a next candidate.
     while (rendition.candidates_size() < kCandidateCount) {
       rendition.add_candidates(
@@ -278,23 +292,26 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
 bool spread_primaries(LoadModel& model, pb::ChannelRecord& record) {
   bool has_changed = false;
   for (int first_index = 0; first_index < record.config().renditions_size(); ++first_index) {
-    const std::vector<int> group = list_decoder_group(record, first_index);
+    const std::vector<int> group = list_primary_group(record, first_index);
     if (group.front() != first_index) continue;
     const Node* primary = choose_less_loaded_primary(model, record, group);
     if (primary == nullptr) continue;
-    for (const int index : group) {
-      pb::RenditionConfig replacement = record.config().renditions(index);
-      replacement.clear_candidates();
-      replacement.add_candidates(primary->id);
-      while (replacement.candidates_size() < kCandidateCount) {
-        const Node* standby = choose_next_candidate(model, record, replacement, {});
-        if (standby == nullptr) return has_changed;
-        replacement.add_candidates(standby->id);
-      }
-      *record.mutable_config()->mutable_renditions(index) = std::move(replacement);
-      model.set_channel(record);
-      has_changed = true;
-    }
+    for (const int index : group) has_changed |= set_primary(model, record, index, *primary);
+  }
+  return has_changed;
+}
+
+bool regroup_primaries(LoadModel& model, pb::ChannelRecord& record) {
+  const std::vector<int> ladder = list_renditions(record.config());
+  if (list_primary_group(record, 0) == ladder) return false;
+  model.remove_channel(record.config().name());
+  const Node* node = choose_ladder_node(model, record, {.worst_health = NodeHealth::kHealthy});
+  model.set_channel(record);
+  if (node == nullptr) return false;
+  bool has_changed = false;
+  for (const int index : ladder) {
+    if (record.config().renditions(index).candidates(0) == node->id) continue;
+    has_changed |= set_primary(model, record, index, *node);
   }
   return has_changed;
 }

@@ -16,7 +16,7 @@ inline constexpr int kCandidateCount = 3;
 inline constexpr double kBusyUtilization = 0.4;
 
 // Sets the slot, the replicas and the candidates of `record`, and adds them to `model`. Nodes in
-// `avoided_nodes` rank as suppressed. The renditions with a decoder get one primary node, if one
+// `avoided_nodes` rank as suppressed. All renditions get one primary node, if one
 // has the reserve. If CPU is short, it uses the least loaded nodes. Returns false, with the channel
 // removed from `model`, unless three cabinets have a node with a disk.
 [[nodiscard]] bool place_channel(LoadModel& model, pb::ChannelRecord& record,
@@ -44,9 +44,14 @@ struct ReplicaSize {
                                                                ReplicaSize size);
 
 // Chooses new candidates for each rendition of a newly placed channel whose primary is busy, and
-// above the mean utilization even without it, because other controllers chose it at the same time.
-// Updates `model`, and returns true if it changed `record`. No candidate may hold a lease yet.
+// not below the mean utilization even without it, because other controllers chose it at the same
+// time. Updates `model`, and returns true if it changed `record`. No candidate may hold a lease
+// yet.
 [[nodiscard]] bool spread_primaries(LoadModel& model, pb::ChannelRecord& record);
+
+// Gives all renditions one healthy first candidate, if they have several and a node has the
+// reserve. Updates `model`, and returns true if it changed `record`. No candidate may hold a lease.
+[[nodiscard]] bool regroup_primaries(LoadModel& model, pb::ChannelRecord& record);
 
 // True if the loss of the primary's cabinet would send more than 1.5 times the even share, rounded
 // up, + 1 to the first standby's cabinet. Requires at least two candidates, both in `model`.

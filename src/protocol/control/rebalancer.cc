@@ -118,15 +118,14 @@ std::string Rebalancer::start_handovers(pb::ChannelRecord& record, const std::ve
 std::optional<RepairStep> Rebalancer::plan_ladder_move(pb::ChannelRecord& record,
                                                        const Fleet& fleet) {
   const LoadModel& model = state_.get_load_model();
-  std::vector<int> ladder = list_decoding_renditions(record.config());
-  if (ladder.empty() || !can_move(record, ladder) ||
-      list_decoder_group(record, ladder.front()) == ladder) {
+  std::vector<int> ladder = list_renditions(record.config());
+  if (!can_move(record, ladder) || list_primary_group(record, ladder.front()) == ladder) {
     return std::nullopt;
   }
   std::map<const Node*, Microcores> holder_loads;
   for (const int index : ladder) {
     holder_loads[model.find_node(record.config().renditions(index).candidates(0))] =
-        get_group_cost(record, list_decoder_group(record, index));
+        get_group_cost(record, list_primary_group(record, index));
   }
   const Microcores cost = get_group_cost(record, ladder);
   const auto get_rank = [&](const Node* node) {
@@ -154,7 +153,7 @@ std::optional<RepairStep> Rebalancer::plan_primary_move(pb::ChannelRecord& recor
   for (int index = 0; index < record.config().renditions_size(); ++index) {
     const pb::RenditionConfig& rendition = record.config().renditions(index);
     if (rendition.cpu_us_per_frame() == 0 || !can_move(record, {index})) continue;
-    const std::vector<int> group = list_decoder_group(record, index);
+    const std::vector<int> group = list_primary_group(record, index);
     const Node& source = *model.find_node(rendition.candidates(0));
     if (!can_move(record, group) ||
         get_utilization(source) <= std::max(fleet.mean_utilization, kBusyUtilization)) {

@@ -9,7 +9,7 @@
 namespace vmesh::control {
 
 // Moves primaries and replicas of this controller's channels from loaded nodes to idle ones, one at
-// a time. Primaries that share a decoder move together. Only load decides: a role never returns to
+// a time. Primaries that share a node move together. Only load decides: a role never returns to
 // a node because it was there before.
 class Rebalancer {
  public:
@@ -35,7 +35,7 @@ class Rebalancer {
   // Requires can_move. Returns a description for the log.
   [[nodiscard]] std::string start_handovers(pb::ChannelRecord& record,
                                             const std::vector<int>& indexes, const Node& successor);
-  // Returns the renditions with a decoder to one node, after takeovers have split them.
+  // Returns all primaries of a channel to one node, after takeovers have split them.
   [[nodiscard]] std::optional<RepairStep> plan_ladder_move(pb::ChannelRecord& record,
                                                            const Fleet& fleet);
   [[nodiscard]] std::optional<RepairStep> plan_primary_move(pb::ChannelRecord& record,

@@ -396,6 +396,16 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
   return RepairStep{"candidates_changed", fmt::to_string(fmt::join(changes, ", "))};
 }
 
+std::optional<RepairStep> regroup_vacant_ladder(pb::ChannelRecord& record, LoadModel& model,
+                                                const ChannelReports& reports) {
+  const pb::ChannelConfig& config = record.config();
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    if (reports.find_primary({config.id(), number}) != nullptr) return std::nullopt;
+  }
+  if (!is_off_air(config, reports) || !regroup_primaries(model, record)) return std::nullopt;
+  return RepairStep{"ladder_regrouped", "to=" + config.renditions(0).candidates(0)};
+}
+
 std::optional<RepairStep> assign_retention(pb::ChannelConfig& config, const LoadModel& model) {
   if (config.retention_ms() != 0) return std::nullopt;
   constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();

@@ -74,6 +74,12 @@ struct MembershipObservation {
                                                           LoadModel& model,
                                                           const ChannelReports& reports);
 
+// Returns the first candidates of an off-air channel to one node, after takeovers or repairs have
+// split them. Updates `model`.
+[[nodiscard]] std::optional<RepairStep> regroup_vacant_ladder(pb::ChannelRecord& record,
+                                                              LoadModel& model,
+                                                              const ChannelReports& reports);
+
 // Gives a channel without a retention the median of the nodes' settings, which no single node can
 // decide. Nodes that have not registered theirs count as the highest.
 [[nodiscard]] std::optional<RepairStep> assign_retention(pb::ChannelConfig& config,

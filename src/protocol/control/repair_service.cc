@@ -174,6 +174,7 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
          .membership_age = membership_age,
          .is_leaving = [this](const NodeId& node_id) { return is_leaving(node_id); }});
   if (!step) step = update_candidates(record, model, reports);
+  if (!step) step = regroup_vacant_ladder(record, model, reports);
   if (!step) step = replace_full_standby(record, model, reports);
   if (!step) step = assign_retention(*record.mutable_config(), model);
   if (!step) step = update_frame_rate(record, reports);

@@ -6,7 +6,7 @@ namespace vmesh::sim::fleet {
 namespace {
 
 TEST(FleetSimulationTest, SurvivesCabinetLossWithEqualFiguresOnOneAndThreeThreads) {
-  Options options{.topology = {.cabinet_count = 4, .nodes_per_cabinet = 1, .channel_count = 2},
+  Options options{.topology = {.cabinet_count = 4, .nodes_per_cabinet = 1, .channel_count = 8},
                   .viewer_count = 1000};
   const nlohmann::ordered_json report = run_simulation(options);
   EXPECT_GT(report["cabinet_loss"]["lost_transcoders"], 0);
