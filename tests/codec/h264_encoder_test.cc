@@ -4,6 +4,7 @@
 
 #include "codec/media_config.h"
 #include "proto/transcode.pb.h"
+#include "source/aac_silence.h"
 #include "support/media_frames.h"
 
 namespace vmesh::codec {
@@ -63,6 +64,35 @@ TEST(H264EncoderTest, SilenceForManyGapsKeepsTheCheckpointSmall) {
   }
   job.frame = {.payload = frame.SerializeAsString()};
   EXPECT_LT(create_h264_encoder({})->encode(job).state.size(), 20'000);
+}
+
+// Browsers play the samples back to back, whatever their times.
+TEST(H264EncoderTest, SampleCountFollowsTheTimestampsDespiteAnyNumberOfGapsAndOverlaps) {
+  for (const std::int64_t step : {-1500, -300, 1, 300, 511, 2700, 2881, 3500}) {
+    const auto encoder = create_h264_encoder({});
+    std::int64_t sample_count = 0;
+    for (std::int64_t index = 0; index < 200; ++index) {
+      const std::int64_t pts = index * (8 * 1024 + step);
+      const std::int64_t time = pts * kTicksPerSecond / 48'000;
+      EncoderJob job = create_job(time);
+      job.media.set_segment_start_time(time);
+      pb::MediaFrame frame = test::create_video_frame(time, 3000, true);
+      for (std::int64_t packet_index = 0; packet_index < 8; ++packet_index) {
+        pb::AudioPacket& packet = *frame.add_audio();
+        packet.set_data("packet");
+        packet.set_pts(pts + 1024 * packet_index);
+        packet.set_sample_count(1024);
+      }
+      job.frame = {.frame_index = 1, .payload = frame.SerializeAsString()};
+      const std::string audio = encoder->encode(job).trailing_payload;
+      const std::string silence =
+          source::create_silent_frame("\x11\x90").value_or(source::AacFrame()).data;
+      for (std::size_t offset = 0; offset < audio.size(); sample_count += 1024) {
+        offset += audio[offset] == 'p' ? 6 : silence.size();
+      }
+      ASSERT_NEAR(sample_count, pts + 8192, 512) << "step=" << step << ", index=" << index;
+    }
+  }
 }
 
 }  // namespace

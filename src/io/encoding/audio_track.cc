@@ -48,7 +48,10 @@ void AudioTrack::add_frame(const pb::MediaFrame& frame) {
     const std::optional<std::int64_t> end_time = find_end_time();
     if (end_time && time + packet.sample_count() / 2 < *end_time) continue;
     if (end_time || time > max_start_time) add_silence(time);
-    add_packet(time, packet.data(), packet.sample_count());
+    // Browsers play the samples back to back, so holes of under half a frame would add up.
+    const std::int64_t next_time = find_end_time().value_or(time);
+    add_packet(time - next_time <= packet.sample_count() / 2 ? next_time : time, packet.data(),
+               packet.sample_count());
   }
 }
 
