@@ -14,7 +14,7 @@ endforeach()
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES ${CMAKE_BINARY_DIR}/web/hls.js.LICENSE TYPE DOC OPTIONAL)
 install(DIRECTORY ../docs ../scenarios TYPE DOC)
-file(GLOB examples *.env *.service *.toml *.yml)
+file(GLOB examples *.conf *.env *.service *.toml *.yml)
 install(FILES ${examples} DESTINATION ${CMAKE_INSTALL_DOCDIR}/deploy)
 
 # Only the package has these: they name /usr and /etc.

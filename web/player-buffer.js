@@ -40,12 +40,18 @@ export class BufferControl {
   #followsLive;
   #previousTime = 0; // The position when the previous segment or part arrived.
   #discontinuitySequence = null; // Of the previous segment or part.
+  #loadedDiscontinuitySequence = null; // The same, of the last request.
+  #sourceBuffers = [];
 
   constructor(hls, video) {
     this.#hls = hls;
     this.#video = video;
     this.#followsLive = hls.config.startDistance === null;
     hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => this.#handleSegment(frag));
+    hls.on(Hls.Events.BUFFER_CREATED, (_, { tracks }) => {
+      this.#sourceBuffers = Object.values(tracks).map((track) => track.buffer);
+    });
+    hls.on(Hls.Events.FRAG_LOADING, (_, { frag }) => this.#resetParserAtDiscontinuity(frag));
   }
 
   getBufferedSeconds() {
@@ -96,6 +102,17 @@ export class BufferControl {
   #isWaitingForBrowser({ target }) {
     const { readyState, seeking, HAVE_FUTURE_DATA } = this.#video;
     return readyState < HAVE_FUTURE_DATA && !seeking && this.getBufferedSeconds() >= target;
+  }
+
+  // The first audio after a discontinuity can follow the keyframe, yet precede the last audio before
+  // it. A SourceBuffer then drops all pictures until the next keyframe, unless it starts afresh.
+  #resetParserAtDiscontinuity({ cc, sn }) {
+    if (sn === "initSegment") return;
+    const isDiscontinuity = cc !== (this.#loadedDiscontinuitySequence ?? cc);
+    this.#loadedDiscontinuitySequence = cc;
+    for (const buffer of this.#sourceBuffers) {
+      if (isDiscontinuity && !buffer.updating) buffer.abort();
+    }
   }
 
   // Media after a discontinuity can overlap the last pictures before it. If its decoder already has

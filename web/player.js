@@ -6,10 +6,12 @@ import { HLS_CONFIG, isNodeFailure, resumeLoading } from "./player-config.js";
 
 const MIN_REJOIN_DELAY_MS = 1000;
 const REJOIN_JITTER_MS = 2000;
-const MAX_ORIGIN_COUNT = 8;
+const MAX_NODE_COUNT = 8;
 const RETRY_DELAY_MS = 500;
 const MIN_RETRY_BUFFER_S = 1; // With less, a network error leads to a new join.
 const OFF_AIR_TIMEOUT_MS = 6000;
+// Allows for a publisher's delay, until the playlist's first reload shows whether it advances.
+const MAX_LIVE_EDGE_AGE_MS = 12000;
 const REWIND_STEP_S = 30;
 // The source is listed after two segments, and a whole audience must not ask at once.
 const MIN_VARIANT_CHECK_DELAY_MS = 6000;
@@ -17,14 +19,15 @@ const VARIANT_CHECK_JITTER_MS = 30000;
 const MIN_BROADCAST_CHECK_DELAY_MS = 2000;
 const BROADCAST_CHECK_JITTER_MS = 6000;
 const END_MARGIN_S = 0.5;
+const OFF_AIR_STATUS = ["Off air", "secondary"];
 const SYNTHETIC_STATUS = ["This channel has synthetic frames, not video", "error"];
 
-const channel = location.pathname.split("/")[2];
+const [, pathPrefix, channel] = location.pathname.match(/^(.*)\/play\/([^/]*)/);
 const pageQuery = new URLSearchParams(location.search);
 const video = document.querySelector("video");
 const quality = document.getElementById("quality");
-// The nodes that can answer a join, in the order in which to try them.
-const origins = [location.origin];
+// The nodes that can answer a join, in the order in which to try them. A proxy's has its prefix.
+const nodeUrls = [location.origin + pathPrefix];
 let hls = null;
 let admissionToken = null; // Of the variant URLs. With it, an overloaded node admits a new join.
 let rewindDistance = null; // From the live edge, at which a join starts. Null joins without rewind.
@@ -34,6 +37,7 @@ let isOffAir = false;
 // Of the current join:
 let bufferControl = null;
 let initialSegmentCount = null;
+let staleSequence = null; // The last of the first playlist, if that had long stopped advancing.
 let discontinuitySequence = null;
 let variantCheckTimer = null;
 let hasNextBroadcast = false;
@@ -57,22 +61,30 @@ function getBaseName(url) {
 }
 
 function getJoinUrl() {
-  const url = new URL(`/live/${channel}/index.m3u8`, origins[0]);
+  const url = new URL(`${nodeUrls[0]}/live/${channel}/index.m3u8`);
   if (admissionToken) url.searchParams.set("admitted", admissionToken);
   if (rewindDistance !== null) url.searchParams.set("rewind", 1);
   if (pageQuery.get("relative") === "1") url.searchParams.set("relative", 1);
   return url.href;
 }
 
-function addOrigin(url) {
-  const { origin } = new URL(url);
-  if (origins.includes(origin)) return;
-  origins.splice(1, 0, origin);
-  origins.splice(MAX_ORIGIN_COUNT);
+// Moves the node of a playlist's or segment's `url` to `index` of nodeUrls, unless it is before that.
+function addNode(url, index) {
+  const { origin, pathname } = new URL(url);
+  const nodeUrl = origin + pathname.split("/").slice(0, -4).join("/");
+  const oldIndex = nodeUrls.indexOf(nodeUrl);
+  if (oldIndex > index) nodeUrls.splice(oldIndex, 1);
+  if (oldIndex < 0 || oldIndex > index) nodeUrls.splice(index, 0, nodeUrl);
+  nodeUrls.splice(MAX_NODE_COUNT);
+}
+
+function selectNextNode() {
+  nodeUrls.push(nodeUrls.shift());
 }
 
 function describeFailure(error) {
-  if (error.details === Hls.ErrorDetails.LEVEL_EMPTY_ERROR) return ["Off air", "secondary"];
+  const isEmpty = error.details === Hls.ErrorDetails.LEVEL_EMPTY_ERROR;
+  if (isEmpty || error.networkDetails?.response?.includes?.('"off_air"')) return OFF_AIR_STATUS;
   if (error.response?.code === 404) return ["No such channel", "error"];
   if (error.response?.code === 503) return ["Service unavailable, retrying", "warning"];
   return [`Reconnecting after ${error.details}`, "warning"];
@@ -152,7 +164,7 @@ function handleError(_, error) {
     return;
   }
   schedule(() => {
-    origins.push(origins.shift());
+    selectNextNode();
     // An overloaded node refuses rewind before live playback.
     rewindDistance = [410, 503].includes(error.response?.code) ? null : getRewindDistance();
     stopPlayback(...describeFailure(error));
@@ -165,7 +177,7 @@ function findChosenLevel() {
 }
 
 function handleLevels(_, { levels }) {
-  const options = levels.map(({ uri }) => new Option(getRenditionName(uri), getBaseName(uri)));
+  const options = levels.map(({ uri }) => new Option(getBaseName(uri)));
   quality.replaceChildren(new Option("Auto", ""), ...options.reverse());
   if (findChosenLevel() >= 0) hls.startLevel = hls.loadLevel = findChosenLevel();
 }
@@ -174,16 +186,17 @@ function handleLevels(_, { levels }) {
 async function fetchPlaylist(url) {
   const signal = AbortSignal.timeout(HLS_CONFIG.manifestLoadPolicy.default.maxLoadTimeMs);
   const response = await fetch(url, { signal }).catch(() => null);
-  const text = response?.ok ? await response.text().catch(() => "") : "";
-  const uris = text.split("\n").filter((line) => line && !line.startsWith("#"));
-  return { status: response?.status ?? 0, urls: uris.map((uri) => new URL(uri, response.url)) };
+  const text = (await response?.text().catch(() => "")) ?? "";
+  const uris = response?.ok ? text.split("\n").filter((line) => line && !line.startsWith("#")) : [];
+  const urls = uris.map((uri) => new URL(uri, response.url));
+  return { status: response?.status ?? 0, text, urls };
 }
 
 // Returns, for each variant that a join now offers, whether the current join lacks its name.
 async function compareVariants() {
   const known = new Set(hls.levels.map((level) => getRenditionName(level.uri)));
   const { urls } = await fetchPlaylist(getJoinUrl());
-  if (urls.length === 0) origins.push(origins.shift());
+  if (urls.length === 0) selectNextNode();
   return urls.map((url) => !known.has(getRenditionName(url)));
 }
 
@@ -215,6 +228,14 @@ function awaitNextBroadcast() {
   variantCheckTimer = schedule(checkJoin, delayMs);
 }
 
+// A playlist that is off air looks like a live one, except for its dates.
+function checkEdgeAge(_, { details, networkDetails }) {
+  const ageMs =
+    Date.parse(networkDetails.getResponseHeader("Date")) -
+    details.fragments.at(-1)?.endProgramDateTime;
+  if (ageMs > MAX_LIVE_EDGE_AGE_MS) staleSequence = details.endSN;
+}
+
 function handlePlaylist(_, { details }) {
   if (details.fragments[0]?.relurl.includes(".seg")) {
     schedule(() => stopPlayback(...SYNTHETIC_STATUS));
@@ -244,7 +265,7 @@ function handlePlaylist(_, { details }) {
 
 function handleSegment(_, { frag }) {
   const level = hls.levels[frag.level];
-  if (frag.url) addOrigin(frag.url); // The segment of an open part has no URL yet.
+  if (frag.url) addNode(frag.url, 0); // The segment of an open part has no URL yet.
   setText("node", level.pathwayId);
   setText("rendition", getRenditionName(level.uri));
 }
@@ -268,14 +289,15 @@ function joinChannel(replacementText = null) {
   const partHoldBack = Number(pageQuery.get("hold_back")) || HLS_CONFIG.partHoldBack;
   hls = new Hls({ ...HLS_CONFIG, pLoader, partHoldBack, startDistance: rewindDistance });
   bufferControl = new BufferControl(hls, video);
-  initialSegmentCount = discontinuitySequence = null;
+  initialSegmentCount = discontinuitySequence = staleSequence = null;
   hasNextBroadcast = false;
   hls.on(Hls.Events.ERROR, handleError);
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
-    for (const level of levels) addOrigin(level.url);
+    for (const level of levels) addNode(level.url, 1);
     admissionToken = new URL(levels[0].url).searchParams.get("admitted");
   });
   hls.on(Hls.Events.MANIFEST_PARSED, handleLevels);
+  hls.once(Hls.Events.LEVEL_LOADED, checkEdgeAge);
   hls.on(Hls.Events.LEVEL_UPDATED, handlePlaylist);
   hls.on(Hls.Events.FRAG_LOADED, handleSegment);
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => setText("segment", frag.sn));
@@ -286,8 +308,9 @@ function joinChannel(replacementText = null) {
 function describePlayback() {
   if (!hls.latestLevelDetails.live) return ["Ended", "secondary"];
   if (video.paused && video.played.length > 0) return ["Paused", "secondary"];
+  if (hls.latestLevelDetails.endSN === staleSequence) return OFF_AIR_STATUS;
   if (bufferControl.isStalled || video.played.length === 0) {
-    if (isOffAir) return ["Off air", "secondary"];
+    if (isOffAir) return OFF_AIR_STATUS;
     return ["Buffering", bufferControl.isStalled ? "warning" : "secondary"];
   }
   if (!bufferControl.isBehind()) return ["Live", "success"];
@@ -325,10 +348,15 @@ function startPlayer() {
 // Returns the status that explains an error of the native player, or null if the channel has media.
 async function diagnoseChannel() {
   const join = await fetchPlaylist(getJoinUrl());
-  const { status, urls } = join.urls.length > 0 ? await fetchPlaylist(join.urls[0]) : join;
-  if (status !== 200) return describeFailure({ details: "an error", response: { code: status } });
+  const { status, text, urls } = join.urls.length > 0 ? await fetchPlaylist(join.urls[0]) : join;
+  const error = {
+    details: "an error",
+    response: { code: status },
+    networkDetails: { response: text },
+  };
+  if (status !== 200) return describeFailure(error);
   if (urls[0]?.pathname.endsWith(".seg")) return SYNTHETIC_STATUS;
-  return urls.length < HLS_CONFIG.initialLiveManifestSize ? ["Off air", "secondary"] : null;
+  return urls.length < HLS_CONFIG.initialLiveManifestSize ? OFF_AIR_STATUS : null;
 }
 
 async function handleNativeError() {

@@ -286,4 +286,5 @@ def test_player_rewinds_returns_to_live_and_follows_the_end_of_a_broadcast(brows
     Publisher(channel, node, frames[: 4 * GOP_FRAME_COUNT], speed=4, session_id=2).run()
     browser.wait_for_text("#rendition", ".2")
     browser.wait_for_text("#status", "Live")
+    assert sorted(browser.get_texts("#quality option")) == sorted(["Auto", *RENDITIONS])
     assert browser.list_script_errors() == []

@@ -4,37 +4,17 @@ import contextlib
 import gzip
 import http.client
 import re
-import shutil
 import ssl
-import subprocess
 import urllib.request
 from urllib.parse import urljoin
 
 import pytest
 
 from support.ingest import Broadcaster
+from support.proxy import PROXY_URL, start_proxy
 from support.video import decode_indexes, fetch_body, generate_clip, run_program
 from support.viewer import fetch_url, get_listed_range, get_live_url
 from support.waiting import wait_until
-
-NGINX_CONFIG = """
-daemon off; master_process off; pid nginx.pid; events {}
-http {
-  access_log off;
-  client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp;
-  uwsgi_temp_path tmp; scgi_temp_path tmp;
-  proxy_cache_path cache keys_zone=vmesh:1m;
-  server {
-    listen 127.0.0.1:8000;
-    location /tv/ {
-      proxy_pass %s;
-      proxy_cache vmesh;
-      proxy_cache_lock on;
-      add_header X-Cache $upstream_cache_status;
-    }
-  }
-}
-"""
 
 
 def list_uris(playlist):
@@ -84,11 +64,8 @@ def test_channel_end_closes_both_publishers_and_a_later_broadcast_has_new_urls(
 def test_rewind_through_a_caching_proxy(cluster, tmp_path):
     channel, node = cluster.create_channel("final"), cluster.nodes[0]
     broadcaster = Broadcaster(channel, [node]).start()
-    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG % get_live_url(node, ""))
-    nginx = shutil.which("nginx") or "/usr/sbin/nginx"
-    command = [nginx, "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"]
-    cluster.vmesh.children.append(subprocess.Popen(command))
-    join_url = "http://127.0.0.1:8000/tv/final/index.m3u8?rewind=1&relative=1"
+    start_proxy(cluster.vmesh, tmp_path, node, cluster.nodes[1])
+    join_url = f"{PROXY_URL}/live/final/index.m3u8?rewind=1"
 
     def fetch_success(url):
         return wait_until(lambda: (response := fetch_url(url)).status == 200 and response, url)

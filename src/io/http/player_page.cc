@@ -46,7 +46,10 @@ ResponsePointer find_asset_response(std::string_view name) {
 
 ResponsePointer find_player_response(std::string_view target) {
   if (!target.starts_with(kPagePrefix) && !target.starts_with(kAssetPrefix)) return nullptr;
-  const std::string_view path = target.substr(0, target.find('?'));
+  std::string_view path = target.substr(0, target.find('?'));
+  // The page's relative URLs lead here from /play/CHANNEL/.
+  if (path.starts_with("/play/assets/") && !path.ends_with('/'))
+    path.remove_prefix(kPagePrefix.size() - 1);
   if (path.starts_with(kAssetPrefix)) return find_asset_response(path.substr(kAssetPrefix.size()));
   return find_asset_response("player.html");  // The page explains an invalid channel name.
 }
