@@ -246,5 +246,19 @@ TEST_F(PlaylistNamesTest, HttpsUrlsNameOnlyNodesWithCertificate) {
   }
 }
 
+TEST_F(PlaylistNamesTest, JoinOfH264ChannelIsRefusedUntilTheSourceCanBeListed) {
+  network.config.set_codec(pb::CODEC_H264);
+  network.update_config();
+  for (int segment_count = 0; segment_count < 2; ++segment_count) {
+    const TimedResponse response = network.join_channel(kEdge);
+    EXPECT_EQ(response.status, 503);
+    EXPECT_EQ(response.retry_after_s, 1);
+    EXPECT_THAT(*response.body, HasSubstr("\"code\":\"off_air\""));
+    network.save_segments();
+    commit_all_renditions();
+  }
+  EXPECT_EQ(network.join_channel(kEdge).status, 200);
+}
+
 }  // namespace
 }  // namespace vmesh::delivery

@@ -105,5 +105,44 @@ TEST(VideoPlaylistTest, SourceHasItsShownSizeAndIsUnlistedIfBrowsersWouldShowItW
   EXPECT_THAT(get_reason(), ::testing::HasSubstr("interlaced"));
 }
 
+class SourceBandwidthTest : public ::testing::Test {
+ protected:
+  SourceBandwidthTest() {
+    config.mutable_renditions(1)->set_width(1280);
+    config.mutable_renditions(1)->set_height(720);
+    for (pb::SegmentInfo& info : *live_edge.mutable_window()) {  // A silent, still picture.
+      info.set_size(5000);
+      info.mutable_media()->set_audio_byte_count(500);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t get_bandwidth(LogNumber number = kSourceLog) const {
+    return create_variant(config, number, live_edge).value_or(Variant()).bandwidth_bps;
+  }
+
+  pb::ChannelConfig config = create_config();
+  pb::LiveEdge live_edge = create_live_edge({1280, 1280});
+  pb::SegmentMedia& media = *live_edge.mutable_window(1)->mutable_media();
+  pb::VideoConfig& video = *media.mutable_config()->mutable_video();
+};
+
+TEST_F(SourceBandwidthTest, StillPictureRanksAboveEachRenditionThatItFills) {
+  EXPECT_EQ(get_bandwidth(2), 4'050'000 + 128'000 + 16'000);
+  EXPECT_GT(get_bandwidth(), get_bandwidth(2));
+  video.set_width(720);
+  video.set_height(1280);
+  EXPECT_GT(get_bandwidth(), get_bandwidth(2));
+  video.set_width(540);
+  video.set_height(960);
+  EXPECT_EQ(get_bandwidth(), 540 * 960 * 3 + 128'000 + 16'000);
+}
+
+TEST_F(SourceBandwidthTest, CoversTheDeclaredAndTheMeasuredPeakOfTheSession) {
+  media.mutable_input_bitrate()->set_declared_video_bps(9'000'000);
+  EXPECT_EQ(get_bandwidth(), 9'000'000 + 128'000 + 16'000);
+  media.mutable_input_bitrate()->set_peak_bps(10'000'000);
+  EXPECT_EQ(get_bandwidth(), 11'000'000);
+}
+
 }  // namespace
 }  // namespace vmesh::delivery

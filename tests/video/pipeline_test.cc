@@ -467,5 +467,61 @@ TEST_F(PipelineTest, RenditionIsUpscaledOnlyIfBothSidesOfTheShownInputAreSmaller
   EXPECT_THAT(flags, ElementsAre(true, false, false, false));
 }
 
+TEST_F(PipelineTest, RenditionFollowsTheOrientationOfEachSessionUnlessItsNameGivesBothSizes) {
+  publish_input(create_video_input(0.6, "15", "144x256"), "portrait.ts");
+  publish_input(create_video_input(0.6), "landscape.mp4");
+  run_ffmpeg("-i landscape.mp4 -c copy -metadata:s:v rotate=90 -movflags faststart rotated.mp4");
+  publish_session(demux_file("rotated.mp4"));
+  codec::EncoderParameters parameters = kTranscoded;
+  parameters.rendition = "72p.2";
+  Rendition larger =
+      start_rendition({.rendition = "90p", .bitrate_bps = 100'000, .width = 160, .height = 90});
+  larger.encode_record();
+  for (const std::size_t takeover_interval : {0, 4}) {
+    const Segments segments = encode_rendition(parameters, takeover_interval);
+    ASSERT_EQ(segments.size(), 3);
+    std::size_t index = 0;
+    for (const auto& [name, size] : {std::pair("portrait.ts", "72x128"),
+                                     {"landscape.mp4", "128x72"},
+                                     {"rotated.mp4", "72x128"}}) {
+      const Segment& segment = segments[index++];
+      const pb::VideoConfig& video = segment.media.config().video();
+      EXPECT_EQ(fmt::format("{}x{}", video.width(), video.height()), size);
+      EXPECT_FALSE(segment.media.upscaled());
+      expect_pictures(decode_pictures(write_segments({segment})),
+                      decode_pictures(name, fmt::format("scale={}", size)));
+    }
+  }
+  parameters.rendition = "128x72";
+  EXPECT_EQ(encode_rendition(parameters).at(0).media.config().video().width(), 128);
+}
+
+TEST_F(PipelineTest, SourceKnowsItsEncodersRateLimitFromTheFirstSegment) {
+  for (const char* settings :
+       {"", ":nal-hrd=vbr", ":nal-hrd=cbr:bitrate=640", ":filler=1:bitrate=640"}) {
+    publish_input(create_video_input(0.2) + "-x264-params vbv-maxrate=640:vbv-bufsize=1280" +
+                  settings);
+  }
+  publish_input(create_video_input(0.2));
+  std::vector<std::uint64_t> bitrates_bps;
+  for (const Segment& segment : encode_rendition(kSource)) {
+    bitrates_bps.push_back(segment.media.input_bitrate().declared_video_bps());
+  }
+  EXPECT_THAT(bitrates_bps, ElementsAre(1'280'000, 1'280'000, 640'000, 640'000, 0));
+}
+
+TEST_F(PipelineTest, SourceRemembersThePeakBitrateOfItsSessionAcrossTakeovers) {
+  publish_input(create_video_input(6) +
+                "-g 30 -sc_threshold 0 -vf \"noise=alls=30:allf=t:enable='between(t,2,3.9)'\"");
+  const Segments segments = encode_rendition(kSource);
+  const double peak_bps =
+      8.0 * static_cast<double>(segments.at(1).body.size()) / segments[1].duration_s;
+  ASSERT_LT(4 * segments.back().body.size(), segments[1].body.size());
+  for (const bool has_parts : {false, true}) {
+    EXPECT_NEAR(encode_rendition(kSource, 7, has_parts).back().media.input_bitrate().peak_bps(),
+                peak_bps, peak_bps / 50);
+  }
+}
+
 }  // namespace
 }  // namespace vmesh::test

@@ -62,6 +62,11 @@ void SharedDecoder::open(Options options) {
   is_first_call_ = true;
 }
 
+void SharedDecoder::set_size(Size size) {
+  const std::lock_guard lock(cache_.mutex_);
+  rendition_->size = size;
+}
+
 std::optional<Size> SharedDecoder::get_shared_size() const {
   const std::lock_guard lock(cache_.mutex_);
   if (cache_.renditions_.size() == 1) return std::nullopt;

@@ -99,6 +99,7 @@ class SharedDecoder {
   void decode(const pb::VideoPacket& packet, bool references_only, SharedPictures& pictures);
   void advance_output(SharedPictures& pictures);
 
+  void set_size(Size size);
   // Returns the size of the cache's largest rendition, unless this one is alone.
   [[nodiscard]] std::optional<Size> get_shared_size() const;
   // Has no frame_duration.

@@ -102,10 +102,15 @@ std::shared_ptr<const AVFrame> SharedPicture::get_reduction(Size size, Resampler
 
 VideoScaler::VideoScaler(Size size) : canvas_(create_black_picture(size.width, size.height)) {}
 
+void VideoScaler::resize_canvas(Size size) {
+  SharedPicture picture(std::exchange(canvas_, create_black_picture(size.width, size.height)));
+  draw_picture(picture, {}, std::nullopt);
+}
+
 void VideoScaler::draw_picture(SharedPicture& picture, const pb::Display& display,
                                std::optional<Size> shared_size) {
   const AVFrame& frame = picture.get_frame();
-  const auto [width, height] = fit_picture(frame, display, {canvas_->width, canvas_->height});
+  const auto [width, height] = fit_picture(frame, display, get_size());
   std::shared_ptr<const AVFrame> source = select_field(frame);
   if (shared_size) {
     const Size size = fit_picture(frame, display, *shared_size);

@@ -15,6 +15,7 @@ namespace vmesh::media {
 struct Size {
   int width = 0;
   int height = 0;
+  bool operator==(const Size&) const = default;
 };
 
 // Scales to YUV 4:2:0 with limited range. It keeps swscale's filters from one picture to the next.
@@ -60,6 +61,9 @@ class VideoScaler {
   // if swscale does not support `picture`.
   void draw_picture(SharedPicture& picture, const pb::Display& display,
                     std::optional<Size> shared_size);
+  // Fits the picture on the canvas into one of `size`.
+  void resize_canvas(Size size);
+  [[nodiscard]] Size get_size() const { return {canvas_->width, canvas_->height}; }
   [[nodiscard]] const AVFrame& get_canvas() const { return *canvas_; }
 
  private:

@@ -48,6 +48,11 @@ pb::TranscodeResponse VideoTranscoder::handle_request(pb::TranscodeRequest reque
   follows_replay_ = request_.replay();
   request_ = std::move(request);
   state_.Swap(request_.mutable_state());
+  if (const Size size{static_cast<int>(request_.width()), static_cast<int>(request_.height())};
+      size != scaler_.get_size()) {  // At a discontinuity, so encoder_ is closed.
+    scaler_.resize_canvas(size);
+    decoder_.set_size(size);
+  }
   if (request_.has_packet()) add_packet(request_.packet());
   if (request_.has_due_time() || request_.ends_segment()) encode_due_pictures();
   if (request_.ends_segment()) {

@@ -13,7 +13,7 @@ namespace vmesh::media {
 // repeats the previous one, and so does the start of a segment in a pause.
 class VideoTranscoder {
  public:
-  // `size` is that of the rendition.
+  // `size` is that of the first request.
   VideoTranscoder(DecoderCache& cache, Size size) : decoder_(cache, size), scaler_(size) {}
 
   // Throws DecoderUnavailable, or Error if scaling or encoding fails. The object is then unusable.

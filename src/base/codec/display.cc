@@ -53,4 +53,13 @@ DisplaySize get_display_size(const pb::VideoConfig& video) {
                                                        : DisplaySize{size.height, size.width};
 }
 
+bool is_transposed(std::string_view name, DisplaySize input) {
+  const std::size_t offset = name.find_first_not_of("0123456789");
+  return input.height > input.width && offset != std::string_view::npos && name[offset] == 'p';
+}
+
+bool is_upscaled(DisplaySize input, DisplaySize canvas) {
+  return input.width < canvas.width && input.height < canvas.height;
+}
+
 }  // namespace vmesh::codec

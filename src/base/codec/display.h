@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "proto/media.pb.h"
 
@@ -28,5 +29,11 @@ struct DisplaySize {
 [[nodiscard]] DisplaySize get_stretched_size(const pb::VideoConfig& video);
 // Returns the size in square pixels after the rotation.
 [[nodiscard]] DisplaySize get_display_size(const pb::VideoConfig& video);
+
+// True if the rendition `name` swaps its width and height for `input`. One such as "720p" does for
+// a portrait picture, and one such as "1280x720" never does.
+[[nodiscard]] bool is_transposed(std::string_view name, DisplaySize input);
+// True if `input` must be enlarged to fit `canvas`.
+[[nodiscard]] bool is_upscaled(DisplaySize input, DisplaySize canvas);
 
 }  // namespace vmesh::codec

@@ -21,6 +21,8 @@ inline constexpr std::int64_t kMaxCompositionOffset = 60 * kTicksPerSecond;
 // The VBV of a transcoded rendition, relative to its bitrate. They bound a segment's size.
 inline constexpr double kMaxRateRatio = 1.1;
 inline constexpr double kRateBufferSeconds = 0.5;
+// A shorter segment is mostly its keyframe, and does not count towards a peak bitrate.
+inline constexpr std::int64_t kMinMeasuredDuration = kTicksPerSecond;
 
 // Throws Error("bad_message") unless `config` has a track, and each track is within the limits.
 void check_media_config(const pb::MediaConfig& config);

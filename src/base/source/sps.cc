@@ -117,21 +117,23 @@ void read_aspect_ratio(BitReader& reader, SequenceParameters& sps) {
 }
 
 // Returns false if the parameters are absent.
-bool skip_hrd_parameters(BitReader& reader) {
+bool read_hrd_parameters(BitReader& reader, RateLimit& limit) {
   if (!reader.read_flag()) return false;
   const std::uint32_t count = read_code(reader, "cpb_cnt_minus1", 31) + 1;
-  reader.read_bits(8);  // Two scales.
+  const double bitrate_unit = 1U << (6 + reader.read_bits(4));
+  const double buffer_unit = 1U << (4 + reader.read_bits(4));
   for (std::uint32_t index = 0; index < count; ++index) {
-    read_code(reader, "bit_rate_value_minus1");
-    read_code(reader, "cpb_size_value_minus1");
-    reader.read_flag();  // cbr_flag
+    const RateLimit entry{bitrate_unit * (read_code(reader, "bit_rate_value_minus1") + 1.0),
+                          buffer_unit * (read_code(reader, "cpb_size_value_minus1") + 1.0),
+                          reader.read_flag()};
+    if (entry.bitrate_bps > limit.bitrate_bps) limit = entry;
   }
   reader.read_bits(20);  // Four lengths.
   return true;
 }
 
-// Reads the VUI after its aspect ratio.
-std::optional<std::uint32_t> read_reorder_depth(BitReader& reader) {
+// Reads the VUI after its aspect ratio, and sets `limit` from its HRD parameters.
+std::optional<std::uint32_t> read_reorder_depth(BitReader& reader, RateLimit& limit) {
   if (reader.read_flag()) reader.read_flag();                                       // Overscan.
   if (reader.read_flag() && (reader.read_bits(5) & 1U) != 0) reader.read_bits(24);  // Colours.
   if (reader.read_flag()) {
@@ -141,8 +143,10 @@ std::optional<std::uint32_t> read_reorder_depth(BitReader& reader) {
   if (reader.read_flag()) {  // Timing.
     for (const unsigned bit_count : {32, 32, 1}) reader.read_bits(bit_count);
   }
-  const bool has_nal_parameters = skip_hrd_parameters(reader);
-  if (skip_hrd_parameters(reader) || has_nal_parameters) reader.read_flag();  // low_delay_hrd_flag
+  const bool has_nal_parameters = read_hrd_parameters(reader, limit);
+  if (read_hrd_parameters(reader, limit) || has_nal_parameters) {
+    reader.read_flag();  // low_delay_hrd_flag
+  }
   reader.read_flag();                            // pic_struct_present_flag
   if (!reader.read_flag()) return std::nullopt;  // bitstream_restriction_flag
   reader.read_flag();                            // motion_vectors_over_pic_boundaries_flag
@@ -203,8 +207,9 @@ SequenceParameters parse_sps(std::string_view unit) {
   if (!reader.read_flag()) return sps;  // vui_parameters_present_flag
   read_aspect_ratio(reader, sps);
   // Some encoders truncate the VUI.
-  sps.reorder_depth =
-      try_parse([&] { return read_reorder_depth(reader); }).value_or(sps.reorder_depth);
+  sps.reorder_depth = try_parse([&] {
+                        return read_reorder_depth(reader, sps.rate_limit);
+                      }).value_or(sps.reorder_depth);
   return sps;
 }
 

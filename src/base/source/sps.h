@@ -11,6 +11,13 @@
 
 namespace vmesh::source {
 
+// An encoder's leaky bucket.
+struct RateLimit {
+  double bitrate_bps = 0;  // 0 if unknown.
+  double buffer_bits = 0;
+  bool is_constant = false;
+};
+
 struct SequenceParameters {
   std::uint32_t id = 0;
   std::uint32_t width = 0;  // After cropping.
@@ -28,6 +35,7 @@ struct SequenceParameters {
   std::uint32_t sample_aspect_height = 0;
   // max_num_reorder_frames. If the SPS omits it, an estimate from the number of reference frames.
   std::uint32_t reorder_depth = 0;
+  RateLimit rate_limit;  // The highest of the HRD parameters.
 };
 
 struct ParameterSetIds {

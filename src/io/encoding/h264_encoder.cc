@@ -11,6 +11,7 @@
 #include "core/error.h"
 #include "core/parts.h"
 #include "encoding/audio_track.h"
+#include "encoding/input_bitrate.h"
 #include "source/sps.h"
 
 namespace vmesh::codec {
@@ -49,6 +50,10 @@ pb::VideoConfig resolve_aspect_ratio(pb::VideoConfig video) {
     video.mutable_display()->set_sample_aspect_height(sps->sample_aspect_height);
   }
   return video;
+}
+
+DisplaySize get_input_size(const pb::MediaConfig& input) {
+  return get_display_size(resolve_aspect_ratio(input.video()));
 }
 
 // hls.js continues at the first decoding time after a discontinuity, so the reorder delay of
@@ -126,6 +131,13 @@ class H264Encoder final : public Encoder {
  private:
   [[nodiscard]] bool is_source() const { return parameters_.bitrate_bps == 0; }
 
+  [[nodiscard]] std::uint32_t get_width() const {
+    return state_.is_transposed() ? parameters_.height : parameters_.width;
+  }
+  [[nodiscard]] std::uint32_t get_height() const {
+    return state_.is_transposed() ? parameters_.width : parameters_.height;
+  }
+
   [[nodiscard]] std::int64_t get_fragment_start_time(const pb::MediaState& media) const {
     return std::max(media.segment_start_time(), state_.part_boundary().time());
   }
@@ -139,6 +151,13 @@ class H264Encoder final : public Encoder {
       state_.set_follows_discontinuity(true);
       state_.clear_audio_end_time();
       state_.set_audio_arrival_time(job.media.frame_time());
+    }
+    if (is_source()) {
+      if (job.frame->frame_index == 0) state_.clear_input_bitrate();
+      read_declared_bitrate(job.media, frame, state_);
+    } else if (state_.avc_decoder_configuration().empty() && job.media.config().has_video()) {
+      state_.set_is_transposed(
+          is_transposed(parameters_.rendition, get_input_size(job.media.config())));
     }
     if (frame.has_video()) state_.set_frame_duration(frame.duration());
     // The pictures that a pause deferred have no segment if the video never continues.
@@ -172,8 +191,8 @@ class H264Encoder final : public Encoder {
   void transcode(const EncoderJob& job, pb::MediaFrame& frame, EncoderOutput& output) {
     if (needs_replay_) return;  // This job was already queued.
     pb::TranscodeRequest request;
-    request.set_width(parameters_.width);
-    request.set_height(parameters_.height);
+    request.set_width(get_width());
+    request.set_height(get_height());
     request.set_bitrate_bps(parameters_.bitrate_bps);
     *request.mutable_state() = state_.transcode();
     request.set_avc_decoder_configuration(job.media.config().video().avc_decoder_configuration());
@@ -288,10 +307,9 @@ class H264Encoder final : public Encoder {
       config = resolve_aspect_ratio(input.video());
     } else {
       config.set_avc_decoder_configuration(state_.avc_decoder_configuration());
-      config.set_width(parameters_.width);
-      config.set_height(parameters_.height);
-      const DisplaySize size = get_display_size(resolve_aspect_ratio(input.video()));
-      media.set_upscaled(size.width < parameters_.width && size.height < parameters_.height);
+      config.set_width(get_width());
+      config.set_height(get_height());
+      media.set_upscaled(is_upscaled(get_input_size(input), get_display_size(config)));
     }
   }
 
@@ -306,6 +324,10 @@ class H264Encoder final : public Encoder {
     if (job.media.config().has_video() || !state_.omits_placeholder_tracks()) {
       if (!job.media.config().has_video()) add_placeholder_pictures(job.media, output);
       describe_video(job.media.config(), media);
+    }
+    if (is_source()) {
+      measure_input_bitrate(job.media, job.ends_segment, state_);
+      *media.mutable_input_bitrate() = state_.input_bitrate();
     }
     pb::SampleTable& video = *state_.mutable_video();
     media.set_unix_time_ms(job.media.unix_time_offset_ms() +

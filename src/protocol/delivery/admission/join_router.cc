@@ -383,13 +383,18 @@ const pb::LiveEdge& JoinRouter::get_live_edge(const pb::ChannelConfig& config, L
   return live_edge != nullptr ? *live_edge : pb::LiveEdge::default_instance();
 }
 
+const pb::LiveEdge& JoinRouter::select_source_playlist(const pb::ChannelConfig& config,
+                                                       bool is_rewind) {
+  return select_playlist(config, streams_.get_stream(config, kSourceLog),
+                         get_live_edge(config, kSourceLog), is_rewind);
+}
+
 std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
                                                std::size_t withdrawn_count, bool is_rewind) {
   std::vector<Variant> variants;
   std::size_t source_count = 0;
   const std::uint32_t broadcast_number = get_broadcast_number(config);
-  const pb::LiveEdge& source = select_playlist(config, streams_.get_stream(config, kSourceLog),
-                                               get_live_edge(config, kSourceLog), is_rewind);
+  const pb::LiveEdge& source = select_source_playlist(config, is_rewind);
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge& live_edge = get_live_edge(config, number);
     // A player would stop at the ended playlist of a rendition that has yet to get its new name.
@@ -458,8 +463,14 @@ void JoinRouter::answer_admitted_joins(ChannelId channel_id) {
 
 void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config) {
   const auto& [request, start_time, target, admission] = join;
+  const bool is_rewind = request.rewind.has_value();
+  if (!are_variants_known(config, select_source_playlist(config, is_rewind), is_rewind)) {
+    context_.emit(create_error_response(request, kStatusUnavailable, "off_air",
+                                        "the broadcast has yet to save its first two segments"));
+    return;
+  }
   const std::vector<Variant> variants =
-      list_variants(config, admission.withdrawn_count(), request.rewind.has_value());
+      list_variants(config, admission.withdrawn_count(), is_rewind);
   if (variants.empty()) {
     refuse_join(request, "overloaded", "every rendition is shed, or about to start");
     return;

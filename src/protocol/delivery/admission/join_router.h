@@ -105,6 +105,8 @@ class JoinRouter {
   // Returns default values before the first notice.
   [[nodiscard]] const pb::LiveEdge& get_live_edge(const pb::ChannelConfig& config,
                                                   LogNumber number);
+  [[nodiscard]] const pb::LiveEdge& select_source_playlist(const pb::ChannelConfig& config,
+                                                           bool is_rewind);
   [[nodiscard]] std::vector<Variant> list_variants(const pb::ChannelConfig& config,
                                                    std::size_t withdrawn_count, bool is_rewind);
   [[nodiscard]] pb::AdmitRequest create_admit_request(const pb::ChannelConfig& config,

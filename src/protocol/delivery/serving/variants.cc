@@ -17,9 +17,24 @@ namespace {
 
 constexpr std::uint64_t kDefaultSourceBitrateBps = 6'000'000;
 constexpr std::uint64_t kBitMicrosecondsPerByteSecond = 8'000'000;
-constexpr std::uint32_t kMinDurationUs = 1'000'000;  // A partial GOP is mostly its keyframe.
+constexpr std::uint32_t kMinDurationUs =
+    codec::kMinMeasuredDuration * 1'000'000 / codec::kTicksPerSecond;
+constexpr std::uint64_t kContainerBitrateBps = 16'000;
+// Silence and a still picture say nothing about what follows, so these apply until more is
+// measured.
+constexpr std::uint64_t kMinAudioChannelBitrateBps = 64'000;
+constexpr double kMinBitsPerPixel = 0.1;
+constexpr double kMinFps = 30;
+constexpr int kMinSegmentCount = 2;  // They show whether the source's keyframes are aligned.
 
-// Maxima over the playlist's segments of at least kMinDurationUs.
+// Returns null before the first fMP4 segment.
+const pb::SegmentMedia* find_last_media(const pb::LiveEdge& live_edge) {
+  if (live_edge.window().empty() || !live_edge.window().rbegin()->has_media()) return nullptr;
+  return &live_edge.window().rbegin()->media();
+}
+
+// Maxima over the playlist's segments of at least kMinDurationUs. The source's bitrate_bps also
+// covers the rest of its session.
 struct Peaks {
   std::uint64_t bitrate_bps = 0;
   std::uint64_t audio_bitrate_bps = 0;
@@ -37,10 +52,17 @@ Peaks measure_peaks(const pb::LiveEdge& live_edge) {
              std::max(peaks.audio_bitrate_bps, get_bitrate(info.media().audio_byte_count())),
              std::max(peaks.fps, info.media().video_frame_count() * 1e6 / info.duration_us())};
   }
+  if (const pb::SegmentMedia* media = find_last_media(live_edge)) {
+    peaks.bitrate_bps = std::max(peaks.bitrate_bps, media->input_bitrate().peak_bps());
+    peaks.audio_bitrate_bps =
+        std::max(peaks.audio_bitrate_bps,
+                 kMinAudioChannelBitrateBps * media->config().audio().channel_count());
+  }
   return peaks;
 }
 
-std::uint64_t estimate_source_bitrate(const pb::ChannelConfig& config, const Peaks& peaks) {
+std::uint64_t estimate_synthetic_source_bitrate(const pb::ChannelConfig& config,
+                                                const Peaks& peaks) {
   if (peaks.bitrate_bps > 0) return peaks.bitrate_bps;
   return config.renditions_size() > 1 ? 2 * config.renditions(1).bitrate_bps()
                                       : kDefaultSourceBitrateBps;
@@ -51,16 +73,37 @@ std::uint64_t estimate_transcoded_bitrate(const pb::RenditionConfig& rendition,
                                           const Peaks& peaks) {
   constexpr double kPeakRatio =
       codec::kMaxRateRatio + codec::kRateBufferSeconds / kTargetDuration.count();
-  constexpr std::uint64_t kContainerBitrateBps = 16'000;
   const auto video_bps =
       static_cast<std::uint64_t>(kPeakRatio * static_cast<double>(rendition.bitrate_bps()));
   return std::max(peaks.bitrate_bps, video_bps + peaks.audio_bitrate_bps + kContainerBitrateBps);
 }
 
-// Returns null before the first fMP4 segment.
-const pb::MediaConfig* find_media_config(const pb::LiveEdge& live_edge) {
-  if (live_edge.window().empty() || !live_edge.window().rbegin()->has_media()) return nullptr;
-  return &live_edge.window().rbegin()->media().config();
+std::uint64_t add_margin(std::uint64_t bitrate_bps) { return bitrate_bps + bitrate_bps / 10; }
+
+// For segments that no rate control of ours bounds: those of the source, and those without video.
+std::uint64_t estimate_input_bitrate(const pb::ChannelConfig& config, const pb::SegmentMedia& media,
+                                     const Peaks& peaks) {
+  const pb::VideoConfig& video = media.config().video();
+  std::uint64_t video_bps = media.input_bitrate().declared_video_bps();
+  if (video_bps == 0) {
+    video_bps = std::llround(kMinBitsPerPixel * video.width() * video.height() *
+                             std::max(kMinFps, peaks.fps));
+  }
+  std::uint64_t bitrate_bps = std::max(add_margin(peaks.bitrate_bps),
+                                       video_bps + peaks.audio_bitrate_bps + kContainerBitrateBps);
+  if (!codec::has_input_video(media.config())) return bitrate_bps;
+  // Players rank variants by BANDWIDTH, and no rendition is a better picture than its source.
+  const codec::DisplaySize size = codec::get_display_size(video);
+  for (LogNumber number = kSourceLog + 1; number < get_log_count(config); ++number) {
+    const pb::RenditionConfig& rendition = get_rendition(config, number);
+    codec::DisplaySize canvas{1.0 * rendition.width(), 1.0 * rendition.height()};
+    if (codec::is_transposed(rendition.name(), size)) std::swap(canvas.width, canvas.height);
+    if (codec::is_upscaled(size, canvas)) continue;
+    bitrate_bps =
+        std::max(bitrate_bps, add_margin(estimate_transcoded_bitrate(
+                                  rendition, {.audio_bitrate_bps = peaks.audio_bitrate_bps})));
+  }
+  return bitrate_bps;
 }
 
 std::string format_attributes(const pb::MediaConfig& media, const Peaks& peaks) {
@@ -101,34 +144,39 @@ std::optional<std::string> find_dependent_segment(const pb::LiveEdge& live_edge)
 std::optional<std::string> find_unlisted_reason(const pb::ChannelConfig& config, LogNumber number,
                                                 const pb::LiveEdge& live_edge) {
   if (config.codec() != pb::CODEC_H264) return std::nullopt;
-  const pb::MediaConfig* media = find_media_config(live_edge);
+  const pb::SegmentMedia* media = find_last_media(live_edge);
   if (media != nullptr && number + 1 < get_log_count(config)) {
-    if (!codec::has_input_video(*media)) {
+    if (!codec::has_input_video(media->config())) {
       return "the session has no video, so the lowest rendition has the same content";
     }
-    if (live_edge.window().rbegin()->media().upscaled()) {
-      return "the rendition is larger than the input";
-    }
-    if (auto problem = find_display_problem(media->video())) return problem;
+    if (media->upscaled()) return "the rendition is larger than the input";
+    if (auto problem = find_display_problem(media->config().video())) return problem;
   }
   if (number != kSourceLog) return std::nullopt;
   if (auto reason = find_dependent_segment(live_edge)) return reason;
-  if (live_edge.window_size() >= 2) return std::nullopt;
+  if (live_edge.window_size() >= kMinSegmentCount) return std::nullopt;
   return "the keyframe interval is unknown before the second segment";
+}
+
+bool are_variants_known(const pb::ChannelConfig& config, const pb::LiveEdge& source,
+                        bool is_rewind) {
+  const int min_count = is_rewind || source.broadcast().ended() ? 1 : kMinSegmentCount;
+  return config.codec() != pb::CODEC_H264 || source.window_size() >= min_count;
 }
 
 std::optional<Variant> create_variant(const pb::ChannelConfig& config, LogNumber number,
                                       const pb::LiveEdge& live_edge) {
   if (find_unlisted_reason(config, number, live_edge)) return std::nullopt;
   const pb::RenditionConfig& rendition = get_rendition(config, number);
-  const pb::MediaConfig* media = find_media_config(live_edge);
+  const pb::SegmentMedia* media = find_last_media(live_edge);
   const Peaks peaks = measure_peaks(live_edge);
   Variant variant{format_rendition_name(config, number, live_edge.generation()),
                   rendition.bitrate_bps(),
-                  media != nullptr ? format_attributes(*media, peaks) : std::string()};
-  if (number == kSourceLog || (media != nullptr && !codec::has_input_video(*media))) {
-    variant.bandwidth_bps = estimate_source_bitrate(config, peaks);
-    if (media != nullptr) variant.bandwidth_bps += variant.bandwidth_bps / 10;  // Later peaks.
+                  media != nullptr ? format_attributes(media->config(), peaks) : std::string()};
+  if (media != nullptr && (number == kSourceLog || !codec::has_input_video(media->config()))) {
+    variant.bandwidth_bps = estimate_input_bitrate(config, *media, peaks);
+  } else if (number == kSourceLog) {
+    variant.bandwidth_bps = estimate_synthetic_source_bitrate(config, peaks);
   } else if (config.codec() == pb::CODEC_H264) {
     variant.bandwidth_bps = estimate_transcoded_bitrate(rendition, peaks);
   }

@@ -14,6 +14,11 @@ namespace vmesh::delivery {
                                                               LogNumber number,
                                                               const pb::LiveEdge& live_edge);
 
+// False until the `source` playlist of an H.264 channel shows which renditions fit the input, and
+// their codecs. Players read a join only once, so an earlier one would mislead them for good.
+[[nodiscard]] bool are_variants_known(const pb::ChannelConfig& config, const pb::LiveEdge& source,
+                                      bool is_rewind);
+
 // Returns nullopt if find_unlisted_reason has a reason.
 [[nodiscard]] std::optional<Variant> create_variant(const pb::ChannelConfig& config,
                                                     LogNumber number,
