@@ -29,3 +29,8 @@ The cost is that a low-latency broadcast can be joined only after 4 s, and so ca
 
 `720p` padded 720x1280 input to 1280x720, which left 405x720 pixels. A name such as `720p` now swaps its sides while the shown input is higher than wide. The pixel count, and so the placement cost, stays.
 The choice is in the checkpoint and changes only with the output's parameter sets, so a takeover or an upgrade within a session keeps it. A name with both sizes keeps its documented meaning.
+
+## What the right order exposed
+
+The page now plays the source where it used to play a rendition, and a test of a publisher's restart failed 5 of 5 times. The old session's audio ended 0.2 s before the source's next picture, and the page's seek before that hole never completed, so hls.js loaded nothing for 6 s.
+A stalled page now seeks to the new range.

@@ -120,9 +120,11 @@ export class BufferControl {
   #flushDecoderAtDiscontinuity({ cc, start }) {
     const isDiscontinuity = cc > (this.#discontinuitySequence ?? cc);
     this.#discontinuitySequence = cc;
-    if (isDiscontinuity && Math.abs(start - this.#video.currentTime) < DECODER_LOOKAHEAD_S) {
-      this.#video.currentTime += 0;
-    }
+    const { buffered, currentTime } = this.#video;
+    if (!isDiscontinuity || Math.abs(start - currentTime) >= DECODER_LOOKAHEAD_S) return;
+    // If the old audio ended early, a hole follows, and a seek before it would not complete.
+    const rangeStart = buffered.length > 0 ? buffered.start(buffered.length - 1) : 0;
+    this.#video.currentTime = this.isStalled ? Math.max(currentTime, rangeStart) : currentTime;
   }
 
   #handleSegment(fragment) {

@@ -183,7 +183,7 @@ def test_session_with_one_track_gets_a_placeholder_for_the_other(
 
 def test_ffmpeg_plays_the_join_url(cluster, channel, create_clip):
     publisher = Publisher(channel, cluster.nodes[0], create_frames(create_clip(11))).start()
-    fetch_playlist(cluster.nodes[1], "final/72p", 0)
+    fetch_index(cluster)  # ffmpeg does not retry a join that precedes the second segment.
     url = get_live_url(cluster.nodes[1], "final/index.m3u8")
     output = run_program("ffmpeg", "-v", "fatal", "-i", url, "-frames:v", 150, "-c:v", "ffv1",
                          "-c:a", "flac", "-f", "nut", "-")

@@ -22,7 +22,8 @@ def check_pictures(cluster, is_control):
     key = cluster.create_channel("live")
     threading.Thread(target=harness.publish_rtmp, args=("live", key, first_tags),
                      daemon=True).start()
-    harness.wait_until(lambda: harness.fetch_segments("live", "source"), "the first segment")
+    harness.wait_until(lambda: b"#EXTINF" in harness.fetch_path("/live/live/source/playlist.m3u8"),
+                       "the first segment")
     time.sleep(3)
     if error := harness.publish_rtmp("live", key, tags):
         raise RuntimeError(f"the second publisher got {error}")
