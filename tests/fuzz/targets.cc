@@ -53,7 +53,7 @@ struct BusyLink {
   explicit BusyLink(link::LinkId id) : link(id, group) {
     group.loss.record_packet(/*begins_loss=*/true);
     for (const Lane lane : {Lane::kDatagram, Lane::kStream, Lane::kBulk}) {
-      link.queue_message(lane, {}, std::string(lane == Lane::kBulk ? 2000 : 20, 'x'), {});
+      link.queue_message({lane, {}, std::string(lane == Lane::kBulk ? 2000 : 20, 'x')}, {});
     }
     write_packets({});
   }
@@ -64,7 +64,7 @@ struct BusyLink {
     }
   }
   void read_packets(std::string_view input) {
-    std::vector<std::string> messages;
+    std::vector<link::IncomingMessage> messages;
     MonotonicTime now;
     for (ByteReader reader(input, "the input"); !reader.get_rest().empty();) {
       link.handle_packet(reader.read_bytes(reader.read_integer(2)), now += 20ms, messages);

@@ -56,7 +56,8 @@ TEST(ParityTest, RestoresAnyMissingShardsOfABlock) {
       if (index < block.data_count) {
         message.copy(copy.data() + offset, block.get_shard_size(index), offset);
       } else {
-        parity.push_back({index, compute_parity_shard(message, block, index)});
+        parity.push_back(
+            {index, compute_parity_shard(message.substr(block.offset, block.size), block, index)});
       }
     }
     restore_data_shards(copy, block, received_mask, parity);
@@ -165,7 +166,8 @@ TEST(LossDetectorTest, LeavesNoDeadlineDueAfterTheFirstLoss) {
   detector.record_packet({.send_time = start_time + 1ms});
   detector.handle_ack({.ranges = {{1, 1}}}, start_time + 30ms);
   for (int count = 0; count < 2; ++count) {
-    detector.record_packet({.send_time = start_time + 1s, .shards = {ShardId{}}});
+    detector.record_packet(
+        {.send_time = start_time + 1s, .urgency = AckUrgency::kDelayed, .shards = {ShardId{}}});
   }
   const MonotonicTime now = start_time + LossDetector::kMaxPacketAge + 1ms;
   detector.detect_losses(now);
@@ -328,7 +330,7 @@ TEST(LinkTest, KeepsItsRateWhenItsProcessWakesLate) {
   LinkGroup group;
   Link link(1, group);
   const MonotonicTime start_time{1h};
-  link.queue_message(Lane::kBulk, {}, std::string(1'000'000, 'x'), start_time);
+  link.queue_message({Lane::kBulk, {}, std::string(1'000'000, 'x')}, start_time);
   std::size_t sent_bytes = 0;
   for (const MonotonicTime time : {start_time, start_time + 10ms}) {
     for (std::string packet; link.write_packet(packet, time);) sent_bytes += packet.size();
@@ -382,7 +384,7 @@ TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
 
 TEST(LaneReceiverTest, AdmitsOnlyTheOldestMessageBeyondItsMemoryLimit) {
   LaneReceiver receiver;
-  std::vector<std::string> messages;
+  std::vector<IncomingMessage> messages;
   const std::string bytes(kShardSize, 'x');
   const auto receive_shard = [&](MessageNumber number, std::size_t size) {
     return receiver.handle_shard(
@@ -392,7 +394,7 @@ TEST(LaneReceiverTest, AdmitsOnlyTheOldestMessageBeyondItsMemoryLimit) {
   EXPECT_FALSE(receive_shard(2, kShardSize));
   EXPECT_THAT(messages, IsEmpty());
   EXPECT_TRUE(receive_shard(0, kShardSize));
-  EXPECT_THAT(messages, ElementsAre(bytes));
+  EXPECT_THAT(messages, ElementsAre(testing::Field(&IncomingMessage::bytes, bytes)));
   EXPECT_THROW(receive_shard(1, kShardSize), Error);
 }
 

@@ -41,7 +41,8 @@ class TestPath {
     LinkGroup group;
     std::unique_ptr<Link> link;
     std::vector<Delivery> deliveries;
-    std::size_t sent_bytes = 0;  // With the headers of DTLS, UDP and IPv4.
+    std::size_t sent_bytes =
+        0;  // With the prefix, the cipher's overhead, and the headers of UDP and IPv4.
     std::size_t sent_count = 0;
     std::size_t overflow_count = 0;  // Dropped at the bottleneck.
     MonotonicTime drain_time = kDistantPast;
@@ -63,8 +64,9 @@ class TestPath {
     packets_.clear();
   }
 
-  void send_message(Lane lane, std::string bytes, LogNumber log = 0, std::size_t source = 0) {
-    ends[source].link->queue_message(lane, {1, log}, std::move(bytes), now);
+  void send_message(Lane lane, std::string bytes, LogNumber log = 0, std::size_t source = 0,
+                    Urgency urgency = Urgency::kAwaited) {
+    ends[source].link->queue_message({lane, {1, log}, std::move(bytes), {}, urgency}, now);
   }
 
   void run_for(Duration duration) {
@@ -75,10 +77,10 @@ class TestPath {
                       packets_.empty() ? end_time : packets_.begin()->first});
       while (!packets_.empty() && packets_.begin()->first <= now) {
         const auto [index, bytes] = std::move(packets_.extract(packets_.begin()).mapped());
-        std::vector<std::string> messages;
+        std::vector<IncomingMessage> messages;
         ends[index].link->handle_packet(bytes, now, messages);
-        for (std::string& message : messages)
-          ends[index].deliveries.push_back({std::move(message), now});
+        for (IncomingMessage& message : messages)
+          ends[index].deliveries.push_back({std::move(message.bytes), now});
       }
     }
   }
@@ -92,7 +94,7 @@ class TestPath {
   void flush_end(std::size_t index) {
     End& end = ends[index];
     for (std::string bytes; end.link->write_packet(bytes, now);) {
-      const std::size_t size = bytes.size() + 75;
+      const std::size_t size = bytes.size() + 58;
       if (size > options.mtu) continue;
       end.sent_bytes += size;
       ++end.sent_count;

@@ -191,7 +191,7 @@ TEST_F(PeerSecurityTest, DropsReplayedForgedAndMalformedDatagrams) {
   ASSERT_TRUE(wait_for_messages(2));
   EXPECT_THAT(receiver->numbers, ElementsAre(1, 2));
   EXPECT_GE(receiver->transport.get_statistics().rejected_input_count, rejected_count + 3);
-  EXPECT_TRUE(wait_for_event(*receiver, "unsupported_version: version=71, expected 4"));
+  EXPECT_TRUE(wait_for_event(*receiver, "unsupported_version: version=71, expected 5"));
   EXPECT_EQ(receiver->transport.get_statistics().handshake_count, 1);
 }
 

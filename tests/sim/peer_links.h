@@ -32,7 +32,7 @@ class PeerLinks {
 
   Random& random_;
   link::LinkGroup group_;
-  link::Inbox<NodeId> inbox_{group_.statistics};
+  link::Inbox<NodeId> inbox_{group_};
   std::vector<Entry> entries_;  // By address.
   std::string packet_;
 };

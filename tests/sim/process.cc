@@ -130,8 +130,7 @@ void Process::execute(SendMessage& effect) {
   }
   peers_[peer->address_] = peer;
   links_->use_link(peer->address_)
-      .queue_message(effect.lane, get_log_id(effect.message), effect.message.SerializeAsString(),
-                     get_local_time());
+      .queue_message(link::encode_message(std::move(effect)), get_local_time());
 }
 
 Task Process::create_delivery(Process& peer, pb::Message message) {
@@ -155,16 +154,16 @@ void Process::receive_packet(Process& source, const std::string& packet) {
 void Process::handle_packet(Process& source, const std::string& packet,
                             MonotonicTime arrival_time) {
   if (!links_) return;
-  std::vector<std::string> messages;
+  std::vector<link::IncomingMessage> messages;
   peers_[source.address_] = &source;
-  const std::size_t datagram_count =
-      links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
-  for (std::size_t index = 0; index < messages.size() && links_; ++index) {
-    link::Inbox<NodeId>::Message message{source.get_id(), std::move(messages[index]), arrival_time};
-    if (index < datagram_count) {
+  links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
+  for (auto& [lane, message_class, bytes] : messages) {
+    if (!links_) return;
+    link::Inbox<NodeId>::Message message{source.get_id(), std::move(bytes), arrival_time};
+    if (lane == Lane::kDatagram) {
       handle_message(message);
     } else {
-      links_->get_inbox().push_message(std::move(message));
+      links_->get_inbox().push_message(message_class, std::move(message));
     }
   }
 }
@@ -173,10 +172,7 @@ void Process::handle_message(const link::Inbox<NodeId>::Message& message) {
   const MonotonicTime now = get_local_time();
   links_->get_processing_delay().record_wait(
       std::max(now - message.arrival_time, links_->get_inbox().get_wait(now)), now);
-  PeerMessage input{message.source};
-  require(input.message.ParseFromString(message.bytes), "interface",
-          "node={} received a corrupt message from {}", get_id(), message.source);
-  handle_peer_message(std::move(input));
+  handle_peer_message({message.source, link::decode_message(message.bytes)});
 }
 
 void Process::flush_links() {

@@ -64,6 +64,12 @@ class BitReader {
   unsigned buffered_count_ = 0;
 };
 
+// Writes the low `size` bytes of `value`. Returns their end.
+inline char* store_big_endian(char* output, std::uint64_t value, std::size_t size) {
+  while (size-- > 0) *output++ = static_cast<char>(value >> (8 * size));
+  return output;
+}
+
 // Appends the low `size` bytes of `value`.
 inline void append_big_endian(std::string& output, std::uint64_t value, std::size_t size) {
   while (size-- > 0) output.push_back(static_cast<char>(value >> (8 * size)));

@@ -17,10 +17,10 @@ namespace vmesh::net {
 namespace {
 
 using security::DtlsSession;
+using security::PacketCipher;
 
-static_assert(kDatagramPrefixSize + DtlsSession::kRecordOverhead + link::kBasePacketSize <=
+static_assert(kDatagramPrefixSize + PacketCipher::kOverhead + link::kBasePacketSize <=
               kBaseDatagramSize);
-static_assert(link::kLargePacketSize <= DtlsSession::kMaxPacketSize);
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kReplacedLifetime = 5s;
@@ -45,24 +45,29 @@ struct AssociationTable::Association {
       : id(association_id),
         is_client(side == DtlsSession::Side::kClient),
         endpoint(std::move(peer_endpoint)),
-        session(credentials, side, kMaxHelloSize),
+        session(std::make_unique<DtlsSession>(credentials, side, kMaxHelloSize)),
         timer(io_context) {}
+
+  [[nodiscard]] bool is_established() const { return cipher != nullptr; }
 
   const AssociationId id;
   const bool is_client;
   Endpoint endpoint;
   NodeId peer_id;  // Empty for a server until it is established.
-  bool is_established = false;
-  bool is_confirmed = false;  // A client has received a packet, so the server has accepted it.
+  // These three are set when it is established.
+  std::unique_ptr<PacketCipher> cipher;
+  security::Identity peer_identity;
+  PeerState* peer_state = nullptr;
+  bool is_confirmed = false;  // A packet has arrived, so the peer has finished the handshake.
   bool is_removed = false;
-  std::uint64_t sent_packet_count = 0;
   MonotonicTime last_receive_time = MonotonicClock::now();
 
   // The handshake thread owns `session` and `step_input` while is_computing.
-  DtlsSession session;
+  std::unique_ptr<DtlsSession> session;  // Null once the peer needs no further flight.
   std::vector<std::string> step_input;
   bool is_computing = false;
   std::vector<std::string> input;
+  std::vector<std::string> early_packets;  // They have overtaken the end of the handshake.
   HandshakePriority priority = HandshakePriority::kNew;
   bool is_answered = false;
   std::size_t send_budget = 0;  // Of a server, in bytes.
@@ -80,7 +85,7 @@ AssociationTable::AssociationTable(boost::asio::io_context& io_context,
       socket_(io_context,
               {boost::asio::ip::make_address(options.bind_host),
                static_cast<std::uint16_t>(options.self.peer_port())},
-              std::bind_front(&AssociationTable::handle_datagram, this)) {}
+              std::bind_front(&AssociationTable::handle_datagram, this), handlers_.on_input_end) {}
 
 AssociationTable::~AssociationTable() {
   for (const auto& [id, association] : associations_) association->is_removed = true;
@@ -108,17 +113,20 @@ bool AssociationTable::send_packets(const NodeId& id,
   const auto peer = peers_.find(id);
   if (peer == peers_.end() || peer->second.associations.empty()) return false;
   const AssociationPointer association = peer->second.associations.back();
+  PacketCipher& cipher = *association->cipher;
+  const bool is_dropped = faults_.drops_outbound && is_isolated_from(association->endpoint);
   while (write_packet(packet_)) {
-    encode_datagram({DatagramType::kRecords, association->id}, output_);
-    association->session.encrypt_packet(packet_, output_);
-    queue_output(association->endpoint);
-    ++association->sent_packet_count;
+    if (is_dropped) continue;
+    const std::span<char> datagram = socket_.add_datagram(
+        kDatagramPrefixSize + packet_.size() + PacketCipher::kOverhead, association->endpoint);
+    store_prefix(datagram.data(), DatagramType::kPacket, association->id);
+    cipher.seal_packet(packet_, datagram);
+    statistics_.sent_bytes += datagram.size();
   }
-  if (association->sent_packet_count >= options_.max_packets_per_key) {
+  if (cipher.get_sealed_count() >= options_.max_packets_per_key) {
     dial_peer(id, association->endpoint, /*is_urgent=*/false);
   }
-  if (association->sent_packet_count >= kKeyLimitFactor * options_.max_packets_per_key ||
-      !association->session.get_error().empty()) {
+  if (cipher.get_sealed_count() >= kKeyLimitFactor * options_.max_packets_per_key) {
     remove_association(association);
   }
   return true;
@@ -135,7 +143,7 @@ void AssociationTable::remove_expired_associations(MonotonicTime now) {
   std::vector<AssociationPointer> expired;
   for (const auto& [id, association] : associations_) {
     const MonotonicTime time = association->last_receive_time;
-    if (association->is_established
+    if (association->is_established()
             ? peers_.at(association->peer_id).associations.back()->last_receive_time - time >
                   kReplacedLifetime
             : !association->is_computing && now - time > kHandshakeTimeout) {
@@ -163,11 +171,12 @@ void AssociationTable::handle_datagram(std::string_view bytes, const Endpoint& s
     ++statistics_.rejected_input_count;
     return send_datagram({DatagramType::kReset, datagram.association_id}, source);
   }
+  if (datagram.type == DatagramType::kPacket) {
+    return open_packet(*entry->second, bytes, source, arrival_time);
+  }
   const AssociationPointer association = entry->second;
   if (datagram.type == DatagramType::kReset) return fail_association(association, {});
-  if (association->is_established) {
-    return decrypt_records(association, datagram.records, source, arrival_time);
-  }
+  if (association->is_established()) return handle_late_records(association, datagram.records);
   association->send_budget += kMaxAmplification * bytes.size();
   handle_handshake_input(association, datagram.records);
 }
@@ -189,8 +198,8 @@ void AssociationTable::accept_hello(const PeerDatagram& hello, const Endpoint& s
   // A cookie costs a round trip, so it is required only when handshakes accumulate.
   if (*sequence == 0 && pending_ids_.size() < kMaxPendingCountWithoutCookie) {
     association->input.emplace_back(hello.records);
-  } else if (!association->session.verify_cookie(hello.records,
-                                                 compute_cookie(association->id, source))) {
+  } else if (!association->session->verify_cookie(hello.records,
+                                                  compute_cookie(association->id, source))) {
     return send_handshake_output(*association);
   }
   associations_.emplace(association->id, association);
@@ -231,7 +240,7 @@ void AssociationTable::start_step(const AssociationPointer& association) {
   if (std::exchange(association->is_computing, true)) return;
   association->step_input = std::exchange(association->input, {});
   const auto compute = [association] {
-    DtlsSession& session = association->session;
+    DtlsSession& session = *association->session;
     std::vector<std::string>& input = association->step_input;
     if (input.empty()) session.continue_handshake({});
     while (!input.empty() && !session.is_established() && session.get_error().empty()) {
@@ -247,7 +256,7 @@ void AssociationTable::start_step(const AssociationPointer& association) {
 
 void AssociationTable::finish_step(const AssociationPointer& association) {
   association->is_computing = false;
-  DtlsSession& session = association->session;
+  DtlsSession& session = *association->session;
   if (association->is_client && !association->is_answered && session.has_timed_out()) {
     handlers_.on_warning("peer_unreachable",
                          fmt::format("peer={}, {}: no answer to a handshake", association->peer_id,
@@ -265,12 +274,13 @@ void AssociationTable::finish_step(const AssociationPointer& association) {
   association->timer.async_wait(
       [this, weak_association = std::weak_ptr(association)](boost::system::error_code error) {
         const AssociationPointer live = weak_association.lock();
-        if (!error && live && !live->is_removed && !live->is_established) start_step(live);
+        if (!error && live && !live->is_removed && !live->is_established()) start_step(live);
       });
 }
 
 void AssociationTable::establish_association(const AssociationPointer& association) {
-  const security::Identity& identity = association->session.get_peer_identity();
+  const security::Identity& identity = association->peer_identity =
+      association->session->get_peer_identity();
   if (association->is_client && identity.id != association->peer_id) {
     return fail_association(association,
                             "wrong_identity: the certificate has " + format_identity(identity));
@@ -284,7 +294,7 @@ void AssociationTable::establish_association(const AssociationPointer& associati
     return fail_association(association, "revoked: " + format_identity(identity));
   }
   end_handshake(*association);
-  association->is_established = true;
+  association->cipher = association->session->take_cipher();
   association->peer_id = identity.id;
   association->last_receive_time = MonotonicClock::now();
   ++statistics_.handshake_count;
@@ -293,40 +303,51 @@ void AssociationTable::establish_association(const AssociationPointer& associati
   if (peer.associations.size() > kMaxAssociationsPerPeer) {
     remove_association(peer.associations.front());
   }
-  handlers_.on_change(identity.id, association->endpoint, /*has_lost_packets=*/false);
-  for (auto* input : {&association->step_input, &association->input}) {
-    for (const std::string& records : std::exchange(*input, {})) {
-      decrypt_records(association, records, association->endpoint, MonotonicClock::now());
-    }
+  association->peer_state =
+      &handlers_.on_change(identity.id, association->endpoint, /*has_lost_packets=*/false);
+  association->step_input = {};
+  association->input = {};
+  // The server has sent the last flight, and keeps its session to repeat it.
+  if (association->is_client) association->session.reset();
+  for (const std::string& datagram : std::exchange(association->early_packets, {})) {
+    open_packet(*association, datagram, association->endpoint, MonotonicClock::now());
   }
 }
 
-void AssociationTable::decrypt_records(const AssociationPointer& association,
-                                       std::string_view records, const Endpoint& source,
-                                       MonotonicTime arrival_time) {
-  DtlsSession& session = association->session;
-  std::array<char, link::kLargePacketSize> buffer;  // NOLINT(*-member-init)
-  bool is_authentic = false;
-  while (!association->is_removed) {
-    const auto packet = session.decrypt_packet(records, buffer);
-    if (!packet) break;
-    is_authentic = true;
-    association->last_receive_time = arrival_time;
-    if (association->is_client) {
-      if (!std::exchange(association->is_confirmed, true)) {
-        peers_.at(association->peer_id).refusal_count = 0;
-      }
-    } else {
-      association->endpoint = source;  // A NAT may have changed the client's address.
-    }
-    handlers_.on_packet(session.get_peer_identity(), *packet, arrival_time);
-  }
-  if (is_authentic || association->is_removed) return;
+void AssociationTable::handle_late_records(const AssociationPointer& association,
+                                           std::string_view records) {
   ++statistics_.rejected_input_count;
+  if (!association->session) return;
+  association->session->handle_late_records(records);
   send_handshake_output(*association);
-  if (!session.get_error().empty()) {
-    fail_association(association, "tls_failed: " + session.get_error());
+  if (const std::string& error = association->session->get_error(); !error.empty()) {
+    fail_association(association, "tls_failed: " + error);
   }
+}
+
+void AssociationTable::open_packet(Association& association, std::string_view datagram,
+                                   const Endpoint& source, MonotonicTime arrival_time) {
+  if (association.is_removed) return;
+  if (!association.is_established()) {
+    if (association.is_client && datagram.size() <= kBaseDatagramSize &&
+        association.early_packets.size() < kMaxQueuedInputCount) {
+      association.early_packets.emplace_back(datagram);
+    }
+    return;
+  }
+  std::array<char, link::kLargePacketSize> buffer;  // NOLINT(*-member-init)
+  const auto packet = association.cipher->open_packet(datagram, kDatagramPrefixSize, buffer);
+  if (!packet) {
+    ++statistics_.rejected_input_count;
+    return;
+  }
+  association.last_receive_time = arrival_time;
+  if (!std::exchange(association.is_confirmed, true)) {
+    association.session.reset();
+    if (association.is_client) peers_.at(association.peer_id).refusal_count = 0;
+  }
+  if (!association.is_client) association.endpoint = source;  // A NAT may have changed it.
+  handlers_.on_packet(*association.peer_state, association.peer_identity, *packet, arrival_time);
 }
 
 // An empty `cause` stands for a reset.
@@ -355,7 +376,7 @@ void AssociationTable::fail_association(const AssociationPointer& association,
 void AssociationTable::remove_association(const AssociationPointer& entry) {
   // `entry` may be the pointer that this erases.
   const AssociationPointer association = entry;  // NOLINT(performance-unnecessary-copy-*)
-  if (!association->is_established) end_handshake(*association);
+  if (!association->is_established()) end_handshake(*association);
   association->is_removed = true;
   associations_.erase(association->id);
   const auto peer = peers_.find(association->peer_id);
@@ -373,8 +394,8 @@ void AssociationTable::end_handshake(const Association& association) {
 }
 
 void AssociationTable::send_handshake_output(Association& association) {
-  for (const std::string& records : association.session.take_datagrams()) {
-    if (!association.is_client && !association.session.is_established()) {
+  for (const std::string& records : association.session->take_datagrams()) {
+    if (!association.is_client && !association.session->is_established()) {
       if (kDatagramPrefixSize + records.size() > association.send_budget) return;
       association.send_budget -= kDatagramPrefixSize + records.size();
     }
@@ -386,15 +407,12 @@ void AssociationTable::send_handshake_output(Association& association) {
 }
 
 void AssociationTable::send_datagram(const PeerDatagram& datagram, const Endpoint& destination) {
-  encode_datagram(datagram, output_);
-  queue_output(destination);
-  socket_.flush_datagrams();
-}
-
-void AssociationTable::queue_output(const Endpoint& destination) {
   if (faults_.drops_outbound && is_isolated_from(destination)) return;
-  statistics_.sent_bytes += output_.size();
-  socket_.queue_datagram(output_, destination);
+  std::string bytes;
+  encode_datagram(datagram, bytes);
+  statistics_.sent_bytes += bytes.size();
+  socket_.queue_datagram(bytes, destination);
+  socket_.flush_datagrams();
 }
 
 void AssociationTable::reject_input(std::string_view event_name, const Endpoint& source,

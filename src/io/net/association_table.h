@@ -14,9 +14,12 @@
 
 namespace vmesh::net {
 
-// Exchanges authenticated packets with peers over DTLS associations: dials, accepts, replaces keys
-// and detects a peer's restart. Either side may dial, and each sends on its latest association. No
-// handler runs inside a call of a method, or after destruction. Not thread-safe.
+struct PeerState;  // The user of the table defines it.
+
+// Exchanges authenticated packets with peers over associations, whose keys come from DTLS: dials,
+// accepts, replaces keys and detects a peer's restart. Either side may dial, and each sends on its
+// latest association. No handler runs inside a call of a method, or after destruction. Not
+// thread-safe.
 class AssociationTable {
  public:
   using Endpoint = DatagramSocket::Endpoint;
@@ -28,11 +31,13 @@ class AssociationTable {
   static constexpr std::size_t kMaxAssociationCount = 16384;
 
   struct Handlers {
-    // The peer has a new association, or has lost the one on which packets were sent.
-    std::function<void(const NodeId& peer, const Endpoint&, bool has_lost_packets)> on_change;
-    std::function<void(const security::Identity& source, std::string_view packet,
+    // The peer has a new association, or has lost the one on which packets were sent. The result
+    // stays valid until remove_peer.
+    std::function<PeerState&(const NodeId& peer, const Endpoint&, bool has_lost_packets)> on_change;
+    std::function<void(PeerState& peer, const security::Identity& source, std::string_view packet,
                        MonotonicTime arrival_time)>
         on_packet;
+    std::function<void()> on_input_end;  // Follows the packets of each wakeup.
     // For failures that can repeat with every datagram.
     std::function<void(std::string_view name, std::string detail)> on_warning;
   };
@@ -76,14 +81,14 @@ class AssociationTable {
   void start_step(const AssociationPointer& association);
   void finish_step(const AssociationPointer& association);
   void establish_association(const AssociationPointer& association);
-  void decrypt_records(const AssociationPointer& association, std::string_view records,
-                       const Endpoint& source, MonotonicTime arrival_time);
+  void handle_late_records(const AssociationPointer& association, std::string_view records);
+  void open_packet(Association& association, std::string_view datagram, const Endpoint& source,
+                   MonotonicTime arrival_time);
   void fail_association(const AssociationPointer& association, std::string_view cause);
   void remove_association(const AssociationPointer& entry);
   void end_handshake(const Association& association);
   void send_handshake_output(Association& association);
   void send_datagram(const PeerDatagram& datagram, const Endpoint& destination);
-  void queue_output(const Endpoint& destination);
   void reject_input(std::string_view event_name, const Endpoint& source, std::string_view cause);
   [[nodiscard]] bool is_isolated_from(const Endpoint& endpoint) const;
 
@@ -96,8 +101,7 @@ class AssociationTable {
   std::unordered_map<AssociationId, AssociationPointer> associations_;
   std::unordered_map<NodeId, Peer> peers_;
   std::multimap<boost::asio::ip::address, AssociationId> pending_ids_;
-  std::string packet_;  // Scratch space, like output_.
-  std::string output_;
+  std::string packet_;  // Scratch space.
   DatagramSocket socket_;
 };
 

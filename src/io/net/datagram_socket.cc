@@ -57,9 +57,11 @@ void set_segment_size(msghdr& message, ControlBuffer& buffer, std::uint16_t segm
 }  // namespace
 
 DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endpoint,
-                               DatagramHandler on_datagram)
+                               DatagramHandler on_datagram, std::function<void()> on_input_end)
     : on_datagram_(std::move(on_datagram)),
-      input_(std::make_unique_for_overwrite<char[]>(kMaxBatchCount * kInputSlotSize)) {
+      on_input_end_(std::move(on_input_end)),
+      input_(std::make_unique_for_overwrite<char[]>(kMaxBatchCount * kInputSlotSize)),
+      output_(std::make_unique_for_overwrite<char[]>(2 * kInputSlotSize)) {
   try {
     // This socket does not share, so it detects another process on the port.
     local_endpoint = udp::socket(io_context, local_endpoint).local_endpoint();
@@ -88,35 +90,35 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endp
   for (const SocketPointer& socket : sockets_) wait_for_input(socket);
 }
 
-void DatagramSocket::queue_datagram(std::string_view datagram, const Endpoint& destination) {
+std::span<char> DatagramSocket::add_datagram(std::size_t size, const Endpoint& destination) {
   Batch* batch = batches_.empty() ? nullptr : &batches_.back();
   if (batch == nullptr || !uses_segmentation_ || batch->destination != destination ||
-      datagram.size() > batch->segment_size || batch->size % batch->segment_size != 0 ||
+      size > batch->segment_size || batch->size % batch->segment_size != 0 ||
       // A probe that exceeds the MTU must not take the next datagram with it.
-      (batch->segment_size > kEthernetMtu && datagram.size() <= kEthernetMtu) ||
-      batch->size + datagram.size() >
-          std::min(kMaxBatchSize, kMaxSegmentCount * batch->segment_size)) {
+      (batch->segment_size > kEthernetMtu && size <= kEthernetMtu) ||
+      batch->size + size > std::min(kMaxBatchSize, kMaxSegmentCount * batch->segment_size)) {
     const std::size_t socket_index =
         compute_hash({reinterpret_cast<const char*>(destination.data()), destination.size()}) %
         kSocketCount;
     if (socket_index != output_socket_index_ || batches_.size() == kMaxBatchCount ||
-        output_.size() >= kMaxBatchSize / 2) {
+        output_size_ >= kMaxBatchSize / 2) {
       flush_datagrams();
     }
     output_socket_index_ = socket_index;
-    batch = &batches_.emplace_back(Batch{destination, output_.size(), 0, datagram.size()});
+    batch = &batches_.emplace_back(Batch{destination, output_size_, 0, size});
   }
-  batch->size += datagram.size();
-  output_ += datagram;
+  batch->size += size;
+  return {output_.get() + std::exchange(output_size_, output_size_ + size), size};
 }
 
 void DatagramSocket::flush_datagrams() {
+  if (batches_.empty()) return;
   std::array<mmsghdr, kMaxBatchCount> messages{};
   std::array<iovec, kMaxBatchCount> buffers{};
   std::array<ControlBuffer, kMaxBatchCount> controls{};
   for (std::size_t index = 0; index < batches_.size(); ++index) {
     Batch& batch = batches_[index];
-    buffers[index] = {output_.data() + batch.offset, batch.size};
+    buffers[index] = {output_.get() + batch.offset, batch.size};
     msghdr& message = messages[index].msg_hdr;
     message.msg_name = batch.destination.data();
     message.msg_namelen = static_cast<socklen_t>(batch.destination.size());
@@ -134,7 +136,7 @@ void DatagramSocket::flush_datagrams() {
     index += static_cast<std::size_t>(std::max(count, 1));
   }
   batches_.clear();
-  output_.clear();
+  output_size_ = 0;
 }
 
 void DatagramSocket::wait_for_input(const SocketPointer& socket) {
@@ -147,6 +149,7 @@ void DatagramSocket::wait_for_input(const SocketPointer& socket) {
                          if (!read_datagrams(*live_socket)) break;
                        }
                        wait_for_input(live_socket);
+                       if (on_input_end_) on_input_end_();
                      });
 }
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -23,17 +23,21 @@ class DatagramSocket {
   using DatagramHandler = std::function<void(std::string_view datagram, const Endpoint& source,
                                              MonotonicTime arrival_time)>;
 
+  // `on_input_end`, which may be empty, follows the datagrams of each wakeup.
   // Port 0 selects a free port. Throws Error("listen_failed").
   DatagramSocket(boost::asio::io_context& io_context, Endpoint local_endpoint,
-                 DatagramHandler on_datagram);
+                 DatagramHandler on_datagram, std::function<void()> on_input_end = {});
   DatagramSocket(const DatagramSocket&) = delete;
   DatagramSocket& operator=(const DatagramSocket&) = delete;
 
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
 
-  // The datagram leaves at the next flush_datagrams, or earlier. One that the kernel refuses is
-  // lost.
-  void queue_datagram(std::string_view datagram, const Endpoint& destination);
+  // Returns the bytes of a new datagram, which the caller fills before its next call. It leaves at
+  // the next flush_datagrams, or earlier. One that the kernel refuses is lost.
+  [[nodiscard]] std::span<char> add_datagram(std::size_t size, const Endpoint& destination);
+  void queue_datagram(std::string_view datagram, const Endpoint& destination) {
+    datagram.copy(add_datagram(datagram.size(), destination).data(), datagram.size());
+  }
   void flush_datagrams();
 
  private:
@@ -57,8 +61,10 @@ class DatagramSocket {
   std::vector<SocketPointer> sockets_;
   std::uint16_t port_ = 0;
   DatagramHandler on_datagram_;
+  std::function<void()> on_input_end_;
   std::unique_ptr<char[]> input_;
-  std::string output_;
+  std::unique_ptr<char[]> output_;
+  std::size_t output_size_ = 0;
   std::vector<Batch> batches_;
   std::size_t output_socket_index_ = 0;
   bool uses_segmentation_ = true;

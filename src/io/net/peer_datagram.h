@@ -1,7 +1,7 @@
 #pragma once
 
-// The cleartext prefix of the datagrams between peers, which selects a DTLS association. No I/O.
-// See src/protocol/link/README.md.
+// The cleartext prefix of the datagrams between peers, which selects an association. It is
+// frozen: protocol levels number every later change. No I/O. See src/protocol/link/README.md.
 
 #include <cstddef>
 #include <cstdint>
@@ -10,7 +10,7 @@
 
 namespace vmesh::net {
 
-inline constexpr std::uint8_t kPeerProtocolVersion = 4;
+inline constexpr std::uint8_t kPeerProtocolVersion = 5;
 inline constexpr std::size_t kBaseDatagramSize = 1232;  // With UDP and IPv6, 1,280.
 inline constexpr std::size_t kDatagramPrefixSize = 10;
 inline constexpr std::size_t kMaxHelloSize = kBaseDatagramSize - kDatagramPrefixSize - 2;
@@ -22,6 +22,7 @@ enum class DatagramType : std::uint8_t {
   kHello,    // A ClientHello, padded so that the reply amplifies nothing.
   kRecords,  // Without records, it tells the client that its handshake is queued.
   kReset,    // The sender has no such association.
+  kPacket,   // A packet of a link, sealed by the association's PacketCipher.
 };
 
 struct PeerDatagram {
@@ -32,7 +33,9 @@ struct PeerDatagram {
 
 // Nothing in the result is authenticated. Throws Error.
 [[nodiscard]] PeerDatagram parse_datagram(std::string_view bytes);
-// Replaces `bytes`. The caller may append records to a datagram of type kRecords.
+// Writes kDatagramPrefixSize bytes.
+void store_prefix(char* output, DatagramType type, AssociationId association_id);
+// Replaces `bytes`.
 void encode_datagram(const PeerDatagram& datagram, std::string& bytes);
 
 }  // namespace vmesh::net

@@ -12,6 +12,7 @@
 #include "net/association_table.h"
 #include "net/peer_authorization.h"
 #include "runtime/payload_field.h"
+#include "system/deadline_timer.h"
 #include "system/system.h"
 
 namespace vmesh::net {
@@ -28,7 +29,16 @@ constexpr Duration kDialInterval = 250ms;
 constexpr Duration kDeliverySlice = 1ms;
 constexpr Duration kMaxDeliverySlice = 25ms;
 
-struct Peer {
+PeerTransportOptions apply_defaults(PeerTransportOptions options,
+                                    security::RevocationList& default_revocations) {
+  if (options.revocations == nullptr) options.revocations = &default_revocations;
+  if (options.bind_host.empty()) options.bind_host = options.self.host();
+  return options;
+}
+
+}  // namespace
+
+struct PeerState {
   NodeId id;
   Endpoint endpoint;
   bool is_learned = true;            // Known only from its own traffic, and forgotten when idle.
@@ -41,15 +51,6 @@ struct Peer {
   Throttle revocation_throttle;
 };
 
-PeerTransportOptions apply_defaults(PeerTransportOptions options,
-                                    security::RevocationList& default_revocations) {
-  if (options.revocations == nullptr) options.revocations = &default_revocations;
-  if (options.bind_host.empty()) options.bind_host = options.self.host();
-  return options;
-}
-
-}  // namespace
-
 class PeerTransport::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
   Implementation(asio::io_context& io_context, PeerTransportOptions options,
@@ -61,8 +62,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
         associations_(io_context, options_, statistics_,
                       {std::bind_front(&Implementation::handle_association_change, this),
                        std::bind_front(&Implementation::handle_packet, this),
+                       std::bind_front(&Implementation::handle_input_end, this),
                        std::bind_front(&Implementation::report_warning, this)}),
-        wake_timer_(io_context),
+        wake_timer_(io_context, std::bind_front(&Implementation::wake_links, this)),
         sweep_timer_(io_context) {}
 
   void update_peer(const pb::NodeInfo& node) {
@@ -74,43 +76,50 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return;
     }
     const Endpoint endpoint(address, static_cast<std::uint16_t>(node.peer_port()));
-    Peer& peer = find_or_add_peer(node.id(), endpoint);
+    PeerState& peer = find_or_add_peer(node.id(), endpoint);
     const bool was_learned = std::exchange(peer.is_learned, false);
     if (std::exchange(peer.endpoint, endpoint) == endpoint || was_learned) return;
     associations_.remove_peer(peer.id);
     handle_association_change(peer.id, endpoint, /*has_lost_packets=*/true);
   }
 
-  void send(const NodeId& destination, Lane lane, const pb::Message& message) {
-    if (destination == options_.self.id()) {
-      post_action([this, message] { on_message_(options_.self.id(), message); });
-      return;
+  void send(SendMessage effect) {
+    if (effect.destination == options_.self.id()) {
+      inline_payload(effect);
+      post_action([this, message = std::move(effect.message)]() mutable {
+        on_message_(options_.self.id(), std::move(message));
+      });
+    } else if (!is_revoked(effect.destination) &&
+               (effect.message.has_control() || admit_node(effect.destination))) {
+      queue_message(std::move(effect));
     }
-    if (is_revoked(destination) || (!message.has_control() && !admit_node(destination))) return;
-    queue_message(destination, lane, message);
   }
 
-  void queue_message(const NodeId& destination, Lane lane, const pb::Message& message) {
-    std::string bytes = encode_message(message);
-    if (lane == Lane::kDatagram && bytes.size() > kMaxDatagramMessageSize) lane = Lane::kStream;
+  void queue_message(SendMessage effect) {
+    const NodeId destination = std::move(effect.destination);
+    pb::Message& envelope = effect.message;
+    if (envelope.has_control()) envelope.set_revocation_digest(options_.revocations->get_digest());
+    const MessageKind kind = get_message_kind(envelope);
+    // Status queries concern no lease.
+    const bool is_urgent = envelope.has_log() && !envelope.log().has_status_request() &&
+                           !envelope.log().has_status_reply();
+    link::OutgoingMessage message = link::encode_message(std::move(effect));
+    const Lane lane = message.lane;
+    const std::size_t size = message.get_size();
     const std::size_t max_size = link::get_max_message_size(lane);
     const auto entry = peers_.find(destination);
-    if (entry == peers_.end() || bytes.size() > max_size) {
+    if (entry == peers_.end() || size > max_size) {
       ++statistics_.dropped_message_count;
-      report_warning(
-          bytes.size() > max_size ? "peer_message_too_large" : "peer_unknown",
-          fmt::format("peer={}, size={}, max_size={}", destination, bytes.size(), max_size));
+      report_warning(size > max_size ? "peer_message_too_large" : "peer_unknown",
+                     fmt::format("peer={}, size={}, max_size={}", destination, size, max_size));
       return;
     }
-    Peer& peer = entry->second;
-    ++statistics_.sent_message_counts[get_message_kind(message)];
-    // Status queries concern no lease.
-    peer.is_urgent |= message.has_log() && !message.log().has_status_request() &&
-                      !message.log().has_status_reply();
+    PeerState& peer = entry->second;
+    ++statistics_.sent_message_counts[kind];
+    peer.is_urgent |= is_urgent;
     const MonotonicTime now = MonotonicClock::now();
-    if (!use_link(peer, now).queue_message(lane, {message.channel_id(), message.log_number()},
-                                           std::move(bytes), now) &&
-        lane != Lane::kDatagram) {
+    schedule_turn();
+    if (!use_link(peer, now).queue_message(std::move(message), now) && lane != Lane::kDatagram) {
       report_warning("peer_queue_full", fmt::format("peer={}, queued_bytes={}", destination,
                                                     peer.link->get_queued_bytes()));
     }
@@ -162,7 +171,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     if (bootstrap_.start_request(id)) {
       pb::Message request;
       request.mutable_control()->mutable_probe();
-      queue_message(id, Lane::kDatagram, request);
+      queue_message({id, Lane::kDatagram, std::move(request)});
     }
     return bootstrap_.can_check_node(id);
   }
@@ -171,32 +180,43 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     return options_.credentials->get_identity().role == security::Role::kController;
   }
 
-  Peer& find_or_add_peer(const NodeId& id, const Endpoint& endpoint) {
+  PeerState& find_or_add_peer(const NodeId& id, const Endpoint& endpoint) {
     const auto [entry, is_new] = peers_.try_emplace(id);
     if (is_new) entry->second = {.id = id, .endpoint = endpoint};
     return entry->second;
   }
 
-  // Returns the peer's link, which will be flushed after the current handler.
-  link::Link& use_link(Peer& peer, MonotonicTime now) {
+  // Returns the peer's link, which the next turn flushes.
+  link::Link& use_link(PeerState& peer, MonotonicTime now) {
     if (!peer.link) {
       peer.link =
           std::make_unique<link::Link>(static_cast<link::LinkId>(generate_seed()), link_group_);
     }
     peer.last_use_time = now;
-    schedule_turn();
     queue_flush(peer);
     return *peer.link;
   }
 
   void schedule_turn() {
-    if (std::exchange(is_turn_scheduled_, true)) return;
+    if (is_in_turn_ || std::exchange(is_turn_scheduled_, true)) return;
     post_action([this] {
-      deliver_messages();
       is_turn_scheduled_ = false;
-      flush_links();
-      if (!inbox_.is_empty()) schedule_turn();
+      run_turn();
     });
+  }
+
+  // A scheduled turn follows the input of the other sockets.
+  void handle_input_end() {
+    is_in_turn_ = false;
+    if (!is_turn_scheduled_) run_turn();
+  }
+
+  void run_turn() {
+    is_in_turn_ = true;
+    if (!inbox_.is_empty()) deliver_messages();
+    is_in_turn_ = false;
+    flush_links();
+    if (!inbox_.is_empty()) schedule_turn();
   }
 
   void deliver_messages() {
@@ -205,30 +225,25 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     const Duration slice =
         std::clamp(inbox_.get_wait(start_time) / 4, kDeliverySlice, kMaxDeliverySlice);
     for (MonotonicTime now = start_time; now - start_time < slice; now = MonotonicClock::now()) {
-      const auto message = inbox_.pop_message(now);
+      auto message = inbox_.pop_message(now);
       if (!message) return;
-      handle_message(message->source, message->bytes, message->arrival_time);
+      handle_message(message->source, std::move(message->bytes), message->arrival_time);
     }
   }
 
-  void queue_flush(Peer& peer) {
+  void queue_flush(PeerState& peer) {
     if (!std::exchange(peer.needs_flush, true)) flush_queue_.push_back(&peer);
   }
 
   void flush_links() {
-    for (Peer* peer : flush_queue_) flush_link(*peer);
+    for (PeerState* peer : flush_queue_) flush_link(*peer);
     flush_queue_.clear();
     associations_.flush_datagrams();
-    // The timer only moves forward when it fires, because setting it is a system call.
-    if (wake_times_.empty() || wake_times_.begin()->first >= timer_time_) return;
-    timer_time_ = wake_times_.begin()->first;
-    wake_timer_.expires_at(timer_time_);
-    wake_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
-      if (const auto self = weak_self.lock(); self && !error) self->wake_links();
-    });
+    wake_timer_.set_deadline(wake_times_.empty() ? MonotonicTime::max()
+                                                 : wake_times_.begin()->first);
   }
 
-  void flush_link(Peer& peer) {
+  void flush_link(PeerState& peer) {
     peer.needs_flush = false;
     link::Link& link = *peer.link;
     const MonotonicTime now = MonotonicClock::now();
@@ -245,56 +260,59 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     set_wake_time(peer, wake_time);
   }
 
-  void set_queued_bytes(Peer& peer, std::size_t size) {
+  void set_queued_bytes(PeerState& peer, std::size_t size) {
     statistics_.queued_bytes += size - std::exchange(peer.queued_bytes, size);
   }
 
-  void set_wake_time(Peer& peer, MonotonicTime time) {
+  void set_wake_time(PeerState& peer, MonotonicTime time) {
     if (time == peer.wake_time) return;
     wake_times_.erase({std::exchange(peer.wake_time, time), &peer});
     if (time != MonotonicTime::max()) wake_times_.emplace(time, &peer);
   }
 
   void wake_links() {
-    timer_time_ = MonotonicTime::max();
     const MonotonicTime now = MonotonicClock::now();
     while (!wake_times_.empty() && wake_times_.begin()->first <= now) {
-      Peer& peer = *wake_times_.begin()->second;
+      PeerState& peer = *wake_times_.begin()->second;
       set_wake_time(peer, MonotonicTime::max());
       queue_flush(peer);
     }
     flush_links();
   }
 
-  void handle_association_change(const NodeId& id, const Endpoint& endpoint,
-                                 bool has_lost_packets) {
-    Peer& peer = find_or_add_peer(id, endpoint);
+  PeerState& handle_association_change(const NodeId& id, const Endpoint& endpoint,
+                                       bool has_lost_packets) {
+    PeerState& peer = find_or_add_peer(id, endpoint);
     if (peer.is_learned) peer.endpoint = endpoint;
     link::Link& link = use_link(peer, MonotonicClock::now());
     if (has_lost_packets) link.abandon_packets();
+    schedule_turn();
+    return peer;
   }
 
-  void handle_packet(const security::Identity& source, std::string_view packet,
+  void handle_packet(PeerState& peer, const security::Identity& source, std::string_view packet,
                      MonotonicTime arrival_time) {
-    if (is_revoked(source.id)) return;
-    Peer& peer = peers_.at(source.id);
-    std::vector<std::string> messages;
-    std::size_t datagram_count = 0;
+    if (!peer.needs_flush && is_revoked(peer.id)) return;
+    is_in_turn_ = true;  // Until the end of the input.
     try {
-      datagram_count = use_link(peer, arrival_time).handle_packet(packet, arrival_time, messages);
+      use_link(peer, arrival_time).handle_packet(packet, arrival_time, received_messages_);
     } catch (const Error& error) {
       reject_input("peer_datagram_rejected", source, error.what());
     }
-    for (std::size_t index = 0; index < messages.size(); ++index) {
-      if (index < datagram_count) {
-        handle_message(source, messages[index], arrival_time);
+    if (received_messages_.empty()) return;
+    const security::Identity identity = source;  // A handler may remove the association.
+    for (link::IncomingMessage& message : received_messages_) {
+      if (message.lane == Lane::kDatagram) {
+        handle_message(identity, std::move(message.bytes), arrival_time);
       } else {
-        inbox_.push_message({source, std::move(messages[index]), arrival_time});
+        inbox_.push_message(message.message_class,
+                            {identity, std::move(message.bytes), arrival_time});
       }
     }
+    received_messages_.clear();
   }
 
-  void handle_message(const security::Identity& source, const std::string& bytes,
+  void handle_message(const security::Identity& source, std::string bytes,
                       MonotonicTime arrival_time) {
     const MonotonicTime now = MonotonicClock::now();
     // A datagram overtakes the inbox, so its own wait understates the delay.
@@ -303,10 +321,10 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     const auto peer = peers_.find(source.id);
     if (peer == peers_.end() || is_revoked(source.id)) return;
     pb::Message message;
-    // The library would block on standard error to report each invalid string field.
-    if (const google::protobuf::LogSilencer silencer; !message.ParseFromString(bytes)) {
-      return reject_input("peer_datagram_rejected", source,
-                          fmt::format("bad_message: {} bytes are not a Message", bytes.size()));
+    try {
+      message = link::decode_message(std::move(bytes));
+    } catch (const Error& error) {
+      return reject_input("peer_datagram_rejected", source, error.what());
     }
     if (source.role == security::Role::kController) {
       bootstrap_.handle_controller_message(message);
@@ -324,7 +342,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   }
 
   // For a message between two nodes. Returns false if it is consumed or dropped.
-  bool filter_node_message(Peer& peer, const pb::Message& message) {
+  bool filter_node_message(PeerState& peer, const pb::Message& message) {
     if (message.has_revocations()) {
       return !bootstrap_.handle_node_list(peer.id, message.revocations());
     }
@@ -333,18 +351,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     return false;
   }
 
-  [[nodiscard]] std::string encode_message(const pb::Message& message) const {
-    std::string bytes = message.SerializeAsString();
-    if (message.has_control()) {
-      pb::Message stamp;  // A parser merges concatenated messages.
-      stamp.set_revocation_digest(options_.revocations->get_digest());
-      stamp.AppendToString(&bytes);
-    }
-    return bytes;
-  }
-
   // Nodes report and controllers exchange summaries every second, so a lost list is sent again.
-  void send_missing_revocations(Peer& peer, std::uint64_t peer_digest) {
+  void send_missing_revocations(PeerState& peer, std::uint64_t peer_digest) {
     const security::RevocationList& revocations = *options_.revocations;
     if (peer_digest != revocations.get_digest() && !revocations.get_ids().empty() &&
         is_controller()) {
@@ -352,12 +360,12 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
   }
 
-  void send_revocations(Peer& peer) {
+  void send_revocations(PeerState& peer) {
     if (!peer.revocation_throttle.try_acquire(peer.last_use_time, kRevocationInterval)) return;
     const security::RevocationList::IdSet& ids = options_.revocations->get_ids();
     pb::Message message;
     message.mutable_revocations()->mutable_ids()->Add(ids.begin(), ids.end());
-    queue_message(peer.id, Lane::kStream, message);
+    queue_message({peer.id, Lane::kStream, std::move(message)});
   }
 
   void merge_revocations(const pb::Revocations& revocations) {
@@ -416,14 +424,15 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   PeerStatistics statistics_;
   link::LinkGroup link_group_;
   // Learned peers are bounded by AssociationTable::kMaxAssociationCount.
-  std::unordered_map<NodeId, Peer> peers_;
+  std::unordered_map<NodeId, PeerState> peers_;
   AssociationTable associations_;
-  link::Inbox<security::Identity> inbox_{link_group_.statistics};
+  link::Inbox<security::Identity> inbox_{link_group_};
+  std::vector<link::IncomingMessage> received_messages_;  // Scratch space.
+  bool is_in_turn_ = false;                               // A flush follows in the current handler.
   bool is_turn_scheduled_ = false;
-  std::vector<Peer*> flush_queue_;
-  std::set<std::pair<MonotonicTime, Peer*>> wake_times_;
-  MonotonicTime timer_time_ = MonotonicTime::max();
-  asio::steady_timer wake_timer_;
+  std::vector<PeerState*> flush_queue_;
+  std::set<std::pair<MonotonicTime, PeerState*>> wake_times_;
+  DeadlineTimer wake_timer_;
   asio::steady_timer sweep_timer_;
   std::map<std::string_view, Throttle> warning_throttles_;
 };
@@ -439,10 +448,7 @@ PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::update_peer(const pb::NodeInfo& node) { implementation_->update_peer(node); }
 
-void PeerTransport::send(SendMessage effect) {
-  inline_payload(effect);
-  implementation_->send(effect.destination, effect.lane, effect.message);
-}
+void PeerTransport::send(SendMessage effect) { implementation_->send(std::move(effect)); }
 
 void PeerTransport::set_faults(const EmulatedFaults& faults) {
   implementation_->set_faults(faults);

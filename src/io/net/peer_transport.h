@@ -41,7 +41,7 @@ struct PeerStatistics {
   std::uint64_t dropped_message_count = 0;  // Unknown peer, oversized, full queue or stale.
   std::uint64_t rejected_input_count = 0;   // Malformed, unauthenticated or unauthorized.
   std::uint64_t handshake_count = 0;        // Completed.
-  std::uint64_t connection_count = 0;       // DTLS associations now.
+  std::uint64_t connection_count = 0;       // Associations now.
   std::uint64_t queued_bytes = 0;           // Waiting or unacknowledged now.
   std::map<MessageKind, std::uint64_t> sent_message_counts;  // To other processes.
 };

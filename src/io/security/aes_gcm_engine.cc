@@ -108,6 +108,16 @@ class IpsecMbEngine final : public AesGcmEngine {
     return true;
   }
 
+  bool transform_message(bool is_encrypting, const Nonce& nonce,
+                         std::span<const std::uint8_t> associated_data,
+                         std::span<const std::uint8_t> input, std::uint8_t* output,
+                         Tag& tag) override {
+    (is_encrypting ? manager_->gcm128_enc : manager_->gcm128_dec)(
+        &key_, &message_, output, input.data(), input.size(), nonce.data(), associated_data.data(),
+        associated_data.size(), tag.data(), tag.size());
+    return true;
+  }
+
  private:
   alignas(64) gcm_key_data key_{};
   gcm_context_data message_{};

@@ -32,6 +32,14 @@ class AesGcmEngine {
                                              std::uint8_t* output) = 0;
   // Computes `tag`, also when decrypting.
   [[nodiscard]] virtual bool finish_message(Tag& tag) = 0;
+  // The three steps in one call, which is faster for a short message.
+  [[nodiscard]] virtual bool transform_message(bool is_encrypting, const Nonce& nonce,
+                                               std::span<const std::uint8_t> associated_data,
+                                               std::span<const std::uint8_t> input,
+                                               std::uint8_t* output, Tag& tag) {
+    return start_message(is_encrypting, nonce, associated_data) && transform_bytes(input, output) &&
+           finish_message(tag);
+  }
 };
 
 // Returns null for kOpenSsl, and if this build or host cannot use `backend`. Thread-safe.

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace vmesh::security {
@@ -13,6 +14,10 @@ constexpr unsigned kFirstClientTimeout = 70'000;
 constexpr unsigned kMaxClientTimeout = 500'000;
 // A server repeats its flight when the client's repeated one arrives after this time.
 constexpr unsigned kServerTimeout = 60'000;
+
+constexpr std::size_t kMaxRecordSize = 2048;
+// RFC 5705 leaves labels with this prefix to private use.
+constexpr std::string_view kExporterLabel = "EXPERIMENTAL vmesh peer packets";
 
 unsigned compute_timeout(SSL* session, unsigned last_timeout) {
   if (SSL_is_server(session) == 1) return kServerTimeout;
@@ -27,7 +32,7 @@ const std::string& get_cookie(SSL* session) {
 
 void DtlsSession::configure_context(SSL_CTX* context) {
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_max_send_fragment(context, kMaxPacketSize);  // Sizes each session's write buffer.
+  SSL_CTX_set_max_send_fragment(context, kMaxRecordSize);  // Sizes each session's write buffer.
   SSL_CTX_set_cookie_generate_cb(context, [](SSL* session, unsigned char* bytes, unsigned* size) {
     *size = static_cast<unsigned>(std::ranges::copy(get_cookie(session), bytes).out - bytes);
     return 1;
@@ -71,16 +76,33 @@ bool DtlsSession::verify_cookie(std::string_view datagram, std::string cookie) {
 }
 
 void DtlsSession::continue_handshake(std::string_view datagram) {
+  if (is_established()) return;  // A second cipher would repeat the nonces of the first.
   input_ = datagram;
   const int result = SSL_do_handshake(session_.get());
   input_ = {};
-  if (result != 1) {
-    handle_failure(result);
-  } else if (auto identity = read_identity(SSL_get0_peer_certificate(session_.get()))) {
-    peer_identity_ = std::move(*identity);
-  } else {
+  result == 1 ? finish_handshake() : handle_failure(result);
+}
+
+void DtlsSession::finish_handshake() {
+  SSL* session = session_.get();
+  auto identity = read_identity(SSL_get0_peer_certificate(session));
+  std::array<PacketCipher::Secret, 2> secrets;  // The client sends with the first.
+  if (!identity) {
     error_ = "the peer's certificate lacks a role or an id";
+  } else if (SSL_get_extms_support(session) != 1) {
+    // Without it, two handshakes can be made to export the same keys (RFC 7627).
+    error_ = "the peer does not use the extended master secret";
+  } else if (SSL_export_keying_material(session, reinterpret_cast<unsigned char*>(secrets.data()),
+                                        sizeof secrets, kExporterLabel.data(),
+                                        kExporterLabel.size(), nullptr, 0, 0) != 1) {
+    error_ = "cannot export keys: " + take_openssl_error();
+  } else {
+    const bool is_server = SSL_is_server(session) == 1;
+    cipher_ =
+        std::make_unique<PacketCipher>(secrets[is_server ? 1 : 0], secrets[is_server ? 0 : 1]);
+    peer_identity_ = std::move(*identity);
   }
+  OPENSSL_cleanse(secrets.data(), sizeof secrets);
 }
 
 Duration DtlsSession::get_retransmission_timeout() const {
@@ -91,22 +113,12 @@ Duration DtlsSession::get_retransmission_timeout() const {
                   std::chrono::microseconds(kMaxClientTimeout));
 }
 
-void DtlsSession::encrypt_packet(std::string_view packet, std::string& datagram) {
-  output_ = &datagram;
-  const int result = SSL_write(session_.get(), packet.data(), static_cast<int>(packet.size()));
-  output_ = nullptr;
-  if (result <= 0) handle_failure(result);
-}
-
-std::optional<std::string_view> DtlsSession::decrypt_packet(std::string_view& datagram,
-                                                            std::span<char> buffer) {
-  if (datagram.empty() && SSL_has_pending(session_.get()) == 0) return std::nullopt;
-  input_ = std::exchange(datagram, {});
-  const int result = SSL_read(session_.get(), buffer.data(), static_cast<int>(buffer.size()));
+void DtlsSession::handle_late_records(std::string_view datagram) {
+  input_ = datagram;
+  char unused_byte = 0;
+  const int result = SSL_read(session_.get(), &unused_byte, 1);
   input_ = {};
-  if (result > 0) return std::string_view(buffer.data(), static_cast<std::size_t>(result));
-  handle_failure(result);
-  return std::nullopt;
+  if (result <= 0) handle_failure(result);
 }
 
 std::size_t DtlsSession::read_records(std::span<char> buffer) {
@@ -121,10 +133,7 @@ void DtlsSession::write_records(std::string_view records) {
     const auto unsent_sequence = find_hello_sequence(datagrams_.back());
     if (unsent_sequence && unsent_sequence != find_hello_sequence(records)) datagrams_.pop_back();
   }
-  if (output_ != nullptr) {
-    *output_ += records;
-  } else if (!datagrams_.empty() &&
-             datagrams_.back().size() + records.size() <= max_datagram_size_) {
+  if (!datagrams_.empty() && datagrams_.back().size() + records.size() <= max_datagram_size_) {
     datagrams_.back() += records;
   } else {
     datagrams_.emplace_back(records);

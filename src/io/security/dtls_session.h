@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,18 +12,16 @@
 
 #include "core/time.h"
 #include "security/mutual_tls_context.h"
+#include "security/packet_cipher.h"
 #include "security/record_stream.h"
 
 namespace vmesh::security {
 
-// One side of a mutually authenticated DTLS 1.2 association. Performs no I/O. One thread at a time
-// may use it. A datagram is one or more whole records.
+// One side of a mutually authenticated DTLS 1.2 handshake, which yields a PacketCipher. Performs no
+// I/O. One thread at a time may use it. A datagram is one or more whole records.
 class DtlsSession final : private RecordStream {
  public:
   enum class Side : std::uint8_t { kClient, kServer };
-
-  static constexpr std::size_t kRecordOverhead = 37;  // The header, the nonce and the tag.
-  static constexpr std::size_t kMaxPacketSize = 9000;
 
   // No datagram of the handshake exceeds `max_datagram_size`.
   DtlsSession(const MutualTlsContext& context, Side side, std::size_t max_datagram_size);
@@ -40,15 +39,14 @@ class DtlsSession final : private RecordStream {
   void continue_handshake(std::string_view datagram);
   // The time after which a client must call continue_handshake. A server only answers.
   [[nodiscard]] Duration get_retransmission_timeout() const;
-  // Returns the pending output of the handshake. Decryption may add to it, for a peer that has
-  // missed the last flight.
+  // Returns the pending output of the handshake.
   [[nodiscard]] std::vector<std::string> take_datagrams() { return std::exchange(datagrams_, {}); }
 
-  // Appends one record to `datagram`.
-  void encrypt_packet(std::string_view packet, std::string& datagram);
-  // Returns the next authentic packet of `datagram` in `buffer`, or nothing. Consumes `datagram`.
-  [[nodiscard]] std::optional<std::string_view> decrypt_packet(std::string_view& datagram,
-                                                               std::span<char> buffer);
+  // For an established server. Repeats its last flight if `datagram` shows that the client lacks
+  // it.
+  void handle_late_records(std::string_view datagram);
+  // Returns null before the session is established, and after the first call.
+  [[nodiscard]] std::unique_ptr<PacketCipher> take_cipher() { return std::move(cipher_); }
 
   [[nodiscard]] bool is_established() const { return !peer_identity_.id.empty(); }
   // Valid once the session is established.
@@ -63,15 +61,16 @@ class DtlsSession final : private RecordStream {
  private:
   [[nodiscard]] std::size_t read_records(std::span<char> buffer) override;
   void write_records(std::string_view records) override;
+  void finish_handshake();
   void handle_failure(int result);
 
   OpenSslPointer<SSL> session_;
   std::size_t max_datagram_size_;
   std::string cookie_;
-  std::string_view input_;         // Valid during a call.
-  std::string* output_ = nullptr;  // Not null during encrypt_packet.
+  std::string_view input_;  // Valid during a call.
   std::vector<std::string> datagrams_;
   Identity peer_identity_;
+  std::unique_ptr<PacketCipher> cipher_;
   std::string error_;
   bool has_timed_out_ = false;
 };

@@ -3,23 +3,17 @@
 #include <algorithm>
 
 namespace vmesh::link {
-namespace {
 
-constexpr std::size_t kMaxUnackedBytes = 48 << 10;
-
-}  // namespace
-
-void AckTracker::record_packet(const PacketHeader& header, std::size_t size,
+void AckTracker::record_packet(const PacketHeader& header, AckUrgency urgency,
                                MonotonicTime arrival_time) {
   const PacketNumber expected = ack_.ranges.empty() ? 0 : ack_.ranges.front().last + 1;
   if (header.number >= expected) highest_arrival_time_ = arrival_time;
   ack_.link_id = header.link_id;
   insert_number(header.number);
   has_new_packet_ = true;
-  if (header.urgency == AckUrgency::kNone) return;
-  unacked_bytes_ += size;
-  const bool is_due = header.number > expected || unacked_bytes_ >= kMaxUnackedBytes;
-  deadline_ = std::min(deadline_, arrival_time + (is_due ? 0s : get_max_ack_delay(header.urgency)));
+  has_new_gap_ |= header.number > expected;
+  if (urgency == AckUrgency::kNone) return;
+  deadline_ = std::min(deadline_, arrival_time + (has_new_gap_ ? 0s : get_max_ack_delay(urgency)));
 }
 
 void AckTracker::insert_number(PacketNumber number) {
@@ -43,13 +37,13 @@ void AckTracker::insert_number(PacketNumber number) {
   ranges.insert(ranges.begin() + index, {number, number});
 }
 
-void AckTracker::write_ack(std::string& packet, std::size_t max_size, Duration processing_delay,
+void AckTracker::write_ack(std::string& packet, std::size_t max_size, const ReceiverLoad& load,
                            MonotonicTime now) {
-  ack_.processing_delay = processing_delay;
+  ack_.load = load;
   ack_.delay = now - highest_arrival_time_;
-  if (!has_new_packet_ || !try_append_ack(packet, ack_, max_size)) return;
+  if (!try_append_ack(packet, ack_, max_size)) return;
   has_new_packet_ = false;
-  unacked_bytes_ = 0;
+  has_new_gap_ = false;
   deadline_ = MonotonicTime::max();
 }
 

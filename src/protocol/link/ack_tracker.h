@@ -10,10 +10,12 @@ namespace vmesh::link {
 // Records which packets have arrived, and decides when to acknowledge them.
 class AckTracker {
  public:
-  void record_packet(const PacketHeader& header, std::size_t size, MonotonicTime arrival_time);
-  // Appends an acknowledgement if a packet has arrived since the last one, and if it fits.
-  void write_ack(std::string& packet, std::size_t max_size, Duration processing_delay,
+  // `urgency` may exceed that of the header.
+  void record_packet(const PacketHeader& header, AckUrgency urgency, MonotonicTime arrival_time);
+  // Appends an acknowledgement if it fits. Requires has_new_packet.
+  void write_ack(std::string& packet, std::size_t max_size, const ReceiverLoad& load,
                  MonotonicTime now);
+  [[nodiscard]] bool has_new_packet() const { return has_new_packet_; }
   // When an acknowledgement needs a packet of its own.
   [[nodiscard]] MonotonicTime get_deadline() const { return deadline_; }
 
@@ -23,7 +25,7 @@ class AckTracker {
   AckFrame ack_;
   MonotonicTime highest_arrival_time_;
   bool has_new_packet_ = false;
-  std::size_t unacked_bytes_ = 0;  // Of packets that need an acknowledgement.
+  bool has_new_gap_ = false;
   MonotonicTime deadline_ = MonotonicTime::max();
 };
 

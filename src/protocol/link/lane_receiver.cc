@@ -7,7 +7,7 @@
 
 namespace vmesh::link {
 
-bool LaneReceiver::handle_shard(const ShardFrame& shard, std::vector<std::string>& messages) {
+bool LaneReceiver::handle_shard(const ShardFrame& shard, std::vector<IncomingMessage>& messages) {
   advance_floor(shard.floor);
   if (shard.number < floor_) return true;
   if (shard.number - floor_ >= window_.size()) window_.resize(shard.number - floor_ + 1);
@@ -15,15 +15,15 @@ bool LaneReceiver::handle_shard(const ShardFrame& shard, std::vector<std::string
   if (message.state == State::kAbsent) {
     if (buffered_bytes_ >= kMaxBufferedBytes && shard.number != floor_) return false;
     message.state = State::kPartial;
-    message.bytes.resize(shard.message_size);
+    message.content = {shard.lane, shard.message_class, std::string(shard.message_size, '\0')};
     message.incomplete_block_count = BlockLayout::count_blocks(shard.message_size);
     message.blocks.resize(message.incomplete_block_count);
     buffered_bytes_ += shard.message_size;
   }
   if (message.state != State::kPartial) return true;
-  if (shard.message_size != message.bytes.size()) {
+  if (shard.message_size != message.content.bytes.size()) {
     throw Error("bad_message", "message_size={}, but an earlier shard of message {} had {}",
-                shard.message_size, shard.number, message.bytes.size());
+                shard.message_size, shard.number, message.content.bytes.size());
   }
   store_shard(message, shard);
   if (message.incomplete_block_count > 0) return true;
@@ -37,7 +37,7 @@ bool LaneReceiver::handle_shard(const ShardFrame& shard, std::vector<std::string
 // An undelivered message below the floor is one that the sender has abandoned, or a successor.
 void LaneReceiver::advance_floor(MessageNumber floor) {
   for (; floor_ < floor && !window_.empty(); ++floor_) {
-    buffered_bytes_ -= window_.front().bytes.size();
+    buffered_bytes_ -= window_.front().content.bytes.size();
     if (window_.front().state == State::kComplete) --complete_count_;
     window_.pop_front();
   }
@@ -52,7 +52,7 @@ void LaneReceiver::store_shard(Message& message, const ShardFrame& shard) {
   if (received_count == layout.data_count || (block.received_mask & bit) != 0) return;
   block.received_mask |= bit;
   if (shard.shard_index < layout.data_count) {
-    shard.bytes.copy(message.bytes.data() + layout.offset + shard.shard_index * kShardSize,
+    shard.bytes.copy(message.content.bytes.data() + layout.offset + shard.shard_index * kShardSize,
                      shard.bytes.size());
   } else {
     block.parity.push_back({shard.shard_index, std::string(shard.bytes)});
@@ -60,11 +60,11 @@ void LaneReceiver::store_shard(Message& message, const ShardFrame& shard) {
   if (received_count + 1 < layout.data_count) return;
   --message.incomplete_block_count;
   if (block.parity.empty()) return;
-  restore_data_shards(message.bytes, layout, block.received_mask, block.parity);
+  restore_data_shards(message.content.bytes, layout, block.received_mask, block.parity);
   block.parity.clear();
 }
 
-void LaneReceiver::deliver_messages(MessageNumber first, std::vector<std::string>& messages) {
+void LaneReceiver::deliver_messages(MessageNumber first, std::vector<IncomingMessage>& messages) {
   for (MessageNumber number = first; complete_count_ > 0 && number - floor_ < window_.size();
        ++number) {
     Message& message = window_[number - floor_];
@@ -75,8 +75,8 @@ void LaneReceiver::deliver_messages(MessageNumber first, std::vector<std::string
       continue;
     }
     --complete_count_;
-    buffered_bytes_ -= message.bytes.size();
-    messages.push_back(std::exchange(message, {.state = State::kDelivered}).bytes);
+    buffered_bytes_ -= message.content.bytes.size();
+    messages.push_back(std::exchange(message, {.state = State::kDelivered}).content);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <deque>
 #include <string>
@@ -19,7 +20,7 @@ class LaneReceiver {
 
   // Appends the messages that become deliverable. Returns false if there is no memory for `shard`,
   // which must then not be acknowledged. Throws Error("bad_message").
-  [[nodiscard]] bool handle_shard(const ShardFrame& shard, std::vector<std::string>& messages);
+  [[nodiscard]] bool handle_shard(const ShardFrame& shard, std::vector<IncomingMessage>& messages);
 
  private:
   enum class State : std::uint8_t { kAbsent, kPartial, kComplete, kDelivered };
@@ -30,14 +31,14 @@ class LaneReceiver {
   struct Message {
     State state = State::kAbsent;
     MessageNumber predecessor = 0;
-    std::string bytes;
-    std::vector<Block> blocks;
+    IncomingMessage content;
+    boost::container::small_vector<Block, 1> blocks;
     std::size_t incomplete_block_count = 0;
   };
 
   void advance_floor(MessageNumber floor);
   static void store_shard(Message& message, const ShardFrame& shard);
-  void deliver_messages(MessageNumber first, std::vector<std::string>& messages);
+  void deliver_messages(MessageNumber first, std::vector<IncomingMessage>& messages);
 
   MessageNumber floor_ = 0;
   std::deque<Message> window_;  // From floor_ on.

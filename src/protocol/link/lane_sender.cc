@@ -19,47 +19,99 @@ std::size_t count_shards(std::uint64_t mask) {
 
 }  // namespace
 
-bool LaneSender::queue_message(LogId log_id, std::string bytes, MonotonicTime now) {
+bool LaneSender::queue_message(OutgoingMessage message, Duration report_delay, MonotonicTime now) {
   if (queued_bytes_ >= kMaxQueuedBytes) return false;
-  auto stream = std::ranges::find(streams_, log_id, &Stream::log_id);
-  if (stream == streams_.end()) stream = streams_.insert(stream, {log_id});
-  const std::size_t size = bytes.size();
+  const StreamKey key(message.message_class, message.log_id);
+  Stream& stream = streams_.try_emplace(key, Stream{key}).first->second;
+  if (message.urgency == Urgency::kAwaited) promote_predecessors(stream, now - report_delay);
+  const std::size_t size = message.get_size();
   queued_bytes_ += size + kMessageOverhead;
   unsent_bytes_ += size;
-  stream->messages.push_back({std::move(bytes), size, now});
+  stream.messages.push_back(waiting_messages_.insert(
+      waiting_messages_.end(), {std::move(message), &stream, size, next_ordinal_++, now}));
+  if (stream.messages.size() == 1) new_streams_.emplace(get_rank(stream), &stream);
   return true;
+}
+
+// A message whose successor was queued before `reported_time` needs no parity, because the peer has
+// reported any gap in it.
+void LaneSender::promote_predecessors(Stream& stream, MonotonicTime reported_time) {
+  const auto try_promote = [](OutgoingMessage& message) {
+    return std::exchange(message.urgency, Urgency::kAwaited) != Urgency::kAwaited;
+  };
+  for (auto entry = stream.messages.rbegin(); entry != stream.messages.rend(); ++entry) {
+    if (!(*entry)->number && !try_promote((*entry)->content)) return;
+  }
+  bool may_have_gap = true;
+  for (auto number = stream.last_number; number && *number >= floor_;) {
+    Message& message = window_[*number - floor_];
+    if (!try_promote(message.content)) return;
+    for (std::size_t index = 0; may_have_gap && index < message.blocks.size(); ++index) {
+      Block& block = message.blocks[index];
+      block.lacks_parity = !block.is_complete;
+      if (block.lacks_parity && !block.is_scheduled) schedule_block(message, {*number, index});
+    }
+    may_have_gap = message.queue_time > reported_time;
+    number = message.predecessor;
+  }
+}
+
+LaneSender::Ranking& LaneSender::get_ranking(const Stream& stream) {
+  return stream.messages.front()->number ? begun_streams_ : new_streams_;
+}
+
+LaneSender::Ranking::key_type LaneSender::get_rank(const Stream& stream) {
+  const WaitingMessage& message = *stream.messages.front();
+  return {stream.key.first, message.unsent_size, message.ordinal};
+}
+
+// Requires that `message` is the first or the second of its stream.
+void LaneSender::remove_waiting_message(WaitingList::iterator message) {
+  Stream& stream = *message->stream;
+  get_ranking(stream).erase(get_rank(stream));
+  unsent_bytes_ -= message->unsent_size;
+  stream.messages.erase(std::ranges::find(stream.messages, message));
+  waiting_messages_.erase(message);
+  if (!stream.messages.empty()) {
+    get_ranking(stream).emplace(get_rank(stream), &stream);
+  } else if (!stream.last_number) {
+    streams_.erase(StreamKey(stream.key));
+  }
+}
+
+void LaneSender::pop_window() {
+  Stream& stream = *window_.front().stream;
+  if (stream.last_number == floor_) {
+    stream.last_number.reset();
+    if (stream.messages.empty()) streams_.erase(StreamKey(stream.key));
+  }
+  window_.pop_front();
+  ++floor_;
 }
 
 std::size_t LaneSender::drop_waiting_messages(MonotonicTime time) {
   std::size_t count = 0;
-  for (auto& [log_id, messages] : streams_) {
-    auto message = messages.front().number ? std::next(messages.begin()) : messages.begin();
-    for (; message != messages.end() && message->queue_time < time; ++count) {
-      queued_bytes_ -= message->unsent_size + kMessageOverhead;
-      unsent_bytes_ -= message->unsent_size;
-      message = messages.erase(message);
-    }
+  for (auto next = waiting_messages_.begin();
+       next != waiting_messages_.end() && next->queue_time < time;) {
+    const auto message = next++;
+    if (message->number) continue;
+    queued_bytes_ -= message->unsent_size + kMessageOverhead;
+    remove_waiting_message(message);
+    ++count;
   }
-  if (count > 0)
-    std::erase_if(streams_, [](const Stream& stream) { return stream.messages.empty(); });
   return count;
 }
 
 std::size_t LaneSender::drop_started_messages() {
+  while (!begun_streams_.empty()) {
+    remove_waiting_message(begun_streams_.begin()->second->messages.front());
+  }
   std::size_t count = 0;
-  for (const Message& message : window_) {
-    if (message.incomplete_block_count == 0) continue;
-    queued_bytes_ -= message.bytes.size() + kMessageOverhead;
+  for (; !window_.empty(); pop_window()) {
+    if (window_.front().incomplete_block_count == 0) continue;
+    queued_bytes_ -= window_.front().content.get_size() + kMessageOverhead;
     ++count;
   }
-  for (auto& [log_id, messages] : streams_) {
-    if (!messages.front().number) continue;
-    unsent_bytes_ -= messages.front().unsent_size;
-    messages.pop_front();
-  }
-  std::erase_if(streams_, [](const Stream& stream) { return stream.messages.empty(); });
-  floor_ += window_.size();
-  window_.clear();
   small_blocks_.clear();
   large_blocks_.clear();
   return count;
@@ -71,7 +123,7 @@ void LaneSender::restart_messages() {
   for (MessageNumber number = floor_; number - floor_ < window_.size(); ++number) {
     Message* message = find_message(number);
     if (message == nullptr) continue;
-    message->incomplete_block_count = BlockLayout::count_blocks(message->bytes.size());
+    message->incomplete_block_count = BlockLayout::count_blocks(message->content.get_size());
     for (std::size_t index = 0; index < message->blocks.size(); ++index) {
       message->blocks[index] = {};
       schedule_block(*message, {number, index});
@@ -79,9 +131,8 @@ void LaneSender::restart_messages() {
   }
 }
 
-void LaneSender::write_shards(std::string& packet, std::size_t max_size, PacketNumber packet_number,
-                              double loss_ratio, ShardIds& shard_ids) {
-  while (Schedule* schedule = select_schedule(packet_number, max_size - packet.size())) {
+void LaneSender::write_shards(PacketDraft& draft, double loss_ratio) {
+  while (Schedule* schedule = select_schedule(draft)) {
     const BlockId id = schedule->front();
     Message* message = find_message(id.number);
     if (message == nullptr) {
@@ -89,23 +140,30 @@ void LaneSender::write_shards(std::string& packet, std::size_t max_size, PacketN
       continue;
     }
     Block& block = message->blocks[id.index];
-    const BlockLayout layout(message->bytes.size(), id.index);
-    if (block.pending_mask == 0) select_shards(block, layout.data_count, loss_ratio);
+    const std::size_t message_size = message->content.get_size();
+    const bool is_awaited = message->content.urgency == Urgency::kAwaited;
+    const BlockLayout layout(message_size, id.index);
+    if (block.pending_mask == 0) {
+      select_shards(block, layout.data_count, is_awaited ? loss_ratio : 0);
+    }
     if (block.pending_mask != 0) {
       const auto index = static_cast<std::uint8_t>(std::countr_zero(block.pending_mask));
       // Parity in the packet of its data would protect nothing.
-      if ((message->last_packet_number == packet_number && index >= layout.data_count) ||
-          packet.size() + kShardHeaderSize + layout.get_shard_size(index) > max_size) {
+      if ((message->last_packet_number == draft.number && index >= layout.data_count) ||
+          draft.bytes.size() + kShardHeaderSize + layout.get_shard_size(index) > draft.max_size) {
         return;
       }
-      message->last_packet_number = packet_number;
+      message->last_packet_number = draft.number;
       block.pending_mask &= ~to_bit(index);
       block.in_flight_mask |= to_bit(index);
-      shard_ids.push_back({id.number, static_cast<std::uint16_t>(id.index), index, lane_});
-      write_shard(packet, *message, shard_ids.back());
+      draft.shards.push_back({id.number, static_cast<std::uint16_t>(id.index), index, lane_});
+      if (is_awaited) {
+        draft.awaited_message_size = std::max(draft.awaited_message_size.value_or(0), message_size);
+      }
+      write_shard(draft.bytes, *message, draft.shards.back());
     }
     // A loss may have been reported since select_shards.
-    block.is_scheduled = block.pending_mask != 0 ||
+    block.is_scheduled = block.pending_mask != 0 || block.lacks_parity ||
                          count_shards(block.acked_mask | block.in_flight_mask) < layout.data_count;
     if (block.is_scheduled && schedule == &large_blocks_) continue;
     schedule->pop_front();
@@ -114,76 +172,81 @@ void LaneSender::write_shards(std::string& packet, std::size_t max_size, PacketN
 }
 
 // Returns the schedule whose first block is next, after beginning a block if necessary.
-LaneSender::Schedule* LaneSender::select_schedule(PacketNumber packet_number,
-                                                  std::size_t available_size) {
+LaneSender::Schedule* LaneSender::select_schedule(const PacketDraft& draft) {
   if (!small_blocks_.empty()) {
     const Message* message = find_message(small_blocks_.front().number);
-    if (message == nullptr || message->last_packet_number != packet_number) return &small_blocks_;
+    if (message == nullptr || message->last_packet_number != draft.number) return &small_blocks_;
   }
-  auto shortest = streams_.end();
-  for (auto stream = streams_.begin(); stream != streams_.end(); ++stream) {
-    if (can_begin_block(*stream) &&
-        (shortest == streams_.end() ||
-         stream->messages.front().unsent_size < shortest->messages.front().unsent_size)) {
-      shortest = stream;
-    }
-  }
-  if (shortest != streams_.end()) {
-    const WaitingMessage& message = shortest->messages.front();
-    if (kShardHeaderSize + std::min(message.unsent_size, kShardSize) > available_size)
+  if (Stream* stream = find_next_stream()) {
+    const WaitingMessage& message = *stream->messages.front();
+    if (draft.bytes.size() + kShardHeaderSize + std::min(message.unsent_size, kShardSize) >
+        draft.max_size) {
       return nullptr;
+    }
     if ((!message.number && message.unsent_size <= kShardSize) || large_blocks_.empty()) {
-      return &begin_block(shortest);
+      return &begin_block(*stream);
     }
   }
   return large_blocks_.empty() ? nullptr : &large_blocks_;
 }
 
-bool LaneSender::can_begin_block(const Stream& stream) const {
-  return stream.messages.front().number || window_.size() < kMessageWindow;
+LaneSender::Stream* LaneSender::find_next_stream() const {
+  if (new_streams_.empty() || window_.size() >= kMessageWindow) {
+    return begun_streams_.empty() ? nullptr : begun_streams_.begin()->second;
+  }
+  const auto& [rank, stream] = *new_streams_.begin();
+  return begun_streams_.empty() || rank < begun_streams_.begin()->first
+             ? stream
+             : begun_streams_.begin()->second;
 }
 
-LaneSender::Schedule& LaneSender::begin_block(std::vector<Stream>::iterator stream) {
-  WaitingMessage& waiting = stream->messages.front();
-  if (!waiting.number) {
-    const MessageNumber number = floor_ + window_.size();
-    const auto predecessor =
-        std::ranges::find(window_.rbegin(), window_.rend(), stream->log_id, &Message::log_id);
-    const auto distance = predecessor == window_.rend() ? 0 : predecessor - window_.rbegin() + 1;
-    waiting.number = number;
-    window_.push_back({.log_id = stream->log_id,
-                       .predecessor = number - static_cast<MessageNumber>(distance),
-                       .bytes = std::move(waiting.bytes),
-                       .incomplete_block_count = BlockLayout::count_blocks(waiting.unsent_size)});
+LaneSender::Schedule& LaneSender::begin_block(Stream& stream) {
+  const auto waiting = stream.messages.front();
+  auto entry = get_ranking(stream).extract(get_rank(stream));
+  const MessageNumber number = waiting->number.value_or(floor_ + window_.size());
+  if (!std::exchange(waiting->number, number)) {
+    window_.push_back({.content = std::move(waiting->content),
+                       .stream = &stream,
+                       .predecessor = std::exchange(stream.last_number, number).value_or(number),
+                       .queue_time = waiting->queue_time,
+                       .incomplete_block_count = BlockLayout::count_blocks(waiting->unsent_size)});
   }
-  Message& message = window_[*waiting.number - floor_];
-  const BlockId id{*waiting.number, message.blocks.size()};
+  Message& message = window_[number - floor_];
+  const BlockId id{number, message.blocks.size()};
   message.blocks.emplace_back();
-  const std::size_t size = BlockLayout(message.bytes.size(), id.index).size;
+  const std::size_t size = BlockLayout(message.content.get_size(), id.index).size;
   unsent_bytes_ -= size;
-  waiting.unsent_size -= size;
-  if (waiting.unsent_size == 0) stream->messages.pop_front();
-  if (stream->messages.empty()) streams_.erase(stream);
+  waiting->unsent_size -= size;
+  if (waiting->unsent_size == 0) {
+    remove_waiting_message(waiting);
+  } else {
+    entry.key() = get_rank(stream);
+    begun_streams_.insert(std::move(entry));
+  }
   Schedule& schedule = schedule_block(message, id);
   // It precedes the parity of the messages in this packet.
-  std::rotate(schedule.rbegin(), schedule.rbegin() + 1, schedule.rend());
+  schedule.pop_back();
+  schedule.push_front(id);
   return schedule;
 }
 
 LaneSender::Schedule& LaneSender::schedule_block(Message& message, BlockId id) {
   message.blocks[id.index].is_scheduled = true;
-  Schedule& schedule = message.bytes.size() <= kShardSize ? small_blocks_ : large_blocks_;
+  Schedule& schedule = message.content.get_size() <= kShardSize ? small_blocks_ : large_blocks_;
   schedule.push_back(id);
   return schedule;
 }
 
-// Selects as many shards as the receiver would lack if all those in flight arrived, and parity.
+// Selects as many shards as the receiver would lack if all those in flight arrived, and parity for
+// those that have none.
 void LaneSender::select_shards(Block& block, std::size_t data_count, double loss_ratio) {
   std::uint64_t used_mask = block.acked_mask | block.in_flight_mask;
-  if (count_shards(used_mask) >= data_count) return;
-  const std::size_t missing_count = data_count - count_shards(used_mask);
-  for (std::size_t count = missing_count + count_parity_shards(missing_count, loss_ratio);
-       count > 0; --count) {
+  const std::size_t protected_count =
+      count_shards(std::exchange(block.lacks_parity, false) ? block.acked_mask : used_mask);
+  if (protected_count >= data_count) return;
+  const std::size_t total_count =
+      data_count + count_parity_shards(data_count - protected_count, loss_ratio);
+  while (count_shards(used_mask) < total_count) {
     const std::uint64_t bit = to_bit(std::countr_one(used_mask));
     block.pending_mask |= bit;
     used_mask |= bit;
@@ -198,16 +261,19 @@ void LaneSender::write_shard(std::string& packet, Message& message, const ShardI
                                       : window_[message.predecessor - floor_].predecessor;
     message.predecessor = earlier == message.predecessor ? id.number : earlier;
   }
-  const BlockLayout layout(message.bytes.size(), id.block_index);
-  std::string parity;
-  std::string_view bytes = message.bytes;
+  const OutgoingMessage& content = message.content;
+  const BlockLayout layout(content.get_size(), id.block_index);
+  std::string buffer;
+  std::string_view bytes;
   if (id.shard_index < layout.data_count) {
-    bytes = bytes.substr(layout.offset + id.shard_index * kShardSize, kShardSize);
+    bytes = content.read_bytes(layout.offset + id.shard_index * kShardSize,
+                               layout.get_shard_size(id.shard_index), buffer);
   } else {
-    bytes = parity = compute_parity_shard(bytes, layout, id.shard_index);
+    bytes = buffer = compute_parity_shard(content.read_bytes(layout.offset, layout.size, buffer),
+                                          layout, id.shard_index);
   }
-  append_shard(packet, {lane_, id.number, floor_, message.predecessor, message.bytes.size(),
-                        id.block_index, id.shard_index, bytes});
+  append_shard(packet, {lane_, id.number, floor_, message.predecessor, content.get_size(),
+                        id.block_index, id.shard_index, bytes, content.message_class});
 }
 
 void LaneSender::handle_ack(const ShardId& shard) {
@@ -216,18 +282,18 @@ void LaneSender::handle_ack(const ShardId& shard) {
   Block& block = message->blocks[shard.block_index];
   block.acked_mask |= to_bit(shard.shard_index);
   block.pending_mask &= ~block.acked_mask;
-  if (block.is_complete || count_shards(block.acked_mask) <
-                               BlockLayout(message->bytes.size(), shard.block_index).data_count) {
+  const std::size_t size = message->content.get_size();
+  if (block.is_complete ||
+      count_shards(block.acked_mask) < BlockLayout(size, shard.block_index).data_count) {
     return;
   }
   block.is_complete = true;
   block.pending_mask = 0;
   if (--message->incomplete_block_count > 0) return;
-  queued_bytes_ -= message->bytes.size() + kMessageOverhead;
-  std::string().swap(message->bytes);
-  for (; !window_.empty() && window_.front().incomplete_block_count == 0; ++floor_) {
-    window_.pop_front();
-  }
+  queued_bytes_ -= size + kMessageOverhead;
+  std::string().swap(message->content.envelope);
+  message->content.payload = {};
+  while (!window_.empty() && window_.front().incomplete_block_count == 0) pop_window();
 }
 
 void LaneSender::handle_loss(const ShardId& shard) {
@@ -235,24 +301,20 @@ void LaneSender::handle_loss(const ShardId& shard) {
   if (message == nullptr) return;
   Block& block = message->blocks[shard.block_index];
   block.in_flight_mask &= ~to_bit(shard.shard_index);
-  if (!block.is_scheduled && count_shards(block.acked_mask | block.in_flight_mask) <
-                                 BlockLayout(message->bytes.size(), shard.block_index).data_count) {
+  if (!block.is_scheduled &&
+      count_shards(block.acked_mask | block.in_flight_mask) <
+          BlockLayout(message->content.get_size(), shard.block_index).data_count) {
     schedule_block(*message, {shard.number, shard.block_index});
   }
 }
 
 bool LaneSender::has_shards() const {
-  return !small_blocks_.empty() || !large_blocks_.empty() ||
-         std::ranges::any_of(streams_,
-                             [&](const Stream& stream) { return can_begin_block(stream); });
+  return !small_blocks_.empty() || !large_blocks_.empty() || find_next_stream() != nullptr;
 }
 
 std::optional<MonotonicTime> LaneSender::find_oldest_queue_time() const {
-  std::optional<MonotonicTime> time;
-  for (const Stream& stream : streams_) {
-    time = std::min(time.value_or(MonotonicTime::max()), stream.messages.front().queue_time);
-  }
-  return time;
+  if (waiting_messages_.empty()) return std::nullopt;
+  return waiting_messages_.front().queue_time;
 }
 
 LaneSender::Message* LaneSender::find_message(MessageNumber number) {

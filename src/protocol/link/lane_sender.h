@@ -4,11 +4,14 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
-#include <vector>
+#include <tuple>
+#include <utility>
 
 #include "core/ids.h"
+#include "link/message.h"
 #include "link/packet.h"
 
 namespace vmesh::link {
@@ -21,18 +24,33 @@ struct ShardId {
 };
 using ShardIds = boost::container::small_vector<ShardId, 2>;
 
+// A packet that is being filled with shards.
+struct PacketDraft {
+  std::string& bytes;
+  std::size_t max_size = 0;
+  PacketNumber number = 0;
+  ShardIds shards;
+  // Of the largest message with Urgency::kAwaited that has a shard in the packet.
+  std::optional<std::size_t> awaited_message_size;
+};
+
 // Queues the messages of one reliable lane, and selects the shards to send: first those of
-// one-shard messages, then repairs, then those of the message with the fewest unsent bytes. The
-// messages of one log begin, and are delivered, in order.
+// one-shard messages, then repairs, then those of the highest class with the fewest unsent bytes.
+// The messages of one stream, which is a log and a class, begin and are delivered in order. So a
+// message with Urgency::kAwaited passes that urgency to its unfinished predecessors.
 class LaneSender {
  public:
   // A message of any size is accepted while fewer bytes than this are queued or unacknowledged.
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 
   explicit LaneSender(Lane lane) : lane_(lane) {}
+  LaneSender(const LaneSender&) = delete;
+  LaneSender& operator=(const LaneSender&) = delete;
 
-  // Returns false if the queue is full.
-  [[nodiscard]] bool queue_message(LogId log_id, std::string bytes, MonotonicTime now);
+  // Returns false if the queue is full. The peer reports a gap within `report_delay` after the
+  // packet that follows it.
+  [[nodiscard]] bool queue_message(OutgoingMessage message, Duration report_delay,
+                                   MonotonicTime now);
   // Drops the messages that were queued before `time` and have not begun. Returns their count.
   std::size_t drop_waiting_messages(MonotonicTime time);
   // Drops the messages that have begun. Returns their count.
@@ -40,15 +58,14 @@ class LaneSender {
   // The receiver has lost its state, so every unfinished message is sent again whole.
   void restart_messages();
 
-  // Appends the shards that fit. Each block gets parity for `loss_ratio`.
-  void write_shards(std::string& packet, std::size_t max_size, PacketNumber packet_number,
-                    double loss_ratio, ShardIds& shard_ids);
+  // Appends the shards that fit. Each block of an awaited message gets parity for `loss_ratio`.
+  void write_shards(PacketDraft& draft, double loss_ratio);
   void handle_ack(const ShardId& shard);
   void handle_loss(const ShardId& shard);
 
   // False implies that write_shards appends nothing.
   [[nodiscard]] bool has_shards() const;
-  [[nodiscard]] bool is_empty() const { return window_.empty() && streams_.empty(); }
+  [[nodiscard]] bool is_empty() const { return window_.empty() && waiting_messages_.empty(); }
   [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_bytes_; }
   // When the oldest message that has an unsent block was queued.
@@ -62,24 +79,36 @@ class LaneSender {
     std::uint64_t pending_mask = 0;
     bool is_scheduled = false;
     bool is_complete = false;
+    bool lacks_parity = false;  // Its message became awaited after the block began.
   };
-  struct Message {
-    LogId log_id;
-    MessageNumber predecessor = 0;  // As in ShardFrame.
-    std::string bytes;
-    boost::container::small_vector<Block, 1> blocks;  // Those that have begun.
-    std::size_t incomplete_block_count = 0;
-    std::optional<PacketNumber> last_packet_number;
-  };
+  struct Stream;
+  using StreamKey = std::pair<MessageClass, LogId>;
+  // The class, the unsent size and the ordinal of a stream's first waiting message.
+  using Ranking = std::map<std::tuple<MessageClass, std::size_t, std::uint64_t>, Stream*>;
+  // A message that has an unsent block.
   struct WaitingMessage {
-    std::string bytes;  // Moved to the window when the message begins.
+    OutgoingMessage content;  // Moved to the window when the message begins.
+    Stream* stream = nullptr;
     std::size_t unsent_size = 0;
+    std::uint64_t ordinal = 0;
     MonotonicTime queue_time;
     std::optional<MessageNumber> number;  // Set when the message begins.
   };
+  using WaitingList = std::list<WaitingMessage>;
+  // Exists while it has a waiting message, or one in the window.
   struct Stream {
-    LogId log_id;
-    std::list<WaitingMessage> messages;  // Not empty.
+    StreamKey key;
+    std::list<WaitingList::iterator> messages;
+    std::optional<MessageNumber> last_number;  // In the window.
+  };
+  struct Message {
+    OutgoingMessage content;  // Without its bytes once the message is finished.
+    Stream* stream = nullptr;
+    MessageNumber predecessor = 0;  // As in ShardFrame.
+    MonotonicTime queue_time;
+    boost::container::small_vector<Block, 1> blocks;  // Those that have begun.
+    std::size_t incomplete_block_count = 0;
+    std::optional<PacketNumber> last_packet_number;
   };
   struct BlockId {
     MessageNumber number = 0;
@@ -89,15 +118,25 @@ class LaneSender {
 
   // Returns null if the message is finished.
   [[nodiscard]] Message* find_message(MessageNumber number);
-  [[nodiscard]] Schedule* select_schedule(PacketNumber packet_number, std::size_t available_size);
-  [[nodiscard]] bool can_begin_block(const Stream& stream) const;
-  Schedule& begin_block(std::vector<Stream>::iterator stream);
+  void promote_predecessors(Stream& stream, MonotonicTime reported_time);
+  [[nodiscard]] Ranking& get_ranking(const Stream& stream);
+  [[nodiscard]] static Ranking::key_type get_rank(const Stream& stream);
+  void remove_waiting_message(WaitingList::iterator message);
+  void pop_window();
+  [[nodiscard]] Schedule* select_schedule(const PacketDraft& draft);
+  [[nodiscard]] Stream* find_next_stream() const;
+  Schedule& begin_block(Stream& stream);
   Schedule& schedule_block(Message& message, BlockId id);
   static void select_shards(Block& block, std::size_t data_count, double loss_ratio);
   void write_shard(std::string& packet, Message& message, const ShardId& id);
 
   Lane lane_;
-  std::vector<Stream> streams_;  // Those that have unsent blocks.
+  WaitingList waiting_messages_;  // Oldest first.
+  std::uint64_t next_ordinal_ = 0;
+  std::map<StreamKey, Stream> streams_;
+  // The streams that have a waiting message, by whether it has begun.
+  Ranking begun_streams_;
+  Ranking new_streams_;
   MessageNumber floor_ = 0;
   std::deque<Message> window_;  // From floor_ on. The first one is unfinished.
   Schedule small_blocks_;       // Of one-shard messages.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/error.h"
+
 namespace vmesh::link {
 namespace {
 
@@ -15,44 +17,74 @@ constexpr Duration kMaxBulkAge = 10s;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr std::size_t kPacketsPerMtuProbe = 2048;
+// Beyond it, a receiver keeps further bulk messages at their senders.
+constexpr Duration kMaxBacklogWait = 20ms;
+// A quarter of the smallest window.
+constexpr std::size_t kMaxUnreportedBytes = 48 << 10;
+// A prompt acknowledgement would add too many packets to a shorter message.
+constexpr std::size_t kMinPromptMessageSize = 8 * kShardSize;
 
 std::size_t get_lane_index(Lane lane) { return lane == Lane::kBulk ? 1 : 0; }
 
 }  // namespace
 
-bool Link::queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now) {
-  if (lane == Lane::kStream) rate_controller_.record_demand(bytes.size(), now);
+bool Link::queue_message(OutgoingMessage message, MonotonicTime now) {
+  if (message.lane == Lane::kStream) rate_controller_.record_demand(message.get_size(), now);
   bool is_queued = false;
-  if (lane != Lane::kDatagram) {
-    is_queued = senders_[get_lane_index(lane)].queue_message(log_id, std::move(bytes), now);
+  if (message.lane != Lane::kDatagram) {
+    LaneSender& sender = senders_[get_lane_index(message.lane)];
+    is_queued = sender.queue_message(std::move(message), 2 * estimator_.get_round_trip(), now);
   } else if (datagrams_.size() < kMaxDatagramCount) {
-    datagrams_.push_back({std::move(bytes), now});
+    datagrams_.push_back(
+        {std::move(message.envelope.insert(0, message.payload.copy_bytes())), now});
     is_queued = true;
   }
   if (!is_queued) ++group_.statistics.dropped_message_count;
   return is_queued;
 }
 
-std::size_t Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
-                                std::vector<std::string>& messages) {
+void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                         std::vector<IncomingMessage>& messages) {
   Packet& packet = group_.parsed_packet;
   parse_packet(bytes, packet);
+  if (packet.levels) check_levels(*packet.levels);
   if (peer_id_ && peer_id_ != packet.header.link_id) reset_peer_state();
   peer_id_ = packet.header.link_id;
   if (packet.ack && packet.ack->link_id == id_) handle_ack(*packet.ack, arrival_time);
-  messages.insert(messages.end(), packet.datagrams.begin(), packet.datagrams.end());
+  for (const std::string_view datagram : packet.datagrams) {
+    messages.push_back({.lane = Lane::kDatagram, .bytes = std::string(datagram)});
+  }
+  AckUrgency urgency = packet.header.urgency;
   bool is_stored = true;
   for (const ShardFrame& shard : packet.shards) {
     is_stored &= receivers_[get_lane_index(shard.lane)].handle_shard(shard, messages);
+    if (shard.lane == Lane::kBulk && get_bulk_pause(arrival_time) > Duration::zero()) {
+      urgency = std::max(urgency, AckUrgency::kPrompt);
+    }
   }
-  if (is_stored) ack_tracker_.record_packet(packet.header, bytes.size(), arrival_time);
-  return packet.datagrams.size();
+  if (is_stored) ack_tracker_.record_packet(packet.header, urgency, arrival_time);
+}
+
+void Link::check_levels(ProtocolLevelRange peer_levels) const {
+  const ProtocolLevelRange levels = group_.levels;
+  if (std::max(levels.min, peer_levels.min) <= std::min(levels.max, peer_levels.max)) return;
+  throw Error("unsupported_version", "protocol_levels={}-{}, expected one of {}-{}",
+              peer_levels.min, peer_levels.max, levels.min, levels.max);
+}
+
+// The backlog takes about as long to handle as its oldest message has waited.
+Duration Link::get_bulk_pause(MonotonicTime now) const {
+  return group_.ordered_backlog_time < now - kMaxBacklogWait ? now - group_.ordered_backlog_time
+                                                             : Duration::zero();
 }
 
 void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
-  peer_processing_delay_.record_wait(ack.processing_delay, arrival_time);
+  peer_processing_delay_.record_wait(ack.load.processing_delay, arrival_time);
+  bulk_resume_time_ =
+      ack.load.bulk_pause > Duration::zero() ? arrival_time + ack.load.bulk_pause : kDistantPast;
   const auto stall_time = loss_detector_.get_stall_time();
   const auto round_trip = loss_detector_.handle_ack(ack, arrival_time);
+  unreported_bytes_ = std::min(unreported_bytes_, loss_detector_.get_bytes_in_flight());
   if (loss_detector_.get_stall_time()) return;
   is_circuit_open_ = false;
   if (stall_time && arrival_time - *stall_time > 4 * estimator_.get_round_trip()) {
@@ -72,12 +104,14 @@ void Link::reset_peer_state() {
   receivers_ = {};
   ack_tracker_ = {};
   peer_processing_delay_ = {};
+  has_delivered_levels_ = false;
   loss_detector_.abandon_packets();
   for (LaneSender& sender : senders_) sender.restart_messages();
 }
 
 void Link::handle_delivery(const SentPacket& packet) {
   if (packet.size == kLargePacketSize) passes_large_packets_ = true;
+  has_delivered_levels_ |= packet.has_levels;
   if (packet.shards.empty()) return;
   rate_controller_.record_delivery(packet.size);
   for (const ShardId& shard : packet.shards) senders_[get_lane_index(shard.lane)].handle_ack(shard);
@@ -98,33 +132,36 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   loss_detector_.detect_losses(now);
   expire_messages(now);
   packet.assign(kPacketHeaderSize, '\0');
+  SentPacket sent{.send_time = now, .has_levels = !has_delivered_levels_};
+  if (sent.has_levels) append_levels(packet, group_.levels);
+  const std::size_t empty_size = packet.size();
   while (!datagrams_.empty() && try_append_datagram(packet, datagrams_.front().bytes)) {
     datagrams_.pop_front();
   }
-  SentPacket sent{.send_time = now};
-  const bool is_clean = !estimator_.has_recent_loss();
   // Large packets save CPU time, but parity could not replace one. No datagram risks one.
-  const bool may_be_large = is_clean && packet.size() == kPacketHeaderSize;
+  const bool may_be_large = packet.size() == empty_size && !estimator_.has_recent_loss();
   const std::size_t max_size =
       may_be_large && passes_large_packets_ ? kLargePacketSize : kBasePacketSize;
   if (may_be_large && base_packet_count_ >= kPacketsPerMtuProbe) {
     base_packet_count_ = 0;
     pad_packet(packet, kLargePacketSize);
-  } else if (rate_controller_.can_send(now) && can_send_shards()) {
-    write_shards(packet, max_size, sent.shards);
+  } else if (rate_controller_.can_send(now) && get_shard_time() <= now) {
+    PacketDraft draft{packet, max_size, loss_detector_.get_next_number()};
+    sent.urgency = write_shards(draft, now);
+    sent.shards = std::move(draft.shards);
     if (!passes_large_packets_ && !sent.shards.empty()) ++base_packet_count_;
   }
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
     sent.urgency = AckUrgency::kImmediate;
-  } else if (!sent.shards.empty()) {
-    // On a clean link, most acknowledgements can wait for a message to ride on.
-    sent.urgency = is_clean ? AckUrgency::kDelayed : AckUrgency::kPrompt;
-  } else if (packet.size() == kPacketHeaderSize && ack_tracker_.get_deadline() > now) {
-    rate_controller_.set_waiting(can_send_shards());
+  } else if (packet.size() == empty_size && ack_tracker_.get_deadline() > now) {
+    rate_controller_.set_waiting(get_shard_time() <= now);
     return false;
   }
-  ack_tracker_.write_ack(packet, max_size, group_.processing_delay.get_delay(now), now);
+  if (ack_tracker_.has_new_packet()) {
+    ack_tracker_.write_ack(packet, max_size,
+                           {group_.processing_delay.get_delay(now), get_bulk_pause(now)}, now);
+  }
   store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency});
   sent.size = static_cast<std::uint16_t>(packet.size());
   if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
@@ -133,17 +170,32 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   return true;
 }
 
-void Link::write_shards(std::string& packet, std::size_t max_size, ShardIds& shards) {
+AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   // Parity would add to a queue, and a backlog leaves time for retransmissions.
   const auto backlog =
       static_cast<double>(senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes());
   const bool has_backlog = backlog > get_send_rate() * to_seconds(estimator_.get_round_trip());
-  const double loss_ratio =
-      rate_controller_.is_congested() ? 0 : estimator_.get_isolated_loss_ratio();
-  const PacketNumber number = loss_detector_.get_next_number();
-  senders_[0].write_shards(packet, max_size, number, loss_ratio, shards);
-  if (senders_[0].has_shards() && !shards.empty()) return;
-  senders_[1].write_shards(packet, max_size, number, has_backlog ? 0 : loss_ratio, shards);
+  const bool is_congested = rate_controller_.is_congested();
+  const double loss_ratio = is_congested ? 0 : estimator_.get_isolated_loss_ratio();
+  if (senders_[0].has_shards()) senders_[0].write_shards(draft, loss_ratio);
+  if ((!senders_[0].has_shards() || draft.shards.empty()) && now >= bulk_resume_time_) {
+    senders_[1].write_shards(draft, has_backlog ? 0 : loss_ratio);
+  }
+  if (draft.shards.empty()) return AckUrgency::kNone;
+
+  // The rate controller needs answers in every round.
+  const bool is_lazy = !draft.awaited_message_size && !is_congested &&
+                       backlog < static_cast<double>(rate_controller_.get_window());
+  unreported_bytes_ += draft.bytes.size();
+  if (unreported_bytes_ >= (is_lazy ? rate_controller_.get_window() / 3 : kMaxUnreportedBytes)) {
+    unreported_bytes_ = 0;
+    return AckUrgency::kImmediate;
+  }
+  if (is_lazy) return AckUrgency::kLazy;
+  // A burst of loss takes a message with its parity, which only the timeout then repairs.
+  return draft.awaited_message_size > kMinPromptMessageSize && estimator_.has_recent_loss()
+             ? AckUrgency::kPrompt
+             : AckUrgency::kDelayed;
 }
 
 void Link::expire_messages(MonotonicTime now) {
@@ -162,9 +214,12 @@ void Link::expire_messages(MonotonicTime now) {
       senders_[1].drop_waiting_messages(now - (is_circuit_open_ ? kMaxStreamAge : kMaxBulkAge));
 }
 
-bool Link::can_send_shards() const {
-  return !is_circuit_open_ && std::ranges::any_of(senders_, &LaneSender::has_shards) &&
-         loss_detector_.get_bytes_in_flight() < rate_controller_.get_window();
+MonotonicTime Link::get_shard_time() const {
+  if (is_circuit_open_ || loss_detector_.get_bytes_in_flight() >= rate_controller_.get_window()) {
+    return MonotonicTime::max();
+  }
+  if (senders_[0].has_shards()) return kDistantPast;
+  return senders_[1].has_shards() ? bulk_resume_time_ : MonotonicTime::max();
 }
 
 // A stalled link probes, so that it resumes as soon as the path does.
@@ -179,7 +234,7 @@ MonotonicTime Link::get_probe_time() const {
 
 MonotonicTime Link::get_deadline() const {
   return std::min({ack_tracker_.get_deadline(), loss_detector_.get_deadline(), get_probe_time(),
-                   can_send_shards() ? rate_controller_.get_resume_time() : MonotonicTime::max()});
+                   std::max(get_shard_time(), rate_controller_.get_resume_time())});
 }
 
 bool Link::has_messages() const {

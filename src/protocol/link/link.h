@@ -29,6 +29,9 @@ struct LinkGroup {
   LossHistory loss;
   ProcessingDelay processing_delay;  // The host records the wait of each message that it handles.
   LinkStatistics statistics;
+  // When the oldest waiting message of a class that keeps its order arrived. See Inbox.
+  MonotonicTime ordered_backlog_time = MonotonicTime::max();
+  ProtocolLevelRange levels{kMinProtocolLevel, kMaxProtocolLevel};
   Packet parsed_packet;  // Scratch space.
 };
 
@@ -47,12 +50,12 @@ class Link final : private LossDetector::Listener {
   Link(const Link&) = delete;
   Link& operator=(const Link&) = delete;
 
-  // Requires bytes.size() <= get_max_message_size(lane). Returns false if the queue is full.
-  bool queue_message(Lane lane, LogId log_id, std::string bytes, MonotonicTime now);
-  // Appends the messages that the packet makes deliverable, first those of Lane::kDatagram, whose
-  // count it returns. Throws Error("bad_message").
-  std::size_t handle_packet(std::string_view bytes, MonotonicTime arrival_time,
-                            std::vector<std::string>& messages);
+  // Requires a size of at most get_max_message_size. Returns false if the queue is full.
+  bool queue_message(OutgoingMessage message, MonotonicTime now);
+  // Appends the messages that the packet makes deliverable, first those of Lane::kDatagram. Throws
+  // Error("bad_message") and Error("unsupported_version").
+  void handle_packet(std::string_view bytes, MonotonicTime arrival_time,
+                     std::vector<IncomingMessage>& messages);
   // Replaces `packet` with the next one that is due. Returns false if there is none.
   [[nodiscard]] bool write_packet(std::string& packet, MonotonicTime now);
   // Drops stale messages. Call it instead of write_packet while no packet can be sent.
@@ -76,8 +79,12 @@ class Link final : private LossDetector::Listener {
   void handle_loss(const SentPacket& packet) override;
   void handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
   void reset_peer_state();
-  void write_shards(std::string& packet, std::size_t max_size, ShardIds& shards);
-  [[nodiscard]] bool can_send_shards() const;
+  void check_levels(ProtocolLevelRange peer_levels) const;
+  // Returns the urgency of the packet.
+  AckUrgency write_shards(PacketDraft& draft, MonotonicTime now);
+  // MonotonicTime::max() if there is no shard that only time holds back. Disregards the pacer.
+  [[nodiscard]] MonotonicTime get_shard_time() const;
+  [[nodiscard]] Duration get_bulk_pause(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
 
   const LinkId id_;
@@ -92,6 +99,9 @@ class Link final : private LossDetector::Listener {
   AckTracker ack_tracker_;
   ProcessingDelay peer_processing_delay_;
   MonotonicTime last_probe_time_ = kDistantPast;
+  MonotonicTime bulk_resume_time_ = kDistantPast;  // As the peer has asked.
+  std::size_t unreported_bytes_ = 0;  // In flight since the last request for an immediate answer.
+  bool has_delivered_levels_ = false;
   bool is_circuit_open_ = false;
   bool passes_large_packets_ = false;
   std::size_t base_packet_count_ = 0;  // With shards, since the last probe of the path's MTU.

@@ -11,13 +11,26 @@ namespace {
 using State = SentPacket::State;
 
 constexpr Duration kTimerGranularity = 2ms;
+constexpr Duration kMaxSampledAckDelay = 100ms;
 // Enough to replace a burst of losses at the tail, without repeating a window to a paused peer.
 constexpr std::size_t kMaxTimeoutCount = 48;
+
+// From then on, a missing acknowledgement of `packet` counts as silence.
+MonotonicTime get_wait_start_time(const SentPacket& packet) {
+  return std::max(packet.send_time, packet.ack_due_time - get_max_ack_delay(AckUrgency::kDelayed));
+}
 
 }  // namespace
 
 void LossDetector::record_packet(SentPacket packet) {
   if (!packet.shards.empty()) bytes_in_flight_ += packet.size;
+  packet.ack_due_time = packet.urgency == AckUrgency::kNone
+                            ? MonotonicTime::max()
+                            : packet.send_time + get_max_ack_delay(packet.urgency);
+  for (auto earlier = packets_.rbegin();
+       earlier != packets_.rend() && earlier->ack_due_time > packet.ack_due_time; ++earlier) {
+    earlier->ack_due_time = packet.ack_due_time;
+  }
   packets_.push_back(std::move(packet));
   skip_resolved_packets();
 }
@@ -36,7 +49,7 @@ std::optional<Duration> LossDetector::handle_ack(const AckFrame& ack, MonotonicT
     stall_time_.reset();
     estimator_.record_ack(arrival_time);
     // The two clocks may differ in rate, so a long delay makes the sample useless.
-    if (ack.delay <= 2 * get_max_ack_delay(AckUrgency::kDelayed)) {
+    if (ack.delay <= kMaxSampledAckDelay) {
       round_trip = std::max(arrival_time - acked_send_time_ - ack.delay, Duration::zero());
       estimator_.record_round_trip(*round_trip);
     }
@@ -67,7 +80,7 @@ void LossDetector::detect_losses(MonotonicTime now) {
                               packets_[oldest_number_ - first_number_ - 1].state == State::kAcked;
     if (!is_overtaken) {
       ++timeout_count_;
-      stall_time_ = stall_time_.value_or(packet.send_time);
+      stall_time_ = stall_time_.value_or(get_wait_start_time(packet));
     }
     resolve_packet(packet, is_overtaken ? State::kOvertaken : State::kTimedOut);
     skip_resolved_packets();
@@ -91,14 +104,13 @@ MonotonicTime LossDetector::get_deadline() const {
 
 MonotonicTime LossDetector::get_loss_time(PacketNumber number) const {
   const SentPacket& packet = packets_[number - first_number_];
-  const MonotonicTime time =
-      packet.send_time + estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
-  if (number < acked_limit_) return time;
+  const Duration delay = estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
+  if (number < acked_limit_) return packet.send_time + delay;
   // On a clean link, the peer is more likely late than the packets lost.
   if (timeout_count_ >= (estimator_.has_recent_loss() ? kMaxTimeoutCount : 1)) {
-    return packet.send_time + kMaxPacketAge;
+    return get_wait_start_time(packet) + kMaxPacketAge;
   }
-  return time + 4 * estimator_.get_round_trip_variation() + get_max_ack_delay(packet.urgency);
+  return packet.ack_due_time + delay + 4 * estimator_.get_round_trip_variation();
 }
 
 void LossDetector::resolve_packet(SentPacket& packet, State state) {

@@ -18,7 +18,10 @@ struct SentPacket {
   AckUrgency urgency = AckUrgency::kNone;
   State state = State::kInFlight;
   bool follows_delivery = false;  // Set when it is declared lost.
+  bool has_levels = false;
   ShardIds shards;
+  // send_time plus the peer's delay, which a later and more urgent packet shortens.
+  MonotonicTime ack_due_time;
 };
 
 // Numbers the sent packets, and decides from acknowledgements and time which were delivered and
@@ -52,7 +55,8 @@ class LossDetector {
   // When detect_losses is due.
   [[nodiscard]] MonotonicTime get_deadline() const;
   [[nodiscard]] std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
-  // The send time of the first packet that timed out since the last acknowledgement.
+  // The send time of the first packet that timed out since the last acknowledgement, plus the
+  // delay that AckUrgency::kLazy has granted it.
   [[nodiscard]] std::optional<MonotonicTime> get_stall_time() const { return stall_time_; }
 
  private:

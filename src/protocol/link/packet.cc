@@ -1,17 +1,20 @@
 #include "link/packet.h"
 
 #include <algorithm>
+#include <array>
 
 #include "core/big_endian.h"
 
 namespace vmesh::link {
 namespace {
 
-enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkShard };
+// From kLevels on, a frame starts with its size, so that a process can skip a type or trailing
+// fields that it does not know.
+enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkShard, kLevels };
 
 constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
 constexpr std::size_t kNumberSize = 6;
-constexpr std::size_t kAckHeaderSize = 18;
+constexpr std::size_t kAckHeaderSize = 19;
 constexpr std::size_t kAckRangeSize = 4;
 constexpr std::uint64_t kMaxRangeField = UINT16_MAX;
 
@@ -33,7 +36,8 @@ AckFrame read_ack(ByteReader& reader) {
   AckFrame ack;
   ack.link_id = reader.read_integer(4);
   ack.delay = std::chrono::microseconds(reader.read_integer(4));
-  ack.processing_delay = std::chrono::milliseconds(reader.read_integer(2));
+  ack.load.processing_delay = std::chrono::milliseconds(reader.read_integer(2));
+  ack.load.bulk_pause = std::chrono::milliseconds(reader.read_integer(1));
   PacketNumber number = read_number(reader);
   const std::size_t range_count = reader.read_integer(1);
   if (range_count == 0 || range_count > kMaxAckRangeCount) {
@@ -54,6 +58,9 @@ ShardFrame read_shard(ByteReader& reader, Lane lane) {
   shard.message_size = reader.read_integer(4);
   shard.block_index = reader.read_integer(2);
   shard.shard_index = reader.read_integer(1);
+  // An unknown class ranks last.
+  shard.message_class =
+      std::min(static_cast<MessageClass>(reader.read_integer(1)), MessageClass::kAdmission);
   if (shard.number - shard.floor >= kMessageWindow ||
       shard.message_size > get_max_message_size(lane) ||
       shard.block_index >= BlockLayout::count_blocks(shard.message_size) ||
@@ -67,6 +74,12 @@ ShardFrame read_shard(ByteReader& reader, Lane lane) {
   shard.bytes = reader.read_bytes(
       BlockLayout(shard.message_size, shard.block_index).get_shard_size(shard.shard_index));
   return shard;
+}
+
+ProtocolLevelRange read_levels(std::string_view frame) {
+  ByteReader reader(frame, "a range of protocol levels");
+  return {static_cast<ProtocolLevel>(reader.read_integer(2)),
+          static_cast<ProtocolLevel>(reader.read_integer(2))};
 }
 
 }  // namespace
@@ -89,7 +102,9 @@ void parse_packet(std::string_view bytes, Packet& packet) {
   ByteReader reader(bytes, "a peer's packet");
   packet.header.link_id = reader.read_integer(4);
   packet.header.number = read_number(reader);
-  packet.header.urgency = static_cast<AckUrgency>(reader.read_integer(1) & 3U);
+  packet.header.urgency =
+      std::min(static_cast<AckUrgency>(reader.read_integer(1)), AckUrgency::kImmediate);
+  packet.levels.reset();
   packet.ack.reset();
   packet.datagrams.clear();
   packet.shards.clear();
@@ -108,18 +123,19 @@ void parse_packet(std::string_view bytes, Packet& packet) {
         packet.shards.push_back(
             read_shard(reader, type == kBulkShard ? Lane::kBulk : Lane::kStream));
         break;
+      case kLevels:
+        packet.levels = read_levels(reader.read_bytes(reader.read_integer(2)));
+        break;
       default:
-        throw Error("bad_message", "frame_type={}, expected 0 to 4", type);
+        reader.read_bytes(reader.read_integer(2));
     }
   }
 }
 
 void store_header(std::string& packet, const PacketHeader& header) {
-  std::string bytes;
-  append_big_endian(bytes, header.link_id, 4);
-  append_big_endian(bytes, header.number, kNumberSize);
-  append_big_endian(bytes, static_cast<std::uint8_t>(header.urgency), 1);
-  bytes.copy(packet.data(), kPacketHeaderSize);
+  char* output = store_big_endian(packet.data(), header.link_id, 4);
+  output = store_big_endian(output, header.number, kNumberSize);
+  store_big_endian(output, static_cast<std::uint8_t>(header.urgency), 1);
 }
 
 bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_size) {
@@ -129,7 +145,8 @@ bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_si
   packet.push_back(kAck);
   append_big_endian(packet, ack.link_id, 4);
   append_big_endian(packet, std::clamp<std::int64_t>(ack.delay / 1us, 0, UINT32_MAX), 4);
-  append_big_endian(packet, ack.processing_delay / 1ms, 2);
+  append_big_endian(packet, ack.load.processing_delay / 1ms, 2);
+  append_big_endian(packet, std::min<std::int64_t>(ack.load.bulk_pause / 1ms, UINT8_MAX), 1);
   PacketNumber number = ack.ranges.front().last;
   append_big_endian(packet, number, kNumberSize);
   const std::size_t count_offset = packet.size();
@@ -152,17 +169,27 @@ bool try_append_datagram(std::string& packet, std::string_view message) {
   return true;
 }
 
+void append_levels(std::string& packet, ProtocolLevelRange levels) {
+  packet.push_back(kLevels);
+  append_big_endian(packet, 2 * sizeof(ProtocolLevel), 2);
+  append_big_endian(packet, levels.min, 2);
+  append_big_endian(packet, levels.max, 2);
+}
+
 void pad_packet(std::string& packet, std::size_t size) { packet.resize(size, kPadding); }
 
 void append_shard(std::string& packet, const ShardFrame& shard) {
-  packet.push_back(shard.lane == Lane::kBulk ? kBulkShard : kStreamShard);
-  append_big_endian(packet, shard.number, kNumberSize);
-  append_big_endian(packet, shard.number - shard.floor, 2);
-  append_big_endian(packet, shard.number - shard.predecessor, 2);
-  append_big_endian(packet, shard.message_size, 4);
-  append_big_endian(packet, shard.block_index, 2);
-  append_big_endian(packet, shard.shard_index, 1);
-  packet += shard.bytes;
+  std::array<char, kShardHeaderSize> header{};
+  char* output =
+      store_big_endian(header.data(), shard.lane == Lane::kBulk ? kBulkShard : kStreamShard, 1);
+  output = store_big_endian(output, shard.number, kNumberSize);
+  output = store_big_endian(output, shard.number - shard.floor, 2);
+  output = store_big_endian(output, shard.number - shard.predecessor, 2);
+  output = store_big_endian(output, shard.message_size, 4);
+  output = store_big_endian(output, shard.block_index, 2);
+  output = store_big_endian(output, shard.shard_index, 1);
+  store_big_endian(output, static_cast<std::uint8_t>(shard.message_class), 1);
+  packet.append(header.data(), header.size()).append(shard.bytes);
 }
 
 }  // namespace vmesh::link

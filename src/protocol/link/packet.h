@@ -2,6 +2,7 @@
 
 // The plaintext of the packets between two peers. See src/protocol/link/README.md.
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -10,8 +11,9 @@
 #include <string_view>
 #include <vector>
 
+#include "core/protocol_level.h"
 #include "core/time.h"
-#include "runtime/effects.h"
+#include "link/message.h"
 
 namespace vmesh::link {
 
@@ -19,26 +21,31 @@ using LinkId = std::uint32_t;  // Random. Distinguishes a link from its predeces
 using PacketNumber = std::uint64_t;
 using MessageNumber = std::uint64_t;  // Consecutive within a lane.
 
-// With the association's prefix, DTLS, UDP and IPv6, a packet fits into an MTU of 1,280.
-inline constexpr std::size_t kBasePacketSize = 1185;
+// With the association's prefix, the cipher, UDP and IPv6, a packet fits into an MTU of 1,280.
+inline constexpr std::size_t kBasePacketSize = 1202;
 // Fits into an MTU of 9,000. A link uses it on a clean path that has passed a probe of this size.
 inline constexpr std::size_t kLargePacketSize = 8400;
 inline constexpr std::size_t kPacketHeaderSize = 11;
+inline constexpr std::size_t kLevelsFrameSize = 7;
 inline constexpr std::size_t kDatagramHeaderSize = 3;
-inline constexpr std::size_t kShardHeaderSize = 18;
+inline constexpr std::size_t kShardHeaderSize = 19;
 inline constexpr std::size_t kShardSize = 1152;
 inline constexpr std::size_t kMaxDataShardCount = 32;  // Per block.
 inline constexpr std::size_t kMaxShardCount = 64;      // Per block, with parity.
 inline constexpr std::size_t kMaxAckRangeCount = 16;
 inline constexpr MessageNumber kMessageWindow =
     4096;  // Bounds a message's distance from the floor.
-static_assert(kPacketHeaderSize + kDatagramHeaderSize + kMaxDatagramMessageSize <= kBasePacketSize);
-static_assert(kPacketHeaderSize + kShardHeaderSize + kShardSize <= kBasePacketSize);
+inline constexpr std::size_t kMessageClassCount = 5;
+static_assert(static_cast<std::size_t>(MessageClass::kAdmission) + 1 == kMessageClassCount);
 
 [[nodiscard]] constexpr std::size_t get_max_message_size(Lane lane) {
-  if (lane == Lane::kDatagram) return kMaxDatagramMessageSize;
+  if (lane == Lane::kDatagram) return kMaxDatagramMessageSize + kTrailerSize;
   return std::size_t{lane == Lane::kBulk ? 257U : 64U} << 20;  // A segment has up to 256 MiB.
 }
+static_assert(kPacketHeaderSize + kLevelsFrameSize +
+                  std::max(kDatagramHeaderSize + get_max_message_size(Lane::kDatagram),
+                           kShardHeaderSize + kShardSize) <=
+              kBasePacketSize);
 
 // A message is cut into shards, and the shards are grouped into blocks. Any data_count of a block's
 // data and parity shards restore it.
@@ -55,12 +62,19 @@ struct BlockLayout {
 };
 
 // When the receiver must acknowledge a packet. With kNone, it waits for a packet of its own.
-enum class AckUrgency : std::uint8_t { kNone, kDelayed, kPrompt, kImmediate };
+enum class AckUrgency : std::uint8_t { kNone, kLazy, kDelayed, kPrompt, kImmediate };
 
 [[nodiscard]] constexpr Duration get_max_ack_delay(AckUrgency urgency) {
   if (urgency == AckUrgency::kImmediate) return {};
+  // Longer than a segment, so that an exchange that recurs with each one needs no further packet.
+  if (urgency == AckUrgency::kLazy) return 2500ms;
   return urgency == AckUrgency::kPrompt ? Duration(5ms) : Duration(50ms);
 }
+
+struct ProtocolLevelRange {
+  ProtocolLevel min = 0;
+  ProtocolLevel max = 0;
+};
 
 struct PacketRange {
   PacketNumber first = 0;
@@ -68,11 +82,17 @@ struct PacketRange {
 };
 using AckRanges = boost::container::static_vector<PacketRange, kMaxAckRangeCount>;  // Descending.
 
+// The state of the process that acknowledges.
+struct ReceiverLoad {
+  Duration processing_delay{};  // See ProcessingDelay.
+  Duration bulk_pause{};  // It has a backlog, and wants no shard of Lane::kBulk for this long.
+};
+
 struct AckFrame {
   LinkId link_id = 0;  // Of the link that sent the acknowledged packets.
   Duration delay{};    // Since the arrival of the highest one.
   AckRanges ranges;
-  Duration processing_delay{};  // Of the process that acknowledges. See ProcessingDelay.
+  ReceiverLoad load;
 };
 
 struct ShardFrame {
@@ -85,6 +105,7 @@ struct ShardFrame {
   std::size_t block_index = 0;
   std::size_t shard_index = 0;
   std::string_view bytes;
+  MessageClass message_class = MessageClass::kRecord;
 };
 
 struct PacketHeader {
@@ -96,6 +117,7 @@ struct PacketHeader {
 // Refers to the parsed bytes.
 struct Packet {
   PacketHeader header;
+  std::optional<ProtocolLevelRange> levels;
   std::optional<AckFrame> ack;
   std::vector<std::string_view> datagrams;
   std::vector<ShardFrame> shards;
@@ -110,6 +132,7 @@ void store_header(std::string& packet, const PacketHeader& header);
 [[nodiscard]] bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_size);
 // The same for kBasePacketSize.
 [[nodiscard]] bool try_append_datagram(std::string& packet, std::string_view message);
+void append_levels(std::string& packet, ProtocolLevelRange levels);
 // No frame may follow.
 void pad_packet(std::string& packet, std::size_t size);
 // Requires capacity for kShardHeaderSize and shard.bytes.

@@ -54,13 +54,13 @@ std::size_t count_parity_shards(std::size_t shard_count, double loss_ratio) {
   return parity_count;
 }
 
-std::string compute_parity_shard(std::string_view message, const BlockLayout& block,
+std::string compute_parity_shard(std::string_view bytes, const BlockLayout& block,
                                  std::size_t shard_index) {
   Coefficients coefficients{};
   ShardPointers shards{};
   for (std::size_t index = 0; index < block.data_count; ++index) {
     coefficients[index] = get_coefficient(shard_index, index);
-    shards[index] = to_bytes(message.data() + block.offset + index * kShardSize);
+    shards[index] = to_bytes(bytes.data() + index * kShardSize);
   }
   const std::size_t last_index = block.data_count - 1;
   std::array<unsigned char, kShardSize> padded_shard{};
@@ -77,11 +77,12 @@ void restore_data_shards(std::string& message, const BlockLayout& block,
   }
   // Subtracting the received data leaves a square system in the missing shards.
   const std::size_t count = missing_indexes.size();
+  const std::string_view bytes = std::string_view(message).substr(block.offset, block.size);
   std::vector<unsigned char> matrix;
   ShardPointers remainders{};
   for (std::size_t row = 0; row < count; ++row) {
     ParityShard& shard = parity[row];
-    std::ranges::transform(shard.bytes, compute_parity_shard(message, block, shard.index),
+    std::ranges::transform(shard.bytes, compute_parity_shard(bytes, block, shard.index),
                            shard.bytes.begin(), std::bit_xor<char>());
     remainders[row] = to_bytes(shard.bytes.data());
     for (const std::size_t index : missing_indexes) {

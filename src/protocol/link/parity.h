@@ -21,7 +21,8 @@ struct ParityShard {
 // of cases, if each is lost independently with `loss_ratio`.
 [[nodiscard]] std::size_t count_parity_shards(std::size_t shard_count, double loss_ratio);
 
-[[nodiscard]] std::string compute_parity_shard(std::string_view message, const BlockLayout& block,
+// `bytes` are those of `block` alone.
+[[nodiscard]] std::string compute_parity_shard(std::string_view bytes, const BlockLayout& block,
                                                std::size_t shard_index);
 
 // Fills in the data shards whose bits in `received_mask` are clear. Requires that their bytes in
