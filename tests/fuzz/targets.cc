@@ -86,8 +86,7 @@ Seeds create_link_seeds() {
 }
 
 void run_peer_message(std::string_view input) {
-  pb::Message message;
-  if (!message.ParseFromString(std::string(input))) throw Error("bad_message", "not a Message");
+  const pb::Message message = link::decode_message(std::string(input));
   ScriptedCluster cluster;
   start_stream(cluster, 2);
   cluster.deliver_input("a", PeerMessage{"b", message});
@@ -100,7 +99,7 @@ Seeds create_peer_message_seeds() {
   ScriptedCluster cluster;
   cluster.drop_filter = [&](const NodeId&, const SendMessage& send) {
     messages[{send.message.log().body_case(), send.message.log_number()}] =
-        send.message.SerializeAsString();
+        link::encode_message(send).envelope;
     return false;
   };
   start_stream(cluster, 3);

@@ -90,7 +90,8 @@ TEST(LinkTest, DeliversEachMessageOnceAndInTheOrderOfItsLogOnAnyPath) {
       const std::size_t size = std::array{1U, 1151U, 1152U, 36'863U, 36'864U}[random() % 5];
       const std::string bytes =
           stream + create_random_bytes(random, seed % 4 ? random() % size : size);
-      path.send_message(stream < 3 ? Lane::kStream : Lane::kBulk, bytes, stream % 3, source);
+      path.send_message(stream < 3 ? Lane::kStream : Lane::kBulk, bytes, stream % 3, source,
+                        seed % 7 < 3 && index % 3 != 0 ? Urgency::kAhead : Urgency::kAwaited);
       expected[1 - source][stream].push_back(bytes);
       path.run_for(random() % 40 * 1ms);
     }
@@ -380,6 +381,28 @@ TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
   path.options.loss_ratio = 0.01;
   run_live_stream(path, 5s);
   EXPECT_GE(count_packets_per_frame(), 20);
+}
+
+TEST(LinkTest, ExchangesMessagesOnlyIfTheProtocolLevelsOverlap) {
+  TestPath path;
+  path.ends[1].group.levels = {kMaxProtocolLevel, kMaxProtocolLevel + 1};
+  EXPECT_LT(measure_delay(path, Lane::kStream, 10), 20ms);
+  path.ends[1].group.levels.min = kMaxProtocolLevel + 1;
+  path.restart_end(1);
+  path.send_message(Lane::kStream, "request", 0, 1);
+  EXPECT_THROW(path.run_for(1s), Error);
+  EXPECT_THAT(path.ends[0].deliveries, IsEmpty());
+}
+
+TEST(PacketTest, SkipsUnknownFramesAndUnknownFieldsOfSizedOnes) {
+  using std::string_literals::operator""s;
+  std::string bytes = std::string(kPacketHeaderSize, '\0') + "\x63\0\3new\5\0\5\0\1\0\2!"s;
+  ASSERT_TRUE(try_append_datagram(bytes, "message"));
+  Packet packet;
+  parse_packet(bytes, packet);
+  EXPECT_THAT(packet.datagrams, ElementsAre("message"));
+  EXPECT_EQ(packet.levels.value_or(ProtocolLevelRange{}).max, 2);
+  EXPECT_THROW(parse_packet(bytes + "\x63\0\3"s, packet), Error);
 }
 
 TEST(LaneReceiverTest, AdmitsOnlyTheOldestMessageBeyondItsMemoryLimit) {

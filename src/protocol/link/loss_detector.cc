@@ -55,9 +55,13 @@ std::optional<Duration> LossDetector::handle_ack(const AckFrame& ack, MonotonicT
     }
     reordering_delay_ -= reordering_delay_ / 256;
   }
+  auto known = acked_ranges_.begin();
   for (const PacketRange& range : ack.ranges) {
-    for (PacketNumber number = std::max(range.first, first_number_); number <= range.last;
-         ++number) {
+    // Consecutive acknowledgements mostly repeat each other.
+    while (known != acked_ranges_.end() && known->first > range.first) ++known;
+    const PacketNumber known_limit = known == acked_ranges_.end() ? 0 : known->last + 1;
+    for (PacketNumber number = std::max({range.first, first_number_, known_limit});
+         number <= range.last; ++number) {
       SentPacket& packet = packets_[number - first_number_];
       if (packet.state == State::kAcked) continue;
       if (packet.state == State::kOvertaken) {
@@ -68,6 +72,7 @@ std::optional<Duration> LossDetector::handle_ack(const AckFrame& ack, MonotonicT
       resolve_packet(packet, State::kAcked);
     }
   }
+  acked_ranges_ = ack.ranges;
   skip_resolved_packets();
   return round_trip;
 }

@@ -72,6 +72,7 @@ class LossDetector {
   PacketNumber oldest_number_ = 0;                // No earlier packet with shards is in flight.
   PacketNumber acked_limit_ = 0;                  // One above the highest acknowledged number.
   MonotonicTime acked_send_time_ = kDistantPast;  // Of that packet.
+  AckRanges acked_ranges_;                        // Of the last acknowledgement.
   std::size_t bytes_in_flight_ = 0;               // Of packets with shards.
   Duration reordering_delay_{};                   // A decaying maximum.
   std::size_t timeout_count_ = 0;                 // Since the last acknowledgement.
