@@ -300,7 +300,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       reject_input("peer_datagram_rejected", source, error.what());
     }
     if (received_messages_.empty()) return;
-    const security::Identity identity = source;  // A handler may remove the association.
+    // A handler may remove the association, which owns `source`.
+    const security::Identity identity = source;  // NOLINT(performance-unnecessary-copy-*)
     for (link::IncomingMessage& message : received_messages_) {
       if (message.lane == Lane::kDatagram) {
         handle_message(identity, std::move(message.bytes), arrival_time);

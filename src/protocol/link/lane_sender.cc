@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "link/parity.h"
 
@@ -39,8 +40,8 @@ void LaneSender::promote_predecessors(Stream& stream, MonotonicTime reported_tim
   const auto try_promote = [](OutgoingMessage& message) {
     return std::exchange(message.urgency, Urgency::kAwaited) != Urgency::kAwaited;
   };
-  for (auto entry = stream.messages.rbegin(); entry != stream.messages.rend(); ++entry) {
-    if (!(*entry)->number && !try_promote((*entry)->content)) return;
+  for (const WaitingList::iterator message : boost::adaptors::reverse(stream.messages)) {
+    if (!message->number && !try_promote(message->content)) return;
   }
   bool may_have_gap = true;
   for (auto number = stream.last_number; number && *number >= floor_;) {

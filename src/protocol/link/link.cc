@@ -18,7 +18,7 @@ constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr std::size_t kPacketsPerMtuProbe = 2048;
 // Beyond it, a receiver keeps further bulk messages at their senders.
-constexpr Duration kMaxBacklogWait = 20ms;
+constexpr Duration kMaxBacklogWait = 50ms;
 // A quarter of the smallest window.
 constexpr std::size_t kMaxUnreportedBytes = 48 << 10;
 // A prompt acknowledgement would add too many packets to a shorter message.
@@ -72,18 +72,20 @@ void Link::check_levels(ProtocolLevelRange peer_levels) const {
               peer_levels.min, peer_levels.max, levels.min, levels.max);
 }
 
-// The backlog takes about as long to handle as its oldest message has waited.
+// Far shorter than the backlog, so that the receiver stays busy. It bounds what many senders add.
 Duration Link::get_bulk_pause(MonotonicTime now) const {
-  return group_.ordered_backlog_time < now - kMaxBacklogWait ? now - group_.ordered_backlog_time
-                                                             : Duration::zero();
+  return group_.ordered_backlog_time < now - kMaxBacklogWait
+             ? (now - group_.ordered_backlog_time) / 8
+             : Duration::zero();
 }
 
 void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
   peer_processing_delay_.record_wait(ack.load.processing_delay, arrival_time);
-  bulk_resume_time_ =
-      ack.load.bulk_pause > Duration::zero() ? arrival_time + ack.load.bulk_pause : kDistantPast;
+  const std::size_t unacked_bytes = loss_detector_.get_bytes_in_flight();
   const auto stall_time = loss_detector_.get_stall_time();
   const auto round_trip = loss_detector_.handle_ack(ack, arrival_time);
+  bulk_credit_.handle_ack(ack.load.bulk_pause, unacked_bytes - loss_detector_.get_bytes_in_flight(),
+                          rate_controller_.get_window(), arrival_time);
   unreported_bytes_ = std::min(unreported_bytes_, loss_detector_.get_bytes_in_flight());
   if (loss_detector_.get_stall_time()) return;
   is_circuit_open_ = false;
@@ -104,6 +106,7 @@ void Link::reset_peer_state() {
   receivers_ = {};
   ack_tracker_ = {};
   peer_processing_delay_ = {};
+  bulk_credit_ = {};
   has_delivered_levels_ = false;
   loss_detector_.abandon_packets();
   for (LaneSender& sender : senders_) sender.restart_messages();
@@ -178,13 +181,14 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   const bool is_congested = rate_controller_.is_congested();
   const double loss_ratio = is_congested ? 0 : estimator_.get_isolated_loss_ratio();
   if (senders_[0].has_shards()) senders_[0].write_shards(draft, loss_ratio);
-  if ((!senders_[0].has_shards() || draft.shards.empty()) && now >= bulk_resume_time_) {
+  if ((!senders_[0].has_shards() || draft.shards.empty()) &&
+      now >= bulk_credit_.get_send_time(loss_detector_.get_bytes_in_flight())) {
     senders_[1].write_shards(draft, has_backlog ? 0 : loss_ratio);
   }
   if (draft.shards.empty()) return AckUrgency::kNone;
 
   // The rate controller needs answers in every round.
-  const bool is_lazy = !draft.awaited_message_size && !is_congested &&
+  const bool is_lazy = !draft.awaited_message_size && !is_congested && !bulk_credit_.is_limited() &&
                        backlog < static_cast<double>(rate_controller_.get_window());
   unreported_bytes_ += draft.bytes.size();
   if (unreported_bytes_ >= (is_lazy ? rate_controller_.get_window() / 3 : kMaxUnreportedBytes)) {
@@ -219,7 +223,8 @@ MonotonicTime Link::get_shard_time() const {
     return MonotonicTime::max();
   }
   if (senders_[0].has_shards()) return kDistantPast;
-  return senders_[1].has_shards() ? bulk_resume_time_ : MonotonicTime::max();
+  return senders_[1].has_shards() ? bulk_credit_.get_send_time(loss_detector_.get_bytes_in_flight())
+                                  : MonotonicTime::max();
 }
 
 // A stalled link probes, so that it resumes as soon as the path does.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "link/ack_tracker.h"
+#include "link/bulk_credit.h"
 #include "link/lane_receiver.h"
 #include "link/lane_sender.h"
 #include "link/link_estimator.h"
@@ -99,7 +100,7 @@ class Link final : private LossDetector::Listener {
   AckTracker ack_tracker_;
   ProcessingDelay peer_processing_delay_;
   MonotonicTime last_probe_time_ = kDistantPast;
-  MonotonicTime bulk_resume_time_ = kDistantPast;  // As the peer has asked.
+  BulkCredit bulk_credit_;
   std::size_t unreported_bytes_ = 0;  // In flight since the last request for an immediate answer.
   bool has_delivered_levels_ = false;
   bool is_circuit_open_ = false;
