@@ -33,6 +33,14 @@ void apply_options(const UpOptions& options, cluster::ClusterSpec& spec) {
     if (!option.empty()) value = option;
   };
   replace_if_set(sizes, options.spec.cabinet_sizes);
+  for (const auto& [name, numbers] :
+       {std::pair("--zones", &options.spec.zones), std::pair("--regions", &options.spec.regions)}) {
+    if (numbers->empty() || numbers->size() == sizes.size()) continue;
+    throw Error("bad_option", "{} has {} numbers, expected one for each of the {} cabinets", name,
+                numbers->size(), sizes.size());
+  }
+  replace_if_set(spec.zones, options.spec.zones);
+  replace_if_set(spec.regions, options.spec.regions);
   replace_if_set(spec.subnet, options.spec.subnet);
   replace_if_set(spec.node_options, options.spec.node_options);
   replace_if_set(spec.controller_options, options.spec.controller_options);
@@ -79,6 +87,12 @@ void add_up_command(CLI::App& parent) {
                   "Node count of each cabinet, such as 2,2,3")
       ->delimiter(',')
       ->excludes(cabinets, nodes);
+  command.add_option("--zones", options->spec.zones, "Zone of each cabinet, such as 1,1,2,2,3,3")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 254));
+  command.add_option("--regions", options->spec.regions, "Region of each cabinet, such as 1,1,2")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 254));
   command.add_option("--subnet", options->spec.subnet,
                      "First two octets of the loopback addresses (default 127.77)");
   command.add_option("--node-option", options->spec.node_options, "Set a key of each node.toml")

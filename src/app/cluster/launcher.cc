@@ -78,9 +78,11 @@ Manifest read_own_manifest(const fs::path& directory) {
 }
 
 std::string format_spec(const ClusterSpec& spec) {
-  return fmt::format("cabinet_sizes={} subnet={} node_options=[{}] controller_options=[{}]",
-                     fmt::join(spec.cabinet_sizes, ","), spec.subnet,
-                     fmt::join(spec.node_options, " "), fmt::join(spec.controller_options, " "));
+  return fmt::format(
+      "cabinet_sizes={} zones=[{}] regions=[{}] subnet={} node_options=[{}] "
+      "controller_options=[{}]",
+      fmt::join(spec.cabinet_sizes, ","), fmt::join(spec.zones, ","), fmt::join(spec.regions, ","),
+      spec.subnet, fmt::join(spec.node_options, " "), fmt::join(spec.controller_options, " "));
 }
 
 Manifest load_cluster(const fs::path& directory,

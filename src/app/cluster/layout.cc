@@ -31,9 +31,9 @@ constexpr int kHttpThreadCount = 2;
 
 // cluster.json repeats these, so an option must not change them.
 constexpr auto kAssignedKeys = std::to_array<std::string_view>(
-    {"id", "cabinet", "slot", "host", "advertise_host", "data_directory", "peer_port", "http_port",
-     "https_port", "ingest_port", "ingest_tls_port", "rtmp_port", "rtmps_port", "srt_port",
-     "admin_port", "etcd_crl_file"});
+    {"id", "cabinet", "zone", "region", "slot", "host", "advertise_host", "data_directory",
+     "peer_port", "http_port", "https_port", "ingest_port", "ingest_tls_port", "rtmp_port",
+     "rtmps_port", "srt_port", "admin_port", "etcd_crl_file"});
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);
@@ -131,6 +131,11 @@ Process create_process(const fs::path& directory, const ClusterSpec& spec, std::
           .data_directory = directory / id / "data"};
 }
 
+// Returns "z2" for the prefix 'z' and a cabinet whose number is 2, or "" if it has none.
+std::string format_group_name(char prefix, const std::vector<int>& numbers, int cabinet) {
+  return cabinet > std::ssize(numbers) ? "" : fmt::format("{}{}", prefix, numbers[cabinet - 1]);
+}
+
 void write_config_file(const Process& process, const toml::table& table) {
   std::ostringstream text;
   text << table << '\n';
@@ -141,6 +146,8 @@ void write_process_config(const Process& process, toml::table table,
                           const std::vector<std::string>& options) {
   table.insert("id", process.id);
   table.insert("cabinet", process.cabinet);
+  if (!process.zone.empty()) table.insert("zone", process.zone);
+  if (!process.region.empty()) table.insert("region", process.region);
   table.insert("host", process.host);
   table.insert("data_directory", process.data_directory.string());
   table.insert("credentials_directory", process.get_credentials_directory().string());
@@ -260,6 +267,8 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
   for (int cabinet = 1; cabinet <= cabinet_count; ++cabinet) {
     for (int number = 1; number <= spec.cabinet_sizes[cabinet - 1]; ++number) {
       add_process(kNodeRole, cabinet, fmt::format("n{}", number), number);
+      manifest.processes.back().zone = format_group_name('z', spec.zones, cabinet);
+      manifest.processes.back().region = format_group_name('r', spec.regions, cabinet);
     }
   }
   const std::string executable = get_executable_path();

@@ -25,6 +25,8 @@ Json encode_process(const Process& process) {
                 {"argv", process.argv},
                 {"data_directory", process.data_directory.string()}};
   if (process.role == kNodeRole) {
+    entry["zone"] = process.zone.empty() ? process.cabinet : process.zone;
+    entry["region"] = process.region;
     entry["http_port"] = process.http_port;
     entry["https_port"] = process.https_port;
     entry["ingest_port"] = process.ingest_port;
@@ -47,6 +49,9 @@ Process decode_process(const Json& entry) {
                   .argv = entry.at("argv").get<std::vector<std::string>>(),
                   .data_directory = entry.at("data_directory").get<std::string>()};
   if (process.role == kNodeRole) {
+    process.zone = entry.value("zone", process.cabinet);
+    if (process.zone == process.cabinet) process.zone.clear();
+    process.region = entry.value("region", "");
     process.http_port = entry.at("http_port");
     process.https_port = entry.at("https_port");
     process.ingest_port = entry.at("ingest_port");
@@ -93,6 +98,8 @@ Manifest read_manifest(const std::filesystem::path& directory) {
     Manifest manifest;
     document.at("cabinet_sizes").get_to(manifest.spec.cabinet_sizes);
     document.at("subnet").get_to(manifest.spec.subnet);
+    manifest.spec.zones = document.value("zones", std::vector<int>());
+    manifest.spec.regions = document.value("regions", std::vector<int>());
     document.at("node_options").get_to(manifest.spec.node_options);
     document.at("controller_options").get_to(manifest.spec.controller_options);
     for (const Json& entry : document.at("processes")) {
@@ -111,6 +118,8 @@ void write_manifest(const std::filesystem::path& directory, const Manifest& mani
        get_https_authority_paths(std::filesystem::canonical(directory)).certificate_file},
       {"cabinet_sizes", manifest.spec.cabinet_sizes},
       {"subnet", manifest.spec.subnet},
+      {"zones", manifest.spec.zones},
+      {"regions", manifest.spec.regions},
       {"node_options", manifest.spec.node_options},
       {"controller_options", manifest.spec.controller_options}};
   for (const Process& process : manifest.processes) {

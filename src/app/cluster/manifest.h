@@ -40,6 +40,8 @@ struct Process {
   std::uint16_t admin_port = kAdminPort;
   security::MutualTlsPointer admin_credentials;  // Of the caller. Not part of cluster.json.
   std::string public_host;                       // Empty if it is `host`.
+  std::string zone;                              // Of a node. Empty for the default, like region.
+  std::string region;
 
   [[nodiscard]] const std::string& get_public_host() const {
     return public_host.empty() ? host : public_host;
@@ -58,6 +60,9 @@ struct Process {
 struct ClusterSpec {
   std::vector<int> cabinet_sizes = std::vector<int>(6, 2);  // Node count of each cabinet.
   std::string subnet = "127.77";
+  // The number of each cabinet's zone, and of its region. Later cabinets have the default.
+  std::vector<int> zones;
+  std::vector<int> regions;
   std::vector<std::string> node_options;  // "key=value", added to each node.toml.
   std::vector<std::string> controller_options;
   bool operator==(const ClusterSpec&) const = default;

@@ -25,7 +25,13 @@ std::uint64_t read_mebibytes(TomlTable& table, std::string_view key, std::uint64
          << 20;
 }
 
+std::string read_optional_name(TomlTable& table, std::string_view key) {
+  return table.get_string(key, "").empty() ? std::string() : table.get_name(key);
+}
+
 void read_node_info(TomlTable& table, pb::NodeInfo& self) {
+  self.set_zone(read_optional_name(table, "zone"));
+  self.set_region(read_optional_name(table, "region"));
   self.set_slot(static_cast<std::uint32_t>(table.get_integer("slot", 0, 0, 65535)));
   self.set_http_port(table.get_port("http_port", 8080));
   self.set_https_port(table.get_port("https_port", 8443));

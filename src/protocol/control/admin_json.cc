@@ -8,6 +8,7 @@
 #include "core/channel.h"
 #include "core/error_json.h"
 #include "core/session_end.h"
+#include "core/topology.h"
 
 namespace vmesh::control {
 namespace {
@@ -57,7 +58,9 @@ Json convert_process(const pb::NodeInfo& info, bool is_up) {
 Json convert_node(const pb::NodeInfo& info, const FleetMonitor& monitor) {
   const pb::NodeSummary& summary = monitor.get_node_state(info.id()).summary;
   Json node = convert_process(info, monitor.is_up(info.id()));
-  node.update({{"slot", info.slot()},
+  node.update({{"zone", get_zone(info)},
+               {"region", info.region()},
+               {"slot", info.slot()},
                {"http_port", info.http_port()},
                {"https_port", info.https_port()},
                {"ingest_port", info.ingest_port()},

@@ -67,6 +67,10 @@ std::optional<Error> find_entry_error(const pb::NodeInfo& node) {
     return Error("bad_node", "id={:?} has the unknown lifecycle={}", node.id(),
                  static_cast<int>(node.lifecycle()));
   }
+  for (const std::string& name : {node.zone(), node.region()}) {
+    if (name.empty() || is_valid_name(name)) continue;
+    return Error("bad_node", "id={:?} has the invalid zone or region {:?}", node.id(), name);
+  }
   if (is_valid_name(node.id()) && is_valid_name(node.cabinet()) &&
       (node.public_host().empty() || is_valid_host(node.public_host())) && node.cores() >= 0 &&
       node.cores() <= kMaxCores) {
