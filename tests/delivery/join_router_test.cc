@@ -261,16 +261,14 @@ TEST_F(JoinRouterTest, AvoidsBackupInCabinetWhoseHeartbeatsHaveJustStopped) {
     }
     return count;
   };
-  network.get_node(kEdge).service.handle_heartbeat("c1-n0", {});
+  network.get_node(kEdge).service.handle_heartbeat("c1-n0", network.get_time(), false);
   network.run_for(300ms);
   EXPECT_EQ(count_backups_in_c1(), 0);
   network.run_for(3s);
   EXPECT_GT(count_backups_in_c1(), 0);
 
-  pb::Heartbeat release;
-  release.add_leases()->mutable_release();
-  network.get_node(kEdge).service.handle_heartbeat("c1-n0", {});
-  network.get_node(kEdge).service.handle_heartbeat("c1-n0", release);
+  network.get_node(kEdge).service.handle_heartbeat("c1-n0", network.get_time(), false);
+  network.get_node(kEdge).service.handle_heartbeat("c1-n0", network.get_time(), true);
   network.run_for(300ms);
   EXPECT_GT(count_backups_in_c1(), 0);
 }

@@ -71,7 +71,7 @@ class MergeTest : public testing::Test, public ScriptedCluster {
 
   // Replicas a and c commit `frame_count` frames that b lacks, and then a is rolled back.
   // Returns the process of c.
-  std::unique_ptr<node::NodeCore> roll_back_frames(int frame_count) {
+  std::unique_ptr<test::JoinedCores> roll_back_frames(int frame_count) {
     const ScriptedNode& node = nodes["a"];
     const auto [wal_entries, segments] = std::pair(node.wal_entries, node.segments);
     isolated_nodes = {"b"};
@@ -80,7 +80,7 @@ class MergeTest : public testing::Test, public ScriptedCluster {
     nodes["a"].segments = segments;
     nodes["x"].core.reset();
     nodes["y"].core.reset();
-    std::unique_ptr<node::NodeCore> core = std::move(nodes["c"].core);
+    std::unique_ptr<test::JoinedCores> core = std::move(nodes["c"].core);
     isolated_nodes.clear();
     fail_replicas();
     start_node("x");
@@ -346,7 +346,7 @@ TEST_F(MergeTest, EndsSessionThroughAFinalizerThatPrecedesIt) {
 TEST_F(MergeTest, PrimaryReadsNoFrameOfAnExcludedReplicaThatHasNotLearnedOfTheMerge) {
   send_frames(25);
   nodes["x"].core.reset();  // No replica trims the next frames.
-  std::unique_ptr<node::NodeCore> paused_core = roll_back_frames(10);
+  std::unique_ptr<test::JoinedCores> paused_core = roll_back_frames(10);
   drop_filter = [](const NodeId&, const SendMessage& send) {
     return send.message.has_config() ||
            (send.message.log_number() == kFrameLog && send.message.log().has_lease_request());
@@ -361,7 +361,7 @@ TEST_F(MergeTest, PrimaryReadsNoFrameOfAnExcludedReplicaThatHasNotLearnedOfTheMe
 
 TEST_F(MergeTest, CommitIndexOfAnExcludedReplicaIsNoLagOfThePrimary) {
   send_frames(25);
-  std::unique_ptr<node::NodeCore> paused_core = roll_back_frames(10);
+  std::unique_ptr<test::JoinedCores> paused_core = roll_back_frames(10);
   int rewind_count = 0;
   drop_filter = [&](const NodeId&, const SendMessage& send) {
     rewind_count += send.message.log().read_request().rewind() ? 1 : 0;
@@ -388,7 +388,7 @@ TEST_F(MergeTest, ViewerOfSegmentsThatARollbackLostGetsNo404AndNoShorterPlaylist
 TEST_F(MergeTest, NodeThatHasNotLearnedOfItGivesNo404AndNoShorterPlaylist) {
   send_frames(25);
   roll_back_frames(40);
-  std::unique_ptr<node::NodeCore> paused_core = std::move(nodes["z"].core);
+  std::unique_ptr<test::JoinedCores> paused_core = std::move(nodes["z"].core);
   merge_tails();
   nodes["z"].core = std::move(paused_core);
   drop_filter = [](const NodeId&, const SendMessage& send) { return send.message.has_config(); };

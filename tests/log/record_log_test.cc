@@ -94,12 +94,11 @@ TEST(ReadBarrierTest, WaitsUntilAcceptedSegmentEndIsCommitted) {
   record.mutable_chunk()->set_ends_segment(true);
   record.mutable_state()->mutable_checkpoint()->set_next_sequence(1);
   log.append(record);
-  std::optional<Sequence> next_sequence;
-  store.confirm_live_edge([&](const pb::LiveEdge& edge) { next_sequence = edge.next_sequence(); });
-  EXPECT_EQ(next_sequence, std::nullopt);
+  EXPECT_EQ(store.find_pending_changes(), (PendingChanges{1, 1}));
   log.advance_commit({1, 1});
   store.apply_committed({});
-  EXPECT_EQ(next_sequence, 1);
+  EXPECT_EQ(store.find_pending_changes(), PendingChanges{});
+  EXPECT_EQ(store.get_live_edge().next_sequence(), 1);
 }
 
 TEST(RenditionStoreTest, OffersOnlyCommittedChunksOfSegmentInProgress) {

@@ -48,7 +48,9 @@ class ControllerHost : public Process {
  private:
   void handle_start() override;
   void handle_stop() override;
-  void handle_peer_message(PeerMessage message) override { handle_input(std::move(message)); }
+  void handle_peer_message(PeerMessage message, Thread /*thread*/) override {
+    handle_input(std::move(message));
+  }
   void handle_input(control::ControllerInput input);
   void schedule_tick();
   // Answers with the store's result, or with `timeout_result` if a message is lost.

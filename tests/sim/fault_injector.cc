@@ -121,6 +121,13 @@ void FaultInjector::pause(const Target& target, Duration duration) {
   for (Process* process : target.processes) process->pause();
 }
 
+void FaultInjector::pause_thread(NodeHost& node, Thread thread, Duration duration) {
+  add_fault(fmt::format("pause of the {} core of {}", thread == Thread::kMain ? "log" : "delivery",
+                        node.get_id()),
+            duration, [&node, thread] { node.resume(thread); });
+  node.pause(thread);
+}
+
 void FaultInjector::isolate(const Target& target, Duration duration) {
   add_partition("isolation of " + target.name, {.inside = get_addresses(target)}, duration);
 }
@@ -331,6 +338,11 @@ void FaultInjector::inject_any_fault() {
   const Target target = draw_target();
   const Duration duration = draw_fault_duration();
   const std::size_t percentile = random_.draw_index(100);
+  if (Random& random = environment_.get_random(); random.draw_bool(0.25)) {
+    pause_thread(*random.draw_element(cluster_.get_nodes()),
+                 random.draw_element({Thread::kMain, Thread::kDelivery}),
+                 random.draw_duration(0s, duration));
+  }
   if (percentile < 38) return inject_local_fault(target, duration);
   if (percentile < 48) return shift_quorum(duration);
   if (percentile < 54) return drop_message_kind(duration);

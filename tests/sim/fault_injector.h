@@ -65,6 +65,7 @@ class FaultInjector {
   void raise_counter(const std::string& description, int& counter, Duration duration);
   void stop_processes(const std::string& description, const Target& target, Duration duration);
   void pause(const Target& target, Duration duration);
+  void pause_thread(NodeHost& node, Thread thread, Duration duration);
   void inject_node_fault(NodeHost& node, Duration duration);
   void inject_network_fault(const Target& target, Duration duration);
   void drop_message_kind(Duration duration);

@@ -10,6 +10,9 @@ constexpr Duration kResourceSampleInterval = 1s;
 constexpr Duration kIngestRetransmissionTimeout = 5s;
 constexpr Duration kHungEncoderPollInterval = 100ms;
 constexpr Duration kMaxSlowFrameCost = 1200ms;
+constexpr Duration kMaxWakeupDelay = 200us;
+constexpr Duration kMaxLateWakeupDelay = 20ms;
+constexpr double kLateWakeupProbability = 0.02;
 constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
 
 }  // namespace
@@ -29,9 +32,10 @@ void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callb
   request.request_id = ++last_id_;
   Task receive = [this, request = std::move(request), callback = std::move(callback)] {
     viewer_requests_[request.request_id] = callback;
-    handle_input(request);
+    handle_delivery_input(request);
   };
-  get_context().network.send_packet(kClientAddress, get_address(), bind_to_run(std::move(receive)));
+  get_context().network.send_packet(kClientAddress, get_address(),
+                                    bind_to_run(std::move(receive), Thread::kDelivery));
 }
 
 std::shared_ptr<IngestConnection> NodeHost::open_ingest() {
@@ -71,25 +75,50 @@ void NodeHost::handle_start() {
   core_.emplace(settings_, disk_.recover_state(), get_environment().get_random().draw_bits(),
                 get_local_time());
   core_->set_link_source([this](const NodeId& peer) { return get_link(peer); });
-  schedule_tick();
-  get_environment().schedule(0s, bind_to_run([this] { sample_resources(); }));
+  delivery_core_.emplace(settings_, get_environment().get_random().draw_bits(), get_local_time());
+  delivery_core_->set_link_source(
+      [this](const NodeId& peer) { return get_link(peer, Thread::kDelivery); });
+  execute_log_effects({});
+  for (const Thread thread : {Thread::kMain, Thread::kDelivery}) {
+    get_environment().schedule(0s,
+                               bind_to_run([this, thread] { sample_resources(thread); }, thread));
+  }
 }
 
 void NodeHost::handle_stop() {
   disk_.cut_power();
   core_.reset();
-  tick_time_.reset();
+  delivery_core_.reset();
+  updates_.clear();
+  requests_.clear();
+  tick_times_.clear();
   encoders_.clear();
   for (const auto& [id, connection] : connections_) connection->to_node->is_paused = false;
   connections_.clear();
   viewer_requests_.clear();
 }
 
+void NodeHost::handle_peer_message(PeerMessage message, Thread thread) {
+  if (thread == Thread::kDelivery) return handle_delivery_input(std::move(message));
+  handle_input(std::move(message));
+}
+
 void NodeHost::handle_input(Input input) {
   count_operation();
+  handle_requests();
+  execute_log_effects(core_->handle(std::move(input), get_local_time()));
+}
+
+void NodeHost::handle_requests() {
+  if (requests_.empty()) return;
+  execute_log_effects(core_->handle(std::exchange(requests_, {}), get_local_time()));
+}
+
+void NodeHost::execute_log_effects(std::vector<Effect> effects) {
   const auto execute_effect =
       Overloaded{[](UpdatePeer&) {},
                  [](AdminResponse&) {},
+                 [](ViewerResponse&) {},
                  [](PassphraseResponse&) {},
                  [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
                  [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
@@ -101,32 +130,79 @@ void NodeHost::handle_input(Input input) {
                  [&](SaveDirectory& effect) { disk_.submit_file_operation(std::move(effect)); },
                  [&](StopEncoder& effect) { encoders_.erase(effect.encoder_id); },
                  [&](auto& effect) { this->execute(effect); }};
-  for (Effect& effect : core_->handle(std::move(input), get_local_time())) {
+  for (Effect& effect : effects) {
     get_environment().add_to_fingerprint(effect.index());
     observer_.observe_effect(*this, effect);
     std::visit(execute_effect, effect);
   }
-  schedule_tick();
+  post_batch(core_->take_updates(), updates_, Thread::kDelivery, [this] { handle_updates(); });
+  schedule_tick(Thread::kMain, core_->get_next_tick_time());
 }
 
-void NodeHost::schedule_tick() {
+void NodeHost::handle_delivery_input(Input input) {
+  count_operation();
+  handle_updates();
+  execute_delivery_effects(delivery_core_->handle(std::move(input), get_local_time()));
+}
+
+void NodeHost::handle_updates() {
+  if (updates_.empty()) return;
+  execute_delivery_effects(delivery_core_->handle(std::exchange(updates_, {}), get_local_time()));
+}
+
+void NodeHost::execute_delivery_effects(std::vector<Effect> effects) {
+  const auto execute_effect = Overloaded{
+      [](UpdatePeer&) {}, [&](SendMessage& send) { execute(send, Thread::kDelivery); },
+      [&](ViewerResponse& response) { execute(response); }, [&](Event& event) { execute(event); },
+      [&](auto&) {
+        throw Error("interface", "node={}: the delivery core has an effect of the log core",
+                    get_id());
+      }};
+  for (Effect& effect : effects) {
+    get_environment().add_to_fingerprint(effect.index());
+    observer_.observe_effect(*this, effect);
+    std::visit(execute_effect, effect);
+  }
+  post_batch(delivery_core_->take_requests(), requests_, Thread::kMain,
+             [this] { handle_requests(); });
+  schedule_tick(Thread::kDelivery, delivery_core_->get_next_tick_time());
+}
+
+template <typename Message>
+void NodeHost::post_batch(node::CoreBatch<Message> batch, std::vector<Message>& mailbox,
+                          Thread thread, Task on_wakeup) {
+  std::ranges::move(batch.messages, std::back_inserter(mailbox));
+  if (!batch.is_urgent) return;
+  Random& random = get_environment().get_random();
+  const Duration max_delay =
+      random.draw_bool(kLateWakeupProbability) ? kMaxLateWakeupDelay : kMaxWakeupDelay;
+  get_environment().schedule(random.draw_duration(0s, max_delay),
+                             bind_to_run(std::move(on_wakeup), thread));
+}
+
+void NodeHost::schedule_tick(Thread thread, MonotonicTime time) {
   const MonotonicTime now = get_local_time();
-  const MonotonicTime tick_time = std::max(core_->get_next_tick_time(), now);
-  if (tick_time_ && *tick_time_ <= tick_time) return;
-  tick_time_ = tick_time;
-  get_environment().schedule(to_real_duration(tick_time - now), bind_to_run([this, tick_time] {
-                               if (tick_time_ != tick_time) return;
-                               tick_time_.reset();
-                               handle_input(Tick{});
-                             }));
+  time = std::max(time, now);
+  const auto [scheduled, is_new] = tick_times_.try_emplace(thread, time);
+  if (!is_new && scheduled->second <= time) return;
+  scheduled->second = time;
+  Task tick = [this, thread, time] {
+    const auto entry = tick_times_.find(thread);
+    if (entry == tick_times_.end() || entry->second != time) return;
+    tick_times_.erase(entry);
+    thread == Thread::kMain ? handle_input(Tick{}) : handle_delivery_input(Tick{});
+  };
+  get_environment().schedule(to_real_duration(time - now), bind_to_run(std::move(tick), thread));
 }
 
-void NodeHost::sample_resources() {
-  handle_input(ResourceSample{
+void NodeHost::sample_resources(Thread thread) {
+  const ResourceSample sample{
       .disk_free_bytes = disk_.get_free_bytes(),
       .viewer_bytes_total = viewer_byte_count_,
-      .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms});
-  get_environment().schedule(kResourceSampleInterval, bind_to_run([this] { sample_resources(); }));
+      .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms};
+  thread == Thread::kMain ? handle_input(sample) : handle_delivery_input(sample);
+  get_environment().schedule(kResourceSampleInterval,
+                             bind_to_run([this, thread] { sample_resources(thread); }, thread));
 }
 
 void NodeHost::execute(const StartEncoder& effect) {

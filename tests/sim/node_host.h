@@ -6,7 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "node/node_core.h"
+#include "node/delivery_core.h"
+#include "node/log_core.h"
 #include "sim/disk.h"
 #include "sim/process.h"
 
@@ -40,7 +41,8 @@ struct IngestConnection {
   bool was_accepted = false;
 };
 
-// Runs the production NodeCore, and executes its effects in simulation.
+// Runs the production LogCore and DeliveryCore as two threads, and executes their effects in
+// simulation. Each learns of the other's batches after a random delay, or at its next input.
 class NodeHost : public Process {
  public:
   using ResponseCallback = std::function<void(const ViewerResponse&)>;
@@ -80,10 +82,19 @@ class NodeHost : public Process {
 
   void handle_start() override;
   void handle_stop() override;
-  void handle_peer_message(PeerMessage message) override { handle_input(std::move(message)); }
+  void handle_peer_message(PeerMessage message, Thread thread) override;
   void handle_input(Input input);
-  void schedule_tick();
-  void sample_resources();
+  void handle_requests();
+  void execute_log_effects(std::vector<Effect> effects);
+  void handle_delivery_input(Input input);
+  void handle_updates();
+  void execute_delivery_effects(std::vector<Effect> effects);
+  // Appends to `mailbox`. If the batch is urgent, `thread` soon runs `on_wakeup`.
+  template <typename Message>
+  void post_batch(node::CoreBatch<Message> batch, std::vector<Message>& mailbox, Thread thread,
+                  Task on_wakeup);
+  void schedule_tick(Thread thread, MonotonicTime time);
+  void sample_resources(Thread thread);
   void schedule_encoder_job(EncoderId encoder_id);
   void finish_encoder_job(EncoderId encoder_id, Duration run_time);
 
@@ -99,8 +110,11 @@ class NodeHost : public Process {
   NodeObserver& observer_;
   Disk disk_;
   EncoderFaults encoder_faults_;
-  std::optional<node::NodeCore> core_;
-  std::optional<MonotonicTime> tick_time_;  // Local time of the scheduled tick.
+  std::optional<node::LogCore> core_;
+  std::optional<node::DeliveryCore> delivery_core_;
+  std::vector<node::LogUpdate> updates_;
+  std::vector<node::DeliveryRequest> requests_;
+  std::map<Thread, MonotonicTime> tick_times_;  // Local times of the scheduled ticks.
   std::map<EncoderId, RunningEncoder> encoders_;
   std::map<ConnectionId, std::shared_ptr<IngestConnection>> connections_;
   std::map<RequestId, ResponseCallback> viewer_requests_;

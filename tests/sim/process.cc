@@ -20,24 +20,36 @@ void Process::start() {
   Random& random = get_environment().get_random();
   real_origin_ = get_environment().get_time();
   local_origin_ = MonotonicTime(random.draw_duration(0s, random.draw_bool(0.5) ? 30s : 1000h));
-  links_.emplace(random);
+  for (ThreadState& state : threads_) state.links.emplace(random);
   handle_start();
 }
 
 void Process::stop() {
   if (stop_count_++ > 0) return;
   ++run_number_;
-  deferred_tasks_.clear();
-  links_.reset();
-  flush_time_ = MonotonicTime::max();
-  receive_times_.clear();
+  for (ThreadState& state : threads_) {
+    state.deferred_tasks.clear();
+    state.links.reset();
+    state.flush_time = MonotonicTime::max();
+    state.receive_times.clear();
+  }
   handle_stop();
 }
 
+void Process::pause() {
+  for (ThreadState& state : threads_) ++state.pause_count;
+}
+
 void Process::resume() {
-  if (--pause_count_ > 0) return;
-  for (const Task& task : std::exchange(deferred_tasks_, {})) task();
-  flush_links();
+  resume(Thread::kMain);
+  resume(Thread::kDelivery);
+}
+
+void Process::resume(Thread thread) {
+  ThreadState& state = get_state(thread);
+  if (--state.pause_count > 0) return;
+  for (const Task& task : std::exchange(state.deferred_tasks, {})) task();
+  flush_links(thread);
 }
 
 void Process::set_clock_rate(double clock_rate) {
@@ -76,30 +88,33 @@ Duration Process::to_real_duration(Duration local_duration) const {
   return std::chrono::ceil<Duration>(local_duration / clock_rate_) + 1us;
 }
 
-Task Process::bind_to_run(Task task) {
-  return [this, run_number = run_number_, task = std::move(task)]() mutable {
-    if (run_number == run_number_) deliver(std::move(task));
+Task Process::bind_to_run(Task task, Thread thread) {
+  return [this, thread, run_number = run_number_, task = std::move(task)]() mutable {
+    if (run_number == run_number_) deliver(std::move(task), thread);
   };
 }
 
-void Process::deliver(Task task) {
+void Process::deliver(Task task, Thread thread) {
+  ThreadState& state = get_state(thread);
   if (!is_running()) return;
-  if (pause_count_ > 0) return deferred_tasks_.push_back(std::move(task));
+  if (state.pause_count > 0) return state.deferred_tasks.push_back(std::move(task));
   task();
-  flush_links();
+  flush_links(thread);
 }
 
-LinkEstimate Process::get_link(const NodeId& peer) const {
+LinkEstimate Process::get_link(const NodeId& peer, Thread thread) const {
+  const ThreadState& state = threads_.at(static_cast<std::size_t>(thread));
   const auto process = context_.processes.find(peer);
-  if (!links_ || process == context_.processes.end()) return {};
+  if (!state.links || process == context_.processes.end()) return {};
   if (context_.network.carries_links()) {
-    return links_->get_estimate(process->second->address_, get_local_time());
+    return state.links->get_estimate(process->second->address_, get_local_time());
   }
-  const auto time = receive_times_.find(peer);
-  return {.last_ack_time = time == receive_times_.end() ? kDistantPast : time->second};
+  const auto time = state.receive_times.find(peer);
+  return {.last_ack_time = time == state.receive_times.end() ? kDistantPast : time->second};
 }
 
-void Process::execute(SendMessage& effect) {
+void Process::execute(SendMessage& effect, Thread thread) {
+  ThreadState& state = get_state(thread);
   count_operation();
   inline_payload(effect);
   Environment& environment = get_environment();
@@ -121,83 +136,91 @@ void Process::execute(SendMessage& effect) {
   Network& network = context_.network;
   if (!network.carries_links()) {
     return network.send_packet(address_, peer->address_,
-                               create_delivery(*peer, std::move(effect.message)));
+                               create_delivery(*peer, std::move(effect.message), thread));
   }
-  if (!links_ ||
-      (network.has_noise() &&
-       !network.apply_noise(address_, peer->address_, create_delivery(*peer, effect.message)))) {
+  if (!state.links || (network.has_noise() &&
+                       !network.apply_noise(address_, peer->address_,
+                                            create_delivery(*peer, effect.message, thread)))) {
     return;
   }
   peers_[peer->address_] = peer;
-  links_->use_link(peer->address_)
+  state.links->use_link(peer->address_)
       .queue_message(link::encode_message(std::move(effect)), get_local_time());
 }
 
-Task Process::create_delivery(Process& peer, pb::Message message) {
-  Task receive = [this, &peer, message = std::move(message)]() mutable {
-    peer.receive_times_[get_id()] = peer.get_local_time();
-    peer.handle_peer_message({get_id(), std::move(message)});
+Task Process::create_delivery(Process& peer, pb::Message message, Thread thread) {
+  Task receive = [this, &peer, thread, message = std::move(message)]() mutable {
+    peer.get_state(thread).receive_times[get_id()] = peer.get_local_time();
+    peer.handle_peer_message({get_id(), std::move(message)}, thread);
   };
-  return [&peer, receive = std::move(receive)]() mutable { peer.deliver(std::move(receive)); };
+  return [&peer, thread, receive = std::move(receive)]() mutable {
+    peer.deliver(std::move(receive), thread);
+  };
 }
 
-void Process::receive_packet(Process& source, const std::string& packet) {
-  if (pause_count_ > 0) {
-    return deliver([this, &source, packet, arrival_time = get_local_time()] {
-      handle_packet(source, packet, arrival_time);
-    });
+void Process::receive_packet(Process& source, const std::string& packet, Thread thread) {
+  if (get_state(thread).pause_count > 0) {
+    return deliver(
+        [this, thread, &source, packet, arrival_time = get_local_time()] {
+          handle_packet(source, packet, arrival_time, thread);
+        },
+        thread);
   }
-  handle_packet(source, packet, get_local_time());
-  flush_links();
+  handle_packet(source, packet, get_local_time(), thread);
+  flush_links(thread);
 }
 
-void Process::handle_packet(Process& source, const std::string& packet,
-                            MonotonicTime arrival_time) {
-  if (!links_) return;
+void Process::handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time,
+                            Thread thread) {
+  ThreadState& state = get_state(thread);
+  if (!state.links) return;
   std::vector<link::IncomingMessage> messages;
   peers_[source.address_] = &source;
-  links_->use_link(source.address_).handle_packet(packet, arrival_time, messages);
+  state.links->use_link(source.address_).handle_packet(packet, arrival_time, messages);
   for (auto& [lane, message_class, bytes] : messages) {
-    if (!links_) return;
+    if (!state.links) return;
     link::Inbox<NodeId>::Message message{source.get_id(), std::move(bytes), arrival_time};
     if (lane == Lane::kDatagram) {
-      handle_message(message);
+      handle_message(message, thread);
     } else {
-      links_->get_inbox().push_message(message_class, std::move(message));
+      state.links->get_inbox().push_message(message_class, std::move(message));
     }
   }
 }
 
-void Process::handle_message(const link::Inbox<NodeId>::Message& message) {
+void Process::handle_message(const link::Inbox<NodeId>::Message& message, Thread thread) {
+  ThreadState& state = get_state(thread);
   const MonotonicTime now = get_local_time();
-  links_->get_processing_delay().record_wait(
-      std::max(now - message.arrival_time, links_->get_inbox().get_wait(now)), now);
-  handle_peer_message({message.source, link::decode_message(message.bytes)});
+  state.links->get_processing_delay().record_wait(
+      std::max(now - message.arrival_time, state.links->get_inbox().get_wait(now)), now);
+  handle_peer_message({message.source, link::decode_message(message.bytes)}, thread);
 }
 
-void Process::flush_links() {
-  while (links_ && pause_count_ == 0) {
-    const auto message = links_->get_inbox().pop_message(get_local_time());
+void Process::flush_links(Thread thread) {
+  ThreadState& state = get_state(thread);
+  while (state.links && state.pause_count == 0) {
+    const auto message = state.links->get_inbox().pop_message(get_local_time());
     if (!message) break;
-    handle_message(*message);
+    handle_message(*message, thread);
   }
-  if (!links_) return;
+  if (!state.links) return;
   const MonotonicTime now = get_local_time();
   const MonotonicTime time =
-      links_->flush_links(now, [this](Address address, const std::string& packet) {
+      state.links->flush_links(now, [this, thread](Address address, const std::string& packet) {
         Process& peer = *peers_.at(address);
         // Another run of the peer would lack the keys.
-        context_.network.send_link_packet(address_, address, packet.size(),
-                                          [this, &peer, packet, run_number = peer.run_number_] {
-                                            if (run_number == peer.run_number_)
-                                              peer.receive_packet(*this, packet);
-                                          });
+        context_.network.send_link_packet(
+            address_, address, packet.size(),
+            [this, &peer, thread, packet, run_number = peer.run_number_] {
+              if (run_number == peer.run_number_) peer.receive_packet(*this, packet, thread);
+            });
       });
-  if (time >= flush_time_) return;
-  flush_time_ = time;
-  get_environment().schedule(to_real_duration(time - now), bind_to_run([this, time] {
-                               if (flush_time_ == time) flush_time_ = MonotonicTime::max();
-                             }));
+  if (time >= state.flush_time) return;
+  state.flush_time = time;
+  Task expire = [&state, time] {
+    if (state.flush_time == time) state.flush_time = MonotonicTime::max();
+  };
+  get_environment().schedule(to_real_duration(time - now), bind_to_run(std::move(expire), thread));
 }
 
 void Process::execute(const Event& event) {

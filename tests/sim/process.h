@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -37,6 +38,9 @@ struct ProcessContext {
   return message.has_log() ? static_cast<int>(message.log().body_case()) : -message.body_case();
 }
 
+// A thread of a process, with its own port and links. A controller has only the first.
+enum class Thread : std::uint8_t { kMain, kDelivery };
+
 // A node or a controller: its lifecycle, its clock and its peer messages.
 class Process {
  public:
@@ -54,8 +58,10 @@ class Process {
   void start();
   void stop();
   // Calls nest. Inputs wait while the process is paused, and its clock continues.
-  void pause() { ++pause_count_; }
+  void pause();
   void resume();
+  void pause(Thread thread) { ++get_state(thread).pause_count; }
+  void resume(Thread thread);
   void set_clock_rate(double clock_rate);
   // One operation is an input or a sent message. The count includes earlier runs.
   [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
@@ -69,41 +75,50 @@ class Process {
   [[nodiscard]] MonotonicTime get_local_time() const;
   [[nodiscard]] Duration to_real_duration(Duration local_duration) const;
 
-  // Returns a task that runs `task` once the process is not paused, unless it has stopped since.
-  [[nodiscard]] Task bind_to_run(Task task);
-  // Runs `task` once the process is not paused. Drops it if the process is stopped.
-  void deliver(Task task);
+  // Returns a task that runs `task` once `thread` is not paused, unless the process has stopped.
+  [[nodiscard]] Task bind_to_run(Task task, Thread thread = Thread::kMain);
+  // Runs `task` once `thread` is not paused. Drops it if the process is stopped.
+  void deliver(Task task, Thread thread = Thread::kMain);
 
-  [[nodiscard]] LinkEstimate get_link(const NodeId& peer) const;
+  [[nodiscard]] LinkEstimate get_link(const NodeId& peer, Thread thread = Thread::kMain) const;
 
   void count_operation();
-  void execute(SendMessage& effect);
+  // The message goes to the same thread of its destination.
+  void execute(SendMessage& effect, Thread thread = Thread::kMain);
   void execute(const Event& event);
 
  private:
+  struct ThreadState {
+    int pause_count = 0;
+    std::vector<Task> deferred_tasks;
+    std::optional<PeerLinks> links;                   // Empty while stopped.
+    MonotonicTime flush_time = MonotonicTime::max();  // Of the scheduled flush_links.
+    // Replaces the links' estimates on a network that carries none.
+    std::map<NodeId, MonotonicTime> receive_times;
+  };
+
   virtual void handle_start() = 0;
   virtual void handle_stop() = 0;
-  virtual void handle_peer_message(PeerMessage message) = 0;
+  virtual void handle_peer_message(PeerMessage message, Thread thread) = 0;
 
-  [[nodiscard]] Task create_delivery(Process& peer, pb::Message message);
-  void receive_packet(Process& source, const std::string& packet);
-  void handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time);
-  void handle_message(const link::Inbox<NodeId>::Message& message);
-  void flush_links();
+  [[nodiscard]] ThreadState& get_state(Thread thread) {
+    return threads_.at(static_cast<std::size_t>(thread));
+  }
+  [[nodiscard]] Task create_delivery(Process& peer, pb::Message message, Thread thread);
+  void receive_packet(Process& source, const std::string& packet, Thread thread);
+  void handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time,
+                     Thread thread);
+  void handle_message(const link::Inbox<NodeId>::Message& message, Thread thread);
+  void flush_links(Thread thread);
   void wait_for_cpu_quota();
 
   ProcessContext& context_;
   pb::NodeInfo info_;
   Address address_;
   int stop_count_ = 1;
-  int pause_count_ = 0;
   std::uint64_t run_number_ = 0;
-  std::vector<Task> deferred_tasks_;
-  std::optional<PeerLinks> links_;  // Empty while stopped.
+  std::array<ThreadState, 2> threads_;
   std::map<Address, Process*> peers_;
-  MonotonicTime flush_time_ = MonotonicTime::max();  // Of the scheduled flush_links.
-  // Replaces the links' estimates on a network that carries none.
-  std::map<NodeId, MonotonicTime> receive_times_;
   std::uint64_t operation_count_ = 0;
   Duration operation_cost_{};
   Duration quota_period_{};

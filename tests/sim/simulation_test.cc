@@ -129,6 +129,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(Defect{"no_fencing", {"P5", "P11"}}, Defect{"early_acknowledgement", {"P7"}},
                     Defect{"single_copy_commit", {"P1", "P2"}}, Defect{"no_sync", {"P1", "P2"}},
                     Defect{"counter_reset", {"P4", "P5"}}, Defect{"stale_playlist", {"P8"}},
+                    Defect{"unconfirmed_live_edge", {"P8"}},
                     Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
                     Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
                     Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},

@@ -11,8 +11,8 @@
 #include "core/channel.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
-#include "node/node_core.h"
 #include "runtime/payload_field.h"
+#include "support/joined_cores.h"
 
 namespace vmesh::test {
 
@@ -37,10 +37,10 @@ inline std::string create_hello(std::uint64_t session_id, std::uint64_t attempt)
          std::to_string(session_id) + R"(,"attempt":)" + std::to_string(attempt) + "}";
 }
 
-// One NodeCore with an in-memory disk and encoder. Tests set the switches and read the outputs.
+// One node with an in-memory disk and encoder. Tests set the switches and read the outputs.
 struct ScriptedNode {
   Settings settings;
-  std::unique_ptr<node::NodeCore> core;  // Null after a crash.
+  std::unique_ptr<JoinedCores> core;  // Null after a crash.
   bool syncs_automatically = true;
   bool fails_syncs = false;
   bool fails_segment_writes = false;
@@ -119,7 +119,7 @@ class ScriptedCluster {
     }
     node.unsynced_entries.clear();
     node.wal_file_start = node.wal_entries.size();
-    node.core = std::make_unique<node::NodeCore>(node.settings, recovered, ++seed_, now_);
+    node.core = std::make_unique<JoinedCores>(node.settings, recovered, ++seed_, now_);
     node.core->set_link_source([this, node_id](const NodeId& peer) {
       return LinkEstimate{
           .round_trip = {},

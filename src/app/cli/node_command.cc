@@ -12,6 +12,7 @@ void add_node_command(CLI::App& app) {
       *app.add_subcommand("node", "Run one node until SIGINT or SIGTERM, or manage nodes");
   const auto load_config =
       add_config_flags(command, {{"slot", "Position of the node in its cabinet"},
+                                 {"delivery_port", "UDP port for relayed segments"},
                                  {"http_port", "Port for viewers"},
                                  {"ingest_port", "Port for broadcasters"},
                                  {"rtmp_port", "Port for RTMP broadcasters"},

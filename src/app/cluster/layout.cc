@@ -32,8 +32,8 @@ constexpr int kHttpThreadCount = 2;
 // cluster.json repeats these, so an option must not change them.
 constexpr auto kAssignedKeys = std::to_array<std::string_view>(
     {"id", "cabinet", "zone", "region", "slot", "host", "advertise_host", "data_directory",
-     "peer_port", "http_port", "https_port", "ingest_port", "ingest_tls_port", "rtmp_port",
-     "rtmps_port", "srt_port", "admin_port", "etcd_crl_file"});
+     "peer_port", "delivery_port", "http_port", "https_port", "ingest_port", "ingest_tls_port",
+     "rtmp_port", "rtmps_port", "srt_port", "admin_port", "etcd_crl_file"});
 
 void validate_spec(const ClusterSpec& spec) {
   const auto cabinet_count = std::ssize(spec.cabinet_sizes);

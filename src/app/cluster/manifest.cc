@@ -31,6 +31,7 @@ Json encode_process(const Process& process) {
     entry["https_port"] = process.https_port;
     entry["ingest_port"] = process.ingest_port;
     entry["rtmp_port"] = process.rtmp_port;
+    entry["delivery_port"] = process.delivery_port;
     entry["srt_port"] = process.srt_port;
     entry["ingest_tls_port"] = process.ingest_tls_port;
     entry["rtmps_port"] = process.rtmps_port;
@@ -56,6 +57,7 @@ Process decode_process(const Json& entry) {
     process.https_port = entry.at("https_port");
     process.ingest_port = entry.at("ingest_port");
     process.rtmp_port = entry.value("rtmp_port", process.rtmp_port);
+    process.delivery_port = entry.value("delivery_port", process.delivery_port);
     process.srt_port = entry.value("srt_port", process.srt_port);
     process.ingest_tls_port = entry.value("ingest_tls_port", process.ingest_tls_port);
     process.rtmps_port = entry.value("rtmps_port", process.rtmps_port);

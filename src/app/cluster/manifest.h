@@ -34,6 +34,7 @@ struct Process {
   std::uint16_t https_port = 8443;
   std::uint16_t ingest_port = 7000;
   std::uint16_t rtmp_port = 1935;
+  std::uint16_t delivery_port = 7200;
   std::uint16_t srt_port = 9000;
   std::uint16_t ingest_tls_port = 7443;  // 0 if the node has no certificate, like rtmps_port.
   std::uint16_t rtmps_port = 1936;

@@ -5,11 +5,10 @@
 #include <string>
 
 #include "core/cause.h"
-#include "delivery/admission/overload_controller.h"
 
 namespace vmesh::node {
 
-void add_core_metrics(Metrics& metrics, const NodeCore& core) {
+void add_core_metrics(Metrics& metrics, const LogCore& core) {
   const auto add_gauge = [&](const char* name, const char* help, auto read_value) {
     metrics.add_gauge(name, help, [&core, read_value] {
       return static_cast<double>(std::invoke(read_value, core.create_report()));
@@ -36,20 +35,6 @@ void add_core_metrics(Metrics& metrics, const NodeCore& core) {
   metrics.add_gauge("vmesh_stalled_renditions",
                     "Renditions of this node's replicas whose next segment is 4 s overdue.",
                     [&core] { return core.count_stalled_renditions(); });
-  metrics.add_gauge("vmesh_withdrawn_renditions",
-                    "Top renditions of each channel that the node withholds under overload.",
-                    [&core] { return core.get_overload_controller().get_withdrawn_count(); });
-  metrics.add_gauge(
-      "vmesh_viewer_utilization",
-      "Share of the uplink or of the viewer threads in use, whichever is larger.",
-      [&core] { return core.get_overload_controller().get_monitor().get_utilization(); });
-  metrics.add_gauge(
-      "vmesh_egress_limit_bits_per_second", "The measured rate of the uplink, at most uplink_mbps.",
-      [&core] { return core.get_overload_controller().get_monitor().get_egress_limit_bps(); });
-  metrics.add_gauge(
-      "vmesh_viewer_cpu_limit_cores",
-      "CPU that the viewer threads may use without starving the protocol thread.",
-      [&core] { return core.get_overload_controller().get_monitor().get_cpu_limit_cores(); });
   metrics.add_histogram("vmesh_segment_delay_seconds",
                         "From the arrival of a segment's last frame to the segment's commit.",
                         statistics.segment_delay);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <iterator>
 #include <map>
+#include <mutex>
 #include <vector>
 
 namespace vmesh::node {
@@ -64,6 +65,7 @@ prometheus::ClientMetric create_histogram_sample(const DelayHistogram& histogram
 }  // namespace
 
 struct Metrics::State {
+  std::mutex mutex;  // Guards event_counts.
   std::map<std::string, std::uint64_t, std::less<>> event_counts;
   std::vector<PolledMetric> polled_metrics;
 };
@@ -72,12 +74,16 @@ Metrics::Metrics() : state_(std::make_unique<State>()) {}
 Metrics::~Metrics() = default;
 
 void Metrics::count_event(std::string_view name) {
+  const std::lock_guard lock(state_->mutex);
   auto entry = state_->event_counts.find(name);
   if (entry == state_->event_counts.end()) entry = state_->event_counts.emplace(name, 0).first;
   ++entry->second;
 }
 
-void Metrics::declare_event(std::string_view name) { state_->event_counts.emplace(name, 0); }
+void Metrics::declare_event(std::string_view name) {
+  const std::lock_guard lock(state_->mutex);
+  state_->event_counts.emplace(name, 0);
+}
 
 void Metrics::add_gauge(std::string name, std::string help, Reader read_value) {
   state_->polled_metrics.push_back({std::move(name), std::move(help), prometheus::MetricType::Gauge,
@@ -121,11 +127,13 @@ std::string Metrics::format_text() const {
   std::vector<prometheus::MetricFamily> families;
   families.push_back(
       {"vmesh_events_total", "Events by name, logged or not.", prometheus::MetricType::Counter});
+  std::unique_lock lock(state_->mutex);
   for (const auto& [name, count] : state_->event_counts) {
     prometheus::ClientMetric& sample = families.back().metric.emplace_back();
     sample.label = {{"event", name}};
     sample.counter.value = static_cast<double>(count);
   }
+  lock.unlock();
   for (const PolledMetric& metric : state_->polled_metrics) {
     if (families.back().name != metric.name) {
       families.push_back({metric.name, metric.help, metric.type});

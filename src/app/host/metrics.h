@@ -11,7 +11,7 @@
 
 namespace vmesh::node {
 
-// The Prometheus metrics of one process. Not thread-safe.
+// The Prometheus metrics of one process. Not thread-safe, except where stated.
 class Metrics {
  public:
   using Reader = std::function<double()>;
@@ -23,7 +23,7 @@ class Metrics {
   Metrics(const Metrics&) = delete;
   Metrics& operator=(const Metrics&) = delete;
 
-  // Increments vmesh_events_total{event=name}. `name` comes from a fixed set.
+  // Increments vmesh_events_total{event=name}. `name` comes from a fixed set. Thread-safe.
   void count_event(std::string_view name);
   // Exports the event's counter from zero, so that a rule sees its first increase.
   void declare_event(std::string_view name);

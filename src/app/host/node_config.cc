@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "core/delivery_port.h"
 #include "core/host.h"
 #include "security/secret.h"
 
@@ -33,6 +34,7 @@ void read_node_info(TomlTable& table, pb::NodeInfo& self) {
   self.set_zone(read_optional_name(table, "zone"));
   self.set_region(read_optional_name(table, "region"));
   self.set_slot(static_cast<std::uint32_t>(table.get_integer("slot", 0, 0, 65535)));
+  self.set_delivery_port(table.get_port("delivery_port", get_delivery_port(self)));
   self.set_http_port(table.get_port("http_port", 8080));
   self.set_https_port(table.get_port("https_port", 8443));
   self.set_ingest_port(table.get_port("ingest_port", 7000));
@@ -156,7 +158,9 @@ NodeConfig read_node_config(TomlTable table) {
     settings.self.clear_rtmp_port();
   }
   const pb::NodeInfo& self = settings.self;
-  check_distinct_ports(table, {{"peer_port", self.peer_port()}, {"srt_port", self.srt_port()}});
+  check_distinct_ports(table, {{"peer_port", self.peer_port()},
+                               {"srt_port", self.srt_port()},
+                               {"delivery_port", self.delivery_port()}});
   check_distinct_ports(table, {{"admin_port", self.admin_port()},
                                {"http_port", self.http_port()},
                                {"https_port", self.https_port()},

@@ -7,7 +7,6 @@
 #include <stdexcept>
 
 #include "core/overloaded.h"
-#include "delivery/admission/overload_controller.h"
 #include "host/core_metrics.h"
 #include "host/data_directory.h"
 #include "host/process_routes.h"
@@ -16,8 +15,7 @@
 namespace vmesh::node {
 namespace {
 
-constexpr Duration kBusySampleInterval = 250ms;
-constexpr Duration kIdleSampleInterval = 1s;
+constexpr Duration kSampleInterval = 1s;
 constexpr std::size_t kMaxAdminRequestCount = 1024;
 
 std::string format_report(const pb::NodeReport& report) {
@@ -36,7 +34,7 @@ std::uint16_t to_port(std::uint32_t port) { return static_cast<std::uint16_t>(po
 
 NodeHost::NodeHost(const NodeConfig& config)
     : credentials_(load_credentials(config.process, security::Role::kNode)),
-      process_(check_data_directory(config.process, config.settings.controllers)),
+      process_(check_data_directory(config.process, config.settings.controllers), "log"),
       disk_(config.process.data_directory, config.storage_limit_bytes),
       evidence_file_(config.process.data_directory),
       wal_(disk_, create_storage_handlers()),
@@ -49,30 +47,19 @@ NodeHost::NodeHost(const NodeConfig& config)
            .bind_host = config.process.bind_host,
            .credentials = credentials_,
            .revocations = &process_.get_revocations().get_list(),
-           // Only a controller registers a node, and it sends its revocations first.
-           .revocation_state =
-               core_.is_ready() ? net::RevocationState::kSaved : net::RevocationState::kUnknown,
+           .revocation_state = get_revocation_state(),
            .on_handshake_started =
-               [this](const NodeId& peer) { handle_input(PeerHandshakeStarted{peer}); }},
+               [this](const NodeId& peer) { handle_input(PeerHandshakeStarted{peer}); },
+           .on_revocations_confirmed = [this] { delivery_.confirm_revocations(); }},
           [this](const NodeId& source, pb::Message message) {
             handle_input(PeerMessage{source, std::move(message)});
           },
           [this](const Event& event) { process_.report_event(event); }),
       encoder_pool_({.cores = config.settings.self.cores(), .cost_mode = config.encoder_cost_mode},
                     [this](EncoderFinished result) { post_input(std::move(result)); }),
-      viewer_server_(
-          {.host = config.process.bind_host,
-           .port = to_port(config.settings.self.http_port()),
-           .https_port = to_port(config.settings.self.https_port()),
-           .tls = {.paths = config.https_paths,
-                   .reload_handler =
-                       [this](const std::string& error) { report_certificate_reload(error); }},
-           .congestion_control = config.congestion_control,
-           .thread_count = config.http_thread_count,
-           .uplink_bps = config.settings.self.uplink_bps(),
-           .node_id = config.settings.self.id()},
-          [this](ViewerRequest request) { post_input(std::move(request)); }),
-      ingest_(process_, config, viewer_server_.find_tls_context(),
+      mailbox_(process_.get_io_context(), [this] { handle_requests(); }),
+      delivery_(process_, config, credentials_, get_revocation_state(), mailbox_),
+      ingest_(process_, config, delivery_.get_viewer_server().find_tls_context(),
               [this](Input input) { handle_input(std::move(input)); }),
       srt_launcher_(process_, config, ingest_.get_native_endpoint(),
                     [this](Input input) { handle_input(std::move(input)); }),
@@ -90,6 +77,8 @@ NodeHost::NodeHost(const NodeConfig& config)
   for (const pb::NodeInfo& controller : config.settings.controllers) {
     transport_.update_peer(controller);
   }
+  process_.get_revocations().set_listener(
+      [this](const std::string& id) { delivery_.revoke_id(id); });
   save_authorities(config.process, [this](const Event& event) { process_.report_event(event); });
   add_admin_routes(config.process);
   add_metrics();
@@ -98,7 +87,9 @@ NodeHost::NodeHost(const NodeConfig& config)
 void NodeHost::run() {
   process_.set_termination_handler([this] { handle_input(StopRequest{}); });
   sample_resources();
+  delivery_.start_thread();
   process_.run([this] { handle_input(Tick{}); });
+  delivery_.stop_thread();
 }
 
 storage::Handlers NodeHost::create_storage_handlers() {
@@ -111,7 +102,7 @@ storage::Handlers NodeHost::create_storage_handlers() {
               }};
 }
 
-NodeCore NodeHost::create_core(const Settings& settings) {
+LogCore NodeHost::create_core(const Settings& settings) {
   const RecoveredState recovered{wal_.take_recovered_entries(), segment_store_.recover_sizes(),
                                  directory_store_.load_snapshot(),
                                  evidence_file_.get_recovered_evidence()};
@@ -123,12 +114,18 @@ NodeCore NodeHost::create_core(const Settings& settings) {
   return {settings, recovered, generate_seed(), MonotonicClock::now()};
 }
 
+// Only a controller registers a node, and it sends its revocations first.
+net::RevocationState NodeHost::get_revocation_state() const {
+  return core_.is_ready() ? net::RevocationState::kSaved : net::RevocationState::kUnknown;
+}
+
 void NodeHost::add_admin_routes(const ProcessConfig& config) {
   add_process_routes(
       admin_server_, process_, config, [this] { return core_.find_readiness_error(); },
       [this](const net::EmulatedFaults& faults) { set_faults(faults); });
   admin_server_.add_route("GET", "/v1/node",
                           [this](const net::AdminRequest&, const net::AdminResponder& respond) {
+                            handle_requests();
                             respond({.body = format_report(core_.create_report())});
                           });
   admin_server_.add_route(
@@ -148,7 +145,7 @@ void NodeHost::add_admin_routes(const ProcessConfig& config) {
 }
 
 void NodeHost::add_metrics() {
-  process_.add_transport_metrics(transport_);
+  process_.add_transport_metrics(transport_, [this] { return delivery_.get_peer_statistics(); });
   Metrics& metrics = process_.get_metrics();
   add_core_metrics(metrics, core_);
   metrics.add_gauge("vmesh_disk_used_bytes", "Size of the files in the data directory.",
@@ -157,28 +154,7 @@ void NodeHost::add_metrics() {
                     [this] { return disk_.get_free_bytes(); });
   metrics.add_gauge("vmesh_ingest_connections", "Open broadcaster connections.",
                     [this] { return ingest_.get_connection_count(); });
-  metrics.add_gauge("vmesh_viewer_connections", "Open viewer connections.",
-                    [this] { return viewer_server_.get_statistics().connection_count; });
-  metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
-                      [this] { return viewer_server_.get_statistics().bytes_total; });
-  metrics.add_gauge("vmesh_viewer_queue_delay_seconds",
-                    "Wait of the oldest response for the uplink.",
-                    [this] { return to_seconds(viewer_server_.get_statistics().queue_delay); });
-  if (const http::TlsContext* tls = viewer_server_.find_tls_context()) {
-    metrics.add_gauge("vmesh_https_certificate_expiry_time_seconds",
-                      "Unix time at which the HTTPS certificate in use expires.",
-                      [tls] { return tls->get_expiry_time().time_since_epoch().count(); });
-  }
-}
-
-// Thread-safe.
-void NodeHost::report_certificate_reload(const std::string& error) {
-  boost::asio::post(process_.get_io_context(), [this, error] {
-    process_.report_event(
-        {.severity = error.empty() ? Severity::kInfo : Severity::kWarning,
-         .name = error.empty() ? "https_certificate_reloaded" : "https_certificate_rejected",
-         .detail = error});
-  });
+  delivery_.add_metrics(metrics);
 }
 
 void NodeHost::set_faults(const net::EmulatedFaults& faults) {
@@ -186,39 +162,15 @@ void NodeHost::set_faults(const net::EmulatedFaults& faults) {
   disk_.set_faults(faults);
   encoder_pool_.set_hung(faults.hangs_encoders);
   ingest_.set_frozen(faults.freezes_clients);
-  viewer_server_.set_frozen(faults.freezes_clients);
+  delivery_.set_faults(faults);
 }
 
 void NodeHost::sample_resources() {
-  const http::ViewerStatistics viewers = viewer_server_.get_statistics();
   handle_input(ResourceSample{.disk_free_bytes = disk_.get_free_bytes(),
-                              .viewer_bytes_total = viewers.bytes_total,
-                              .viewer_unacknowledged_bytes = viewers.unacknowledged_bytes,
-                              .peer_bytes_total = transport_.get_statistics().sent_bytes,
-                              .viewer_connection_count = viewers.connection_count,
-                              .viewer_queue_delay = viewers.queue_delay,
-                              .viewer_start_total = viewers.start_total,
-                              .viewer_playing_time_total = viewers.playing_time_total,
-                              .viewer_busy_time_total = viewers.busy_time_total,
-                              .viewer_active_time_total = viewers.active_time_total,
-                              .viewer_cpu_time_total = viewers.cpu_time_total,
-                              .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
                               .unix_time_ms = read_unix_time_ms()});
-  const delivery::OverloadController& overload = core_.get_overload_controller();
-  viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
-                             .cores = overload.get_monitor().get_cpu_limit_cores(),
-                             .is_short_of_cpu = overload.is_short_of_cpu(),
-                             .deflects_viewers = overload.is_deflecting_viewers()});
-  sample_time_ = MonotonicClock::now();
-  schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);
-}
-
-void NodeHost::schedule_sample(Duration interval) {
-  if (sample_timer_.expiry() == sample_time_ + interval) return;
-  sample_timer_.expires_at(sample_time_ + interval);
+  sample_timer_.expires_after(kSampleInterval);
   sample_timer_.async_wait([this](boost::system::error_code error) {
-    // A timer that has already expired cannot be cancelled.
-    if (!error && MonotonicClock::now() >= sample_timer_.expiry()) sample_resources();
+    if (!error) sample_resources();
   });
 }
 
@@ -231,23 +183,40 @@ void NodeHost::handle_input(Input input) {
   if (auto* message = std::get_if<IngestMessage>(&input)) {
     message->unix_time_ms = read_unix_time_ms();
   }
-  // The first viewers of a surge can fill the uplink within kIdleSampleInterval.
-  if (std::holds_alternative<ViewerRequest>(input)) schedule_sample(kBusySampleInterval);
+  handle_requests();
   input_time_ = MonotonicClock::now();
-  std::vector<Effect> effects = core_.handle(std::move(input), input_time_);
-  // Before any effect tells of a deletion.
-  viewer_server_.set_cache_generation(core_.get_deletion_count());
+  execute_effects(core_.handle(std::move(input), input_time_));
+}
+
+void NodeHost::handle_requests() {
+  std::vector<DeliveryRequest> requests = mailbox_.take_messages();
+  if (requests.empty()) return;
+  input_time_ = MonotonicClock::now();
+  execute_effects(core_.handle(std::move(requests), input_time_));
+}
+
+void NodeHost::execute_effects(std::vector<Effect> effects) {
   for (Effect& effect : effects) execute_effect(std::move(effect));
-  wal_.submit_commands(std::exchange(wal_commands_, {}));
-  charge_peer_traffic();
+  publish_updates();
   process_.schedule_tick(core_.get_next_tick_time());
   if (core_.can_exit()) process_.stop();
 }
 
-void NodeHost::charge_peer_traffic() {
-  const std::uint64_t total = transport_.get_statistics().sent_bytes;
-  const std::uint64_t size = total - std::exchange(charged_peer_bytes_, total);
-  if (size > 0) viewer_server_.charge_peer_bytes(size);
+// The transport sends nothing before the current handler returns, so this precedes every message
+// that tells of the updates.
+void NodeHost::publish_updates() {
+  delivery_.post_updates(core_.take_updates());
+  // A request that misses the cache from now on is handled after those updates.
+  delivery_.get_viewer_server().set_cache_generation(core_.get_deletion_count());
+  delivery_.record_log_bytes(transport_.get_statistics().sent_bytes);
+}
+
+// The messages of one burst then share a sync.
+void NodeHost::queue_wal_command(storage::WalCommand command) {
+  wal_commands_.push_back(std::move(command));
+  if (wal_commands_.size() > 1) return;
+  boost::asio::post(process_.get_io_context(),
+                    [this] { wal_.submit_commands(std::exchange(wal_commands_, {})); });
 }
 
 void NodeHost::execute_effect(Effect effect) {
@@ -255,9 +224,9 @@ void NodeHost::execute_effect(Effect effect) {
       Overloaded{
           [this](SendMessage& send) { transport_.send(std::move(send)); },
           [this](UpdatePeer& update) { transport_.update_peer(update.node); },
-          [this](AppendWal& append) { wal_commands_.emplace_back(std::move(append)); },
-          [this](RotateWal& rotate) { wal_commands_.emplace_back(rotate); },
-          [this](TrimWal& trim) { wal_commands_.emplace_back(trim); },
+          [this](AppendWal& append) { queue_wal_command(std::move(append)); },
+          [this](RotateWal& rotate) { queue_wal_command(rotate); },
+          [this](TrimWal& trim) { queue_wal_command(trim); },
           [this](SaveEvidence& save) { evidence_file_.save_evidence(save.evidence); },
           [this](StoreSegment& store) { segment_store_.execute(std::move(store)); },
           [this](LoadSegment& load) { segment_store_.execute(load); },
@@ -270,7 +239,7 @@ void NodeHost::execute_effect(Effect effect) {
           [this](CloseIngest& close) { ingest_.get_server(close.connection_id).execute(close); },
           [this](PauseIngest& pause) { ingest_.get_server(pause.connection_id).execute(pause); },
           [this](PassphraseResponse& response) { srt_launcher_.execute(response); },
-          [this](ViewerResponse& response) { viewer_server_.execute(std::move(response)); },
+          [](ViewerResponse&) {},
           [this](AdminResponse& response) { send_admin_response(std::move(response)); },
           [this](Event& event) { process_.report_event(event); },
       },

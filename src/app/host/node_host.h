@@ -5,14 +5,14 @@
 #include <vector>
 
 #include "encoding/encoder_pool.h"
+#include "host/delivery_host.h"
 #include "host/ingest_listeners.h"
 #include "host/node_config.h"
 #include "host/process.h"
 #include "host/srt_launcher.h"
-#include "http/viewer_server.h"
 #include "net/admin_server.h"
 #include "net/peer_transport.h"
-#include "node/node_core.h"
+#include "node/log_core.h"
 #include "storage/directory_store.h"
 #include "storage/evidence_file.h"
 #include "storage/segment_store.h"
@@ -20,29 +20,31 @@
 
 namespace vmesh::node {
 
-// Runs a NodeCore against real sockets, disks, encoders and time: it executes every Effect and
-// produces every Input. Not thread-safe.
+// Runs a LogCore against real sockets, disks, encoders and time: it executes every Effect and
+// produces every Input. A DeliveryHost runs the node's other core. Not thread-safe.
 class NodeHost {
  public:
   // Recovers the data directory, then binds every port. Throws Error.
   explicit NodeHost(const NodeConfig& config);
 
-  // Makes the caller the core thread, until SIGINT, or until the drain after SIGTERM ends.
+  // Makes the caller the log core's thread, until SIGINT, or until the drain after SIGTERM ends.
   void run();
 
  private:
   [[nodiscard]] storage::Handlers create_storage_handlers();
-  [[nodiscard]] NodeCore create_core(const Settings& settings);
+  [[nodiscard]] LogCore create_core(const Settings& settings);
+  [[nodiscard]] net::RevocationState get_revocation_state() const;
   void add_admin_routes(const ProcessConfig& config);
   void add_metrics();
-  void report_certificate_reload(const std::string& error);
   void set_faults(const net::EmulatedFaults& faults);
   void sample_resources();
-  void schedule_sample(Duration interval);  // Counted from the last sample.
-  void charge_peer_traffic();
 
   void post_input(Input input);  // Thread-safe.
   void handle_input(Input input);
+  void handle_requests();
+  void execute_effects(std::vector<Effect> effects);
+  void publish_updates();
+  void queue_wal_command(storage::WalCommand command);
   void execute_effect(Effect effect);
   void send_admin_response(AdminResponse response);
 
@@ -53,19 +55,18 @@ class NodeHost {
   storage::WriteAheadLog wal_;
   storage::SegmentStore segment_store_;
   storage::DirectoryStore directory_store_;
-  NodeCore core_;
+  LogCore core_;
   net::PeerTransport transport_;
   codec::EncoderPool encoder_pool_;
-  http::ViewerServer viewer_server_;
+  Mailbox<DeliveryRequest> mailbox_;
+  DeliveryHost delivery_;
   IngestListeners ingest_;
   SrtLauncher srt_launcher_;
   MonotonicTime input_time_ = MonotonicClock::now();
-  std::uint64_t charged_peer_bytes_ = 0;
   net::AdminServer admin_server_;
   boost::asio::steady_timer sample_timer_;
-  MonotonicTime sample_time_;
 
-  std::vector<storage::WalCommand> wal_commands_;  // Of the current input.
+  std::vector<storage::WalCommand> wal_commands_;  // Of the event loop's current turn.
   RequestId next_admin_request_id_ = 1;
   std::map<RequestId, net::AdminResponder> admin_responders_;
 };

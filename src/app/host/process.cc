@@ -14,10 +14,6 @@
 namespace vmesh::node {
 namespace {
 
-constexpr Duration kStallThreshold = 20ms;
-constexpr Duration kLoggedStallThreshold = 250ms;
-// Bounds the handlers that precede a late tick, so that sustained input cannot starve ticks.
-constexpr Duration kMaxDrainDuration = 20ms;
 // A killed predecessor keeps its locks until the kernel has released its memory.
 constexpr Duration kLockTimeout = 1s;
 
@@ -52,19 +48,27 @@ storage::File lock_data_directory(const std::filesystem::path& path) {
 
 }  // namespace
 
-Process::Process(const ProcessConfig& config)
+Process::Process(const ProcessConfig& config, std::string thread_name)
     : pid_file_(create_pid_file(config.pid_file)),
       data_directory_lock_(lock_data_directory(config.data_directory)),
       event_log_(config.self.id(), config.log_file, config.log_level),
-      revocations_(io_context_, config.data_directory,
+      thread_times_(std::move(thread_name)),
+      revocations_(get_io_context(), config.data_directory,
                    std::bind_front(&Process::report_event, this)),
-      signals_(io_context_, SIGINT, SIGTERM),
-      tick_timer_(io_context_) {
+      signals_(get_io_context(), SIGINT, SIGTERM) {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   wait_for_signal();
   metrics_.add_counter("process_cpu_seconds_total", "User and system CPU time.",
                        [] { return to_seconds(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID)); });
+  metrics_.add_counter_family("vmesh_thread_cpu_seconds_total", "CPU time by kind of thread.",
+                              {"thread"}, [this] {
+                                Metrics::Family values;
+                                for (const auto& [name, seconds] : thread_times_.read_seconds()) {
+                                  values[{name}] = seconds;
+                                }
+                                return values;
+                              });
   metrics_.add_counter("vmesh_log_dropped_lines_total", "Log lines lost to a stalled output.",
                        [this] { return event_log_.get_dropped_line_count(); });
   report_event({.name = "process_started",
@@ -87,10 +91,13 @@ void Process::report_event(const Event& event) {
   event_log_.write_event(event);
 }
 
-void Process::add_transport_metrics(const net::PeerTransport& transport) {
+void Process::add_transport_metrics(const net::PeerTransport& transport,
+                                    const std::function<net::PeerStatistics()>& read_other) {
   using Statistics = net::PeerStatistics;
-  const auto create_reader = [&transport](std::uint64_t Statistics::*field) {
-    return [&transport, field] { return transport.get_statistics().*field; };
+  const auto create_reader = [&](std::uint64_t Statistics::*field) {
+    return [&transport, read_other, field] {
+      return transport.get_statistics().*field + (read_other ? read_other().*field : 0);
+    };
   };
   metrics_.add_counter("vmesh_peer_sent_bytes_total", "Bytes sent to peers.",
                        create_reader(&Statistics::sent_bytes));
@@ -103,11 +110,14 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
   metrics_.add_counter("vmesh_peer_sent_packets_total", "Packets sent to peers.",
                        create_reader(&Statistics::sent_packet_count));
   metrics_.add_counter_family(
-      "vmesh_peer_sent_messages_total", "Messages sent to peers.", {"kind"}, [&transport] {
+      "vmesh_peer_sent_messages_total", "Messages sent to peers.", {"kind"},
+      [&transport, read_other] {
         Metrics::Family values;
-        const Statistics statistics = transport.get_statistics();
-        for (const auto& [kind, count] : statistics.sent_message_counts) {
-          values[{net::format_message_kind(kind)}] = static_cast<double>(count);
+        for (const Statistics& statistics :
+             {transport.get_statistics(), read_other ? read_other() : Statistics()}) {
+          for (const auto& [kind, count] : statistics.sent_message_counts) {
+            values[{net::format_message_kind(kind)}] += static_cast<double>(count);
+          }
         }
         return values;
       });
@@ -146,42 +156,17 @@ void Process::add_transport_metrics(const net::PeerTransport& transport) {
                  [](const auto& link) { return link.send_bytes_per_second; });
 }
 
-void Process::schedule_tick(MonotonicTime time) {
-  if (tick_time_ == time) return;
-  tick_time_ = time;
-  tick_timer_.expires_at(std::max(time, MonotonicClock::now()));
-  tick_timer_.async_wait([this](const boost::system::error_code& error) {
-    if (!error) tick_due_ = true;
-  });
-}
-
 void Process::run(const std::function<void()>& on_tick) {
   try {
-    while (io_context_.run_one() > 0) {
-      if (!tick_due_) continue;
-      const Duration delay = MonotonicClock::now() - tick_timer_.expiry();
-      if (delay > kLoggedStallThreshold) {
-        report_event({.severity = Severity::kWarning,
-                      .name = "event_loop_stalled",
-                      .detail = fmt::format("tick_delay_ms={}", delay / 1ms)});
-      }
-      if (delay > kStallThreshold) run_ready_handlers();
-      tick_due_ = false;
-      tick_time_.reset();
-      on_tick();
-    }
+    loop_.run(on_tick, [this](Duration delay) {
+      report_event({.severity = Severity::kWarning,
+                    .name = "event_loop_stalled",
+                    .detail = fmt::format("tick_delay_ms={}", delay / 1ms)});
+    });
   } catch (const std::exception& error) {
     report_event(
         {.severity = Severity::kWarning, .name = "process_failed", .detail = error.what()});
     throw;
-  }
-}
-
-void Process::stop() { io_context_.stop(); }
-
-void Process::run_ready_handlers() {
-  const MonotonicTime deadline = MonotonicClock::now() + kMaxDrainDuration;
-  while (io_context_.poll_one() > 0 && MonotonicClock::now() < deadline) {
   }
 }
 

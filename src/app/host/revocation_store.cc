@@ -51,6 +51,7 @@ void RevocationStore::load_list(const std::string& bytes) {
 
 void RevocationStore::handle_added_id(const std::string& id) {
   if (!is_loaded_) return;
+  if (listener_) listener_(id);
   report_event_(
       {.severity = Severity::kWarning, .name = "credentials_revoked", .detail = "id=" + id});
   needs_write_ = true;

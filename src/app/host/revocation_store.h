@@ -25,6 +25,11 @@ class RevocationStore {
 
   [[nodiscard]] security::RevocationList& get_list() { return list_; }
 
+  // `listener` gets each id that is added from now on.
+  void set_listener(std::function<void(const std::string& id)> listener) {
+    listener_ = std::move(listener);
+  }
+
   // Calls `on_saved` once the current list is durable, or its write has failed.
   void save_list(SaveHandler on_saved);
 
@@ -38,6 +43,7 @@ class RevocationStore {
   const std::filesystem::path path_;
   const std::function<void(const Event&)> report_event_;
   security::RevocationList list_;
+  std::function<void(const std::string&)> listener_;
   bool is_loaded_ = false;
   bool needs_write_ = false;
   std::vector<SaveHandler> waiting_handlers_;  // For the next write.

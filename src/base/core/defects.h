@@ -14,6 +14,7 @@ namespace vmesh {
 //   no_sync                 replicas acknowledge before the write-ahead log is synced
 //   counter_reset           a takeover restarts the segment counter
 //   stale_playlist          delivery nodes skip the read barrier
+//   unconfirmed_live_edge   a replica's vote in a read barrier ignores its uncommitted segments
 //   empty_disk_votes        a restarted replica votes without reconciling
 //   unchecked_evidence      any log of the process that saved the evidence counts as current
 //   merge_keeps_names       a merge keeps the old name for segments that may be uncommitted

@@ -29,15 +29,12 @@ MonotonicTime UplinkPacer::reserve_bytes(std::size_t size, MonotonicTime now) {
   const std::lock_guard lock(mutex_);
   const Duration duration = add_bytes(size, now);
   const MonotonicTime start_time =
-      std::min(drain_time_ - kBurstDuration, std::max(guaranteed_time_, now));
+      std::min(drain_time_.load() - kBurstDuration, std::max(guaranteed_time_, now));
   guaranteed_time_ = std::max(start_time, now) + kMaxViewerSlowdown * duration;
   return start_time;
 }
 
-void UplinkPacer::charge_peer_bytes(std::size_t size, MonotonicTime now) {
-  const std::lock_guard lock(mutex_);
-  add_bytes(size, now);
-}
+void UplinkPacer::charge_peer_bytes(std::size_t size, MonotonicTime now) { add_bytes(size, now); }
 
 std::size_t UplinkPacer::get_quantum_size() const {
   return std::max(static_cast<std::size_t>(bytes_per_second_ * to_seconds(kQuantumDuration)),
@@ -47,7 +44,10 @@ std::size_t UplinkPacer::get_quantum_size() const {
 Duration UplinkPacer::add_bytes(std::size_t size, MonotonicTime now) {
   const auto duration = std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(static_cast<double>(size) / bytes_per_second_));
-  drain_time_ = std::min(std::max(drain_time_, now) + duration, now + kMaxDebtDuration);
+  MonotonicTime time = drain_time_;
+  while (!drain_time_.compare_exchange_weak(
+      time, std::min(std::max(time, now) + duration, now + kMaxDebtDuration))) {
+  }
   return duration;
 }
 

@@ -21,6 +21,7 @@ class UplinkPacer {
   // Returns the earliest time at which `size` bytes may be sent to viewers.
   [[nodiscard]] MonotonicTime reserve_bytes(std::size_t size, MonotonicTime now);
   // Records bytes that were sent to peers. They delay viewers, which keep a quarter of the rate.
+  // Takes no lock, so the log core never waits for a viewer thread.
   void charge_peer_bytes(std::size_t size, MonotonicTime now);
 
   // The size of one reservation: a few milliseconds of the uplink.
@@ -31,8 +32,8 @@ class UplinkPacer {
   Duration add_bytes(std::size_t size, MonotonicTime now);
 
   std::atomic<double> bytes_per_second_;
+  std::atomic<MonotonicTime> drain_time_ = kDistantPast;  // When all recorded bytes will be sent.
   std::mutex mutex_;
-  MonotonicTime drain_time_ = kDistantPast;       // When all recorded bytes will have been sent.
   MonotonicTime guaranteed_time_ = kDistantPast;  // The next reservation starts no later.
 };
 

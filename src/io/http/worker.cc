@@ -115,6 +115,7 @@ bool Worker::watch_descriptor(int descriptor, std::uint32_t events, std::uint64_
 
 void Worker::run_loop() {
   pthread_setname_np(pthread_self(), "vmesh-http");
+  lower_thread_priority(kDeliveryNiceIncrement);
   block_pipe_signal();
   std::array<epoll_event, kMaxEventCount> events{};
   bool has_grants = false;

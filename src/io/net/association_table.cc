@@ -85,7 +85,8 @@ AssociationTable::AssociationTable(boost::asio::io_context& io_context,
       socket_(io_context,
               {boost::asio::ip::make_address(options.bind_host),
                static_cast<std::uint16_t>(options.self.peer_port())},
-              std::bind_front(&AssociationTable::handle_datagram, this), handlers_.on_input_end) {}
+              std::bind_front(&AssociationTable::handle_datagram, this), handlers_.on_input_end,
+              options.traffic_class) {}
 
 AssociationTable::~AssociationTable() {
   for (const auto& [id, association] : associations_) association->is_removed = true;

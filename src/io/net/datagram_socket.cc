@@ -9,7 +9,6 @@
 
 #include "core/digest.h"
 #include "core/error.h"
-#include "net/traffic_class.h"
 
 namespace vmesh::net {
 namespace {
@@ -57,7 +56,8 @@ void set_segment_size(msghdr& message, ControlBuffer& buffer, std::uint16_t segm
 }  // namespace
 
 DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endpoint,
-                               DatagramHandler on_datagram, std::function<void()> on_input_end)
+                               DatagramHandler on_datagram, std::function<void()> on_input_end,
+                               TrafficClass traffic_class)
     : on_datagram_(std::move(on_datagram)),
       on_input_end_(std::move(on_input_end)),
       input_(std::make_unique_for_overwrite<char[]>(kMaxBatchCount * kInputSlotSize)),
@@ -78,7 +78,7 @@ DatagramSocket::DatagramSocket(asio::io_context& io_context, Endpoint local_endp
       if (local_endpoint.address().is_v6()) {
         socket.set_option(Option<IPPROTO_IPV6, IPV6_MTU_DISCOVER>(IPV6_PMTUDISC_PROBE));
       }
-      mark_priority_traffic(socket.native_handle());
+      set_traffic_class(socket.native_handle(), traffic_class);
       socket.bind(local_endpoint);
     }
   } catch (const boost::system::system_error& error) {

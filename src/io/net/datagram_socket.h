@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/time.h"
+#include "net/traffic_class.h"
 
 namespace vmesh::net {
 
@@ -26,7 +27,8 @@ class DatagramSocket {
   // `on_input_end`, which may be empty, follows the datagrams of each wakeup.
   // Port 0 selects a free port. Throws Error("listen_failed").
   DatagramSocket(boost::asio::io_context& io_context, Endpoint local_endpoint,
-                 DatagramHandler on_datagram, std::function<void()> on_input_end = {});
+                 DatagramHandler on_datagram, std::function<void()> on_input_end = {},
+                 TrafficClass traffic_class = TrafficClass::kPriority);
   DatagramSocket(const DatagramSocket&) = delete;
   DatagramSocket& operator=(const DatagramSocket&) = delete;
 

@@ -125,6 +125,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
   }
 
+  void confirm_revocations() { bootstrap_.confirm_list(); }
   void set_faults(const EmulatedFaults& faults) { associations_.set_faults(faults); }
   [[nodiscard]] std::uint16_t get_port() const { return associations_.get_port(); }
   [[nodiscard]] const PeerTransportOptions& get_options() const { return options_; }
@@ -328,7 +329,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       return reject_input("peer_datagram_rejected", source, error.what());
     }
     if (source.role == security::Role::kController) {
-      bootstrap_.handle_controller_message(message);
+      if (bootstrap_.handle_controller_message(message) && options_.on_revocations_confirmed) {
+        options_.on_revocations_confirmed();
+      }
     } else if (!is_controller() && !filter_node_message(peer->second, message)) {
       return;
     }
@@ -450,6 +453,8 @@ PeerTransport::~PeerTransport() = default;
 void PeerTransport::update_peer(const pb::NodeInfo& node) { implementation_->update_peer(node); }
 
 void PeerTransport::send(SendMessage effect) { implementation_->send(std::move(effect)); }
+
+void PeerTransport::confirm_revocations() { implementation_->confirm_revocations(); }
 
 void PeerTransport::set_faults(const EmulatedFaults& faults) {
   implementation_->set_faults(faults);

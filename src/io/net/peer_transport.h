@@ -10,6 +10,7 @@
 
 #include "net/message_kind.h"
 #include "net/revocation_bootstrap.h"
+#include "net/traffic_class.h"
 #include "runtime/effects.h"
 #include "runtime/link_estimate.h"
 #include "security/mutual_tls_context.h"
@@ -31,6 +32,9 @@ struct PeerTransportOptions {
   std::uint64_t max_packets_per_key = std::uint64_t{1} << 23;
   // Called when a peer's process first answers a handshake. May be empty.
   std::function<void(const NodeId& peer)> on_handshake_started;
+  // Called once, when a controller has confirmed `revocations`. May be empty.
+  std::function<void()> on_revocations_confirmed;
+  TrafficClass traffic_class = TrafficClass::kPriority;
 };
 
 struct PeerStatistics {
@@ -79,6 +83,9 @@ class PeerTransport {
   void send(const NodeId& destination, Lane lane, pb::Message message) {
     send({destination, lane, std::move(message)});
   }
+
+  // For a transport that no controller contacts: another one has confirmed `revocations`.
+  void confirm_revocations();
 
   // Replaces the emulated isolation.
   void set_faults(const EmulatedFaults& faults);

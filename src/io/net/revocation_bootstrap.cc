@@ -29,14 +29,19 @@ bool RevocationBootstrap::handle_node_list(const NodeId& source,
   return true;
 }
 
-void RevocationBootstrap::handle_controller_message(const pb::Message& message) {
-  if (state_ == RevocationState::kCurrent) return;
+bool RevocationBootstrap::handle_controller_message(const pb::Message& message) {
+  if (state_ == RevocationState::kCurrent) return false;
   has_controller_list_ |= message.has_revocations();
   // A controller that hears few cabinets may itself be revoked, or have missed a revocation.
   const pb::ControlMessage& control = message.control();
-  if (!control.has_report_response() || control.report_response().degraded()) return;
+  if (!control.has_report_response() || control.report_response().degraded()) return false;
   const std::uint64_t digest = message.revocation_digest();
-  if (!has_controller_list_ && digest != 0 && digest != list_.get_digest()) return;
+  if (!has_controller_list_ && digest != 0 && digest != list_.get_digest()) return false;
+  confirm_list();
+  return true;
+}
+
+void RevocationBootstrap::confirm_list() {
   state_ = RevocationState::kCurrent;
   list_.clear_provisional_ids();
 }

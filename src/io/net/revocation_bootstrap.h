@@ -32,7 +32,9 @@ class RevocationBootstrap {
   [[nodiscard]] bool start_request(const NodeId& node_id);
   // Returns false if the list of `source` was never requested.
   [[nodiscard]] bool handle_node_list(const NodeId& source, const pb::Revocations& revocations);
-  void handle_controller_message(const pb::Message& message);
+  // Returns true if `message` is the first confirmation.
+  [[nodiscard]] bool handle_controller_message(const pb::Message& message);
+  void confirm_list();
 
  private:
   security::RevocationList& list_;

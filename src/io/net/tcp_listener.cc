@@ -51,7 +51,7 @@ TcpListener::TcpListener(asio::io_context& io_context, const std::string& host, 
     : acceptor_(open_acceptor(io_context, host, port)),
       retry_timer_(io_context),
       socket_handler_(std::move(socket_handler)) {
-  mark_priority_traffic(acceptor_.native_handle());
+  set_traffic_class(acceptor_.native_handle(), TrafficClass::kPriority);
 }
 
 void TcpListener::set_accepting(bool accepting) {

@@ -1,11 +1,18 @@
 #pragma once
 
+#include <cstdint>
+
 namespace vmesh::net {
 
-// Marks a socket's packets as AF42, and gives them the interactive priority in the host's queue.
-// Peer, ingest and admin traffic is marked and viewer traffic is not, so that a burst of segment
-// responses cannot delay heartbeats and appends on an uplink that honors either mark. Sockets
-// accepted from `descriptor` inherit the DSCP. A failure is ignored, because the mark is a hint.
-void mark_priority_traffic(int descriptor);
+// In descending priority, on an uplink that honors the DSCP or the socket priority. Viewer traffic
+// is not marked.
+enum class TrafficClass : std::uint8_t {
+  kPriority,  // Leases, logs, ingest and admin requests: AF42, and the host's interactive priority.
+  kRelay,     // Between delivery cores: AF31, and the priority of viewers in the host's queue.
+};
+
+// Sockets accepted from `descriptor` inherit the DSCP. A failure is ignored, because the mark is a
+// hint.
+void set_traffic_class(int descriptor, TrafficClass traffic_class);
 
 }  // namespace vmesh::net

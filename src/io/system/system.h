@@ -16,6 +16,9 @@ namespace vmesh {
 // `clock` is CLOCK_PROCESS_CPUTIME_ID or CLOCK_THREAD_CPUTIME_ID.
 [[nodiscard]] Duration read_cpu_time(clockid_t clock);
 
+// Of the delivery core and the viewer threads. The log core keeps the nice value of the process.
+inline constexpr int kDeliveryNiceIncrement = 4;
+
 // Raises the nice value of the calling thread.
 void lower_thread_priority(int nice_increment);
 

@@ -64,7 +64,7 @@ const pb::ChannelConfig* find_archive(const Directory& directory, const pb::Chan
 
 }  // namespace
 
-DeliveryService::DeliveryService(Context& context, ChannelResolver& resolver,
+DeliveryService::DeliveryService(Context& context, ChannelFinder& resolver,
                                  log::SavedSegments& saved_segments)
     : context_(context),
       resolver_(resolver),

@@ -18,15 +18,14 @@ namespace vmesh::delivery {
 // `saved_segments` must run no callback after this object is destroyed.
 class DeliveryService {
  public:
-  DeliveryService(Context& context, ChannelResolver& resolver, log::SavedSegments& saved_segments);
+  DeliveryService(Context& context, ChannelFinder& resolver, log::SavedSegments& saved_segments);
 
   void handle_request(const ViewerRequest& request);
   // If message.channel_id is set, the directory has that channel and message.log_number is valid.
   void handle_message(const NodeId& source, pb::Message message);
-  // `source` sent a heartbeat of a lease, or a reply to one.
-  void handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat) {
-    join_router_.handle_heartbeat(source, heartbeat);
-    overload_.record_peer(source);
+  // At `time`, the log core got a heartbeat of a lease from `source`, or a reply to one.
+  void handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release) {
+    join_router_.handle_heartbeat(source, time, has_release);
   }
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
@@ -40,6 +39,9 @@ class DeliveryService {
   // Returns the estimated viewers that this node's replica of `log_id` supplies.
   [[nodiscard]] std::uint32_t get_audience(LogId log_id) const {
     return origin_.get_audience(log_id);
+  }
+  [[nodiscard]] std::size_t count_subscribed_renditions() const {
+    return streams_.get_log_ids().size();
   }
   [[nodiscard]] const OverloadController& get_overload_controller() const { return overload_; }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
@@ -60,7 +62,7 @@ class DeliveryService {
   void update_stream(LogId log_id);
 
   Context& context_;
-  ChannelResolver& resolver_;
+  ChannelFinder& resolver_;
   SegmentSender sender_;
   Origin origin_;
   StreamTable streams_;

@@ -6,12 +6,6 @@
 #include "log/commit_record.h"
 
 namespace vmesh::log {
-namespace {
-
-constexpr Duration kConfirmationTimeout = 2s;
-constexpr std::size_t kMaxConfirmations = 4096;
-
-}  // namespace
 
 RenditionStore::RenditionStore(Context& context, LogId log_id, RecordLog& records,
                                std::map<Sequence, std::uint64_t> stored_sizes,
@@ -56,7 +50,6 @@ void RenditionStore::apply_committed(const SavedSegments::Listener& listener) {
       listener.on_chunks(log_id_, *partial);
     }
   }
-  complete_confirmations();
 }
 
 void RenditionStore::publish_live_edge(const SavedSegments::Listener& listener,
@@ -67,23 +60,15 @@ void RenditionStore::publish_live_edge(const SavedSegments::Listener& listener,
   if (listener.on_live_edge) listener.on_live_edge(log_id_, live_edge, segment);
 }
 
-void RenditionStore::confirm_live_edge(ConfirmCallback callback) {
-  if (confirmations_.size() >= kMaxConfirmations) return;
-  confirmations_.push_back(
-      {records_.get_tail().index, context_.get_time() + kConfirmationTimeout, std::move(callback)});
-  complete_confirmations();
-}
-
-void RenditionStore::complete_confirmations() {
-  while (!confirmations_.empty()) {
-    const LogIndex last = std::min(confirmations_.front().tail_index, records_.get_tail().index);
-    for (LogIndex index = assembler_.get_applied_index() + 1; index <= last; ++index) {
-      if (assembler_.changes_playlist(records_.get_record(index))) return;
-    }
-    const ConfirmCallback callback = std::move(confirmations_.front().callback);
-    confirmations_.pop_front();
-    callback(get_live_edge());
+PendingChanges RenditionStore::find_pending_changes() const {
+  PendingChanges changes;
+  for (LogIndex index = std::max(assembler_.get_applied_index(), records_.get_base_index()) + 1;
+       index <= records_.get_tail().index; ++index) {
+    if (!assembler_.changes_playlist(records_.get_record(index))) continue;
+    if (changes.first_index == 0) changes.first_index = index;
+    changes.last_index = index;
   }
+  return changes;
 }
 
 // Checkpoint.parts also counts the parts without bytes, which get no index.
@@ -103,9 +88,6 @@ void RenditionStore::handle_tick(Duration retention) {
          archive_.is_synced_below(boundaries_.front().live_edge.next_sequence())) {
     records_.trim(boundaries_.front().index, std::move(boundaries_.front().live_edge));
     boundaries_.pop_front();
-  }
-  while (!confirmations_.empty() && context_.get_time() >= confirmations_.front().deadline) {
-    confirmations_.pop_front();
   }
 }
 

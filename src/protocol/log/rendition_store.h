@@ -12,11 +12,9 @@
 namespace vmesh::log {
 
 // Turns the committed records of a rendition's log into archived segments, and trims the log behind
-// the ones that are durable. Also answers this replica's part of a read barrier.
+// the ones that are durable.
 class RenditionStore {
  public:
-  using ConfirmCallback = std::function<void(const pb::LiveEdge&)>;
-
   RenditionStore(Context& context, LogId log_id, RecordLog& records,
                  std::map<Sequence, std::uint64_t> stored_sizes, Sequence retention_floor);
 
@@ -24,8 +22,7 @@ class RenditionStore {
   void apply_committed(const SavedSegments::Listener& listener);
   // A peer has listed the records up to `index`, so they need no commit record here.
   void observe_listed_index(LogIndex index) { proven_index_ = std::max(proven_index_, index); }
-  // See SavedSegments::confirm_live_edge.
-  void confirm_live_edge(ConfirmCallback callback);
+  [[nodiscard]] PendingChanges find_pending_changes() const;
   void handle_tick(Duration retention);
 
   // True if the archive has synced every segment that the committed records hold.
@@ -47,14 +44,8 @@ class RenditionStore {
     LogIndex index = 0;
     pb::LiveEdge live_edge;
   };
-  struct Confirmation {
-    LogIndex tail_index = 0;
-    MonotonicTime deadline;
-    ConfirmCallback callback;
-  };
 
   void publish_live_edge(const SavedSegments::Listener& listener, const SegmentPointer& segment);
-  void complete_confirmations();
 
   Context& context_;
   LogId log_id_;
@@ -63,7 +54,6 @@ class RenditionStore {
   SegmentArchive archive_;
   LogIndex proven_index_ = 0;        // Two replicas have synced a proof that it is committed.
   std::deque<Boundary> boundaries_;  // Possible bases that wait for their segments to be durable.
-  std::deque<Confirmation> confirmations_;
 };
 
 }  // namespace vmesh::log

@@ -419,11 +419,6 @@ RenditionStore* ReplicaService::find_store(LogId log_id) const {
   return replica == nullptr ? nullptr : replica->find_store(log_id.number);
 }
 
-RenditionStore* ReplicaService::find_active_store(LogId log_id) const {
-  ChannelReplica* replica = find_replica(log_id.channel_id);
-  return replica == nullptr || !replica->is_active() ? nullptr : replica->find_store(log_id.number);
-}
-
 std::optional<SegmentKey> ReplicaService::find_stored_key(SegmentKey lower_bound) const {
   for (auto entry = replicas_.lower_bound(lower_bound.log_id.channel_id); entry != replicas_.end();
        ++entry) {
@@ -439,43 +434,40 @@ std::optional<SegmentKey> ReplicaService::find_stored_key(SegmentKey lower_bound
   return std::nullopt;
 }
 
-const pb::LiveEdge* ReplicaService::find_live_edge(LogId log_id) const {
-  const ChannelReplica* replica = find_replica(log_id.channel_id);
-  if (replica == nullptr) return nullptr;
-  const RenditionStore* store =
-      replica->is_active() ? find_store(log_id) : replica->find_ended_archive_store(log_id.number);
-  return store == nullptr ? nullptr : &store->get_live_edge();
-}
-
-SegmentPointer ReplicaService::find_open_part(LogId log_id, MediaId media_id) const {
-  const RenditionStore* store = find_store(log_id);
-  SegmentPointer part = store == nullptr ? nullptr : store->find_open_part(media_id);
-  if (!part) return nullptr;
-  const ChannelReplica& replica = *find_replica(log_id.channel_id);
-  if (!replica.is_recovery_archive()) return replica.is_active() ? part : nullptr;
-  // An archive publishes no live edge that would name the part.
-  auto named_part = std::make_shared<pb::Segment>(*part);
-  named_part->mutable_info()->set_generation(store->get_live_edge().generation());
-  return named_part;
-}
-
-void ReplicaService::confirm_live_edge(LogId log_id,
-                                       std::function<void(const pb::LiveEdge&)> callback) {
-  if (RenditionStore* store = find_active_store(log_id)) {
-    store->confirm_live_edge(std::move(callback));
-  } else if (const pb::LiveEdge* final_edge = find_live_edge(log_id)) {
-    callback(*final_edge);
+RenditionView ReplicaService::view_rendition(LogId log_id) const {
+  ChannelReplica* replica = find_replica(log_id.channel_id);
+  const RenditionStore* store = replica == nullptr ? nullptr : replica->find_store(log_id.number);
+  if (store == nullptr) return {};
+  RenditionView view{.edge_index = store->get_live_edge().log_index(),
+                     .listing_floor = store->get_archive().get_listing_floor()};
+  if (replica->is_active()) view.pending_changes = store->find_pending_changes();
+  if (replica->is_active() || replica->find_ended_archive_store(log_id.number) != nullptr) {
+    view.live_edge = &store->get_live_edge();
   }
+  return view;
 }
 
-Sequence ReplicaService::get_listing_floor(LogId log_id) const {
+std::vector<SegmentPointer> ReplicaService::list_open_parts(LogId log_id) const {
   const RenditionStore* store = find_store(log_id);
-  return store == nullptr ? Sequence{} : store->get_archive().get_listing_floor();
+  if (store == nullptr) return {};
+  const ChannelReplica& replica = *find_replica(log_id.channel_id);
+  if (!replica.is_recovery_archive() && !replica.is_active()) return {};
+  std::vector<SegmentPointer> parts;
+  for (MediaId media_id(store->get_live_edge().next_sequence(), 0);
+       const SegmentPointer part = store->find_open_part(media_id); ++media_id.part_index) {
+    parts.push_back(part);
+    if (!replica.is_recovery_archive()) continue;
+    // An archive publishes no live edge that would name the part.
+    auto named_part = std::make_shared<pb::Segment>(*part);
+    named_part->mutable_info()->set_generation(store->get_live_edge().generation());
+    parts.back() = std::move(named_part);
+  }
+  return parts;
 }
 
-pb::Incarnations ReplicaService::get_incarnations(ChannelId channel_id) const {
+const pb::Incarnations& ReplicaService::get_incarnations(ChannelId channel_id) const {
   const ChannelReplica* replica = find_replica(channel_id);
-  return replica == nullptr ? pb::Incarnations() : replica->get_incarnations();
+  return replica == nullptr ? pb::Incarnations::default_instance() : replica->get_incarnations();
 }
 
 void ReplicaService::read_segment(SegmentKey key,

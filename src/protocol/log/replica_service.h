@@ -11,8 +11,16 @@
 
 namespace vmesh::log {
 
+// One rendition of a replica, as the delivery core needs it. See SavedSegments.
+struct RenditionView {
+  const pb::LiveEdge* live_edge = nullptr;  // Null unless the replica votes in read barriers.
+  LogIndex edge_index = 0;                  // The log_index of its live edge, even if that is null.
+  Sequence listing_floor = 0;
+  PendingChanges pending_changes;
+};
+
 // All replicas of one node, and the write-ahead log that they share. Performs no I/O.
-class ReplicaService : public SavedSegments {
+class ReplicaService : public SegmentReader {
  public:
   // Adds the stored channel configurations to the directory. A replica starts when
   // handle_channel_change is called for its channel.
@@ -36,12 +44,11 @@ class ReplicaService : public SavedSegments {
   // Sets replicas, disk_free_bytes, disk_offer and disk_unavailable.
   void fill_report(pb::NodeReport& report) const;
 
-  void set_listener(Listener listener) override { listener_ = std::move(listener); }
-  [[nodiscard]] const pb::LiveEdge* find_live_edge(LogId log_id) const override;
-  [[nodiscard]] SegmentPointer find_open_part(LogId log_id, MediaId media_id) const override;
-  void confirm_live_edge(LogId log_id, std::function<void(const pb::LiveEdge&)> callback) override;
-  [[nodiscard]] Sequence get_listing_floor(LogId log_id) const override;
-  [[nodiscard]] pb::Incarnations get_incarnations(ChannelId channel_id) const override;
+  void set_listener(SavedSegments::Listener listener) { listener_ = std::move(listener); }
+  [[nodiscard]] RenditionView view_rendition(LogId log_id) const;
+  [[nodiscard]] std::vector<SegmentPointer> list_open_parts(LogId log_id) const;
+  // Returns none if this node has no replica of the channel.
+  [[nodiscard]] const pb::Incarnations& get_incarnations(ChannelId channel_id) const;
   void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) override;
 
  private:
@@ -52,7 +59,6 @@ class ReplicaService : public SavedSegments {
 
   [[nodiscard]] ChannelReplica* find_replica(ChannelId channel_id) const;
   [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
-  [[nodiscard]] RenditionStore* find_active_store(LogId log_id) const;
   [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
   void start_replica(const pb::ChannelConfig& config, StoredChannel stored);
   // Removes the replica or the unclaimed data of `channel_id`, and returns what the disk holds.
@@ -80,7 +86,7 @@ class ReplicaService : public SavedSegments {
   RepairBudget repair_budget_;
   DiskBudget disk_budget_{context_.get_settings()};
   Scrubber scrubber_;
-  Listener listener_;
+  SavedSegments::Listener listener_;
   std::map<ChannelId, std::unique_ptr<ChannelReplica>> replicas_;
   // The data of channels that the directory does not list, or does not assign to this node.
   std::map<ChannelId, UnclaimedChannel> unclaimed_;

@@ -20,8 +20,25 @@ struct SegmentRead {
   SegmentPointer segment;  // Set for kFound.
 };
 
+// The first and the last record that a replica has accepted, that will change a playlist, and that
+// its live edge lacks. Both are 0 if there is none.
+struct PendingChanges {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+
+  friend bool operator==(const PendingChanges&, const PendingChanges&) = default;
+};
+
+class SegmentReader {
+ public:
+  virtual ~SegmentReader() = default;
+
+  // Calls `callback` exactly once, unless the disk hangs.
+  virtual void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) = 0;
+};
+
 // What a node's replicas offer to the relay tree. Callbacks may run before the call returns.
-class SavedSegments {
+class SavedSegments : public SegmentReader {
  public:
   struct Listener {
     // `segment` is the segment or part that `live_edge` added, or null for another change.
@@ -32,8 +49,6 @@ class SavedSegments {
     // Returns the estimated viewers that this replica supplies.
     std::function<std::uint32_t(LogId)> get_audience = [](LogId) { return 0; };
   };
-
-  virtual ~SavedSegments() = default;
 
   // `listener` runs for the changes of active replicas.
   virtual void set_listener(Listener listener) = 0;
@@ -57,9 +72,6 @@ class SavedSegments {
 
   // Returns null unless the open segment of find_live_edge has the part.
   [[nodiscard]] virtual SegmentPointer find_open_part(LogId log_id, MediaId media_id) const = 0;
-
-  // Calls `callback` exactly once, unless the disk hangs.
-  virtual void read_segment(SegmentKey key, std::function<void(const SegmentRead&)> callback) = 0;
 };
 
 }  // namespace vmesh::log

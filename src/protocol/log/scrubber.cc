@@ -14,7 +14,7 @@ constexpr int kIdleFactor = 9;
 
 }  // namespace
 
-Scrubber::Scrubber(Context& context, SavedSegments& segments, KeyFinder find_key)
+Scrubber::Scrubber(Context& context, SegmentReader& segments, KeyFinder find_key)
     : context_(context),
       segments_(segments),
       find_key_(std::move(find_key)),

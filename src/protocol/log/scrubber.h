@@ -16,13 +16,13 @@ class Scrubber {
   using KeyFinder = std::function<std::optional<SegmentKey>(SegmentKey)>;
 
   // `segments` must run no callback after this object is destroyed.
-  Scrubber(Context& context, SavedSegments& segments, KeyFinder find_key);
+  Scrubber(Context& context, SegmentReader& segments, KeyFinder find_key);
 
   void handle_tick();
 
  private:
   Context& context_;
-  SavedSegments& segments_;
+  SegmentReader& segments_;
   KeyFinder find_key_;
   SegmentKey next_key_;
   MonotonicTime pass_start_time_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "runtime/context.h"
@@ -12,8 +13,8 @@ class DrainMonitor {
  public:
   explicit DrainMonitor(Context& context) : context_(context) {}
 
-  // Records that a viewer or a peer depends on this node right now.
-  void record_client_activity() { client_time_ = context_.get_time(); }
+  // Records that a viewer or a peer depended on this node at `time`.
+  void record_client_activity(MonotonicTime time) { client_time_ = std::max(client_time_, time); }
   void begin_stop();
   // `has_leases`: the node is a primary or an ingest node.
   void handle_tick(bool has_leases);

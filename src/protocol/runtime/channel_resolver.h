@@ -13,15 +13,18 @@ enum class Resolution : std::uint8_t {
 };
 
 // Looks up a channel name that may be missing from the node's directory.
-class ChannelResolver {
+class ChannelFinder {
  public:
-  virtual ~ChannelResolver() = default;
+  virtual ~ChannelFinder() = default;
 
   // Calls `callback` exactly once: before returning if the directory has the channel, and
   // otherwise within 1 s.
   virtual void resolve_channel(const std::string& name,
                                std::function<void(Resolution)> callback) = 0;
+};
 
+class ChannelResolver : public ChannelFinder {
+ public:
   // Like resolve_channel, but waits for a controller's answer even if the directory has the
   // channel. With kFound, the directory's entry is at least as new as the store's at the call.
   virtual void confirm_channel(const std::string& name,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/channel.h"
+#include "runtime/payload_field.h"
 
 namespace vmesh {
 namespace {
@@ -60,6 +61,33 @@ pb::Message Context::create_message(LogId log_id) const {
     message.set_membership_number(config->membership().number());
   }
   return message;
+}
+
+std::vector<Effect> Context::drain_effects(const std::function<void(pb::Message)>& handle_message) {
+  std::vector<Effect> effects;
+  while (!effects_.empty()) {
+    for (Effect& effect : take_effects()) {
+      auto* send = std::get_if<SendMessage>(&effect);
+      if (send != nullptr && send->destination == get_node_id()) {
+        inline_payload(*send);
+        handle_message(std::move(send->message));
+      } else {
+        effects.push_back(std::move(effect));
+      }
+    }
+  }
+  return effects;
+}
+
+void Context::apply_directory_changes(const std::function<void(ChannelId)>& handle_change) {
+  for (const NodeId& node_id : directory_.take_changed_nodes()) {
+    if (const pb::NodeInfo* node = directory_.find_node(node_id)) emit(UpdatePeer{*node});
+    directory_.release_node(node_id);
+  }
+  for (const ChannelId channel_id : directory_.take_changed_channels()) {
+    handle_change(channel_id);
+    directory_.release_channel(channel_id);  // Most changes concern other nodes.
+  }
 }
 
 void Context::report(Event event) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -20,7 +21,7 @@
 
 namespace vmesh {
 
-// What the state machines of one process share: settings, the current time, the directory, a seeded
+// What the state machines of one core share: settings, the current time, the directory, a seeded
 // random generator and the queue of effects. Performs no I/O. Not thread-safe.
 class Context {
  public:
@@ -68,7 +69,8 @@ class Context {
 
   // Call at each tick.
   void update_saturation();
-  // True while the protocol thread lacks CPU time. The node then sheds work, and refuses joins.
+  // True while this core's thread lacks CPU time. A log core then sheds renditions, and a delivery
+  // core refuses joins.
   [[nodiscard]] bool is_saturated() const { return saturation_detector_.is_saturated(); }
   // `value` is true while renditions are paused because the protocol thread lacked CPU time.
   void set_shedding(bool value) { is_shedding_ = value; }
@@ -96,6 +98,12 @@ class Context {
   void report(Event event);
 
   [[nodiscard]] std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
+  // The same, but passes the messages to this node to `handle_message`, which may emit more.
+  [[nodiscard]] std::vector<Effect> drain_effects(
+      const std::function<void(pb::Message)>& handle_message);
+  // Emits UpdatePeer for each changed node, and calls `handle_change` for each changed channel.
+  // Call after each update of the directory, so that no state machine outlives its channel.
+  void apply_directory_changes(const std::function<void(ChannelId)>& handle_change);
 
  private:
   Settings settings_;

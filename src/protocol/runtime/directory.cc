@@ -87,7 +87,16 @@ bool Directory::update_channel(const pb::ChannelConfig& config) {
   }
   if (has_foreign_id(config) || !replace_channel(config)) return false;
   update_archives(config);
+  if (listener_) listener_({true, channels_.at(config.name()).get_bytes()});
   return true;
+}
+
+void Directory::apply_update(const DirectoryUpdate& update) {
+  if (update.is_channel) {
+    if (pb::ChannelConfig config; config.ParseFromString(update.bytes)) update_channel(config);
+  } else if (pb::NodeInfo node; node.ParseFromString(update.bytes)) {
+    update_node(node);
+  }
 }
 
 void Directory::update_archives(const pb::ChannelConfig& config) {
@@ -159,6 +168,7 @@ bool Directory::update_node(const pb::NodeInfo& node) {
   changed_nodes_.insert(node.id());
   highest_version_ = std::max(highest_version_, node.version());
   ++node_change_count_;
+  if (listener_) listener_({false, nodes_.at(node.id()).get_bytes()});
   return true;
 }
 

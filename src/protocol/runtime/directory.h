@@ -20,6 +20,12 @@ namespace vmesh {
   return name.substr(0, name.find('@'));
 }
 
+// An entry that a directory has accepted.
+struct DirectoryUpdate {
+  bool is_channel = false;
+  std::string bytes;  // A serialized ChannelConfig or NodeInfo.
+};
+
 // A process's copy of the cluster's nodes and channels. Entries only move to higher versions, so
 // updates may arrive in any order and from any source. Only the entries in use are parsed. Returned
 // pointers are valid until the next update or release.
@@ -41,6 +47,13 @@ class Directory {
   bool update_channel(const pb::ChannelConfig& config);
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
+
+  // `listener` gets each successful update_channel and update_node. Another directory that applies
+  // them all in order is equal to this one.
+  void set_listener(std::function<void(DirectoryUpdate)> listener) {
+    listener_ = std::move(listener);
+  }
+  void apply_update(const DirectoryUpdate& update);
 
   // Each returns null for an unknown or deleted entry.
   [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
@@ -90,6 +103,7 @@ class Directory {
   bool replace_channel(const pb::ChannelConfig& config);
   void update_archives(const pb::ChannelConfig& config);
 
+  std::function<void(DirectoryUpdate)> listener_;
   ChannelMap channels_;
   // Points into channels_, and excludes deleted channels. Nearly every message needs a lookup.
   std::unordered_map<ChannelId, CompactMessage<pb::ChannelConfig>*> channels_by_id_;

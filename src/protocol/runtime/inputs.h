@@ -22,7 +22,7 @@ struct RecoveredState {
   DiskEvidence evidence;
 };
 
-struct Tick {};  // Due at NodeCore::get_next_tick_time.
+struct Tick {};  // Due at the core's get_next_tick_time.
 
 struct PeerMessage {
   NodeId source;
@@ -93,7 +93,8 @@ struct ChannelStatusRequest {
   std::string channel;
 };
 
-// Measurements of the host, taken every 250 ms while it has viewers and every second otherwise.
+// Measurements of the host. The log core gets disk_free_bytes and unix_time_ms every second. The
+// delivery core gets the rest and unix_time_ms, every 250 ms while the node has viewers.
 struct ResourceSample {
   std::uint64_t disk_free_bytes = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t viewer_bytes_total = 0;           // Bytes sent to viewers.
@@ -107,11 +108,11 @@ struct ResourceSample {
   Duration viewer_busy_time_total{};     // Of that work, or with segments left waiting.
   Duration viewer_active_time_total{};   // Of all work.
   Duration viewer_cpu_time_total{};      // Of all viewer threads.
-  Duration protocol_cpu_time_total{};
-  std::int64_t unix_time_ms = 0;  // Wall-clock time. See Context::get_unix_time_ms.
+  Duration protocol_cpu_time_total{};    // Of the delivery core.
+  std::int64_t unix_time_ms = 0;         // Wall-clock time. See Context::get_unix_time_ms.
 };
 
-// Asks the node to hand over its work. The host exits once NodeCore::can_exit.
+// Asks the node to hand over its work. The host exits once LogCore::can_exit.
 struct StopRequest {};
 
 using Input = std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed,

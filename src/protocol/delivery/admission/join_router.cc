@@ -157,13 +157,13 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
   advance_join(reply.token());
 }
 
-void JoinRouter::handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat) {
+void JoinRouter::handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release) {
   const pb::NodeInfo* node = context_.get_directory().find_node(source);
   if (node == nullptr) return;
-  if (std::ranges::any_of(heartbeat.leases(), &pb::Heartbeat::Lease::has_release)) {
+  if (has_release) {
     heartbeat_times_.erase(node->cabinet());  // Silence may follow, as after a broadcast.
   } else {
-    heartbeat_times_[node->cabinet()] = context_.get_time();
+    heartbeat_times_[node->cabinet()] = time;
   }
 }
 

@@ -41,7 +41,7 @@ class JoinRouter {
   // draining, or else serves it locally. Returns false if the caller must serve it.
   [[nodiscard]] bool redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
-  void handle_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat);
+  void handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release);
   // Continues the joins of `channel_id` that wait for its live edges.
   void handle_live_edge(ChannelId channel_id);
   void handle_tick();

@@ -16,6 +16,7 @@ NODE_PORT_NAMES = (
     "srt_port",
     "admin_port",
     "peer_port",
+    "delivery_port",
 )
 FIRST_NODE_PORT = 8000
 CONTROLLER_PORTS = {"peer_port": 7100, "admin_port": 7101}

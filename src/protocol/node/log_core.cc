@@ -1,4 +1,4 @@
-#include "node/node_core.h"
+#include "node/log_core.h"
 
 #include <algorithm>
 
@@ -6,15 +6,14 @@
 #include "core/channel.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
-#include "delivery/delivery_service.h"
 #include "ingest/ingest_service.h"
 #include "log/replica_service.h"
 #include "node/channel_status.h"
 #include "node/config_exchange.h"
 #include "node/drain_monitor.h"
 #include "node/isolation_monitor.h"
+#include "node/replica_exporter.h"
 #include "runtime/busy_tick.h"
-#include "runtime/payload_field.h"
 #include "transcode/transcode_service.h"
 
 namespace vmesh::node {
@@ -40,7 +39,7 @@ bool needs_tick(const pb::Message& message) {
     case pb::LogMessage::kStandbyStatus:
       return false;
     default:
-      return !message.has_delivery();
+      return true;
   }
 }
 
@@ -56,7 +55,7 @@ bool needs_tick(const Input& input) {
 }  // namespace
 
 // Owns the state machines, and routes each input to the one that it concerns.
-class NodeCore::Services {
+class LogCore::Services {
  public:
   Services(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
            MonotonicTime now)
@@ -74,26 +73,17 @@ class NodeCore::Services {
     apply_directory_changes();
     is_tick_needed_ |= needs_tick(input);
     dispatch(std::move(input));
-    std::vector<Effect> effects;
-    // Messages to this node are handled here, and may cause further effects.
-    while (true) {
-      apply_directory_changes();
-      std::vector<Effect> batch = context_.take_effects();
-      if (batch.empty()) return effects;
-      for (Effect& effect : batch) {
-        auto* send = std::get_if<SendMessage>(&effect);
-        if (send != nullptr && send->destination == context_.get_node_id()) {
-          inline_payload(*send);
-          is_tick_needed_ |= needs_tick(send->message);
-          handle_message(send->destination, std::move(send->message));
-          continue;
-        }
-        const auto* event = std::get_if<Event>(&effect);
-        if (event != nullptr && event->name == "replica_active") agent_.request_report();
-        effects.push_back(std::move(effect));
-      }
-    }
+    return finish_input();
   }
+
+  std::vector<Effect> handle(std::vector<DeliveryRequest> requests, MonotonicTime now) {
+    context_.set_time(now);
+    apply_directory_changes();
+    for (DeliveryRequest& request : requests) handle_request(std::move(request));
+    return finish_input();
+  }
+
+  [[nodiscard]] LogUpdates take_updates() { return publisher_.take_updates(); }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const bool has_logs = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy();
@@ -101,7 +91,6 @@ class NodeCore::Services {
         (has_logs && is_tick_needed_) || channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
                                   tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
-    if (delivery_.is_busy()) time = std::min(time, tick_time_ + kBusyTickInterval);
     if (has_logs) time = std::min(time, next_heartbeat_time_);
     return std::max({time, tick_time_ + min_tick_interval_, context_.get_time()});
   }
@@ -114,7 +103,6 @@ class NodeCore::Services {
   [[nodiscard]] const Statistics& get_statistics() const { return context_.get_statistics(); }
   [[nodiscard]] const Directory& get_directory() const { return context_.get_directory(); }
   [[nodiscard]] const log::ReplicaService& get_replicas() const { return replicas_; }
-  [[nodiscard]] const delivery::DeliveryService& get_delivery() const { return delivery_; }
 
   [[nodiscard]] std::optional<Error> find_readiness_error() const {
     if (!is_ready()) return Error("not_ready", "the process has not joined the cluster");
@@ -131,16 +119,51 @@ class NodeCore::Services {
   }
 
   [[nodiscard]] pb::NodeReport create_report() const {
-    pb::NodeReport report;
+    pb::NodeReport report = delivery_report_;
     replicas_.fill_report(report);
     transcoders_.fill_report(report);
-    delivery_.fill_report(report);
     report.set_process_token(context_.get_process_token());
     report.set_drained(drain_.is_drained());
     return report;
   }
 
  private:
+  std::vector<Effect> finish_input() {
+    apply_directory_changes();
+    std::vector<Effect> effects = context_.drain_effects([this](pb::Message message) {
+      is_tick_needed_ |= needs_tick(message);
+      handle_message(context_.get_node_id(), std::move(message));
+    });
+    for (const Effect& effect : effects) {
+      const auto* event = std::get_if<Event>(&effect);
+      if (event != nullptr && event->name == "replica_active") agent_.request_report();
+    }
+    exporter_.publish_changes();
+    return effects;
+  }
+
+  void handle_request(DeliveryRequest request) {
+    std::visit(
+        Overloaded{[&](StartMirror& start) { exporter_.start_export(start.channel_id); },
+                   [&](ReadRequest& read) { exporter_.handle_read(read); },
+                   [&](LookupRequest& lookup) {
+                     agent_.resolve_channel(lookup.name, [this, lookup](Resolution resolution) {
+                       publisher_.publish_urgently(LookupResponse{lookup.name, resolution});
+                     });
+                   },
+                   [&](ConfigReceived& config) {
+                     is_tick_needed_ = true;
+                     handle_message(context_.get_node_id(), std::move(config.message));
+                   },
+                   [&](DeliveryStatus& status) {
+                     publisher_.record_status();
+                     exporter_.handle_status(status);
+                     drain_.record_client_activity(status.client_time);
+                     delivery_report_ = std::move(status.report);
+                   }},
+        request);
+  }
+
   void dispatch(Input input) {
     std::visit(
         Overloaded{
@@ -163,37 +186,34 @@ class NodeCore::Services {
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
             [&](PassphraseRequest& request) { ingest_.handle_passphrase_request(request); },
             [&](CallerRefused& refusal) { ingest_.report_refusal(refusal.channel, refusal.error); },
-            [&](ViewerRequest& request) {
-              drain_.record_client_activity();
-              delivery_.handle_request(request);
-            },
+            [](ViewerRequest&) {},
             [&](StopRequest&) {
               drain_.begin_stop();
+              publisher_.publish_urgently(StopBegun{});
               handle_tick();
             },
             [&](ChannelStatusRequest& request) { channel_status_.handle_request(request); },
             [&](ResourceSample& sample) {
               context_.set_unix_time_ms(sample.unix_time_ms);
               replicas_.handle_disk_sample(sample.disk_free_bytes);
-              delivery_.handle_resource_sample(sample);
             }},
         input);
   }
 
-  // Runs after each update of the directory, so that no state machine outlives its channel.
   void apply_directory_changes() {
-    Directory& directory = context_.get_directory();
-    for (const NodeId& node_id : directory.take_changed_nodes()) {
-      if (const pb::NodeInfo* node = directory.find_node(node_id)) context_.emit(UpdatePeer{*node});
-      directory.release_node(node_id);
-    }
-    for (const ChannelId channel_id : directory.take_changed_channels()) {
+    context_.apply_directory_changes([this](ChannelId channel_id) {
       replicas_.handle_channel_change(channel_id);
       transcoders_.handle_channel_change(channel_id);
       ingest_.handle_channel_change(channel_id);
-      delivery_.handle_channel_change(channel_id);
-      directory.release_channel(channel_id);  // Most changes concern other nodes.
-    }
+      exporter_.handle_channel_change(channel_id);
+    });
+  }
+
+  void publish_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat) {
+    if (publisher_.is_receiver_stalled()) return;
+    publisher_.publish_lazily(HeartbeatObserved{
+        source, context_.get_time(),
+        std::ranges::any_of(heartbeat.leases(), &pb::Heartbeat::Lease::has_release)});
   }
 
   void handle_message(const NodeId& source, pb::Message message) {
@@ -201,22 +221,21 @@ class NodeCore::Services {
     if (message.has_control()) {
       agent_.handle_message(source, message);
     } else if (message.log().has_heartbeat()) {
-      delivery_.handle_heartbeat(source, message.log().heartbeat());
+      publish_heartbeat(source, message.log().heartbeat());
       handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
     } else if (message.log().has_heartbeat_reply()) {
-      delivery_.handle_heartbeat(source, message.log().heartbeat_reply());
+      publish_heartbeat(source, message.log().heartbeat_reply());
       handle_heartbeat_reply(source, message.log().heartbeat_reply());
-    } else if (message.channel_id() == 0 && !message.has_config()) {
-      if (message.has_delivery()) delivery_.handle_message(source, std::move(message));
-    } else if (config_exchange_.handle_message(source, message)) {
+    } else if ((message.channel_id() != 0 || message.has_config()) &&
+               config_exchange_.handle_message(source, message) && message.has_log()) {
       handle_channel_message(source, std::move(message));
     }
     apply_directory_changes();
   }
 
   void handle_channel_message(const NodeId& source, pb::Message message) {
-    drain_.record_client_activity();
-    if (message.has_delivery()) return delivery_.handle_message(source, std::move(message));
+    drain_.record_client_activity(context_.get_time());
+    exporter_.mark_changed(message.channel_id());
     switch (message.log().body_case()) {
       case pb::LogMessage::kStatusReply:
         return channel_status_.handle_reply(source, message.log().status_reply());
@@ -239,7 +258,7 @@ class NodeCore::Services {
 
   void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
     for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
-      lease.set_audience(delivery_.get_audience({lease.channel_id(), lease.log_number()}));
+      lease.set_audience(exporter_.get_audience({lease.channel_id(), lease.log_number()}));
       lease.set_stopping(context_.is_stopping());
     }
     replicas_.handle_heartbeat(source, std::move(heartbeat));
@@ -276,7 +295,6 @@ class NodeCore::Services {
     replicas_.handle_tick();
     transcoders_.handle_tick();
     ingest_.handle_tick(replicas_.find_orphaned_frame_logs());
-    delivery_.handle_tick();
     channel_status_.handle_tick();
     isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
@@ -287,11 +305,13 @@ class NodeCore::Services {
   }
 
   Context context_;
+  UpdatePublisher publisher_{context_};
   control::Agent agent_;
   log::ReplicaService replicas_;
   transcode::TranscodeService transcoders_{context_};
   ingest::IngestService ingest_{context_, agent_};
-  delivery::DeliveryService delivery_{context_, agent_, replicas_};
+  ReplicaExporter exporter_{context_, replicas_, publisher_};
+  pb::NodeReport delivery_report_;
   ChannelStatusService channel_status_{context_, agent_};
   ConfigExchange config_exchange_{context_};
   DrainMonitor drain_{context_};
@@ -303,46 +323,48 @@ class NodeCore::Services {
   Throttle release_throttle_;
 };
 
-NodeCore::NodeCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
-                   MonotonicTime now)
+LogCore::LogCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,
+                 MonotonicTime now)
     : services_(std::make_unique<Services>(std::move(settings), recovered, seed, now)) {}
 
-NodeCore::~NodeCore() = default;
+LogCore::~LogCore() = default;
 
-void NodeCore::set_link_source(LinkEstimateSource source) {
+void LogCore::set_link_source(LinkEstimateSource source) {
   services_->set_link_source(std::move(source));
 }
 
-std::vector<Effect> NodeCore::handle(Input input, MonotonicTime now) {
+std::vector<Effect> LogCore::handle(Input input, MonotonicTime now) {
   return services_->handle(std::move(input), now);
 }
 
-MonotonicTime NodeCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
+std::vector<Effect> LogCore::handle(std::vector<DeliveryRequest> requests, MonotonicTime now) {
+  return services_->handle(std::move(requests), now);
+}
 
-bool NodeCore::is_ready() const { return services_->is_ready(); }
+LogUpdates LogCore::take_updates() { return services_->take_updates(); }
 
-std::optional<Error> NodeCore::find_readiness_error() const {
+MonotonicTime LogCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
+
+bool LogCore::is_ready() const { return services_->is_ready(); }
+
+std::optional<Error> LogCore::find_readiness_error() const {
   return services_->find_readiness_error();
 }
 
-bool NodeCore::has_controller() const { return services_->has_controller(); }
+bool LogCore::has_controller() const { return services_->has_controller(); }
 
-bool NodeCore::can_exit() const { return services_->can_exit(); }
+bool LogCore::can_exit() const { return services_->can_exit(); }
 
-const Statistics& NodeCore::get_statistics() const { return services_->get_statistics(); }
+const Statistics& LogCore::get_statistics() const { return services_->get_statistics(); }
 
-std::uint64_t NodeCore::get_deletion_count() const {
+std::uint64_t LogCore::get_deletion_count() const {
   return services_->get_directory().get_deletion_count();
 }
 
-std::size_t NodeCore::count_stalled_renditions() const {
+std::size_t LogCore::count_stalled_renditions() const {
   return services_->get_replicas().count_stalled_renditions();
 }
 
-const delivery::OverloadController& NodeCore::get_overload_controller() const {
-  return services_->get_delivery().get_overload_controller();
-}
-
-pb::NodeReport NodeCore::create_report() const { return services_->create_report(); }
+pb::NodeReport LogCore::create_report() const { return services_->create_report(); }
 
 }  // namespace vmesh::node
