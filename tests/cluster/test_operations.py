@@ -11,6 +11,8 @@ from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 
+FIXED_LABELS = {"event", "cause", "le", "kind", "thread"}
+
 
 def test_drained_and_terminated_nodes_hand_over_their_work(cluster, stream):
     broadcaster = stream.start_broadcaster()
@@ -88,7 +90,7 @@ def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster, stream):
             exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
             exported.update(re.findall(r'\w+="\w+"', text))
             fixed_series = re.sub(r"^vmesh_(link|channel)_.*", "", text, flags=re.MULTILINE)
-            assert set(re.findall(r'(\w+)="', fixed_series)) <= {"event", "cause", "le"}
+            assert set(re.findall(r'(\w+)="', fixed_series)) <= FIXED_LABELS
         return name in exported
 
     broadcaster = stream.start_broadcaster()

@@ -46,8 +46,7 @@ ControllerServer::ControllerServer(ControllerConfig config)
                      .credentials = credentials_,
                      .revocations = &process_.get_revocations().get_list()}),
       etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints,
-            std::make_shared<security::MutualTlsContext>(config_.process.credentials_directory,
-                                                         security::TrustDomain::kEtcd)),
+            etcd_credentials_),
       etcd_members_(config_, etcd_, generate_seed(),
                     [this](const Event& event) { process_.report_event(event); }) {
   node::save_authorities(config_.process,
@@ -57,6 +56,7 @@ ControllerServer::ControllerServer(ControllerConfig config)
 }
 
 void ControllerServer::run() {
+  process_.set_credentials({credentials_, etcd_credentials_});
   process_.schedule_tick(MonotonicClock::now());
   process_.run([this] {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);

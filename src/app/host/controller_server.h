@@ -35,7 +35,10 @@ class ControllerServer {
   void update_etcd_crl();
 
   const ControllerConfig config_;
-  const security::MutualTlsPointer credentials_;
+  const std::shared_ptr<security::MutualTlsContext> credentials_;
+  const std::shared_ptr<security::MutualTlsContext> etcd_credentials_ =
+      std::make_shared<security::MutualTlsContext>(config_.process.credentials_directory,
+                                                   security::TrustDomain::kEtcd);
   node::Process process_;
   ControllerCore core_;
   TombstoneFile tombstone_file_;

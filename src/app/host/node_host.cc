@@ -85,6 +85,8 @@ NodeHost::NodeHost(const NodeConfig& config)
 }
 
 void NodeHost::run() {
+  process_.set_credentials({credentials_},
+                           [this] { delivery_.get_viewer_server().reload_certificate(); });
   process_.set_termination_handler([this] { handle_input(StopRequest{}); });
   sample_resources();
   delivery_.start_thread();

@@ -48,7 +48,7 @@ class NodeHost {
   void execute_effect(Effect effect);
   void send_admin_response(AdminResponse response);
 
-  const security::MutualTlsPointer credentials_;
+  const std::shared_ptr<security::MutualTlsContext> credentials_;
   Process process_;
   storage::Disk disk_;
   storage::EvidenceFile evidence_file_;

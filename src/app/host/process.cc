@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <boost/asio/post.hpp>
 #include <csignal>
 #include <thread>
 #include <utility>
 
 #include "core/error.h"
+#include "host/data_directory.h"
 #include "net/peer_transport.h"
 #include "system/system.h"
 
@@ -49,13 +51,14 @@ storage::File lock_data_directory(const std::filesystem::path& path) {
 }  // namespace
 
 Process::Process(const ProcessConfig& config, std::string thread_name)
-    : pid_file_(create_pid_file(config.pid_file)),
+    : config_(config),
+      pid_file_(create_pid_file(config.pid_file)),
       data_directory_lock_(lock_data_directory(config.data_directory)),
       event_log_(config.self.id(), config.log_file, config.log_level),
       thread_times_(std::move(thread_name)),
       revocations_(get_io_context(), config.data_directory,
                    std::bind_front(&Process::report_event, this)),
-      signals_(get_io_context(), SIGINT, SIGTERM) {
+      signals_(get_io_context(), SIGINT, SIGTERM, SIGHUP) {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   wait_for_signal();
@@ -79,11 +82,46 @@ Process::Process(const ProcessConfig& config, std::string thread_name)
 void Process::wait_for_signal() {
   signals_.async_wait([this](const boost::system::error_code& error, int signal_number) {
     if (error) return;
+    if (signal_number == SIGHUP) {
+      if (reload_handler_) reload_handler_();
+      start_reload();
+      return wait_for_signal();
+    }
     report_event({.name = "process_stopping", .detail = fmt::format("signal={}", signal_number)});
     if (signal_number != SIGTERM || !termination_handler_) return stop();
     wait_for_signal();
     std::exchange(termination_handler_, nullptr)();
   });
+}
+
+void Process::set_credentials(std::vector<std::shared_ptr<security::MutualTlsContext>> credentials,
+                              std::function<void()> on_reload) {
+  credentials_ = std::move(credentials);
+  reload_handler_ = std::move(on_reload);
+}
+
+void Process::start_reload() {
+  needs_reload_ = reload_.valid();
+  if (needs_reload_) return;
+  reload_ = std::async(std::launch::async, [this] {
+    reload_credentials();
+    boost::asio::post(get_io_context(), [this] {
+      reload_.get();
+      if (needs_reload_) start_reload();
+    });
+  });
+}
+
+void Process::reload_credentials() {
+  try {
+    check_data_directory(config_, {});
+    for (const auto& credentials : credentials_) credentials->reload_files();
+    save_authorities(config_, std::bind_front(&Process::report_event, this));
+    report_event({.name = "credentials_reloaded"});
+  } catch (const std::exception& error) {
+    report_event(
+        {.severity = Severity::kWarning, .name = "credentials_rejected", .detail = error.what()});
+  }
 }
 
 void Process::report_event(const Event& event) {
@@ -127,11 +165,11 @@ void Process::add_transport_metrics(const net::PeerTransport& transport,
                        create_reader(&Statistics::handshake_count));
   metrics_.add_gauge("vmesh_revoked_ids", "Ids whose credentials this process refuses.",
                      [this] { return revocations_.get_list().get_ids().size(); });
-  metrics_.add_gauge("vmesh_credentials_expiry_time_seconds",
-                     "Unix time at which the certificate expires.",
-                     [expiry_time = transport.get_credentials().get_expiry_time()] {
-                       return expiry_time.time_since_epoch().count();
-                     });
+  metrics_.add_gauge(
+      "vmesh_credentials_expiry_time_seconds", "Unix time at which the certificate expires.",
+      [&transport] {
+        return transport.get_credentials().get_expiry_time().time_since_epoch().count();
+      });
   metrics_.add_gauge("vmesh_peer_connections", "DTLS associations with peers.",
                      create_reader(&Statistics::connection_count));
   metrics_.add_gauge("vmesh_peer_queued_bytes", "Bytes that peers have not acknowledged.",

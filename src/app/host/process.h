@@ -3,7 +3,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <functional>
+#include <future>
 #include <optional>
+#include <vector>
 
 #include "host/event_log.h"
 #include "host/event_loop.h"
@@ -51,9 +53,16 @@ class Process {
     termination_handler_ = std::move(handler);
   }
 
+  // SIGHUP calls `on_reload`, which may be empty, and reloads `credentials` on another thread.
+  void set_credentials(std::vector<std::shared_ptr<security::MutualTlsContext>> credentials,
+                       std::function<void()> on_reload = {});
+
  private:
+  void start_reload();
+  void reload_credentials();
   void wait_for_signal();
 
+  const ProcessConfig config_;
   std::optional<storage::File> pid_file_;
   storage::File data_directory_lock_;
   EventLog event_log_;
@@ -63,6 +72,10 @@ class Process {
   RevocationStore revocations_;
   boost::asio::signal_set signals_;
   std::function<void()> termination_handler_;
+  std::vector<std::shared_ptr<security::MutualTlsContext>> credentials_;
+  std::function<void()> reload_handler_;
+  bool needs_reload_ = false;  // After the running one.
+  std::future<void> reload_;   // Valid while one runs.
 };
 
 }  // namespace vmesh::node

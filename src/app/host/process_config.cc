@@ -39,7 +39,8 @@ ProcessConfig read_process_config(TomlTable& table) {
   return config;
 }
 
-security::MutualTlsPointer load_credentials(const ProcessConfig& config, security::Role role) {
+std::shared_ptr<security::MutualTlsContext> load_credentials(const ProcessConfig& config,
+                                                             security::Role role) {
   auto credentials = std::make_shared<security::MutualTlsContext>(config.credentials_directory);
   credentials->check_identity({role, config.self.id()});
   return credentials;

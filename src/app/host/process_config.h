@@ -30,7 +30,7 @@ struct ProcessConfig {
 [[nodiscard]] ProcessConfig read_process_config(TomlTable& table);
 
 // Throws Error("bad_credentials") unless they are those of `role` and config.self.id.
-[[nodiscard]] security::MutualTlsPointer load_credentials(const ProcessConfig& config,
-                                                          security::Role role);
+[[nodiscard]] std::shared_ptr<security::MutualTlsContext> load_credentials(
+    const ProcessConfig& config, security::Role role);
 
 }  // namespace vmesh::node

@@ -196,13 +196,20 @@ void TlsContext::rotate_ticket_key() {
   }
 }
 
+void TlsContext::request_reload() {
+  const std::lock_guard lock(request_mutex_);
+  is_reload_requested_ = true;
+  reload_requested_.notify_one();
+}
+
 void TlsContext::watch_files(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "vmesh-tls");
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
-  while (!stopped.wait_for(lock, stop_token, options_.reload_interval,
-                           [&] { return stop_token.stop_requested(); })) {
+  while (true) {
+    std::unique_lock lock(request_mutex_);
+    reload_requested_.wait_for(lock, stop_token, options_.reload_interval,
+                               [&] { return std::exchange(is_reload_requested_, false); });
+    lock.unlock();
+    if (stop_token.stop_requested()) return;
     if (MonotonicClock::now() - ticket_key_time_ >= options_.ticket_key_lifetime) {
       rotate_ticket_key();
     }

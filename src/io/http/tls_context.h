@@ -47,6 +47,8 @@ class TlsContext {
       TlsProfile profile = TlsProfile::kViewer) const;
   // The earliest in the chain that new connections get.
   [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
+  // Checks the files now, and not only after reload_interval.
+  void request_reload();
 
  private:
   void watch_files(const std::stop_token& stop_token);
@@ -66,6 +68,9 @@ class TlsContext {
   security::OpenSslPointer<SSL_CTX> tls12_context_;
   security::OpenSslPointer<SSL_CTX> ingest_context_;
   MonotonicTime ticket_key_time_;
+  std::mutex request_mutex_;
+  bool is_reload_requested_ = false;
+  std::condition_variable_any reload_requested_;
   std::jthread thread_;
 };
 

@@ -104,6 +104,10 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->deflects_viewers = limits.deflects_viewers;
 }
 
+void ViewerServer::reload_certificate() {
+  if (shared_->tls_context) shared_->tls_context->request_reload();
+}
+
 void ViewerServer::set_frozen(bool frozen) {
   for (const auto& worker : workers_) worker->set_frozen(frozen);
 }

@@ -88,6 +88,9 @@ class ViewerServer {
   // After a change of `generation`, no request shares the response to an earlier one.
   void set_cache_generation(std::uint64_t generation);
 
+  // See TlsContext::request_reload. Does nothing without a certificate.
+  void reload_certificate();
+
   // Emulates a partition: while frozen, the server neither accepts, reads, writes nor closes.
   void set_frozen(bool frozen);
 

@@ -63,7 +63,9 @@ std::optional<Identity> read_identity(const X509* certificate) {
 }
 
 MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustDomain domain)
-    : files_(get_credential_files(credentials_directory, domain)),
+    : directory_(credentials_directory),
+      domain_(domain),
+      files_(get_credential_files(credentials_directory, domain)),
       context_(create_context(get_accelerated_library(), TLS_method(), TLS1_3_VERSION)),
       // The accelerated library lacks the cipher interface of DTLS 1.2.
       datagram_context_(create_context({}, DTLS_method(), DTLS1_2_VERSION)) {
@@ -77,6 +79,20 @@ MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustD
                 files_.identity_file.string());
   }
   identity_ = *identity;
+}
+
+void MutualTlsContext::reload_files() {
+  MutualTlsContext reloaded(directory_, domain_);
+  reloaded.check_identity(identity_);
+  const std::lock_guard lock(mutex_);
+  context_.swap(reloaded.context_);
+  datagram_context_.swap(reloaded.datagram_context_);
+  expiry_time_ = reloaded.expiry_time_;
+}
+
+std::chrono::sys_seconds MutualTlsContext::get_expiry_time() const {
+  const std::lock_guard lock(mutex_);
+  return expiry_time_;
 }
 
 void MutualTlsContext::load_files(SSL_CTX* context) const {
@@ -123,10 +139,12 @@ void MutualTlsContext::check_identity(const Identity& expected) const {
 }
 
 OpenSslPointer<SSL> MutualTlsContext::create_session() const {
+  const std::lock_guard lock(mutex_);
   return OpenSslPointer<SSL>(SSL_new(context_.get()));
 }
 
 OpenSslPointer<SSL> MutualTlsContext::create_datagram_session() const {
+  const std::lock_guard lock(mutex_);
   return OpenSslPointer<SSL>(SSL_new(datagram_context_.get()));
 }
 

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "security/cluster_credentials.h"
@@ -22,13 +23,17 @@ class MutualTlsContext {
   explicit MutualTlsContext(const std::filesystem::path& credentials_directory,
                             TrustDomain domain = TrustDomain::kMesh);
 
+  // Makes new sessions use the files as they are now. Throws the constructor's errors, also for
+  // another identity, and then changes nothing.
+  void reload_files();
+
   // Throws Error("bad_credentials") unless the certificate is that of `expected`.
   void check_identity(const Identity& expected) const;
 
   [[nodiscard]] const Identity& get_identity() const { return identity_; }
   [[nodiscard]] const CredentialFiles& get_files() const { return files_; }
   // Of the certificate or of its authority, whichever is earlier.
-  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const { return expiry_time_; }
+  [[nodiscard]] std::chrono::sys_seconds get_expiry_time() const;
   [[nodiscard]] OpenSslPointer<SSL> create_session() const;
   [[nodiscard]] OpenSslPointer<SSL> create_datagram_session() const;
 
@@ -36,7 +41,10 @@ class MutualTlsContext {
   void load_files(SSL_CTX* context) const;
   void verify_certificate();
 
+  std::filesystem::path directory_;
+  TrustDomain domain_;
   CredentialFiles files_;
+  mutable std::mutex mutex_;  // Guards the contexts and expiry_time_.
   OpenSslPointer<SSL_CTX> context_;
   OpenSslPointer<SSL_CTX> datagram_context_;
   Identity identity_;

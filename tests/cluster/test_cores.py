@@ -1,0 +1,95 @@
+"""The two cores of a node: their ports, priorities and metrics, and what must reach both."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from support.viewer import fetch_definitive, fetch_url, get_live_url
+from support.waiting import wait_until
+
+DAY_S = 86400
+
+
+def read_metric(cluster, process, name):
+    pattern = rf"^{re.escape(name)} (\S+)"
+    return float(re.search(pattern, cluster.fetch_metrics(process), re.MULTILINE)[1])
+
+
+@contextlib.contextmanager
+def drop_delivery_packets():
+    commands = [
+        "add table ip delivery",
+        "add chain ip delivery arrival { type filter hook prerouting priority 0; }",
+        "add rule ip delivery arrival udp dport 7200 drop",
+    ]
+    subprocess.run(["nft", "; ".join(commands)], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table ip delivery"], check=True)
+
+
+def test_broadcast_needs_no_delivery_port_and_viewers_catch_up(cluster, stream):
+    broadcaster = stream.start_broadcaster()
+    stream.wait_for_progress()
+    node = cluster.nodes[0]
+    with drop_delivery_packets():
+        assert fetch_url(get_live_url(node, "final/720p/playlist.m3u8")).status in (503, None)
+        broadcaster.wait_for_acknowledgements(20)
+    stream.wait_for_progress()
+    assert read_metric(cluster, node, "vmesh_subscribed_renditions") >= 1
+    broadcaster.finish()
+    stream.verify()
+
+    assert read_metric(cluster, node, 'vmesh_thread_cpu_seconds_total{thread="log"}') > 0
+    assert read_metric(cluster, node, 'vmesh_thread_cpu_seconds_total{thread="delivery"}') >= 0
+    nice_values = {
+        (task / "comm").read_text().strip(): os.getpriority(os.PRIO_PROCESS, int(task.name))
+        for task in Path(f"/proc/{node['pid']}/task").iterdir()
+    }
+    expected_nice = min(os.getpriority(os.PRIO_PROCESS, node["pid"]) + 4, 19)
+    assert nice_values["vmesh-delivery"] == nice_values["vmesh-http"] == expected_nice
+
+
+def test_revocation_reaches_the_delivery_port(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1,1")
+    replicas = cluster.get_replicas(cluster.create_channel("final"))
+    (edge,) = [node for node in cluster.nodes if node not in replicas]
+    path = "final/source/playlist.m3u8"
+    assert fetch_definitive(edge, path).status == 200
+    cluster.run_command("credentials", "revoke", edge["id"])
+    wait_until(lambda: fetch_url(get_live_url(edge, path)).status == 503, "a failed read barrier")
+    assert fetch_definitive(replicas[0], path).status == 200
+
+
+def test_sighup_reloads_valid_credentials_and_keeps_running(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1")
+    for process in (cluster.get_process("c1-n1"), cluster.get_process("c2-controller")):
+        directory = cluster.directory / process["id"] / "credentials"
+
+        def reload(expected_event, process=process):
+            os.kill(process["pid"], signal.SIGHUP)
+            wait_until(lambda: cluster.read_events(process["id"], expected_event), expected_event)
+            expiry_time_s = read_metric(cluster, process, "vmesh_credentials_expiry_time_seconds")
+            return round((expiry_time_s - time.time()) / DAY_S)
+
+        (directory / "identity.pem").write_text("not a certificate")
+        assert reload("credentials_rejected") == 825
+        assert cluster.fetch_admin(process, "/v1/revocations").status == 200
+        arguments = ["credentials", "issue", process["role"], process["id"], "--days", "30"]
+        arguments += ["--host", process["host"], "--out", directory]
+        cluster.vmesh.run_command(*arguments, "--authority", cluster.directory / "authority")
+        assert reload("credentials_reloaded") == 30
+        assert cluster.fetch_admin(process, "/v1/revocations").status == 200
+
+    # Both transports of the node now make new handshakes.
+    cluster.run_command("fault", "kill", "--node", "c2-n1")
+    cluster.run_command("fault", "restart", "--node", "c2-n1")
+    cluster.wait_for_active_replicas(cluster.create_channel("final"))
+    cluster.run_command("fault", "kill", "--node", "c3-n1")
+    node = cluster.get_process("c1-n1")
+    assert fetch_definitive(node, "final/source/playlist.m3u8").status == 200
