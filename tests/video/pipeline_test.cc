@@ -523,5 +523,23 @@ TEST_F(PipelineTest, SourceRemembersThePeakBitrateOfItsSessionAcrossTakeovers) {
   }
 }
 
+TEST_F(PipelineTest, PlayerThatReadsOnlyTheFirstInitializationSegmentFollowsEachSize) {
+  publish_input(create_video_input(0.2));
+  publish_input(create_video_input(0.2, "15", "144x256"));
+  publish_input(create_audio_input(0.3));
+  publish_input(create_video_input(0.2));
+  codec::EncoderParameters transcoded = kTranscoded;
+  transcoded.rendition = "72p";
+  for (const codec::EncoderParameters& parameters : {kSource, transcoded}) {
+    Segments segments = encode_rendition(parameters, 2);
+    std::string expected;
+    for (Segment& segment : segments) {
+      expected += probe_file(write_segments({segment}), "v", "frame=width");
+      *segment.media.mutable_config() = pb::MediaConfig(segments[0].media.config());
+    }
+    EXPECT_EQ(probe_file(write_segments(segments), "v", "frame=width"), expected);
+  }
+}
+
 }  // namespace
 }  // namespace vmesh::test

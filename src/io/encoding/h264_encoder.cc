@@ -8,6 +8,7 @@
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
 #include "core/big_endian.h"
+#include "core/digest.h"
 #include "core/error.h"
 #include "core/parts.h"
 #include "encoding/audio_track.h"
@@ -64,15 +65,21 @@ void remove_reorder_delay(pb::VideoPacket& packet) {
   packet.set_composition_offset(0);
 }
 
-// Returns the one SPS and the one PPS of x264's avcC record, with 4-byte lengths.
+// Returns the SPSs and PPSs of an avcC record with 4-byte lengths, or nothing if it is truncated.
 std::string extract_parameter_sets(std::string_view record) {
-  ByteReader reader(record, "the encoder's avcC record");
+  ByteReader reader(record, "the avcC record");
   std::string units;
-  for (const std::size_t header_size : {6, 1}) {
-    reader.read_bytes(header_size);
-    const std::uint32_t size = reader.read_integer(2);
-    append_big_endian(units, size, 4);
-    units += reader.read_bytes(size);
+  try {
+    reader.read_bytes(5);
+    for (const unsigned count_mask : {31, 255}) {
+      for (unsigned count = reader.read_integer(1) & count_mask; count > 0; --count) {
+        const std::uint32_t size = reader.read_integer(2);
+        append_big_endian(units, size, 4);
+        units += reader.read_bytes(size);
+      }
+    }
+  } catch (const Error&) {
+    return {};  // A native client's record is not validated this far.
   }
   return units;
 }
@@ -114,7 +121,11 @@ class H264Encoder final : public Encoder {
     if (frame.has_video()) frame.mutable_video()->set_dts(job.media.frame_time());
     if (is_source()) {
       if (frame.has_video() && is_discontinuity) remove_reorder_delay(*frame.mutable_video());
-      if (frame.has_video()) add_video(frame.video(), output);
+      if (frame.has_video()) {
+        announce_configuration(job.media.config().video().avc_decoder_configuration(),
+                               *frame.mutable_video());
+        add_video(frame.video(), output);
+      }
     } else if (job.media.config().has_video() && (frame.has_video() || !job.replay)) {
       transcode(job, frame, output);
     }
@@ -170,6 +181,17 @@ class H264Encoder final : public Encoder {
          job.media.frame_time() >= state_.failure_time() + kMinConcealedDuration)) {
       state_.clear_failure_time();
     }
+  }
+
+  // ffmpeg, and so mpv, reads only the first initialization segment. The first keyframe with
+  // another `record` therefore repeats its parameter sets.
+  void announce_configuration(const std::string& record, pb::VideoPacket& packet) {
+    if (!packet.keyframe()) return;
+    const std::uint64_t digest = compute_hash(record, 0);
+    if (state_.configuration_digest() != 0 && state_.configuration_digest() != digest) {
+      packet.mutable_data()->insert(0, extract_parameter_sets(record));
+    }
+    state_.set_configuration_digest(digest);
   }
 
   void add_video(const pb::VideoPacket& packet, EncoderOutput& output) {
@@ -241,6 +263,7 @@ class H264Encoder final : public Encoder {
     }
     for (pb::VideoPacket& packet : *response.mutable_packets()) {
       if (packet.keyframe()) packet.mutable_data()->insert(0, state_.parameter_sets());
+      announce_configuration(state_.avc_decoder_configuration(), packet);
       add_video(packet, output);
     }
   }
@@ -295,6 +318,7 @@ class H264Encoder final : public Encoder {
       packet.set_data(create_placeholder_picture(index));
       packet.set_dts(start_time + duration * index / count);
       packet.set_keyframe(true);
+      announce_configuration(create_placeholder_video_config().avc_decoder_configuration(), packet);
       add_video(packet, output);
     }
   }
