@@ -80,12 +80,13 @@ function createUpTotal(label, processes) {
   return createTotal(label, formatShare(upCount, processes.length), severity);
 }
 
-export function createTotals({ nodes, controllers, channels, failover_count }) {
+export function createTotals({ nodes, controllers, etcd, channels, failover_count }) {
   const isLive = (channel) => channel.renditions.some((rendition) => rendition.state === "live");
   const viewerCount = channels.reduce((sum, channel) => sum + channel.viewer_count, 0);
   return [
     createUpTotal("Nodes up", nodes),
     createUpTotal("Controllers up", controllers),
+    createUpTotal("etcd members up", etcd),
     createTotal("Channels live", formatShare(channels.filter(isLive).length, channels.length)),
     createTotal("Viewers", viewerCount),
     createTotal("Egress", formatBitrate(sumField(nodes, "egress_bps"))),

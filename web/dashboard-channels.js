@@ -93,6 +93,14 @@ function createTable(headings, rows) {
   );
 }
 
+function createRefusalText({ message, unix_time_ms }) {
+  return createElement(
+    "p",
+    "secondary",
+    `Last refusal, at ${formatTime(unix_time_ms)}: ${message}`,
+  );
+}
+
 // `channel` is the output of `vmesh channel show --json`.
 export function createChannelDetails(channel) {
   const replicas = Object.entries(channel.replica_states).map(
@@ -118,6 +126,7 @@ export function createChannelDetails(channel) {
   const offAirText = channel.last_end ? `off air: ${formatEnd(channel.last_end)}` : "off air";
   return [
     ...channel.problems.map((problem) => createElement("p", "warning", problem.message)),
+    ...(channel.last_refusal ? [createRefusalText(channel.last_refusal)] : []),
     createTable(
       ["Codec", "Ingest", "Replicas"],
       [[channel.codec, channel.ingest ?? offAirText, replicas.join(", ")]],

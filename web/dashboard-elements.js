@@ -29,7 +29,9 @@ export function formatLiveEdge(nextSequence) {
 }
 
 export function formatEnd(end) {
-  return end ? `${formatCode(end.cause)} at ${formatTime(end.unix_time_ms)}` : "–";
+  if (!end) return "–";
+  const cause = end.refusal_code ? `refused (${end.refusal_code})` : end.cause;
+  return `${formatCode(cause)} at ${formatTime(end.unix_time_ms)}`;
 }
 
 export function formatDuration(milliseconds) {

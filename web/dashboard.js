@@ -12,6 +12,7 @@ import { createElement, updateChildren } from "./dashboard-elements.js";
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_ROW_COUNT = 50;
+const MAX_NAME_COUNT = 12;
 const MAX_SPARSE_NODE_COUNT = 100;
 
 const getElement = (id) => document.getElementById(id);
@@ -34,6 +35,16 @@ function setStatus(text, severity) {
   updateChildren(getElement("status"), [new Text(text)]);
   getElement("status").className = `badge ${severity}`;
   document.querySelector("main").classList.toggle("stale", severity === "error");
+}
+
+function listFaults({ etcd, controllers, nodes, store_available }) {
+  const faults = store_available
+    ? []
+    : ["etcd is unavailable: the channel list may be out of date"];
+  const ids = [...etcd, ...controllers, ...nodes].filter(({ up }) => !up).map(({ id }) => id);
+  const rest = ids.length > MAX_NAME_COUNT ? ` and ${ids.length - MAX_NAME_COUNT} more` : "";
+  if (ids.length > 0) faults.push(`Down: ${ids.slice(0, MAX_NAME_COUNT).join(", ")}${rest}`);
+  return faults;
 }
 
 function renderCabinets() {
@@ -59,8 +70,8 @@ async function refreshSnapshot() {
     setStatus(`No current data: ${error.message}`, "error");
     return;
   }
-  if (snapshot.store_available) setStatus("Connected", "success");
-  else setStatus("etcd is unavailable: the channel list may be out of date", "warning");
+  const faults = listFaults(snapshot);
+  setStatus(faults.join(". ") || "Connected", faults.length > 0 ? "warning" : "success");
   updateChildren(getElement("totals"), createTotals(snapshot));
   updateChildren(getElement("failovers"), snapshot.failovers.map(createFailoverItem));
   renderCabinets();

@@ -2,6 +2,7 @@ import json
 
 import pytest
 
+from support.video import create_video_channel, generate_clip
 from support.viewer import fetch_url
 from support.waiting import wait_until
 
@@ -64,3 +65,35 @@ def test_dashboard_shows_cabinet_loss_and_failover(browser, cluster, stream, das
         browser.wait_for_text("#detail tr", f"{primary['id']} → {successor}\tlease expired")
         browser.wait_for_text("#detail tr", "\tingest\t1\t– → ")
     assert browser.list_script_errors() == []
+
+
+def test_dashboard_names_failed_etcd_members_and_counts_every_replica(
+    browser, cluster, stream, dashboard_url
+):
+    stream.start_broadcaster()
+    browser.driver.get(dashboard_url)
+    browser.wait_for_text("#channels tr", "final\tlive")
+    with cluster.inject_fault("kill", [cluster.get_process("c1-etcd")]):
+        browser.wait_for_text("#status", "Down: c1-etcd")
+        with cluster.inject_fault("pause", [cluster.get_process("c2-etcd")]):
+            browser.wait_for_text("#status", "etcd is unavailable")
+            browser.wait_for_text("#status", "c2-etcd")
+            browser.wait_for_text("#channels tr", "final\tlive\t")
+    assert browser.list_script_errors() == []
+
+
+@pytest.mark.parametrize("protocol, options, cause", [
+    ("rtmp", "-c:v libx264 -g 900 -sc_threshold 0 -vf setpts=4*PTS -an", "gop too long"),
+    ("rtmp", "-c:a libmp3lame", "unsupported codec"),
+    ("srt", "-c:a libmp3lame", "unsupported codec"),
+])
+def test_dashboard_gives_the_cause_of_a_refusal(
+    browser, cluster, clip_path, start_ffmpeg, dashboard_url, protocol, options, cause
+):
+    generate_clip(clip_path, 8)
+    start_ffmpeg(protocol, cluster.nodes[0], create_video_channel(cluster), *options.split())
+    browser.driver.get(dashboard_url)
+    browser.wait_for_text("#channels tr", f"refused ({cause})")
+    browser.find_element("#channels button").click()
+    browser.wait_for_text("#detail p", "Last refusal")
+    assert f"refused ({cause.replace(' ', '_')})" in cluster.run_command("channel", "show", "final")

@@ -27,8 +27,9 @@ class DashboardModelTest : public testing::Test {
   }
 
   void report_activity(const Json& changes) {
-    Json activity = {{"channel", "final"}, {"generation", 0},   {"active_replica_count", 3},
-                     {"on_air", true},     {"viewer_count", 0}, {"last_end", nullptr}};
+    Json activity = {
+        {"channel", "final"}, {"generation", 0},   {"active_replicas", {"a", "b", "c"}},
+        {"on_air", true},     {"viewer_count", 0}, {"last_end", nullptr}};
     activity.update(changes);
     model.add_primaries({{"primaries", Json::array()}, {"channels", Json::array({activity})}}, now,
                         10'000);
@@ -86,8 +87,8 @@ TEST_F(DashboardModelTest, KeepsStateOfListedChannelUntilItsGenerationChanges) {
 }
 
 TEST_F(DashboardModelTest, TakesViewersFromControllerThatHearsMostReplicas) {
-  for (const int count : {1, 3, 2})
-    report_activity({{"active_replica_count", count}, {"viewer_count", 10 * count}});
+  for (const Json& ids : Json::parse(R"([["a"], ["a", "b", "c"], ["b", "c"]])"))
+    report_activity({{"active_replicas", ids}, {"viewer_count", 10 * ids.size()}});
   EXPECT_EQ(model.create_snapshot(now)["channels"][0]["viewer_count"], 30);
   EXPECT_TRUE(model.create_snapshot(now + 3s)["channels"][0]["viewer_count"].is_null());
 }
@@ -106,8 +107,12 @@ TEST_F(DashboardModelTest, CountsNeitherLaterBroadcastsNorHandoversAsFailovers) 
   EXPECT_EQ(model.create_snapshot(now)["failover_count"], 0);
 }
 
-TEST_F(DashboardModelTest, ReportsTheActiveReplicas) {
-  report_activity({{"active_replica_count", 2}});
+TEST_F(DashboardModelTest, CountsTheReplicasThatAnyControllerHearsInOnePoll) {
+  report_activity({{"active_replicas", Json::array({"a", "b"})}});
+  report_activity({{"active_replicas", Json::array({"b", "c"})}});
+  EXPECT_EQ(model.create_snapshot(now)["channels"][0]["active_replica_count"], 3);
+  now += 1s;
+  report_activity({{"active_replicas", Json::array({"a", "b"})}});
   EXPECT_EQ(model.create_snapshot(now)["channels"][0]["active_replica_count"], 2);
 }
 

@@ -145,6 +145,46 @@ TEST_F(ChannelStatusTest, MeasuresFailoverFromLastRenewal) {
   EXPECT_NEAR(change->at("duration_ms").get<double>(), to_seconds(lease_duration) * 1000, 100);
 }
 
+TEST_F(ChannelStatusTest, FailoverIncludesThePauseOfTwoReplicas) {
+  start_stream();
+  std::vector<std::pair<NodeId, PeerMessage>> queue;
+  const auto is_paused = [](const NodeId& node_id) { return node_id == "a" || node_id == "b"; };
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    if (is_paused(source)) return true;
+    if (is_paused(send.destination))
+      queue.emplace_back(send.destination, PeerMessage{source, send.message});
+    return is_paused(send.destination);
+  };
+  send_frames(8 * kFps);
+  drop_filter = nullptr;
+  for (auto& [node_id, message] : queue) deliver_input(node_id, std::move(message));
+  advance_time(2s);
+  const Json changes = show_channel()["epoch_changes"];
+  int failover_count = 0;
+  for (const Json& change : changes) {
+    if (change["rendition"].is_null() || change["duration_ms"].is_null()) continue;
+    ++failover_count;
+    EXPECT_NEAR(change["duration_ms"].get<double>(), 8500, 1000) << change;
+  }
+  EXPECT_EQ(failover_count, 3) << changes;
+}
+
+TEST_F(ChannelStatusTest, EndOfARefusedSessionHasItsCodeAndTheNextOneHasNone) {
+  start_stream();
+  send_ingest(ingest::kError, R"({"code":"unsupported_codec","message":"MP3"})");
+  send_ingest(ingest::kEnd);
+  EXPECT_EQ(show_channel()["last_end"]["refusal_code"], "unsupported_codec");
+  send_hello("d", create_hello(2, 1));
+  send_frames(3);
+  send_ingest(ingest::kEnd);
+  EXPECT_FALSE(show_channel()["last_end"].contains("refusal_code"));
+  send_hello("d", create_hello(3, 1));
+  send_frames(3);
+  send_ingest(ingest::kAck);
+  advance_time(14s);
+  EXPECT_EQ(show_channel()["last_end"]["refusal_code"], "bad_message");
+}
+
 TEST_F(ChannelStatusTest, ExplainsShedRendition) {
   start_stream(1.5);
   EXPECT_THAT(list_diagnosis(), ElementsAre("shed", "cpu_overload"));

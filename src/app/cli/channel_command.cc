@@ -100,8 +100,10 @@ std::string format_time(const Json& unix_time_ms) {
 
 std::string format_end(const Json& end) {
   if (end.is_null()) return "-";
-  return fmt::format("{} at {} UTC", format_value(end.at("cause")),
-                     format_time(end.at("unix_time_ms")));
+  const std::string cause = end.contains("refusal_code")
+                                ? fmt::format("refused ({})", format_value(end["refusal_code"]))
+                                : format_value(end.at("cause"));
+  return fmt::format("{} at {} UTC", cause, format_time(end.at("unix_time_ms")));
 }
 
 void print_publishers(const Json& channel) {

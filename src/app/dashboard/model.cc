@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <string_view>
+#include <utility>
 
 namespace vmesh::dashboard {
 namespace {
@@ -66,7 +67,7 @@ Json Model::Channel::describe(const std::string& name, MonotonicTime now) const 
   return {{"name", name},
           {"state", *worst_state},
           {"viewer_count", current.value("viewer_count", Json())},
-          {"active_replica_count", current.value("active_replica_count", Json())},
+          {"active_replica_count", current.empty() ? Json() : Json(active_replicas.size())},
           {"last_end", current.value("last_end", Json())},
           {"renditions", std::move(descriptions)}};
 }
@@ -74,6 +75,7 @@ Json Model::Channel::describe(const std::string& name, MonotonicTime now) const 
 void Model::set_overview(const Json& overview) {
   overview_ = {{"nodes", select_process_fields(overview.at("nodes"))},
                {"controllers", select_process_fields(overview.at("controllers"))},
+               {"etcd", select_process_fields(overview.at("etcd"))},
                {"store_available", overview.at("store_available")}};
 }
 
@@ -134,13 +136,14 @@ Json Model::create_snapshot(MonotonicTime now) const {
 
 void Model::add_activity(const Json& activity, MonotonicTime now) {
   Channel* channel = find_channel(activity);
-  if (channel == nullptr ||
-      (channel->activity_time == now &&
-       channel->activity.at("active_replica_count") >= activity.at("active_replica_count"))) {
-    return;
+  if (channel == nullptr) return;
+  const bool is_new_poll = std::exchange(channel->activity_time, now) != now;
+  const Json& replicas = activity.at("active_replicas");
+  if (is_new_poll) channel->active_replicas.clear();
+  for (const Json& id : replicas) channel->active_replicas.insert(id.get<NodeId>());
+  if (is_new_poll || replicas.size() > channel->activity.at("active_replicas").size()) {
+    channel->activity = activity;
   }
-  channel->activity = activity;
-  channel->activity_time = now;
 }
 
 Model::Channel* Model::find_channel(const Json& report) {

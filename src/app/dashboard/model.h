@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,8 @@ class Model {
   // `body` is one controller's answer to GET /v1/primaries. The answers of one poll share `now`.
   void add_primaries(const Json& body, MonotonicTime now, std::int64_t unix_time_ms);
 
-  // Returns {"nodes", "controllers", "store_available", "channels", "failovers", "failover_count"}.
+  // Returns {"nodes", "controllers", "etcd", "store_available", "channels", "failovers",
+  // "failover_count"}.
   [[nodiscard]] Json create_snapshot(MonotonicTime now) const;
 
  private:
@@ -49,6 +51,8 @@ class Model {
     // From the controller that hears the most replicas.
     Json activity;
     MonotonicTime activity_time = kDistantPast;
+    // Those that any controller heard at activity_time. Without etcd, none hears them all.
+    std::set<NodeId> active_replicas;
 
     [[nodiscard]] Json describe(const std::string& name, MonotonicTime now) const;
   };

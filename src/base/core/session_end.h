@@ -25,7 +25,10 @@ namespace vmesh {
 
 // Returns the value of "last_end" in the admin API.
 [[nodiscard]] inline nlohmann::json describe_session_end(const pb::SessionEnd& end) {
-  return {{"cause", get_end_cause_name(end.cause())}, {"unix_time_ms", end.unix_time_ms()}};
+  nlohmann::json result = {{"cause", get_end_cause_name(end.cause())},
+                           {"unix_time_ms", end.unix_time_ms()}};
+  if (!end.refusal_code().empty()) result["refusal_code"] = end.refusal_code();
+  return result;
 }
 
 }  // namespace vmesh

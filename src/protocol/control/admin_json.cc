@@ -135,11 +135,12 @@ std::string format_primaries(const ClusterState& state, MonotonicTime now) {
   for (const auto& [name, entry] : state.get_mirror().get_channels()) {
     const pb::ChannelConfig& config = entry.record.config();
     const ChannelActivity activity = get_channel_activity(config, state.get_reports());
-    if (activity.replica_count != 0) {
+    if (!activity.replica_ids.empty()) {
       channels.push_back(
           {{"channel", name},
            {"generation", config.generation()},
-           {"active_replica_count", activity.replica_count},
+           {"active_replica_count", activity.replica_ids.size()},
+           {"active_replicas", activity.replica_ids},
            {"on_air", activity.is_on_air},
            {"viewer_count", activity.viewer_count},
            {"last_end", activity.last_end ? describe_session_end(*activity.last_end) : Json()}});

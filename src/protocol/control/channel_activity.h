@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "control/channel_reports.h"
 
@@ -9,7 +10,7 @@ namespace vmesh::control {
 
 // What the recent reports of a channel's active replicas say about its broadcast.
 struct ChannelActivity {
-  int replica_count = 0;
+  std::vector<NodeId> replica_ids;
   bool is_on_air = false;
   std::uint64_t viewer_count = 0;
   std::optional<pb::SessionEnd> last_end;  // Only while off air.

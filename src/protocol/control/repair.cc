@@ -151,7 +151,7 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const Loa
 
 bool is_off_air(const pb::ChannelConfig& config, const ChannelReports& reports) {
   const ChannelActivity activity = get_channel_activity(config, reports);
-  return activity.replica_count != 0 && !activity.is_on_air;
+  return !activity.replica_ids.empty() && !activity.is_on_air;
 }
 
 // Returns the lease holder, or null without a recent report. A report outranks a mark of down,

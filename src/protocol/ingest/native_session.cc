@@ -107,6 +107,7 @@ pb::Record NativeSession::create_first_record(const log::Grant& grant) {
     // A BufferedSession that began the session lacks this client's frames, and must not resume it.
     next_state.clear_takeover();
     next_state.clear_disconnect_cause();
+    next_state.clear_refusal_code();
     next_state.set_resume_count(state.resume_count() + 1);
     next_state.set_is_unresumable(!get_hello().resumable);
     return record;
@@ -172,6 +173,7 @@ void NativeSession::record_disconnect(log::Writer& writer) {
   pb::Record record;
   *record.mutable_state() = writer.get_state();
   record.mutable_state()->mutable_frames()->set_disconnect_cause(get_end_cause());
+  record.mutable_state()->mutable_frames()->set_refusal_code(get_refusal_code());
   writer.append(std::move(record));
 }
 

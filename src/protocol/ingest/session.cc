@@ -1,5 +1,6 @@
 #include "ingest/session.h"
 
+#include "core/channel.h"
 #include "core/defects.h"
 #include "ingest/authorization.h"
 #include "ingest/media_segmenter.h"
@@ -43,7 +44,9 @@ void Session::handle_client_message(IngestMessage message) {
     } else if (is_streaming && message.type == kKeepalive && hello_.role != Role::kNone) {
       is_end_announced_ = true;
     } else if (is_streaming && message.type == kError) {
-      refusals_.report_refusal(hello_.channel, parse_input_error(message.body));
+      const Error error = parse_input_error(message.body);
+      refusals_.report_refusal(hello_.channel, error);
+      refusal_code_ = is_valid_name(error.get_code()) ? error.get_code() : "bad_message";
     } else if (phase_ != Phase::kStopped &&
                (phase_ != Phase::kStarting || message.type != kFrame)) {
       throw Error("bad_message", "message has type={} and a body of {} bytes, expected {}",
@@ -140,6 +143,7 @@ void Session::append_end() {
   pb::Record record;
   *record.mutable_state() = find_writer()->get_state();
   pb::FrameState& state = *record.mutable_state()->mutable_frames();
+  state.set_refusal_code(refusal_code_);
   if (log::must_end_broadcast(get_config(), state)) {
     log::end_broadcast(get_config(), state, get_context().get_unix_time_ms());
   } else if (phase_ == Phase::kStopped && hello_.role == Role::kNone) {
@@ -226,6 +230,7 @@ void Session::refuse(const Error& error, std::optional<std::uint64_t> next_frame
   if (client_.is_open() && (!hello_.resumable || !is_retryable(error))) {
     refusals_.report_refusal(hello_.channel, error);
   }
+  if (client_.is_open() && !is_retryable(error)) refusal_code_ = error.get_code();
   client_.refuse(error, get_channel_id(), next_frame_index);
 }
 

@@ -72,6 +72,8 @@ class Session : public FrameLogOwner {
   [[nodiscard]] std::optional<Error> find_overload_error(const log::Candidate& candidate) const;
   // Why the input has ended.
   [[nodiscard]] pb::SessionEnd::Cause get_end_cause() const;
+  // Empty unless the input was refused, by this node or by the client's own demultiplexer.
+  [[nodiscard]] const std::string& get_refusal_code() const { return refusal_code_; }
 
   // Call before the first frame after `state`. See Pacer for `is_retry`.
   void start_pacing(const pb::FrameState& state, bool is_retry) {
@@ -104,6 +106,7 @@ class Session : public FrameLogOwner {
   std::uint64_t acknowledged_count_ = 0;
   MonotonicTime frame_time_;                 // Of the last frame, or of READY.
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
+  std::string refusal_code_;
   bool is_revoked_ = false;
   bool is_end_announced_ = false;
   bool is_client_buffer_filling_ = false;

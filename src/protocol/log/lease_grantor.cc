@@ -100,7 +100,7 @@ void LeaseGrantor::handle_release(const NodeId& source, const pb::LeaseRelease& 
   if (fence_.holder_token() != 0 && release.token() != fence_.holder_token()) return;
   release_ = release;
   is_withdrawn_ = is_withdrawal;
-  holder_time_ = context_.get_time();
+  if (!is_withdrawal) update_holder_time();
   expiry_time_ = std::min(expiry_time_, context_.get_time());
 }
 
@@ -113,6 +113,7 @@ void LeaseGrantor::begin_epoch(Epoch epoch, const NodeId& holder, std::uint64_t 
   is_withdrawn_ = false;
   stall_time_.reset();
   grant_time_ = context_.get_time();
+  lapse_time_ = kDistantPast;
   assume_renewed();
 }
 
@@ -151,9 +152,16 @@ void LeaseGrantor::record_claim(const pb::SessionClaim& claim) {
 
 bool LeaseGrantor::renew(Epoch epoch, MonotonicTime renewal_time) {
   if (epoch != get_promised_epoch() || release_ || stall_time_) return false;
-  holder_time_ = context_.get_time();
+  update_holder_time();
   expiry_time_ = std::max(expiry_time_, renewal_time + context_.get_settings().lease_duration);
   return true;
+}
+
+// After an outage, the holder's queued messages arrive at once. They do not show that it works.
+void LeaseGrantor::update_holder_time() {
+  const MonotonicTime now = context_.get_time();
+  if (holder_time_ && now > expiry_time_) lapse_time_ = now;
+  if (lapse_time_ + context_.get_settings().lease_duration <= now) holder_time_ = now;
 }
 
 void LeaseGrantor::assume_renewed() {

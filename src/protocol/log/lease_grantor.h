@@ -58,6 +58,7 @@ class LeaseGrantor {
   [[nodiscard]] pb::LeaseReply create_vacancy_notice(const NodeId& candidate) const;
 
  private:
+  void update_holder_time();
   [[nodiscard]] pb::LeaseReply::Result check_eligibility(const NodeId& source,
                                                          const pb::LeaseRequest& request,
                                                          const RecordLog& records) const;
@@ -74,6 +75,7 @@ class LeaseGrantor {
   MonotonicTime expiry_time_ = kDistantPast;
   std::optional<MonotonicTime> stall_time_;
   std::optional<MonotonicTime> holder_time_;  // Of the last renewal or release.
+  MonotonicTime lapse_time_ = kDistantPast;   // Of the last one that followed the lease's expiry.
   std::optional<pb::LeaseRelease> release_;
   bool is_withdrawn_ = false;  // release_ is a candidate's.
 };

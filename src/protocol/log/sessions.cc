@@ -38,6 +38,10 @@ void end_segment(pb::FrameState& state) {
 void end_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms) {
   state.mutable_end()->set_cause(cause);
   state.mutable_end()->set_unix_time_ms(unix_time_ms);
+  const bool is_broadcasters_cause =
+      cause == pb::SessionEnd::CAUSE_ENDED || cause == pb::SessionEnd::CAUSE_DISCONNECTED;
+  state.mutable_end()->set_refusal_code(is_broadcasters_cause ? state.refusal_code() : "");
+  state.clear_refusal_code();
   end_last_segment(state);
   state.set_open(false);
   state.clear_disconnect_cause();
@@ -99,6 +103,7 @@ void continue_session(pb::Record& first_record, std::uint64_t session_id) {
   state.clear_takeover();
   state.clear_resume_count();
   state.clear_disconnect_cause();
+  state.clear_refusal_code();
   state.clear_is_unresumable();
   state.clear_timeout_epoch();
   state.set_open(true);
