@@ -15,3 +15,4 @@ The offset is at most 60 ms plus half a frame, for any duration. A fast clock wa
 | Gaps of whole frames in the normalizer | The silence for a pause, and a native client's gaps, would keep the error |
 
 **Test.** `H264EncoderTest.SampleCountFollowsTheTimestampsDespiteAnyNumberOfGapsAndOverlaps` counts samples over 200 gaps or overlaps of each of eight lengths.
+In Chromium, with the 2% clock, the offset moved by 165 ms in 60 s before the fix. After it, the offset stayed between -5 and 61 ms. Each is one run.

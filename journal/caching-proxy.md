@@ -6,3 +6,5 @@ The manual said `proxy_cache_lock on`. A plain playlist reload cannot be cached,
 `proxy_next_upstream http_503` would move joins off a draining node, but nginx counts it as a failure, so joins of one channel that is off air would take every node out of use.
 
 The test's origin answers only once it holds all 16 requests, so it asserts no speed.
+
+With 100 viewers that poll every 2 s, and 30 ms to the node, the 95th percentile of a reload was 5.06 s with the lock, and 0.07 s with this configuration. Each is one run on a busy host.
