@@ -29,7 +29,8 @@ class SteeringTest : public testing::Test {
   }
 
   ViewerResponse request_steering(const std::string& query) {
-    return create_steering_response(context, {.channel = "final", .query = query});
+    return create_steering_response(*cache.add_channel("final").nodes,
+                                    {.channel = "final", .query = query}, context.generate_token());
   }
 
   Json get_manifest(const std::string& pathway) {
@@ -38,7 +39,27 @@ class SteeringTest : public testing::Test {
 
   TestNetwork network{3, 1};
   Context& context = network.get_node("c1-n0").context;
+  SteeringCache cache{context};
 };
+
+TEST_F(SteeringTest, ChangeOfNodeStopOrDeletionWithdrawsSnapshot) {
+  EXPECT_EQ(cache.find_snapshot(), nullptr);
+  const SteeringSnapshot& snapshot = cache.add_channel("final");
+  EXPECT_EQ(&cache.add_channel("final"), &snapshot);
+  suppress_node("c0-n0");
+  EXPECT_EQ(cache.find_snapshot(), nullptr);
+  EXPECT_THAT(cache.add_channel("other").channels, ElementsAre("final", "other"));
+  context.begin_stop();
+  EXPECT_EQ(cache.find_snapshot(), nullptr);
+  EXPECT_FALSE(cache.add_channel("other").nodes->find_node("c1-n0")->is_available);
+
+  pb::ChannelConfig config = *context.get_directory().find_channel("final");
+  config.set_version(config.version() + 1);
+  config.set_deleted(true);
+  ASSERT_TRUE(context.get_directory().update_channel(config));
+  EXPECT_EQ(cache.find_snapshot(), nullptr);
+  EXPECT_THAT(cache.add_channel("other").channels, ElementsAre("other"));
+}
 
 TEST_F(SteeringTest, KeepsViewerOnHealthyNode) {
   const Json expected = {

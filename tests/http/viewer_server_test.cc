@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "delivery/serving/steering_snapshot.h"
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
 
@@ -204,6 +205,22 @@ TEST_F(ViewerServerTest, SharesNoSteeringResponseBetweenViewers) {
   auto response = first.read_response();
   EXPECT_EQ(response.fields["Content-Type"], "application/json");
   EXPECT_EQ(response.fields["Cache-Control"], "no-store");
+}
+
+TEST_F(ViewerServerTest, AnswersSteeringFromSnapshotUntilDeletion) {
+  TcpClient client(start_server());
+  const auto count_core_requests = [&](std::string_view target) {
+    client.send_request("GET", target);
+    EXPECT_EQ(client.read_response().status, 200);
+    return get_server().get_statistics().core_requests_total;
+  };
+  const Context context({}, 1, {});
+  get_server().set_steering_snapshot(std::make_shared<delivery::SteeringSnapshot>(
+      delivery::SteeringSnapshot{std::make_shared<delivery::SteeringNodes>(context), {"a"}, 0}));
+  EXPECT_EQ(count_core_requests("/live/b/steering.json?listed=x.y"), 1);
+  EXPECT_EQ(count_core_requests("/live/a/steering.json?listed=x.y"), 1);
+  get_server().set_cache_generation(1);
+  EXPECT_EQ(count_core_requests("/live/a/steering.json?listed=x.y"), 2);
 }
 
 TEST_F(ViewerServerTest, AnswersHeadAndOptionsWithoutBody) {

@@ -26,7 +26,7 @@ class ReplicaMirrorTest : public testing::Test {
 
   void request_vote() {
     mirror.confirm_live_edge(
-        kLogId, [this](const pb::LiveEdge& edge) { votes.push_back(edge.log_index()); });
+        kLogId, [this](const pb::LiveEdge& edge) { votes.emplace_back(edge.log_index()); });
   }
 
   void advance_time(Duration duration) {

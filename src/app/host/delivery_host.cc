@@ -198,6 +198,10 @@ void DeliveryHost::handle_input(Input input) {
 }
 
 void DeliveryHost::execute_effects(std::vector<Effect> effects) {
+  if (auto snapshot = core_.find_steering_snapshot(); snapshot != steering_snapshot_) {
+    steering_snapshot_ = std::move(snapshot);
+    viewer_server_.set_steering_snapshot(steering_snapshot_);
+  }
   for (Effect& effect : effects) {
     std::visit(
         Overloaded{

@@ -75,6 +75,7 @@ class DeliveryHost {
   boost::asio::steady_timer sample_timer_;
   MonotonicTime sample_time_;
   MonotonicTime input_time_ = MonotonicClock::now();
+  std::shared_ptr<const delivery::SteeringSnapshot> steering_snapshot_;  // The viewer server's.
   std::uint64_t charged_peer_bytes_ = 0;
   std::atomic<std::uint64_t> log_bytes_total_ = 0;
   mutable std::mutex snapshot_mutex_;

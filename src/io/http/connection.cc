@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "delivery/serving/steering.h"
 #include "http/player_page.h"
 
 namespace vmesh::http {
@@ -172,6 +173,7 @@ void Connection::handle_request(Request request) {
     if (resource.kind == ViewerRequest::Kind::kSegment && !std::exchange(is_playing_, true)) {
       ++context_.counters.start_total;
     }
+    if (auto response = find_steering_response(resource)) return set_response(std::move(response));
     context_.coalescer.set_generation(context_.shared->cache_generation);
     if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
       set_response(std::move(response));
@@ -179,6 +181,22 @@ void Connection::handle_request(Request request) {
   } catch (const RequestError& error) {
     set_response(render_error(error.get_status(), error));
   }
+}
+
+ResponsePointer Connection::find_steering_response(const Resource& resource) {
+  const delivery::SteeringSnapshot* snapshot = context_.steering_snapshot.get();
+  if (resource.kind != ViewerRequest::Kind::kSteering || snapshot == nullptr ||
+      snapshot->deletion_count != context_.shared->cache_generation ||
+      !snapshot->channels.contains(resource.channel)) {
+    return nullptr;
+  }
+  const ViewerRequest request{.kind = resource.kind,
+                              .channel = std::string(resource.channel),
+                              .secure = resource.secure,
+                              .query = std::string(resource.query)};
+  return render_response(
+      request, delivery::create_steering_response(*snapshot->nodes, request, context_.random()),
+      ContentKind::kSteering);
 }
 
 bool Connection::should_deflect(const Resource& resource) {

@@ -4,10 +4,12 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <random>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "delivery/serving/steering_snapshot.h"
 #include "http/body_budget.h"
 #include "http/body_file_store.h"
 #include "http/client_socket.h"
@@ -17,6 +19,7 @@
 #include "http/socket_backlog.h"
 #include "http/tls_session.h"
 #include "http/viewer_server.h"
+#include "system/system.h"
 
 namespace vmesh::http {
 
@@ -64,6 +67,8 @@ struct ConnectionContext {
   std::vector<char> read_buffer = std::vector<char>(4096);
   std::string header_buffer;
   TlsBuffers tls_buffers;
+  delivery::SteeringSnapshotPointer steering_snapshot;  // May be null.
+  std::mt19937_64 random{generate_seed()};
   SendBatch send_batch;  // Its tags are WaiterIds.
 };
 
@@ -145,6 +150,8 @@ class Connection {
   void hold_or_release_body();
   void release_response();
   void handle_request(Request request);
+  // Returns null unless `resource` is a steering request that needs no core request.
+  [[nodiscard]] ResponsePointer find_steering_response(const Resource& resource);
   [[nodiscard]] bool should_deflect(const Resource& resource);
   void reject_input(int status, const Error& error);
   void finish_response();

@@ -97,6 +97,10 @@ void ViewerServer::set_cache_generation(std::uint64_t generation) {
   if (shared_->cache_generation != generation) shared_->cache_generation = generation;
 }
 
+void ViewerServer::set_steering_snapshot(const delivery::SteeringSnapshotPointer& snapshot) {
+  for (const auto& worker : workers_) worker->set_steering_snapshot(snapshot);
+}
+
 void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->pacer.set_rate(limits.egress_bps);
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());

@@ -12,6 +12,10 @@
 #include "http/tls_context.h"
 #include "runtime/viewer.h"
 
+namespace vmesh::delivery {
+struct SteeringSnapshot;
+}
+
 namespace vmesh::http {
 
 struct ViewerServerOptions {
@@ -87,6 +91,9 @@ class ViewerServer {
   void set_limits(const ViewerLimits& limits);
   // After a change of `generation`, no request shares the response to an earlier one.
   void set_cache_generation(std::uint64_t generation);
+  // The threads answer steering requests from `snapshot`, which may be null, while its
+  // deletion_count is that generation.
+  void set_steering_snapshot(const std::shared_ptr<const delivery::SteeringSnapshot>& snapshot);
 
   // See TlsContext::request_reload. Does nothing without a certificate.
   void reload_certificate();

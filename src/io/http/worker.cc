@@ -97,6 +97,11 @@ void Worker::post_response(ViewerResponse response) {
   if (is_first) wake_thread();
 }
 
+void Worker::set_steering_snapshot(delivery::SteeringSnapshotPointer snapshot) {
+  const std::lock_guard lock(mutex_);
+  steering_snapshot_ = std::move(snapshot);
+}
+
 void Worker::set_frozen(bool frozen) {
   const std::lock_guard lock(mutex_);
   frozen_ = frozen;
@@ -180,6 +185,8 @@ bool Worker::receive_responses() {
   state_changed_.wait(lock, [this] { return !frozen_ || stopping_; });
   if (stopping_) return false;
   const std::vector<ViewerResponse> responses = std::exchange(responses_, {});
+  if (context_.steering_snapshot != steering_snapshot_)
+    context_.steering_snapshot = steering_snapshot_;
   lock.unlock();
   update_time();
   for (const ViewerResponse& response : responses) {

@@ -50,6 +50,7 @@ class Worker {
   void stop_thread();
 
   void post_response(ViewerResponse response);
+  void set_steering_snapshot(delivery::SteeringSnapshotPointer snapshot);
   void set_frozen(bool frozen);
   [[nodiscard]] const WorkerCounters& get_counters() const { return context_.counters; }
   [[nodiscard]] Duration read_cpu_time() const;
@@ -113,9 +114,10 @@ class Worker {
   std::optional<MonotonicTime> backlog_time_;  // When the last iteration left segments waiting.
   std::time_t date_time_ = 0;
 
-  std::mutex mutex_;  // Guards the three members after state_changed_.
+  std::mutex mutex_;  // Guards the four members after state_changed_.
   std::condition_variable state_changed_;
   std::vector<ViewerResponse> responses_;
+  delivery::SteeringSnapshotPointer steering_snapshot_;
   bool frozen_ = true;
   bool stopping_ = false;
 

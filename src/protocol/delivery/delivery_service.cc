@@ -157,7 +157,8 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
     return;
   }
   if (request.kind == ViewerRequest::Kind::kSteering) {
-    context_.emit(create_steering_response(context_, request));
+    context_.emit(create_steering_response(*steering_.add_channel(request.channel).nodes, request,
+                                           context_.generate_token()));
     return;
   }
   if (request.kind == ViewerRequest::Kind::kJoin) {

@@ -7,6 +7,7 @@
 #include "delivery/relay/origin.h"
 #include "delivery/relay/stream_table.h"
 #include "delivery/serving/media_responder.h"
+#include "delivery/serving/steering_snapshot.h"
 #include "log/saved_segments.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"
@@ -43,6 +44,9 @@ class DeliveryService {
   [[nodiscard]] std::size_t count_subscribed_renditions() const {
     return streams_.get_log_ids().size();
   }
+  [[nodiscard]] SteeringSnapshotPointer find_steering_snapshot() const {
+    return steering_.find_snapshot();
+  }
   [[nodiscard]] const OverloadController& get_overload_controller() const { return overload_; }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
@@ -63,6 +67,7 @@ class DeliveryService {
 
   Context& context_;
   ChannelFinder& resolver_;
+  SteeringCache steering_{context_};
   SegmentSender sender_;
   Origin origin_;
   StreamTable streams_;

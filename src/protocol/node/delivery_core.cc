@@ -194,6 +194,10 @@ DeliveryRequests DeliveryCore::take_requests() { return services_->take_requests
 
 MonotonicTime DeliveryCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
 
+delivery::SteeringSnapshotPointer DeliveryCore::find_steering_snapshot() const {
+  return services_->get_delivery().find_steering_snapshot();
+}
+
 std::size_t DeliveryCore::count_subscribed_renditions() const {
   return services_->get_delivery().count_subscribed_renditions();
 }

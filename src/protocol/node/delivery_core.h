@@ -12,7 +12,8 @@
 
 namespace vmesh::delivery {
 class OverloadController;
-}
+struct SteeringSnapshot;
+}  // namespace vmesh::delivery
 
 namespace vmesh::node {
 
@@ -42,6 +43,8 @@ class DeliveryCore {
   // When the next Tick is due. May change after each call of handle or take_requests.
   [[nodiscard]] MonotonicTime get_next_tick_time() const;
 
+  // Null while the core must answer steering requests. May change after each call of handle.
+  [[nodiscard]] std::shared_ptr<const delivery::SteeringSnapshot> find_steering_snapshot() const;
   [[nodiscard]] std::size_t count_subscribed_renditions() const;
   [[nodiscard]] const delivery::OverloadController& get_overload_controller() const;
 

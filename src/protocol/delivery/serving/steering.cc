@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
+#include "core/digest.h"
 #include "core/host.h"
-#include "delivery/admission/node_selection.h"
 #include "delivery/serving/responses.h"
 
 namespace vmesh::delivery {
@@ -18,6 +18,7 @@ namespace {
 
 constexpr int kReloadIntervalS = 5;
 constexpr std::size_t kPathwayCount = 2;  // The viewer's node, and its backup.
+constexpr std::size_t kDrawCount = 16;
 
 struct SteeringQuery {
   std::vector<NodeId> listed;
@@ -44,37 +45,61 @@ SteeringQuery parse_query(std::string_view text) {
   return query;
 }
 
-std::string format_host(const pb::NodeInfo& node) { return format_url_host(get_public_host(node)); }
+std::uint32_t get_port(const SteeringNode& node, const ViewerRequest& request) {
+  return request.secure ? node.https_port : node.http_port;
+}
 
-std::uint32_t get_port(const pb::NodeInfo& node, const ViewerRequest& request) {
-  return request.secure ? node.https_port() : node.http_port();
+std::string format_url(const std::string& host, std::uint32_t port, const ViewerRequest& request) {
+  return fmt::format("{}://{}:{}/live/{}/", request.secure ? "https" : "http", host, port,
+                     request.channel);
+}
+
+std::string format_steering_path(const std::vector<NodeId>& listed) {
+  return fmt::format("steering.json?listed={}", fmt::join(listed, "."));
+}
+
+// Returns a random node that satisfies `is_eligible`, or null if there is none.
+template <typename Predicate>
+const SteeringNode* draw_node(const std::vector<SteeringNode>& nodes, std::uint64_t seed,
+                              const Predicate& is_eligible) {
+  std::size_t index = 0;
+  for (std::size_t count = 0; !nodes.empty() && count < kDrawCount + nodes.size(); ++count) {
+    index = (count < kDrawCount ? compute_hash({}, seed + count) : index + 1) % nodes.size();
+    if (is_eligible(nodes[index])) return &nodes[index];
+  }
+  return nullptr;
 }
 
 // Returns up to kPathwayCount nodes in distinct cabinets. A node that is not listed needs the port
 // of the last listed one, because a clone of that pathway can replace only the host name.
-std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequest& request,
-                                              const SteeringQuery& query) {
-  const pb::NodeInfo& self = context.get_settings().self;
-  const pb::NodeInfo* base = context.get_directory().find_node(query.listed.back());
-  const std::uint32_t clone_port = get_port(base != nullptr ? *base : self, request);
-  std::vector<const pb::NodeInfo*> nodes;
-  const auto add_node = [&](const pb::NodeInfo* node) {
-    if (node != nullptr && !node->suppressed() && accepts_scheme(*node, request) &&
-        !(node->id() == self.id() && context.is_draining()) &&
-        (nodes.empty() || nodes.front()->cabinet() != node->cabinet()) &&
-        (contains_node(query.listed, node->id()) || get_port(*node, request) == clone_port)) {
-      nodes.push_back(node);
-    }
+std::vector<const SteeringNode*> select_nodes(const SteeringNodes& table,
+                                              const ViewerRequest& request,
+                                              const SteeringQuery& query, std::uint64_t seed) {
+  const SteeringNode* base = table.find_node(query.listed.back());
+  const std::uint32_t clone_port = get_port(base != nullptr ? *base : table.self, request);
+  std::vector<const SteeringNode*> nodes;
+  const auto can_add = [&](const SteeringNode& node) {
+    return node.is_available && (!request.secure || node.https_port != 0) &&
+           (nodes.empty() || nodes.front()->cabinet != node.cabinet) &&
+           (get_port(node, request) == clone_port || contains_node(query.listed, node.id));
   };
-  add_node(context.get_directory().find_node(query.current));
-  add_node(context.get_directory().find_node(self.id()));
+  for (const SteeringNode* node :
+       {table.find_node(query.current), table.find_node(table.self.id)}) {
+    if (node != nullptr && can_add(*node)) nodes.push_back(node);
+  }
+  const auto is_remote = [&](const SteeringNode& node) {
+    return can_add(node) && (!nodes.empty() || node.cabinet != table.self.cabinet);
+  };
   // The viewer notices that its node has failed before the controllers suppress it.
-  const pb::NodeInfo* previous = context.get_directory().find_node(query.previous);
-  for (std::size_t count = nodes.size(); count < kPathwayCount; ++count) {
-    const std::string& cabinet = nodes.empty() ? self.cabinet() : nodes.front()->cabinet();
-    const pb::NodeInfo* node = select_remote_node(context, request, cabinet,
-                                                  previous != nullptr ? previous->cabinet() : "");
-    add_node(node != nullptr ? node : select_remote_node(context, request, cabinet));
+  const SteeringNode* previous = table.find_node(query.previous);
+  const auto is_preferred = [&](const SteeringNode& node) {
+    return is_remote(node) && (previous == nullptr || node.cabinet != previous->cabinet);
+  };
+  for (; nodes.size() < kPathwayCount; seed += kDrawCount) {
+    const SteeringNode* node = draw_node(table.nodes, seed, is_preferred);
+    if (node == nullptr) node = draw_node(table.nodes, seed, is_remote);
+    if (node == nullptr) break;
+    nodes.push_back(node);
   }
   return nodes;
 }
@@ -82,17 +107,17 @@ std::vector<const pb::NodeInfo*> select_nodes(Context& context, const ViewerRequ
 }  // namespace
 
 std::string format_channel_url(const pb::NodeInfo& node, const ViewerRequest& request) {
-  return fmt::format("{}://{}:{}/live/{}/", request.secure ? "https" : "http", format_host(node),
-                     get_port(node, request), request.channel);
+  return format_url(format_url_host(get_public_host(node)),
+                    request.secure ? node.https_port() : node.http_port(), request);
 }
 
 std::string format_steering_url(const pb::NodeInfo& server, const ViewerRequest& request,
                                 const std::vector<NodeId>& listed) {
-  return fmt::format("{}steering.json?listed={}", format_channel_url(server, request),
-                     fmt::join(listed, "."));
+  return format_channel_url(server, request) + format_steering_path(listed);
 }
 
-ViewerResponse create_steering_response(Context& context, const ViewerRequest& request) {
+ViewerResponse create_steering_response(const SteeringNodes& nodes, const ViewerRequest& request,
+                                        std::uint64_t seed) {
   const SteeringQuery query = parse_query(request.query);
   if (query.listed.size() != kPathwayCount || !std::ranges::all_of(query.listed, is_valid_name)) {
     return create_error_response(request, kStatusBadRequest, "bad_request",
@@ -100,16 +125,15 @@ ViewerResponse create_steering_response(Context& context, const ViewerRequest& r
   }
   nlohmann::json manifest = {{"VERSION", 1}, {"TTL", kReloadIntervalS}};
   std::vector<NodeId> priority;
-  for (const pb::NodeInfo* node : select_nodes(context, request, query)) {
-    priority.push_back(node->id());
-    manifest["RELOAD-URI"] =
-        format_steering_url(*node, request, query.listed) + "&previous=" + priority.front();
-    if (contains_node(query.listed, node->id())) continue;
+  for (const SteeringNode* node : select_nodes(nodes, request, query, seed)) {
+    priority.push_back(node->id);
+    manifest["RELOAD-URI"] = format_url(node->host, get_port(*node, request), request) +
+                             format_steering_path(query.listed) + "&previous=" + priority.front();
+    if (contains_node(query.listed, node->id)) continue;
     // PARAMS is optional, but without it video.js throws, and ignores the whole manifest.
-    const nlohmann::json replacement = {{"HOST", format_host(*node)},
-                                        {"PARAMS", nlohmann::json::object()}};
+    const nlohmann::json replacement = {{"HOST", node->host}, {"PARAMS", nlohmann::json::object()}};
     manifest["PATHWAY-CLONES"].push_back(
-        {{"BASE-ID", query.listed.back()}, {"ID", node->id()}, {"URI-REPLACEMENT", replacement}});
+        {{"BASE-ID", query.listed.back()}, {"ID", node->id}, {"URI-REPLACEMENT", replacement}});
   }
   for (const NodeId& node_id : query.listed) {
     if (!contains_node(priority, node_id)) priority.push_back(node_id);

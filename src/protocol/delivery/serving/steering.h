@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/context.h"
+#include "delivery/serving/steering_snapshot.h"
 #include "runtime/viewer.h"
 
 namespace vmesh::delivery {
@@ -22,8 +22,9 @@ namespace vmesh::delivery {
                                               const std::vector<NodeId>& listed);
 
 // Answers a kSteering request. The viewer stays on its node unless that is suppressed, and always
-// gets a backup in another cabinet if there is one.
-[[nodiscard]] ViewerResponse create_steering_response(Context& context,
-                                                      const ViewerRequest& request);
+// gets a backup in another cabinet if there is one, which the random number `seed` selects.
+[[nodiscard]] ViewerResponse create_steering_response(const SteeringNodes& nodes,
+                                                      const ViewerRequest& request,
+                                                      std::uint64_t seed);
 
 }  // namespace vmesh::delivery

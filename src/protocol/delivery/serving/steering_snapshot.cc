@@ -1,0 +1,63 @@
+#include "delivery/serving/steering_snapshot.h"
+
+#include <algorithm>
+
+#include "core/host.h"
+
+namespace vmesh::delivery {
+namespace {
+
+SteeringNode create_node(const pb::NodeInfo& node) {
+  return {node.id(),        node.cabinet(),    format_url_host(get_public_host(node)),
+          node.http_port(), node.https_port(), !node.suppressed()};
+}
+
+}  // namespace
+
+SteeringNodes::SteeringNodes(const Context& context)
+    : self(create_node(context.get_settings().self)) {
+  nodes.reserve(context.get_directory().get_nodes().size());
+  pb::NodeInfo node;  // The directory would keep each message that it parses.
+  for (const auto& [node_id, entry] : context.get_directory().get_nodes()) {
+    node.ParseFromString(entry.get_bytes());
+    nodes.push_back(create_node(node));
+    if (node_id == self.id && context.is_draining()) nodes.back().is_available = false;
+  }
+}
+
+const SteeringNode* SteeringNodes::find_node(const NodeId& node_id) const {
+  const auto node = std::ranges::lower_bound(nodes, node_id, {}, &SteeringNode::id);
+  return node != nodes.end() && node->id == node_id ? &*node : nullptr;
+}
+
+const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel) {
+  if (find_snapshot() && snapshot_->channels.contains(channel)) return *snapshot_;
+  const Directory& directory = context_.get_directory();
+  SteeringSnapshot snapshot = snapshot_ ? *snapshot_ : SteeringSnapshot();
+  if (!has_current_nodes()) snapshot.nodes = std::make_shared<const SteeringNodes>(context_);
+  node_change_count_ = directory.get_node_change_count();
+  was_stopping_ = context_.is_stopping();
+  if (std::exchange(snapshot.deletion_count, directory.get_deletion_count()) !=
+      directory.get_deletion_count()) {
+    std::erase_if(snapshot.channels, [&](const std::string& name) {
+      const pb::ChannelConfig* config = directory.find_channel(name);
+      return config == nullptr || !config->initialized();
+    });
+  }
+  snapshot.channels.insert(channel);
+  snapshot_ = std::make_shared<const SteeringSnapshot>(std::move(snapshot));
+  return *snapshot_;
+}
+
+SteeringSnapshotPointer SteeringCache::find_snapshot() const {
+  const bool is_current = has_current_nodes() && snapshot_->deletion_count ==
+                                                     context_.get_directory().get_deletion_count();
+  return is_current ? snapshot_ : nullptr;
+}
+
+bool SteeringCache::has_current_nodes() const {
+  return snapshot_ && node_change_count_ == context_.get_directory().get_node_change_count() &&
+         was_stopping_ == context_.is_stopping();
+}
+
+}  // namespace vmesh::delivery
