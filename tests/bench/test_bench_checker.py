@@ -524,3 +524,25 @@ def test_failover_delay_covers_rendition_that_lost_only_a_relay(history):
     report = history.create_report()
     assert report["measured"]["failover_delay_max_ms"] == pytest.approx(1033.3, abs=0.1)
     assert report["failovers"]["by_lost_roles"]["relay"]["count"] == 1
+
+
+@pytest.mark.parametrize(("statuses", "is_gap"), [([503, -1], False), ([503, 404], True)])
+def test_unfetched_number_is_a_gap_only_if_a_node_denied_it(history, statuses, is_gap):
+    remove_segment("720p", 5)(history)
+    for status in statuses:
+        history.add_failure("segment", status, sequence=5)
+    promises = history.create_report()["violation_counts"]
+    assert "P3" in promises and ("P4" in promises) == is_gap
+
+
+def test_subject_is_measured_after_its_takeover(history):
+    history.document["pass"] |= {"max_subject_cores": 1.5, "min_subject_viewer_mbps": 9}
+    history.add_fault(16, None, kind="crash", node="n7")
+    for time_s in range(2, 60, 2):
+        threads = {"node main": [4000 if time_s > 26 else 9000, 0, 1, 0]}
+        metrics = {"vmesh_viewer_bytes_total": 2_000_000}
+        history.add_record("subject", time_s, duration_s=2, threads=threads, metrics=metrics)
+    assert history.create_report()["failed_limits"] == [
+        "max_subject_cores=2, expected at most 1.5",
+        "min_subject_viewer_mbps=8, expected at least 9",
+    ]

@@ -3,19 +3,24 @@
 import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from history_builder import HistoryBuilder
 
 from vmesh_bench.common import BenchError
 from vmesh_bench.fleet import barrier
-from vmesh_bench.fleet.faults import validate_faults
+from vmesh_bench.fleet.datagrams import serve_datagrams
+from vmesh_bench.fleet.faults import validate_fleet_scenario
 from vmesh_bench.fleet.layout import Layout, list_ports
 from vmesh_bench.fleet.merge import find_results, load_fleet_history
 from vmesh_bench.fleet.packing import RESULT_NAME, pack_records, unpack_records, write_result
 from vmesh_bench.fleet.reduction import reduce_viewer_records
+from vmesh_bench.fleet.shared_targets import SharedResolver, TargetBoard
 from vmesh_bench.report import create_report
 from vmesh_bench.scenario import validate_scenario
+from vmesh_bench.schedule import create_schedule
+from vmesh_bench.targets import TargetResolver
 from vmesh_bench.timeline import Timeline
 
 HOST_COUNT = 8  # HistoryBuilder's seven nodes, and a generator.
@@ -42,11 +47,14 @@ class FleetBuilder:
         key = {"type": record_type, "channel": "a", "rendition": "720p", "sequence": 5}
         return next(item for item in self.viewer_records if key.items() <= item.items())
 
-    def add_fault(self, targets_by_host):
+    def add_fault(self, onsets_by_host):
+        """Host 0 runs the first target, and host 1 the second. An onset of None is a miss."""
         self.history.add_fault(10, 0.2)
         record = self.history.find_records("fault")[0]
+        record["targets"] = ["n1", "n2"]
         for index, records in enumerate(self.server_records):
-            records.append(record | {"targets": targets_by_host.get(index, ["n1"])})
+            if onset_s := onsets_by_host.get(index, 10):
+                records.append(record | {"onset_s": onset_s})
 
     def create_report(self, missing_index=None):
         scenario = validate_scenario(self.history.document)
@@ -62,6 +70,12 @@ class FleetBuilder:
 @pytest.fixture
 def fleet(tmp_path):
     return FleetBuilder(tmp_path)
+
+
+def find_free_address():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()
 
 
 def update_viewer_record(record_type, **fields):
@@ -114,14 +128,35 @@ def test_missing_host_invalidates_run(fleet):
 
 
 @pytest.mark.parametrize(
-    ("targets_by_host", "is_valid"),
-    [({}, True), ({0: ["n2"]}, False), ({2: ["n3"]}, False), ({4: ["n2"]}, True)],
+    ("onsets_by_host", "is_valid"),
+    [({}, True), ({0: None}, False), ({1: 11}, False), ({4: None, 5: 12}, True)],
 )
-def test_fault_is_valid_if_exactly_its_targets_applied_it(fleet, targets_by_host, is_valid):
-    fleet.add_fault(targets_by_host)
+def test_fault_is_valid_if_the_hosts_of_its_targets_applied_it(fleet, onsets_by_host, is_valid):
+    fleet.add_fault(onsets_by_host)
     report = fleet.create_report()
     assert report["valid"] == is_valid
-    assert [fault["targets"] for fault in report["faults"]] == [["n1"]]
+    assert [fault["onset_s"] for fault in report["faults"]] == [10]
+
+
+def test_other_hosts_get_last_known_holder_if_cluster_does_not_answer():
+    processes = {
+        f"n{i}": {"id": f"n{i}", "role": "node", "cabinet": f"c{i // 3}"} for i in range(24)
+    }
+    cluster = mock.Mock(processes=processes)
+    cluster.list_processes.return_value = list(processes.values())
+    cluster.list_healthy_ids.return_value = list(processes)
+    cluster.get_channel_state.side_effect = BenchError("timed out")
+    channel = create_schedule(validate_scenario(HistoryBuilder().document)).channels[0]
+    state = {"ingest": "n0", "replicas": ["n1", "n23"], "incomplete_replicas": ["n1"]}
+    state["renditions"] = {"source": {"primary": "n4", "standbys": []}}
+    target = {"role": "replica", "scope": "cabinet", "rendition": 0, "count": None}
+    board, address = TargetBoard(cluster), find_free_address()
+    resolvers = TargetResolver(cluster, lambda: {channel.name: state}, []), None
+    with serve_datagrams(address, board.answer_request):
+        for own in resolvers:
+            resolver = SharedResolver(board if own else TargetBoard(cluster), address, 2, own)
+            targets = resolver.resolve_target("loss#0", target, channel, random.Random(1), set())
+            assert targets == ["n21", "n22", "n23"]
 
 
 def test_packing_keeps_every_record():
@@ -154,18 +189,17 @@ def test_layout_gives_each_process_its_own_ports():
 
 def test_fleet_rejects_fault_that_no_host_can_resolve():
     document = HistoryBuilder().document
+    document["topology"]["local_join_pct"] = 90
     target = {"role": "delivery", "channel": "g/0"}
     document["faults"] = [{"at_s": 1, "kind": "crash", "target": target}]
     with pytest.raises(BenchError, match=r"faults\[0\].target.role"):
-        validate_faults(validate_scenario(document))
+        validate_fleet_scenario(validate_scenario(document))
 
 
 def test_barrier_releases_all_hosts_at_one_time_or_names_the_missing_one(monkeypatch):
     monkeypatch.setattr(barrier, "get_release_delay_s", lambda _: 0.1)
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        address = probe.getsockname()
-    with barrier.serve_barriers(address, 3), ThreadPoolExecutor(3) as executor:
+    address, server = find_free_address(), barrier.BarrierServer(3)
+    with serve_datagrams(address, server.answer_request), ThreadPoolExecutor(3) as executor:
         releases = list(executor.map(lambda i: barrier.wait_for_hosts(address, 0, i, 60), range(3)))
         with pytest.raises(BenchError, match="host 1 has not arrived"):
             barrier.wait_for_hosts(address, 1, 0, 2)

@@ -20,6 +20,7 @@ ChannelDriver::ChannelDriver(const Context& context, Verifier& verifier, const C
   for (const BroadcastPlan& broadcast : channel.broadcasts) {
     broadcasters_.emplace_back(context, channel, broadcast, sessions_);
   }
+  if (!channel.is_probed) return;
   for (std::size_t index = 0; index < channel.rendition_names.size(); ++index) {
     probes_.emplace_back(context, verifier, channel, index, sessions_);
     if (channel.low_latency) part_probes_.emplace_back(context, channel, probes_.back());

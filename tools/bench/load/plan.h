@@ -38,15 +38,18 @@ struct ChannelPlan {
   double keyframe_ratio = 1;
   bool replaces_frames = false;
   bool is_watched = true;
+  bool is_probed = true;
   bool low_latency = false;
+  Seconds retention_s = 0;
   std::vector<std::string> rendition_names;  // Source first.
   std::vector<std::uint64_t> bitrates_bps;
   std::vector<BroadcastPlan> broadcasts;
   std::vector<std::array<Seconds, 2>> on_air;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelPlan, name, stream_key, source_address, fps,
-                                   keyframe_ratio, replaces_frames, is_watched, low_latency,
-                                   rendition_names, bitrates_bps, broadcasts, on_air)
+                                   keyframe_ratio, replaces_frames, is_watched, is_probed,
+                                   low_latency, retention_s, rendition_names, bitrates_bps,
+                                   broadcasts, on_air)
 
 // Returns the send time of the frame that ends `end_offset` after the start of segment 0. Only a
 // channel's first broadcast follows from the plan.
@@ -114,6 +117,7 @@ struct Plan {
   // Viewers send local_join_fraction of their joins to these, and the rest to any node.
   std::vector<NodePlan> local_nodes;
   double local_join_fraction = 0;
+  std::vector<NodePlan> probe_nodes;  // At most one, which probes ask first for each segment.
   std::vector<ChannelPlan> channels;
   std::vector<ViewerGroupPlan> viewer_groups;
   std::vector<AudiencePlan> audiences;
@@ -122,6 +126,6 @@ struct Plan {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s, zipf_exponent,
                                    join_interval_s, sample_interval_s, history_path, traffic_path,
                                    source_address, nodes, local_nodes, local_join_fraction,
-                                   channels, viewer_groups, audiences, faults)
+                                   probe_nodes, channels, viewer_groups, audiences, faults)
 
 }  // namespace vmesh::bench

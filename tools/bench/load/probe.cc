@@ -7,7 +7,6 @@ constexpr Seconds kHedgeDelay = 0.3;
 // While neither node delivers, the older one is replaced this often.
 constexpr Seconds kRotationInterval = 0.7;
 constexpr Seconds kRequestTimeout = 8;
-constexpr Seconds kRetention = 600;
 constexpr Seconds kListingInterval = 0.5;
 constexpr Seconds kListingTimeout = 2;
 // A recovery skips a thousand suffixes that were never used.
@@ -48,6 +47,7 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
       gap_fetcher_(context, query_, std::bind_front(&Probe::record_arrival, this)) {
   listing_timer_.schedule_after(kListingInterval);
   start_requester(requesters_[0], {});
+  return_to_probe_node(requesters_[0]);
   requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
   hedge_timer_.schedule_at(get_due_time() + kHedgeDelay);
 }
@@ -70,7 +70,7 @@ void Probe::handle_offer(std::string_view name, const std::string& query) {
 
 const std::deque<Probe::FetchedSegment>& Probe::get_retained_segments() {
   while (!fetched_segments_.empty() &&
-         fetched_segments_.front().time + kRetention < context_.loop.get_time()) {
+         fetched_segments_.front().time + channel_.retention_s < context_.loop.get_time()) {
     fetched_segments_.pop_front();
   }
   return fetched_segments_;
@@ -88,6 +88,11 @@ void Probe::start_requester(Requester& requester, const std::string& avoided_hos
   requester.endpoint = {node.host, node.http_port};
   requester.is_active = true;
   requester.retry_timer.schedule_after(std::min(0.02 * requester.failure_count, 0.25));
+}
+
+void Probe::return_to_probe_node(Requester& requester) const {
+  const std::vector<NodePlan>& nodes = context_.plan.probe_nodes;
+  if (!nodes.empty()) requester.endpoint = {nodes.front().host, nodes.front().http_port};
 }
 
 Url Probe::get_playlist_url(const Requester& requester) const {
@@ -153,6 +158,7 @@ void Probe::handle_segment(Requester& requester, HttpResponse& response) {
   other.is_active = false;
   requester.failure_count = other.failure_count = 0;
   newest_requester_ = &requester;
+  return_to_probe_node(requester);
   request_playlist(requester);
   hedge_timer_.schedule_at(std::max(get_due_time(), now) + kHedgeDelay);
 }

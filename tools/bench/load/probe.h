@@ -56,6 +56,7 @@ class Probe {
   };
 
   void start_requester(Requester& requester, const std::string& avoided_host);
+  void return_to_probe_node(Requester& requester) const;
   void request_playlist(Requester& requester);
   void handle_playlist(Requester& requester, const HttpResponse& response, bool is_successor);
   void request_segment(Requester& requester);

@@ -1,4 +1,4 @@
-"""Records the cluster's own view: channel roles, membership, resources and log events."""
+"""Records the cluster's own view: channel roles, membership and log events."""
 
 import contextlib
 import statistics
@@ -26,21 +26,17 @@ class Auditor:
     """Polls on its own thread until the recorder stops, and records changes."""
 
     def __init__(
-        self,
-        scenario: Json,
-        cluster: Cluster,
-        names: list[str],
-        recorder: Recorder,
-        local: LocalCluster | None,
+        self, scenario: Json, cluster: Cluster, names: list[str], recorder: Recorder
     ) -> None:
         self._min_interval_s = scenario["probes"]["status_interval_s"]
-        self._cluster, self._names, self._recorder, self._local = cluster, names, recorder, local
+        self._cluster, self._names, self._recorder = cluster, names, recorder
         self._states: dict[str, Json] = {}
         self._membership: Json = {}
         self.thread = threading.Thread(target=self._poll, daemon=True)
 
-    def get_states(self) -> list[Json]:
-        return list(self._states.values())
+    def get_states(self) -> dict[str, Json]:
+        """Return the last known roles of each channel."""
+        return dict(self._states)
 
     def _poll(self) -> None:
         interval_s = max(self._min_interval_s, len(self._names) / MAX_CHANNEL_QUERIES_PER_S)
@@ -51,8 +47,6 @@ class Auditor:
                 membership = executor.submit(self._poll_membership)
                 list(executor.map(self._poll_channel, self._names))
                 membership.result()
-                if self._local:
-                    self._recorder.write_record("resources", **self._local.measure_resources())
 
     def _poll_channel(self, name: str) -> None:
         if self._recorder.stop_event.is_set():

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .commands import run_command
 from .common import BenchError, Json
-from .fleet.faults import validate_faults
+from .fleet.faults import validate_fleet_scenario
 from .fleet.host import Host, HostOptions, lock_data_directory, save_settings, stop_host
 from .fleet.layout import Layout
 from .fleet.merge import find_results, load_fleet_history
@@ -172,7 +172,7 @@ def run_scenario(arguments: argparse.Namespace) -> int:
 
 def load_fleet_scenario(arguments: argparse.Namespace) -> Json:
     scenario = load_scenario(arguments.scenario, arguments.set) | {"platform": "multi_host"}
-    validate_faults(scenario)
+    validate_fleet_scenario(scenario)
     return scenario
 
 

@@ -138,6 +138,8 @@ class Cluster:
         request = {"channel": channel.name, "ladder": ladder, "divergent": True}
         if group["low_latency"]:
             request["low_latency"] = True
+        if group["retention_s"]:
+            request["retention_s"] = group["retention_s"]
         deadline = time.monotonic() + CREATE_TIMEOUT_S
         while True:
             controller_id = random.choice(self.list_healthy_ids("controller"))

@@ -12,7 +12,7 @@ from .plan import BROADCASTER_NETWORK, VIEWER_NETWORK, format_address
 from .recorder import Recorder
 from .scenario import CLIENT_ROLES
 from .schedule import Schedule, ScheduledFault, create_random, is_instantaneous
-from .targets import TargetResolver
+from .targets import Resolver
 
 # A node stays eligible as a target, and as a source of channel state, under these faults.
 HARMLESS_KINDS = ("bad_input", "clock_step")
@@ -24,7 +24,7 @@ class FaultRunner:
         scenario: Json,
         schedule: Schedule,
         cluster: Cluster,
-        resolver: TargetResolver,
+        resolver: Resolver,
         recorder: Recorder,
         local_faults: LocalFaults | None,
     ) -> None:
@@ -53,7 +53,7 @@ class FaultRunner:
                     targets = self._get_referenced_targets(target["ref"])
                 elif index == 0 or target["role"] == "each":
                     targets = self._resolver.resolve_target(
-                        target, scheduled.channel, generator, used
+                        f"{fault['id']}#{index}", target, scheduled.channel, generator, used
                     )
                 used.update(targets)
                 self._targets[fault["id"]] = targets
@@ -63,7 +63,7 @@ class FaultRunner:
             self._recorder.record_invalid(f"cannot apply fault id={fault['id']}: {error}")
 
     def _get_referenced_targets(self, fault_id: str) -> list[str]:
-        if not self._resolved[fault_id].wait(timeout=5):
+        if not self._resolved[fault_id].wait(timeout=5 + self._resolver.lead_s):
             raise BenchError(f"the target of ref={fault_id} is unresolved")
         return self._targets[fault_id]
 

@@ -59,6 +59,8 @@ def index_ready_times(history: History) -> dict[int, float]:
 def check_source_frames(timeline: Timeline) -> Violations:
     """P7: every acknowledged frame is in a source segment in time."""
     history = timeline.history
+    if not history.scenario["probes"]["enabled"]:
+        return
     list_times = history.get_first_times("entry")
     sync_times = index_events(timeline, "segment_synced")
     sources = {

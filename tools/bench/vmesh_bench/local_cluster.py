@@ -45,6 +45,8 @@ def create_node_options(scenario: Json, recorder: Recorder, node_count: int) -> 
             f"encode_cores: timers on modelled cores (encoder_cost_mode=timer), because the "
             f"channels need {cores:.1f} cores and the machine has {machine_cores}"
         )
+    if scenario["subject"]:
+        options |= dict.fromkeys(("https_certificate_file", "https_private_key_file"), '""')
     for option in topology["node_options"]:
         key, _, options[key] = option.partition("=")
     return options

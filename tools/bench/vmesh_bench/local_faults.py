@@ -6,7 +6,7 @@ import shutil
 import signal
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .common import BenchError, Json
@@ -42,12 +42,18 @@ class LocalFaults:
     """Each inject_KIND method is a generator: it applies the fault, yields, and undoes it."""
 
     def __init__(
-        self, local: LocalCluster, scenario: Json, recorder: Recorder, has_fifo_uplinks: bool
+        self,
+        local: LocalCluster,
+        scenario: Json,
+        recorder: Recorder,
+        has_fifo_uplinks: bool = True,
+        link_endpoints: Iterable[Json] = (),
     ) -> None:
+        """The links between the cabinets of `link_endpoints` have the topology's delay and loss."""
         processes = local.cluster.processes.values()
         program = local.program_directory / "vmesh-link"
         self.network = Network(processes, recorder, has_fifo_uplinks)
-        self.links = LinkEmulator(program, processes, scenario, recorder)
+        self.links = LinkEmulator(program, link_endpoints, scenario, recorder)
         self._local, self._cluster = local, local.cluster
         self._scenario, self._recorder = scenario, recorder
         self._lock = threading.Lock()

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from .audit_checks import count_takeovers, list_bystander_moves, list_moves_during
 from .common import RETENTION_S, Json
 from .history import History
+from .subject import summarize_subject
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
 
 Measures = dict[str, float | None]  # None: the run has no sample.
@@ -191,7 +192,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     def get_worst(key: str) -> float:
         return max((fault[key] or 0 for fault in faults), default=0)
 
-    groups = history.scenario["viewers"]
+    groups, subject = history.scenario["viewers"], summarize_subject(history)
     measures: Measures = {
         "max_recovery_s": get_worst("recovery_s"),
         "steady_delay_p99_ms": steady["p99_ms"],
@@ -203,6 +204,9 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "max_failover_cabinet_pct": get_worst("failover_cabinet_pct"),
         "max_retained_subscription_pct": measure_retained_subscriptions(history),
         "max_rss_growth_pct": measure_memory_growth(history),
+        "max_subject_cores": subject.get("cores"),
+        "min_subject_viewer_mbps": subject.get("viewer_mbps"),
+        "min_subject_peer_mbps": subject.get("relayed_mbps"),
     }
     by_group = {item["group"]: measure_experience(history, {item["group"]}) for item in groups}
     return measures, {
@@ -214,4 +218,5 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         ),
         "move_causes": dict(Counter(move.cause for move in timeline.moves)),
         "viewer_groups": by_group,
+        "subject": subject,
     }

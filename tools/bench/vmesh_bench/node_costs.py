@@ -7,8 +7,9 @@ from pathlib import Path
 
 from .common import Json
 from .history import History
+from .usage import average_metrics
 
-THREAD_CLASSES = {"vmesh-encoder": "encoder", "vmesh-http": "viewer"}
+ENCODER_THREAD = "node vmesh-encoder"
 REPLICA_COUNT = 3
 
 
@@ -18,13 +19,11 @@ def read_io_counter(directory: Path, name: str) -> int:
 
 
 def read_process_counters(pid: int) -> Counter[str]:
-    """Return CPU ticks by class of thread, and disk counters. Empty if they cannot be read."""
+    """Return the disk and memory counters. Empty if they cannot be read."""
     counters: Counter[str] = Counter()
     with contextlib.suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
-            name, _, rest = (thread / "stat").read_text().partition("(")[2].rpartition(")")
-            counters[THREAD_CLASSES.get(name, "other")] += sum(map(int, rest.split()[11:13]))
-            if name == "vmesh-wal":  # It syncs once per write.
+            if (thread / "comm").read_text() == "vmesh-wal\n":  # It syncs once per write.
                 counters["wal_syncs"] += read_io_counter(thread, "syscw")
         counters["written_bytes"] = read_io_counter(Path(f"/proc/{pid}"), "write_bytes")
         resident_pages, file_pages = Path(f"/proc/{pid}/statm").read_text().split()[1:3]
@@ -33,6 +32,40 @@ def read_process_counters(pid: int) -> Counter[str]:
         )
         return counters
     return Counter()
+
+
+def summarize_channel_cost(history: History) -> Json:
+    """Return the nodes' cores by thread, and their work outside encoders per channel."""
+    duration_s, channel_count = history.scenario["duration_s"], len(history.channels)
+    usages, metrics = (
+        [item for item in history[name] if duration_s / 2 < item["time_s"] <= duration_s]
+        for name in ("usage", "metrics")
+    )
+    window_s = sum(item["duration_s"] for item in usages)
+    cores: Counter[str] = Counter()
+    wakeups_per_s = 0.0
+    for item in usages:
+        for name, (running_ms, _, wakeup_count, _) in item["threads"].items():
+            if name.startswith("node "):
+                cores.update({name: running_ms / 1e3 / window_s})
+                wakeups_per_s += wakeup_count / window_s * (name != ENCODER_THREAD)
+    packets_per_s = average_metrics(metrics).get("vmesh_peer_sent_packets_total")
+    return {
+        "cores": dict(cores.most_common()),
+        "cores_per_channel": (cores.total() - cores[ENCODER_THREAD]) / channel_count,
+        "wakeups_per_channel_s": wakeups_per_s / channel_count,
+        "packets_per_channel_s": packets_per_s and packets_per_s / channel_count,
+    }
+
+
+def format_channel_cost(costs: Json | None) -> list[str]:
+    if not costs or not costs["packets_per_channel_s"]:
+        return []
+    return [
+        f"all nodes outside encoders, per channel: {costs['cores_per_channel']:.3g} cores, "
+        f"{costs['wakeups_per_channel_s']:.0f} wakeups/s, "
+        f"{costs['packets_per_channel_s']:.0f} packets/s"
+    ]
 
 
 def summarize_node_costs(history: History) -> Json | None:
@@ -46,10 +79,7 @@ def summarize_node_costs(history: History) -> Json | None:
     retained_bps = sum(1e3 * sum(item["ladder_kbps"]) for item in history.channels.values())
     retained_bytes = REPLICA_COUNT * retained_bps / 8 * duration_s
     return {
-        "cores": {
-            name: rates[name] / os.sysconf("SC_CLK_TCK") / duration_s
-            for name in (*THREAD_CLASSES.values(), "other")
-        },
+        **summarize_channel_cost(history),
         "wal_syncs_per_s": rates["wal_syncs"] / duration_s,
         "written_per_retained_byte": rates["written_bytes"] / retained_bytes,
         "anonymous_mib": last["counters"].get("anonymous_bytes", 0) / 2**20,

@@ -5,7 +5,7 @@ import os
 import resource
 from dataclasses import dataclass
 
-from .common import SEGMENT_S, Json
+from .common import RETENTION_S, SEGMENT_S, Json
 from .schedule import (
     MIN_OFF_AIR_S,
     Channel,
@@ -84,6 +84,8 @@ def create_channel_plan(scenario: Json, channel: Channel, watched_count: int) ->
         "replaces_frames": channel.group["on_reconnect"] == "replace",
         "is_watched": channel.index < watched_count,
         "low_latency": channel.group["low_latency"],
+        "retention_s": channel.group["retention_s"] or RETENTION_S,
+        "is_probed": scenario["probes"]["enabled"],
         "rendition_names": channel.get_rendition_names(),
         "bitrates_bps": [round(kbps * 1e3) for kbps in channel.group["ladder_kbps"]],
         "broadcasts": broadcasts,
@@ -201,6 +203,7 @@ def create_plans(
             "sample_interval_s": scenario["probes"]["sample_interval_s"],
             "source_address": format_address(network, len(plans)) if is_local else "",
             "local_nodes": [],
+            "probe_nodes": [],
             "local_join_fraction": (scenario["topology"]["local_join_pct"] or 0) / 100,
             "channels": channels,
             "viewer_groups": [create_viewer_group_plan(group) for group in scenario["viewers"]],

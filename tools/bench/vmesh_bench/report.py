@@ -1,5 +1,6 @@
 """Checks a history, and writes report.json and the timeline plot."""
 
+import math
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -21,7 +22,9 @@ from .measures import (
     merge_histograms_ms,
     summarize_response_times,
 )
-from .node_costs import summarize_node_costs
+from .node_costs import format_channel_cost, summarize_node_costs
+from .scenario import PROBE_INTERVAL_KEYS
+from .subject import format_subject, summarize_subject
 from .time_table import describe_time, sum_experiences
 from .time_table_text import format_time_table
 from .timeline import Timeline
@@ -80,6 +83,8 @@ def list_invalid_reasons(history: History) -> list[str]:
             reasons.append(
                 f"onsets.json lacks the real onset of id={fault_id} repeat_index={index}"
             )
+    if history.scenario["subject"] and not summarize_subject(history):
+        reasons.append("no sample of the subject follows half of duration_s and the faults")
     limit_ms = history.scenario["pass"]["steady_delay_p99_ms"]
     if limit_ms is not None and (lateness_ms := measure_lateness_ms(history)) > limit_ms / 10:
         reasons.append(f"the generator ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
@@ -113,9 +118,11 @@ def list_notes(history: History) -> list[str]:
         notes.append(f"logs of other hosts: P1 and P2 allow {skew_s * 1e3:.0f} ms of clock skew")
     notes += [
         f"probes: thinned to {key}={value:g}"
-        for key, value in history.scenario["probes"].items()
-        if value != 1
+        for key in PROBE_INTERVAL_KEYS
+        if (value := history.scenario["probes"][key]) != 1
     ]
+    if not history.scenario["probes"]["enabled"]:
+        notes.append("probes: none, so only acknowledgements and leases are checked")
     if history.scenario["duration_s"] <= RETENTION_S:
         notes.append("max_rss_growth_pct: from half of duration_s, which is under one retention")
     return list(dict.fromkeys(notes))
@@ -143,7 +150,9 @@ def round_numbers(value: Any) -> Any:
         return {key: round_numbers(item) for key, item in value.items()}
     if isinstance(value, list):
         return [round_numbers(item) for item in value]
-    return round(min(value, INFINITE), 4) if isinstance(value, float) else value
+    if not isinstance(value, float):
+        return value
+    return INFINITE if value == math.inf else round(value, 4 if abs(value) >= 0.01 else 6)
 
 
 def create_report(timeline: Timeline) -> Json:
@@ -219,10 +228,14 @@ def format_summary(report: Json) -> str:
     lines = []
     for key, value in report["measured"].items():
         limit = report["limits"][key]
+        if value is None and limit is None:
+            continue
         text = "-" if value is None else f"{value:g}"
-        lines.append(f"{key:26}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
+        lines.append(f"{key:30}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
     lines.append(f"moves without a fault: {report['moves_without_fault']}")
     lines += format_stages(report)
+    lines += format_subject(report["subject"]) if report["subject"] else []
+    lines += format_channel_cost(report["node_costs"])
     if report["violation_counts"]:
         lines.append(f"violations: {report['violation_counts']}")
     for item in report["violations"][:10]:

@@ -26,7 +26,9 @@ from .node_costs import read_process_counters
 from .plan import Shard, create_plans
 from .recorder import Recorder
 from .schedule import Schedule, create_schedule
+from .subject import Subject
 from .targets import TargetResolver
+from .usage import UsageSampler
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
@@ -80,7 +82,10 @@ def describe_run(cluster: Cluster, schedule: Schedule) -> Json:
         ],
         "channels": [
             {"name": item.name, "renditions": item.get_rendition_names()}
-            | {key: item.group[key] for key in ("fps", "ladder_kbps", "encode_cores")}
+            | {
+                key: item.group[key]
+                for key in ("fps", "ladder_kbps", "encode_cores", "retention_s")
+            }
             for item in schedule.channels
         ],
     }
@@ -124,6 +129,7 @@ class Runner:
         self._recorder = Recorder(self._history_directory / f"{options.shard.index}-runner.jsonl")
         self._local: LocalCluster | None = None
         self._local_faults: LocalFaults | None = None
+        self._subject: Subject | None = None
         self._counter_times_s = [scenario["duration_s"] / 2, scenario["duration_s"] - 0.3]
 
     def run(self) -> None:
@@ -146,9 +152,14 @@ class Runner:
         self._local = local
         try:
             set_loopback_mtu(self._scenario)
+            if self._scenario["subject"]:
+                self._subject = Subject(self._scenario, local, self._recorder)
             local.start(self._scenario)
+            endpoints = list(local.cluster.processes.values())
+            if self._subject:
+                endpoints = self._subject.list_link_endpoints()
             self._local_faults = LocalFaults(
-                local, self._scenario, self._recorder, self._options.has_fifo_uplinks
+                local, self._scenario, self._recorder, self._options.has_fifo_uplinks, endpoints
             )
             self._local_faults.apply_topology()
             yield local.cluster
@@ -176,6 +187,8 @@ class Runner:
         shard = self._options.shard
         channels = schedule.channels[shard.index :: shard.count]
         print_progress(f"creating {len(channels)} channels")
+        if self._subject:
+            return self._subject.create_channels(channels)
         keys, durations_s = cluster.create_channels(channels)
         self._recorder.write_record("phase", name="channel_created", durations_s=durations_s)
         return keys
@@ -206,7 +219,13 @@ class Runner:
         generators = Generators(program, directory, recorder, stack)
         for index, plan in enumerate(plans):
             history_path = self._history_directory / f"{options.shard.index}-load-{index}.jsonl"
-            generators.start_process(plan | {"nodes": cluster.nodes}, history_path)
+            nodes = self._subject.select_nodes(plan) if self._subject else {"nodes": cluster.nodes}
+            generators.start_process(plan | nodes, history_path)
+        if self._local:
+            pids = [process.pid for process in generators.processes]
+            subject_id = self._subject.node_id if self._subject else None
+            sampler = UsageSampler(self._local, recorder, pids, subject_id=subject_id)
+            start_threads(sampler.threads, recorder, stack)
         if options.shard.index == 0:
             self._start_threads(cluster, schedule, generators.traffic_paths, stack)
         print_progress(f"running {scenario['duration_s']} s of load in {len(plans)} processes")
@@ -223,7 +242,7 @@ class Runner:
         stack: contextlib.ExitStack,
     ) -> None:
         names = [channel.name for channel in schedule.channels]
-        auditor = Auditor(self._scenario, cluster, names, self._recorder, self._local)
+        auditor = Auditor(self._scenario, cluster, names, self._recorder)
         resolver = TargetResolver(cluster, auditor.get_states, traffic_paths)
         faults = FaultRunner(
             self._scenario, schedule, cluster, resolver, self._recorder, self._local_faults

@@ -131,10 +131,19 @@ def check_sequence_gaps(history: History) -> Violations:
     previous: SegmentKey | None = None
     times = history.get_first_times("entry") | history.get_first_times("body")
     last_arrivals = {get_segment_key(item)[:2]: item["sequence"] for item in history["arrival"]}
+    statuses: dict[SegmentKey, set[int]] = defaultdict(set)
+    for item in history["failure"] + history["verification_failure"]:
+        if item["request"] == "segment":
+            statuses[get_segment_key(item)].add(item["status"])
     for key, time_s in sorted(times.items()):
         is_probed = key[2] <= last_arrivals.get(key[:2], -1) + 1
         if previous and previous[:2] == key[:2] and previous[2] + 1 != key[2] and is_probed:
-            yield Violation("P4", time_s, f"{format_segment(key)} follows number {previous[2]}")
+            message = f"{format_segment(key)} follows number {previous[2]}"
+            missing = [statuses[(*key[:2], number)] for number in range(previous[2] + 1, key[2])]
+            if all(item and item.isdisjoint((404, 410)) for item in missing):
+                yield Violation("P3", time_s, f"{message}, and every request between them failed")
+            else:
+                yield Violation("P4", time_s, message)
         previous = key
 
 
@@ -175,7 +184,8 @@ def check_failed_requests(history: History) -> Violations:
             # A segment exists once it or a later one is listed. A probe may ask before that.
             times_s = [item for number, item in streams[key[:2]].items() if number >= key[2]]
             exists = bool(times_s) and key[2] >= min(streams[key[:2]])
-            if exists and min(times_s) <= time_s < min(times_s) + RETENTION_S:
+            retention_s = history.channels[key[0]].get("retention_s") or RETENTION_S
+            if exists and min(times_s) <= time_s < min(times_s) + retention_s:
                 yield Violation("P3", time_s, f"{message}: status={status} while retained")
         elif time_s > first_list_times.get(key[:2], time_s) + CLOCK_TOLERANCE_S:
             yield Violation("P8", time_s, f"{message}: status={status} after a segment was listed")

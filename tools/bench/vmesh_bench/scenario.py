@@ -36,6 +36,9 @@ PASS_KEYS = (
     "max_failover_cabinet_pct",
     "max_retained_subscription_pct",
     "max_rss_growth_pct",
+    "max_subject_cores",
+    "min_subject_viewer_mbps",
+    "min_subject_peer_mbps",
 )
 CHANNEL_ROLES = ("ingest", "transcoder", "standby", "replica", "delivery")
 CLIENT_ROLES = ("broadcaster", "viewers")
@@ -47,6 +50,7 @@ NUMBER = expect_number()
 POSITIVE = expect_number(0.001)
 PERCENT = expect_number(0, 100)
 FLAG = allow_missing(expect_boolean(), False)
+NODE_OPTIONS = allow_missing(expect_list(expect_text(r"\w+=.+", "KEY=VALUE")), [])
 CHANNEL_REFERENCE = expect_text(r"(?s).+/\d{1,9}", "group/index")
 
 
@@ -67,14 +71,16 @@ TOPOLOGY = {
     "loss_pct": allow_missing(PERCENT, 0),
     "loss_burst_ms": allow_missing(NUMBER, 0),
     "mtu": allow_missing(expect_integer(576, 65_520)),
-    "node_options": allow_missing(expect_list(expect_text(r"\w+=.+", "KEY=VALUE")), []),
+    "node_options": NODE_OPTIONS,
     "load_generator_vms": allow_missing(expect_integer(), 0),
     "nodes_per_host": allow_missing(expect_integer(1, 100), 1),
     "local_join_pct": allow_missing(PERCENT),
 }
+SUBJECT = {"cores": expect_integer(1, 1024), "node_options": NODE_OPTIONS}
+PROBE_INTERVAL_KEYS = ("join_interval_s", "sample_interval_s", "status_interval_s")
 PROBES = {
-    key: allow_missing(expect_number(1, 3600), 1)
-    for key in ("join_interval_s", "sample_interval_s", "status_interval_s")
+    "enabled": allow_missing(expect_boolean(), True),
+    **dict.fromkeys(PROBE_INTERVAL_KEYS, allow_missing(expect_number(1, 3600), 1)),
 }
 CHURN = {
     "mean_live_s": allow_missing(POSITIVE),
@@ -91,6 +97,8 @@ CHANNEL = {
     "aligned": FLAG,
     "low_latency": FLAG,
     "start_s": allow_missing(NUMBER, 0),
+    "retention_s": allow_missing(expect_integer(10, 86_400)),
+    "subject_role": allow_missing(expect_choice("replica", "primary", "standby")),
     "churn": allow_missing(expect_object(CHURN), {}),
     "on_reconnect": allow_missing(expect_choice("resend", "replace"), "resend"),
 }
@@ -182,6 +190,7 @@ SCENARIO = {
     "drain_s": allow_missing(expect_number(0, 1e6), 0),
     "topology": expect_object(TOPOLOGY),
     "channels": expect_list(expect_object(CHANNEL), 1),
+    "subject": allow_missing(expect_object(SUBJECT)),
     "probes": allow_missing(expect_object(PROBES), {}),
     "popularity": allow_missing(expect_object(POPULARITY), {}),
     "viewers": allow_missing(expect_list(expect_object(VIEWER)), []),
@@ -227,6 +236,10 @@ def validate_scenario(document: Any) -> Json:
         for index, name in enumerate(names):
             if name in names[:index]:
                 raise create_error(f"{section}[{index}].{key}", name, "a unique name")
+    if not scenario["probes"]["enabled"] and (scenario["viewers"] or scenario["faults"]):
+        raise create_error("probes.enabled", False, "true: viewers and faults need probes")
+    if scenario["subject"]:
+        validate_subject(scenario)
     cabinet_count = len(scenario["topology"]["cabinets"])
     for key in ("zones", "regions"):
         if (numbers := scenario["topology"][key]) is not None and len(numbers) != cabinet_count:
@@ -246,6 +259,15 @@ def validate_scenario(document: Any) -> Json:
     return scenario
 
 
+def validate_subject(scenario: Json) -> None:
+    if scenario["platform"] != "single_machine":
+        raise create_error("platform", scenario["platform"], "single_machine for a subject")
+    cabinets = scenario["topology"]["cabinets"]
+    if len(cabinets) < 7 or cabinets[-1] != 2:
+        expected = "at least seven cabinets, and two nodes in the last: the subject and its edge"
+        raise create_error("topology.cabinets", cabinets, expected)
+
+
 def validate_time(scenario: Json, value: float, key: str, limit: float) -> None:
     if value >= limit:
         raise create_error(key, value, f"less than {limit:g} (duration_s={scenario['duration_s']})")
@@ -254,6 +276,8 @@ def validate_time(scenario: Json, value: float, key: str, limit: float) -> None:
 def validate_channel_group(scenario: Json, group: Json, key: str) -> None:
     """Also expands encode_cores to one value per transcoded rendition."""
     validate_time(scenario, group["start_s"], f"{key}.start_s", scenario["duration_s"])
+    if group["subject_role"] and not scenario["subject"]:
+        raise create_error(f"{key}.subject_role", group["subject_role"], "none without a subject")
     cores, count = group["encode_cores"], len(group["ladder_kbps"]) - 1
     if not isinstance(cores, list):
         cores = [cores] * count

@@ -4,26 +4,44 @@ import random
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Protocol
 
 from .cluster import Cluster
 from .common import BenchError, Json, read_json
 from .schedule import Channel
 
 
+class Resolver(Protocol):
+    lead_s: float  # A role is resolved this long before the onset, so that the phase holds.
+
+    def resolve_target(
+        self,
+        occurrence: str,
+        target: Json,
+        channel: Channel | None,
+        generator: random.Random,
+        excluded: set[str],
+    ) -> list[str]:
+        """`excluded` lists the earlier targets of the role `each`."""
+
+
 class TargetResolver:
-    # A role is resolved this long before the onset, so that the lookup does not shift the phase.
     lead_s = 0.2
 
     def __init__(
-        self, cluster: Cluster, get_states: Callable[[], list[Json]], traffic_paths: list[Path]
+        self, cluster: Cluster, get_states: Callable[[], dict[str, Json]], traffic_paths: list[Path]
     ) -> None:
-        """`get_states` returns a recent state of each channel."""
+        """`get_states` returns the last known roles of each channel."""
         self._cluster, self._get_states, self._traffic_paths = cluster, get_states, traffic_paths
 
     def resolve_target(
-        self, target: Json, channel: Channel | None, generator: random.Random, excluded: set[str]
+        self,
+        occurrence: str,
+        target: Json,
+        channel: Channel | None,
+        generator: random.Random,
+        excluded: set[str],
     ) -> list[str]:
-        """`excluded` lists the earlier targets of the role `each`."""
         is_coordinator = target["role"] == "coordinator"
         scope = "cabinet" if is_coordinator and target["scope"] == "node" else target["scope"]
         zones = {
@@ -67,11 +85,14 @@ class TargetResolver:
         ]
 
     def _read_channel_state(self, name: str) -> Json:
-        return self._cluster.get_channel_state(name)
-
-    def _read_etcd_members(self) -> list[Json]:
-        members: list[Json] = self._cluster.query_any("controller", "/v1/cluster")["etcd"]
-        return members
+        """An overloaded cluster may not answer, and must still get its fault."""
+        try:
+            return self._cluster.get_channel_state(name)
+        except BenchError:
+            if not (state := self._get_states().get(name)):
+                raise
+        counts = {key: int(key not in state["incomplete_replicas"]) for key in state["replicas"]}
+        return state | {"replica_states": {k: {"segment_count": v} for k, v in counts.items()}}
 
     def _sort_spare(self, node_ids: list[str]) -> list[str]:
         """Put nodes in cabinets without an etcd member or a controller first."""
@@ -82,7 +103,7 @@ class TargetResolver:
         return sorted(node_ids, key=lambda node_id: weights[processes[node_id]["cabinet"]])
 
     def _rank_coordinators(self, generator: random.Random) -> list[str]:
-        members = self._read_etcd_members()
+        members = self._cluster.query_any("controller", "/v1/cluster")["etcd"]
         leaders = {member["id"] for member in members if member["leader"]}
         etcd_ids = self._cluster.list_healthy_ids("etcd")
         controller_ids = self._cluster.list_healthy_ids("controller")
@@ -94,7 +115,7 @@ class TargetResolver:
         if role == "most_transcoders":
             return Counter(
                 rendition["primary"]
-                for state in self._get_states()
+                for state in self._get_states().values()
                 for rendition in state["renditions"].values()
             )
         assert channel is not None

@@ -11,7 +11,7 @@ from .failover_stages import STEADY_STAGES, StageSplitter
 from .history import History
 from .measures import merge_histograms_ms, summarize_counts_ms, summarize_ms
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
-from .usage import CPU_FIELDS, METRICS_INTERVAL_S
+from .usage import CPU_FIELDS, average_metrics
 
 TIMELINE_STEP_S = 10
 PEAK_FRACTION = 0.9  # The peak is the seconds with this share of the most viewers.
@@ -107,7 +107,9 @@ class HostUsage:
         servers = sorted(self.list_samples(self.servers, *peak), key=get_busy_fraction)
         count = math.ceil(0.9 * len(servers))
         groups = {"servers up to 90%": servers[:count], "the busiest 10%": servers[count:]}
-        if self.generators != self.servers:
+        if self.generators == self.servers:
+            groups = {"the machine": servers}
+        else:
             groups["generators"] = self.list_samples(self.generators, *peak)
         return {name: describe_cores(items) for name, items in groups.items() if items}
 
@@ -215,19 +217,6 @@ def describe_timeline(
         }
 
 
-def describe_metrics(history: History, peak: tuple[float, float]) -> Json:
-    """Return the nodes' sum of each gauge, or of each counter's rate, averaged over the peak."""
-    records = [item for item in history["metrics"] if max(0, peak[0]) < item["time_s"] <= peak[1]]
-    sample_count = len({item["time_s"] for item in records})
-    totals: Counter[str] = Counter()
-    for item in records:
-        totals.update(item["values"])
-    return {
-        name: value / sample_count / (METRICS_INTERVAL_S if "_total" in name else 1)
-        for name, value in sorted(totals.items())
-    }
-
-
 def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
     """Return what format_time_table needs besides the rest of the report."""
     history, usage = timeline.history, HostUsage(timeline.history)
@@ -253,7 +242,9 @@ def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
         },
         "startup": summarize_counts_ms(startups),
         "cores": usage.describe_peak(peak),
-        "metrics": describe_metrics(history, peak),
+        "metrics": average_metrics(
+            [item for item in history["metrics"] if peak[0] < item["time_s"] < peak[1]]
+        ),
         "tail": describe_tail(timeline, splitter, usage),
         "timeline": list(describe_timeline(timeline, usage, seconds)),
         "warnings": {name: f"{v[0]['node']}: {v[0]['detail']}" for name, v in warnings.items()},

@@ -19,7 +19,7 @@ UNUSED_CORE_NAMES = {
 def format_cell(value: Any) -> str:
     if value is None or isinstance(value, str):
         return value or ""
-    if value >= INFINITE:
+    if value == INFINITE:
         return "never"
     return f"{value:,.0f}" if abs(value) >= 10 or value % 1 == 0 else f"{value:.2f}"
 

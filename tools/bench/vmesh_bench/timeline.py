@@ -182,6 +182,8 @@ class Timeline:
 
     def list_timed_segments(self, rendition: RenditionKey) -> list[ExpectedSegment]:
         """Return the segments whose delay is meaningful."""
+        if not self.history.scenario["probes"]["enabled"]:
+            return []
         last_due_s = self.history.end_s - SEGMENT_S
         if rendition not in self._timed_segments:
             self._timed_segments[rendition] = [

@@ -1,70 +1,32 @@
-"""Faults in a fleet. Every host resolves each target itself, and applies its own part."""
+"""Applies the part of each fault that concerns this host's processes."""
 
-import random
 import threading
-import time
 from collections.abc import Iterable, Iterator
 
-from ..auditor import list_incomplete_replicas
-from ..cluster import Cluster
 from ..commands import run_command
-from ..common import BenchError, Json
+from ..common import Json
 from ..local_faults import LocalFaults
 from ..network import format_set
 from ..recorder import Recorder
 from ..schema import create_error
-from ..targets import TargetResolver
 from .host_cluster import HostCluster
-from .layout import Layout, list_ports
+from .layout import list_ports
 
 UNSUPPORTED_KINDS = ("degrade_link", "clock_step")
-# For most_transcoders, each host asks for the state of each channel.
-MAX_STATE_QUERY_COUNT = 10_000
 
 
-def validate_faults(scenario: Json) -> None:
-    channel_count = sum(group["count"] for group in scenario["channels"])
-    unsupported_roles = ["delivery"]
-    if channel_count * Layout(scenario).host_count > MAX_STATE_QUERY_COUNT:
-        unsupported_roles.append("most_transcoders")
+def validate_fleet_scenario(scenario: Json) -> None:
+    if scenario["subject"]:
+        raise create_error("subject", scenario["subject"], "none in a fleet")
+    # The first generator resolves that role from the traffic of its own viewers.
+    unsupported_roles = [] if scenario["topology"]["local_join_pct"] is None else ["delivery"]
     for index, fault in enumerate(scenario["faults"]):
         if fault["kind"] in UNSUPPORTED_KINDS:
             raise create_error(f"faults[{index}].kind", fault["kind"], "another kind in a fleet")
         if (role := fault["target"]["role"]) in unsupported_roles:
-            raise create_error(f"faults[{index}].target.role", role, "another role in this fleet")
-
-
-class SharedResolver(TargetResolver):
-    """Gives every host the same targets, unless a role moves while they ask."""
-
-    def __init__(self, cluster: Cluster, channel_names: list[str], host_count: int) -> None:
-        super().__init__(cluster, lambda: list(map(self._read_channel_state, channel_names)), [])
-        self.lead_s = 1 + host_count / 60
-
-    def _read_channel_state(self, name: str) -> Json:
-        state = self._query_until_onset("node", f"/v1/channels/{name}")
-        # Exact counts differ between two queries by the segments in transit.
-        incomplete = list_incomplete_replicas(state)
-        for node_id, replica in state["replica_states"].items():
-            replica["segment_count"] = int(node_id not in incomplete)
-        return state
-
-    def _read_etcd_members(self) -> list[Json]:
-        members: list[Json] = self._query_until_onset("controller", "/v1/cluster")["etcd"]
-        return members
-
-    def _query_until_onset(self, role: str, path: str) -> Json:
-        """All hosts try the same processes in turn: each further one connects to the replicas."""
-        deadline = time.monotonic() + self.lead_s
-        process_ids, generator = self._cluster.list_healthy_ids(role), random.Random(path)
-        while True:
-            try:
-                reply: Json = self._cluster.send_request(generator.choice(process_ids), path)
-                return reply
-            except BenchError:
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(0.1)
+            raise create_error(
+                f"faults[{index}].target.role", role, "another role with local_join_pct"
+            )
 
 
 def format_endpoints(processes: Iterable[Json]) -> str:
@@ -117,7 +79,7 @@ class HostFaults(LocalFaults):
     def __init__(
         self, local: HostCluster, scenario: Json, recorder: Recorder, port_filter: PortFilter
     ) -> None:
-        super().__init__(local, scenario, recorder, has_fifo_uplinks=True)
+        super().__init__(local, scenario, recorder)
         self._own_ids, self._port_filter = set(local.own_ids), port_filter
         self._all_targets: dict[str, list[str]] = {}  # By owner, with those of other hosts.
 

@@ -18,13 +18,16 @@ from ..recorder import Recorder
 from ..runner import describe_hardware, describe_run, print_progress, record_failures, start_threads
 from ..scenario import load_scenario
 from ..schedule import Channel, create_schedule
+from ..targets import TargetResolver
 from ..usage import UsageSampler
-from .barrier import Release, get_release_delay_s, serve_barriers, wait_for_hosts
-from .faults import HostFaults, PortFilter, SharedResolver
+from .barrier import BarrierServer, Release, get_release_delay_s, wait_for_hosts
+from .datagrams import serve_datagrams
+from .faults import HostFaults, PortFilter
 from .host_cluster import READY_TIMEOUT_S, HostCluster, kill_processes
-from .layout import BARRIER_PORT, Layout
+from .layout import BARRIER_PORT, TARGET_PORT, Layout
 from .packing import RESULT_NAME, write_result
 from .reduction import reduce_logs, reduce_viewer_records
+from .shared_targets import SharedResolver, TargetBoard
 
 BOOT_BARRIER, READY_BARRIER, LOAD_BARRIER, END_BARRIER = range(4)
 # A command may reach the hosts at different times.
@@ -143,7 +146,9 @@ class Host:
     def _serve_barriers(self) -> contextlib.AbstractContextManager[None]:
         if not self._is_first_generator:
             return contextlib.nullcontext()
-        return serve_barriers(self._barrier_address, self._layout.host_count)
+        return serve_datagrams(
+            self._barrier_address, BarrierServer(self._layout.host_count).answer_request
+        )
 
     def _wait_for_hosts(self, number: int, timeout_s: float, lead_s: float = 0) -> Release:
         return wait_for_hosts(self._barrier_address, number, self._index, timeout_s, lead_s)
@@ -155,6 +160,42 @@ class Host:
         plans = create_plans(self._scenario, self._schedule, keys, self._shard, has_viewers)
         nodes = {"nodes": self._local.cluster.nodes, "local_nodes": self._local.list_own_nodes()}
         return [plan | nodes for plan in plans]
+
+    def _list_audited_channels(self) -> list[str]:
+        """The first generator also follows the channels whose roles a fault may need."""
+        channels = self._list_own_channels()
+        if self._is_first_generator:
+            channels += [item.channel for item in self._schedule.faults if item.channel]
+            if any(f["target"]["role"] == "most_transcoders" for f in self._scenario["faults"]):
+                channels = self._schedule.channels
+        return list(dict.fromkeys(channel.name for channel in channels))
+
+    def _start_threads(
+        self, generators: Generators, port_filter: PortFilter, stack: contextlib.ExitStack
+    ) -> None:
+        scenario, recorder, local, options = (
+            self._scenario,
+            self._recorder,
+            self._local,
+            self._options,
+        )
+        auditor = Auditor(scenario, local.cluster, self._list_audited_channels(), recorder)
+        board, board_address = TargetBoard(local.cluster), (self._barrier_address[0], TARGET_PORT)
+        own_resolver = None
+        if self._is_first_generator:
+            stack.enter_context(serve_datagrams(board_address, board.answer_request))
+            own_resolver = TargetResolver(
+                local.cluster, auditor.get_states, generators.traffic_paths
+            )
+        resolver = SharedResolver(board, board_address, self._layout.host_count, own_resolver)
+        injector = HostFaults(local, scenario, recorder, port_filter)
+        faults = FaultRunner(scenario, self._schedule, local.cluster, resolver, recorder, injector)
+        pids = [process.pid for process in generators.processes]
+        sampler = UsageSampler(
+            local, recorder, pids, local.address, options.interface, options.tunnel_process
+        )
+        threads = faults.threads + sampler.threads + ([] if self._is_server else [auditor.thread])
+        start_threads(threads, recorder, stack)
 
     def _run_generators(self, port_filter: PortFilter, stack: contextlib.ExitStack) -> None:
         scenario, recorder, local = self._scenario, self._recorder, self._local
@@ -173,18 +214,7 @@ class Host:
         run |= describe_run(local.cluster, self._schedule) if self._is_first_generator else {}
         recorder.write_record("run", shard_index=self._index, shard_count=host_count, **run)
 
-        names = [channel.name for channel in self._schedule.channels]
-        resolver = SharedResolver(local.cluster, names, host_count)
-        injector = HostFaults(local, scenario, recorder, port_filter)
-        faults = FaultRunner(scenario, self._schedule, local.cluster, resolver, recorder, injector)
-        options, pids = self._options, [process.pid for process in generators.processes]
-        sampler = UsageSampler(
-            local, local.address, recorder, pids, options.interface, options.tunnel_process
-        )
-        threads = [*faults.threads, sampler.thread]
-        if own_names := [channel.name for channel in self._list_own_channels()]:
-            threads.append(Auditor(scenario, local.cluster, own_names, recorder, None).thread)
-        start_threads(threads, recorder, stack)
+        self._start_threads(generators, port_filter, stack)
         try:
             generators.wait_for_exit(scenario["duration_s"] + scenario["drain_s"])
         except StopSignalError:

@@ -1,6 +1,6 @@
 """Joins the results of a fleet's hosts into one history."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import accumulate, count
 from pathlib import Path
@@ -30,18 +30,11 @@ def merge_faults(records: list[Json], process_hosts: dict[str, str]) -> Iterator
         occurrences[record["id"], record["repeat_index"]][record["recorder"]] = record
     for (fault_id, index), by_host in occurrences.items():
         name = f"fault id={fault_id} repeat_index={index}"
-        votes = Counter(tuple(item["targets"]) for item in by_host.values())
-        targets = votes.most_common(1)[0][0]
+        targets = next(iter(by_host.values()))["targets"]
         hosts = {process_hosts[item] for item in targets if item in process_hosts}
-        agreeing = {h: item for h, item in by_host.items() if tuple(item["targets"]) == targets}
-        strays = [
-            host
-            for host, item in by_host.items()
-            if host not in agreeing and host in map(process_hosts.get, item["targets"])
-        ]
-        if wrong_hosts := sorted((hosts - agreeing.keys()).union(strays)):
-            yield create_invalid_record(f"{name}: hosts {wrong_hosts} resolved other targets")
-        applied = [agreeing[host] for host in hosts & agreeing.keys()] or list(agreeing.values())
+        if missing := sorted(hosts - by_host.keys()):
+            yield create_invalid_record(f"{name}: hosts {missing} did not apply it")
+        applied = [by_host[host] for host in hosts & by_host.keys()] or list(by_host.values())
         onsets_s = [item["onset_s"] for item in applied]
         if (spread_s := max(onsets_s) - min(onsets_s)) > MAX_ONSET_SPREAD_S:
             yield create_invalid_record(f"{name}: the hosts applied it {spread_s:.2f} s apart")
@@ -56,7 +49,7 @@ def merge_resources(records: list[Json], host_count: int) -> Iterator[Json]:
     """Sum the samples of each second in which every host took one."""
     samples: dict[int, dict[str, Json]] = defaultdict(dict)
     for record in records:
-        samples[round(record["time_s"])][record["recorder"]] = record
+        samples[record["second"]][record["recorder"]] = record
     for second, by_host in samples.items():
         if len(by_host) == host_count:
             totals = {key: sum(item[key] for item in by_host.values()) for key in RESOURCE_FIELDS}

@@ -15,7 +15,7 @@ RESULT_NAME = "result.json.xz"
 TICKS_PER_S = 1000
 # In this order, successive records differ by about one segment.
 SORT_FIELDS = ("node", "channel", "rendition", "sequence", "time_s")
-DIFFERENCED_FIELDS = ("time_s", "sequence", "first_frame_index")
+DIFFERENCED_FIELDS = ("time_s", "sequence", "first_frame_index", "second")
 
 
 def pack_column(name: str, values: list[Any]) -> Json:

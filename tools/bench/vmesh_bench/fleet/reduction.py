@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..common import SEGMENT_S, Json
-from ..history import combine_hashes
+from ..history import SegmentKey, combine_hashes, get_segment_key
 from ..node_logs import create_log_record, read_log_events
 from ..schedule import Schedule
 from ..time_table import TIMELINE_STEP_S
@@ -20,8 +20,8 @@ LISTING_STEP_S = 0.05
 STEPS_PER_SEGMENT = round(SEGMENT_S / LISTING_STEP_S)
 ENTRY_FIELDS = ("duration_s", "discontinuity", "target_duration_s")
 FAILURE_FIELDS = ("type", "client", "request", "status", "code", "has_retry_after")
-MAX_FAILURES_PER_S = 5  # Of one kind.
-MAX_STAGE_CHANNEL_COUNT = 150
+MAX_FAILURES_PER_S = 3  # Of one kind.
+MAX_STAGE_CHANNEL_COUNT = 60
 STREAM_COUNT_CHANGES = {"stream_opened": 1, "stream_closed": -1}
 
 # The records of each (channel, rendition), by sequence.
@@ -124,13 +124,17 @@ def reduce_viewer_records(records: Iterable[Json]) -> list[Json]:
 def reduce_logs(
     directories: list[Path], start_monotonic_s: float, schedule: Schedule, faults: list[Json]
 ) -> Iterator[Json]:
-    """Yield every audited event, but segment_cached only for some channels and before a fault.
+    """Yield every audited event, but only a sample of segment_cached.
 
-    Subscriptions are counted per second, and all events per row of the report's timeline."""
+    That has the host's first copy of each segment of some channels, and one segment of each
+    rendition that a fault's target relayed. Subscriptions are counted per second, and all events
+    per row of the report's timeline."""
     stride = math.ceil(len(schedule.channels) / MAX_STAGE_CHANNEL_COUNT)
     stage_channels = {channel.name for channel in schedule.channels[::stride]}
     stream_changes: Counter[int] = Counter()
     event_counts: dict[int, Counter[str]] = defaultdict(Counter)
+    first_caches: dict[SegmentKey, Json] = {}
+    relays: dict[tuple[float, str, str], Json] = {}
     warnings: dict[str, Json] = {}
     for directory in directories:
         onsets_s = [item["onset_s"] for item in faults if directory.name in item["targets"]]
@@ -144,12 +148,18 @@ def reduce_logs(
                 continue
             if name in STREAM_COUNT_CHANGES:
                 stream_changes[math.ceil(time_s)] += STREAM_COUNT_CHANGES[name]
-            elif (
-                name != "segment_cached"
-                or record["channel"] in stage_channels
-                or any(is_relay_evidence(time_s, onset_s) for onset_s in onsets_s)
-            ):
+            elif name != "segment_cached":
                 yield record
+            elif record["channel"] in stage_channels:
+                key = get_segment_key(record)
+                if time_s <= first_caches.get(key, record)["time_s"]:
+                    first_caches[key] = record
+            if name == "segment_cached":
+                for onset_s in onsets_s:
+                    if is_relay_evidence(time_s, onset_s):
+                        relays[onset_s, record["channel"], record["rendition"]] = record
+    yield from first_caches.values()
+    yield from relays.values()
     yield from warnings.values()
     yield from (
         {"type": "stream_count", "time_s": t, "change": n} for t, n in stream_changes.items()
