@@ -42,7 +42,8 @@ TEST(ParityTest, RestoresAnyMissingShardsOfABlock) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 300; ++trial) {
     const std::string message = create_random_bytes(random, random() % (trial % 2 ? 80'000 : 3000));
-    const BlockLayout block(message.size(), random() % BlockLayout::count_blocks(message.size()));
+    const BlockLayout block(message.size(), random() % BlockLayout::count_blocks(message.size()),
+                            trial % 3 == 0);
     std::vector<std::size_t> indexes(kMaxShardCount);
     std::iota(indexes.begin(), indexes.end(), 0);
     std::ranges::shuffle(indexes, random);
@@ -52,7 +53,7 @@ TEST(ParityTest, RestoresAnyMissingShardsOfABlock) {
     std::vector<ParityShard> parity;
     for (const std::size_t index : std::span(indexes).first(block.data_count)) {
       received_mask |= std::uint64_t{1} << index;
-      const std::size_t offset = block.offset + index * kShardSize;
+      const std::size_t offset = block.offset + index * block.shard_size;
       if (index < block.data_count) {
         message.copy(copy.data() + offset, block.get_shard_size(index), offset);
       } else {
@@ -87,11 +88,15 @@ TEST(LinkTest, DeliversEachMessageOnceAndInTheOrderOfItsLogOnAnyPath) {
     for (int index = 0; index < 200; ++index) {
       const auto stream = static_cast<char>(random() % 6);
       const std::size_t source = random() % 2;
-      const std::size_t size = std::array{1U, 1151U, 1152U, 36'863U, 36'864U}[random() % 5];
+      const std::size_t size = std::array<std::size_t, 7>{
+          1,         kShardSize - 1, kShardSize, kWideShardSize - 1, kWideShardSize, kBlockSize - 1,
+          kBlockSize}[random() % 7];
       const std::string bytes =
           stream + create_random_bytes(random, seed % 4 ? random() % size : size);
       path.send_message(stream < 3 ? Lane::kStream : Lane::kBulk, bytes, stream % 3, source,
                         seed % 7 < 3 && index % 3 != 0 ? Urgency::kAhead : Urgency::kAwaited);
+      if (seed % 3 == 1 && index % 20 == 0)
+        path.options.mtu = std::array{1280, 1500, 1500, 9000}[random() % 4];
       expected[1 - source][stream].push_back(bytes);
       path.run_for(random() % 40 * 1ms);
     }
@@ -374,13 +379,32 @@ TEST(LinkTest, UsesLargePacketsOnlyWhileThePathPassesThemWithoutLoss) {
   EXPECT_LE(count_packets_per_frame(), 5);
   path.options.mtu = 1500;
   EXPECT_LT(measure_delay(path, Lane::kStream, 23'000), 150ms);  // A timeout, a probe, a repair.
-  EXPECT_GE(count_packets_per_frame(), 20);
+  EXPECT_GE(count_packets_per_frame(), 18);
   EXPECT_EQ(path.ends[0].link->get_estimate(path.now).loss_ratio, 0);
   path.options.mtu = 9000;
   EXPECT_LE(count_packets_per_frame(), 5);
   path.options.loss_ratio = 0.01;
   run_live_stream(path, 5s);
-  EXPECT_GE(count_packets_per_frame(), 20);
+  EXPECT_GE(count_packets_per_frame(), 18);
+}
+
+TEST(LinkTest, UsesWidePacketsDespiteLossUntilThePathDropsThem) {
+  TestPath path({.loss_ratio = 0.01, .mtu = 1500});
+  run_live_stream(path, 2s);
+  const auto count_packets_per_block = [&] {
+    path.ends[0].sent_count = 0;
+    path.send_message(Lane::kBulk, std::string(100 * kBlockSize, 'x'), 0, 0, Urgency::kAhead);
+    path.run_for(4s);
+    EXPECT_THAT(take_sizes(path), ElementsAre(100 * kBlockSize));
+    return path.ends[0].sent_count / 100;
+  };
+  EXPECT_EQ(count_packets_per_block(), 27);
+  path.options.mtu = 1400;
+  EXPECT_LT(measure_delay(path, Lane::kStream, 1300), 250ms);
+  EXPECT_EQ(count_packets_per_block(), 32);
+  path.options.mtu = 1500;
+  count_packets_per_block();
+  EXPECT_EQ(count_packets_per_block(), 27);
 }
 
 TEST(LinkTest, ExchangesMessagesOnlyIfTheProtocolLevelsOverlap) {

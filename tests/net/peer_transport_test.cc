@@ -227,7 +227,7 @@ TEST_F(PeerTransportTest, ReplacesKeysWithoutLosingOrRepeatingMessages) {
   options.max_packets_per_key = 50;
   TestPeer peer(io_context, options);
   peer.transport.update_peer(receiver->info);
-  std::vector<std::uint64_t> expected(30);
+  std::vector<std::uint64_t> expected(200);
   std::iota(expected.begin(), expected.end(), 1);
   for (const std::uint64_t number : expected) {
     peer.transport.send("b", Lane::kStream, create_numbered_message(number, 30'000));

@@ -4,6 +4,9 @@
 #include <openssl/kdf.h>
 #include <openssl/sha.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Redirects the calls below to the widest vectors of this CPU.
+#endif
 
 #include <boost/algorithm/hex.hpp>
 #include <iterator>

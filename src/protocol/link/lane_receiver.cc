@@ -1,6 +1,6 @@
 #include "link/lane_receiver.h"
 
-#include <bit>
+#include <algorithm>
 #include <utility>
 
 #include "core/error.h"
@@ -45,19 +45,27 @@ void LaneReceiver::advance_floor(MessageNumber floor) {
 }
 
 void LaneReceiver::store_shard(Message& message, const ShardFrame& shard) {
-  const BlockLayout layout(shard.message_size, shard.block_index);
+  const BlockLayout layout(shard.message_size, shard.block_index, shard.is_wide);
   Block& block = message.blocks[shard.block_index];
+  if (block.received_mask == 0) block.is_wide = shard.is_wide;
+  if (block.is_complete || (shard.is_wide && !block.is_wide)) return;
+  if (block.is_wide && !shard.is_wide) {
+    // The sender has found a smaller MTU, and sends the block again.
+    block = {};
+    std::fill_n(message.content.bytes.data() + layout.offset, layout.size, '\0');
+  }
   const std::uint64_t bit = std::uint64_t{1} << shard.shard_index;
-  const auto received_count = static_cast<std::size_t>(std::popcount(block.received_mask));
-  if (received_count == layout.data_count || (block.received_mask & bit) != 0) return;
+  if ((block.received_mask & bit) != 0) return;
   block.received_mask |= bit;
   if (shard.shard_index < layout.data_count) {
-    shard.bytes.copy(message.content.bytes.data() + layout.offset + shard.shard_index * kShardSize,
-                     shard.bytes.size());
+    shard.bytes.copy(
+        message.content.bytes.data() + layout.offset + shard.shard_index * layout.shard_size,
+        shard.bytes.size());
   } else {
     block.parity.push_back({shard.shard_index, std::string(shard.bytes)});
   }
-  if (received_count + 1 < layout.data_count) return;
+  block.is_complete = ++block.received_count == layout.data_count;
+  if (!block.is_complete) return;
   --message.incomplete_block_count;
   if (block.parity.empty()) return;
   restore_data_shards(message.content.bytes, layout, block.received_mask, block.parity);

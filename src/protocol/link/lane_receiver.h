@@ -27,6 +27,9 @@ class LaneReceiver {
   struct Block {
     std::uint64_t received_mask = 0;
     std::vector<ParityShard> parity;
+    std::uint8_t received_count = 0;
+    bool is_wide = false;
+    bool is_complete = false;
   };
   struct Message {
     State state = State::kAbsent;

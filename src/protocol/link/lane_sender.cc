@@ -143,7 +143,9 @@ void LaneSender::write_shards(PacketDraft& draft, double loss_ratio) {
     Block& block = message->blocks[id.index];
     const std::size_t message_size = message->content.get_size();
     const bool is_awaited = message->content.urgency == Urgency::kAwaited;
-    const BlockLayout layout(message_size, id.index);
+    if (block.is_wide && !draft.uses_wide_shards && !block.is_complete)
+      block = {.is_scheduled = true};
+    const BlockLayout layout(message_size, id.index, block.is_wide);
     if (block.pending_mask == 0) {
       select_shards(block, layout.data_count, is_awaited ? loss_ratio : 0);
     }
@@ -157,11 +159,12 @@ void LaneSender::write_shards(PacketDraft& draft, double loss_ratio) {
       message->last_packet_number = draft.number;
       block.pending_mask &= ~to_bit(index);
       block.in_flight_mask |= to_bit(index);
-      draft.shards.push_back({id.number, static_cast<std::uint16_t>(id.index), index, lane_});
+      draft.shards.push_back(
+          {id.number, static_cast<std::uint16_t>(id.index), index, lane_, block.is_wide});
       if (is_awaited) {
         draft.awaited_message_size = std::max(draft.awaited_message_size.value_or(0), message_size);
       }
-      write_shard(draft.bytes, *message, draft.shards.back());
+      write_shard(draft, *message, layout);
     }
     // A loss may have been reported since select_shards.
     block.is_scheduled = block.pending_mask != 0 || block.lacks_parity ||
@@ -185,7 +188,7 @@ LaneSender::Schedule* LaneSender::select_schedule(const PacketDraft& draft) {
       return nullptr;
     }
     if ((!message.number && message.unsent_size <= kShardSize) || large_blocks_.empty()) {
-      return &begin_block(*stream);
+      return &begin_block(*stream, draft.uses_wide_shards);
     }
   }
   return large_blocks_.empty() ? nullptr : &large_blocks_;
@@ -201,7 +204,7 @@ LaneSender::Stream* LaneSender::find_next_stream() const {
              : begun_streams_.begin()->second;
 }
 
-LaneSender::Schedule& LaneSender::begin_block(Stream& stream) {
+LaneSender::Schedule& LaneSender::begin_block(Stream& stream, bool uses_wide_shards) {
   const auto waiting = stream.messages.front();
   auto entry = get_ranking(stream).extract(get_rank(stream));
   const MessageNumber number = waiting->number.value_or(floor_ + window_.size());
@@ -214,8 +217,8 @@ LaneSender::Schedule& LaneSender::begin_block(Stream& stream) {
   }
   Message& message = window_[number - floor_];
   const BlockId id{number, message.blocks.size()};
-  message.blocks.emplace_back();
   const std::size_t size = BlockLayout(message.content.get_size(), id.index).size;
+  message.blocks.push_back({.is_wide = uses_wide_shards && size > kShardSize});
   unsent_bytes_ -= size;
   waiting->unsent_size -= size;
   if (waiting->unsent_size == 0) {
@@ -254,7 +257,8 @@ void LaneSender::select_shards(Block& block, std::size_t data_count, double loss
   }
 }
 
-void LaneSender::write_shard(std::string& packet, Message& message, const ShardId& id) {
+void LaneSender::write_shard(PacketDraft& draft, Message& message, const BlockLayout& layout) {
+  const ShardId& id = draft.shards.back();
   // A finished predecessor may have gone to an earlier process of the peer.
   while (message.predecessor != id.number && find_message(message.predecessor) == nullptr) {
     const MessageNumber earlier = message.predecessor < floor_
@@ -263,50 +267,59 @@ void LaneSender::write_shard(std::string& packet, Message& message, const ShardI
     message.predecessor = earlier == message.predecessor ? id.number : earlier;
   }
   const OutgoingMessage& content = message.content;
-  const BlockLayout layout(content.get_size(), id.block_index);
-  std::string buffer;
+  std::string& buffer = draft.buffer;
   std::string_view bytes;
   if (id.shard_index < layout.data_count) {
-    bytes = content.read_bytes(layout.offset + id.shard_index * kShardSize,
+    bytes = content.read_bytes(layout.offset + id.shard_index * layout.shard_size,
                                layout.get_shard_size(id.shard_index), buffer);
   } else {
-    bytes = buffer = compute_parity_shard(content.read_bytes(layout.offset, layout.size, buffer),
-                                          layout, id.shard_index);
+    bytes =
+        buffer.assign(compute_parity_shard(content.read_bytes(layout.offset, layout.size, buffer),
+                                           layout, id.shard_index),
+                      0);
   }
-  append_shard(packet, {lane_, id.number, floor_, message.predecessor, content.get_size(),
-                        id.block_index, id.shard_index, bytes, content.message_class});
+  append_shard(draft.bytes,
+               {lane_, id.number, floor_, message.predecessor, content.get_size(), id.block_index,
+                id.shard_index, bytes, content.message_class, id.is_wide});
 }
 
 void LaneSender::handle_ack(const ShardId& shard) {
-  Message* message = find_message(shard.number);
-  if (message == nullptr) return;
-  Block& block = message->blocks[shard.block_index];
-  block.acked_mask |= to_bit(shard.shard_index);
-  block.pending_mask &= ~block.acked_mask;
-  const std::size_t size = message->content.get_size();
-  if (block.is_complete ||
-      count_shards(block.acked_mask) < BlockLayout(size, shard.block_index).data_count) {
+  Block* block = find_block(shard);
+  if (block == nullptr) return;
+  block->acked_mask |= to_bit(shard.shard_index);
+  block->pending_mask &= ~block->acked_mask;
+  Message& message = window_[shard.number - floor_];
+  const std::size_t size = message.content.get_size();
+  if (count_shards(block->acked_mask) <
+      BlockLayout(size, shard.block_index, shard.is_wide).data_count) {
     return;
   }
-  block.is_complete = true;
-  block.pending_mask = 0;
-  if (--message->incomplete_block_count > 0) return;
+  block->is_complete = true;
+  block->pending_mask = 0;
+  if (--message.incomplete_block_count > 0) return;
   queued_bytes_ -= size + kMessageOverhead;
-  std::string().swap(message->content.envelope);
-  message->content.payload = {};
+  std::string().swap(message.content.envelope);
+  message.content.payload = {};
   while (!window_.empty() && window_.front().incomplete_block_count == 0) pop_window();
 }
 
 void LaneSender::handle_loss(const ShardId& shard) {
-  Message* message = find_message(shard.number);
-  if (message == nullptr) return;
-  Block& block = message->blocks[shard.block_index];
-  block.in_flight_mask &= ~to_bit(shard.shard_index);
-  if (!block.is_scheduled &&
-      count_shards(block.acked_mask | block.in_flight_mask) <
-          BlockLayout(message->content.get_size(), shard.block_index).data_count) {
-    schedule_block(*message, {shard.number, shard.block_index});
+  Block* block = find_block(shard);
+  if (block == nullptr) return;
+  block->in_flight_mask &= ~to_bit(shard.shard_index);
+  Message& message = window_[shard.number - floor_];
+  const BlockLayout layout(message.content.get_size(), shard.block_index, shard.is_wide);
+  if (!block->is_scheduled &&
+      count_shards(block->acked_mask | block->in_flight_mask) < layout.data_count) {
+    schedule_block(message, {shard.number, shard.block_index});
   }
+}
+
+LaneSender::Block* LaneSender::find_block(const ShardId& shard) {
+  Message* message = find_message(shard.number);
+  if (message == nullptr) return nullptr;
+  Block& block = message->blocks[shard.block_index];
+  return block.is_complete || block.is_wide != shard.is_wide ? nullptr : &block;
 }
 
 bool LaneSender::has_shards() const {

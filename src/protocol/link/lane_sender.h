@@ -21,14 +21,17 @@ struct ShardId {
   std::uint16_t block_index = 0;
   std::uint8_t shard_index = 0;
   Lane lane = Lane::kStream;
+  bool is_wide = false;
 };
 using ShardIds = boost::container::small_vector<ShardId, 2>;
 
 // A packet that is being filled with shards.
 struct PacketDraft {
   std::string& bytes;
+  std::string& buffer;  // Scratch space.
   std::size_t max_size = 0;
   PacketNumber number = 0;
+  bool uses_wide_shards = false;
   ShardIds shards;
   // Of the largest message with Urgency::kAwaited that has a shard in the packet.
   std::optional<std::size_t> awaited_message_size;
@@ -79,6 +82,7 @@ class LaneSender {
     std::uint64_t pending_mask = 0;
     bool is_scheduled = false;
     bool is_complete = false;
+    bool is_wide = false;       // Once it is false, it stays so.
     bool lacks_parity = false;  // Its message became awaited after the block began.
   };
   struct Stream;
@@ -118,6 +122,8 @@ class LaneSender {
 
   // Returns null if the message is finished.
   [[nodiscard]] Message* find_message(MessageNumber number);
+  // Returns null if the block is complete, or has been cut into other shards.
+  [[nodiscard]] Block* find_block(const ShardId& shard);
   void promote_predecessors(Stream& stream, MonotonicTime reported_time);
   [[nodiscard]] Ranking& get_ranking(const Stream& stream);
   [[nodiscard]] static Ranking::key_type get_rank(const Stream& stream);
@@ -125,10 +131,11 @@ class LaneSender {
   void pop_window();
   [[nodiscard]] Schedule* select_schedule(const PacketDraft& draft);
   [[nodiscard]] Stream* find_next_stream() const;
-  Schedule& begin_block(Stream& stream);
+  Schedule& begin_block(Stream& stream, bool uses_wide_shards);
   Schedule& schedule_block(Message& message, BlockId id);
   static void select_shards(Block& block, std::size_t data_count, double loss_ratio);
-  void write_shard(std::string& packet, Message& message, const ShardId& id);
+  // Appends the last of draft.shards.
+  void write_shard(PacketDraft& draft, Message& message, const BlockLayout& layout);
 
   Lane lane_;
   WaitingList waiting_messages_;  // Oldest first.

@@ -16,7 +16,6 @@ constexpr Duration kMaxStreamAge = 3s;
 constexpr Duration kMaxBulkAge = 10s;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
-constexpr std::size_t kPacketsPerMtuProbe = 2048;
 // Beyond it, a receiver keeps further bulk messages at their senders.
 constexpr Duration kMaxBacklogWait = 50ms;
 // A quarter of the smallest window.
@@ -113,7 +112,7 @@ void Link::reset_peer_state() {
 }
 
 void Link::handle_delivery(const SentPacket& packet) {
-  if (packet.size == kLargePacketSize) passes_large_packets_ = true;
+  path_mtu_.handle_delivery(packet.size, packet.send_time);
   has_delivered_levels_ |= packet.has_levels;
   if (packet.shards.empty()) return;
   rate_controller_.record_delivery(packet.size);
@@ -121,7 +120,7 @@ void Link::handle_delivery(const SentPacket& packet) {
 }
 
 void Link::handle_loss(const SentPacket& packet) {
-  if (packet.size > kBasePacketSize) passes_large_packets_ = false;
+  path_mtu_.handle_loss(packet.size, packet.send_time);
   if (packet.state == SentPacket::State::kOvertaken) {
     ++group_.statistics.lost_packet_count;
     rate_controller_.record_loss(packet.send_time, packet.follows_delivery);
@@ -141,25 +140,29 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   while (!datagrams_.empty() && try_append_datagram(packet, datagrams_.front().bytes)) {
     datagrams_.pop_front();
   }
-  // Large packets save CPU time, but parity could not replace one. No datagram risks one.
-  const bool may_be_large = packet.size() == empty_size && !estimator_.has_recent_loss();
+  const bool is_clean = !estimator_.has_recent_loss();
+  const bool uses_wide_shards = path_mtu_.passes_wide_packets() && !sent.has_levels;
+  // No datagram depends on the path's MTU.
   const std::size_t max_size =
-      may_be_large && passes_large_packets_ ? kLargePacketSize : kBasePacketSize;
-  if (may_be_large && base_packet_count_ >= kPacketsPerMtuProbe) {
-    base_packet_count_ = 0;
-    pad_packet(packet, kLargePacketSize);
-  } else if (rate_controller_.can_send(now) && get_shard_time() <= now) {
-    PacketDraft draft{packet, max_size, loss_detector_.get_next_number()};
+      packet.size() == kPacketHeaderSize ? path_mtu_.get_max_size(is_clean) : kBasePacketSize;
+  if (rate_controller_.can_send(now) && get_shard_time() <= now) {
+    PacketDraft draft{packet, group_.shard_buffer, max_size, loss_detector_.get_next_number(),
+                      uses_wide_shards};
     sent.urgency = write_shards(draft, now);
     sent.shards = std::move(draft.shards);
-    if (!passes_large_packets_ && !sent.shards.empty()) ++base_packet_count_;
+    if (!sent.shards.empty()) path_mtu_.record_shard_packet();
   }
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
     sent.urgency = AckUrgency::kImmediate;
   } else if (packet.size() == empty_size && ack_tracker_.get_deadline() > now) {
-    rate_controller_.set_waiting(get_shard_time() <= now);
-    return false;
+    // A probe goes last, because the kernel refuses the whole batch of an oversized packet.
+    const auto probe_size = path_mtu_.take_probe(is_clean);
+    if (!probe_size) {
+      rate_controller_.set_waiting(get_shard_time() <= now);
+      return false;
+    }
+    pad_packet(packet, *probe_size);
   }
   if (ack_tracker_.has_new_packet()) {
     ack_tracker_.write_ack(packet, max_size,

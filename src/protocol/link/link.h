@@ -14,6 +14,7 @@
 #include "link/lane_sender.h"
 #include "link/link_estimator.h"
 #include "link/loss_detector.h"
+#include "link/path_mtu.h"
 #include "link/processing_delay.h"
 #include "link/rate_controller.h"
 
@@ -33,7 +34,8 @@ struct LinkGroup {
   // When the oldest waiting message of a class that keeps its order arrived. See Inbox.
   MonotonicTime ordered_backlog_time = MonotonicTime::max();
   ProtocolLevelRange levels{kMinProtocolLevel, kMaxProtocolLevel};
-  Packet parsed_packet;  // Scratch space.
+  Packet parsed_packet;  // Scratch space, like shard_buffer.
+  std::string shard_buffer;
 };
 
 // One end of the exchange of messages with one peer, over a network that loses, delays and reorders
@@ -100,12 +102,11 @@ class Link final : private LossDetector::Listener {
   AckTracker ack_tracker_;
   ProcessingDelay peer_processing_delay_;
   MonotonicTime last_probe_time_ = kDistantPast;
+  PathMtu path_mtu_;
   BulkCredit bulk_credit_;
   std::size_t unreported_bytes_ = 0;  // In flight since the last request for an immediate answer.
   bool has_delivered_levels_ = false;
   bool is_circuit_open_ = false;
-  bool passes_large_packets_ = false;
-  std::size_t base_packet_count_ = 0;  // With shards, since the last probe of the path's MTU.
 };
 
 }  // namespace vmesh::link

@@ -10,6 +10,8 @@ namespace {
 
 using State = SentPacket::State;
 
+constexpr std::size_t kMinCapacity = 8;
+constexpr std::size_t kMaxIdleCapacity = 512;
 constexpr Duration kTimerGranularity = 2ms;
 constexpr Duration kMaxSampledAckDelay = 100ms;
 // Enough to replace a burst of losses at the tail, without repeating a window to a paused peer.
@@ -31,6 +33,7 @@ void LossDetector::record_packet(SentPacket packet) {
        earlier != packets_.rend() && earlier->ack_due_time > packet.ack_due_time; ++earlier) {
     earlier->ack_due_time = packet.ack_due_time;
   }
+  if (packets_.full()) packets_.set_capacity(std::max(kMinCapacity, 2 * packets_.size()));
   packets_.push_back(std::move(packet));
   skip_resolved_packets();
 }
@@ -140,12 +143,16 @@ void LossDetector::retire_packets(MonotonicTime now) {
     const SentPacket& packet = packets_.front();
     const bool is_lost = packet.state != State::kAcked;
     if (is_lost && packet.send_time >= limit) return;
-    // The peer acknowledges an acknowledgement only if it has something to send, and a large packet
-    // may exceed the path's MTU.
-    if (!is_lost || (first_number_ < acked_limit_ && packet.size <= kBasePacketSize)) {
+    // The peer acknowledges an acknowledgement only if it has something to send, and a probe or a
+    // large packet may exceed the path's MTU.
+    if (!is_lost || (first_number_ < acked_limit_ &&
+                     packet.size <= (packet.shards.empty() ? kBasePacketSize : kWidePacketSize))) {
       estimator_.record_outcome(packet.send_time, packet.size, is_lost);
     }
     packets_.pop_front();
+  }
+  if (packets_.capacity() > kMaxIdleCapacity && packets_.size() < packets_.capacity() / 16) {
+    packets_.set_capacity(packets_.capacity() / 4);
   }
 }
 

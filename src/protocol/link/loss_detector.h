@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <cstdint>
-#include <deque>
 #include <optional>
 
 #include "link/lane_sender.h"
@@ -68,7 +68,7 @@ class LossDetector {
   LinkEstimator& estimator_;
   Listener& listener_;
   PacketNumber first_number_ = 0;
-  std::deque<SentPacket> packets_;                // From first_number_ on.
+  boost::circular_buffer<SentPacket> packets_;    // From first_number_ on.
   PacketNumber oldest_number_ = 0;                // No earlier packet with shards is in flight.
   PacketNumber acked_limit_ = 0;                  // One above the highest acknowledged number.
   MonotonicTime acked_send_time_ = kDistantPast;  // Of that packet.

@@ -12,7 +12,7 @@ namespace {
 // fields that it does not know.
 enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkShard, kLevels };
 
-constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
+constexpr std::uint8_t kWideFlag = 0x80;  // In the byte of the shard index.
 constexpr std::size_t kNumberSize = 6;
 constexpr std::size_t kAckHeaderSize = 19;
 constexpr std::size_t kAckRangeSize = 4;
@@ -57,7 +57,9 @@ ShardFrame read_shard(ByteReader& reader, Lane lane) {
   shard.predecessor = read_earlier_number(reader, shard.number);
   shard.message_size = reader.read_integer(4);
   shard.block_index = reader.read_integer(2);
-  shard.shard_index = reader.read_integer(1);
+  const std::uint32_t index_byte = reader.read_integer(1);
+  shard.is_wide = (index_byte & kWideFlag) != 0;
+  shard.shard_index = index_byte % kWideFlag;
   // An unknown class ranks last.
   shard.message_class =
       std::min(static_cast<MessageClass>(reader.read_integer(1)), MessageClass::kAdmission);
@@ -71,8 +73,8 @@ ShardFrame read_shard(ByteReader& reader, Lane lane) {
                 shard.number, shard.floor, shard.message_size, shard.block_index,
                 shard.shard_index);
   }
-  shard.bytes = reader.read_bytes(
-      BlockLayout(shard.message_size, shard.block_index).get_shard_size(shard.shard_index));
+  shard.bytes = reader.read_bytes(BlockLayout(shard.message_size, shard.block_index, shard.is_wide)
+                                      .get_shard_size(shard.shard_index));
   return shard;
 }
 
@@ -83,20 +85,6 @@ ProtocolLevelRange read_levels(std::string_view frame) {
 }
 
 }  // namespace
-
-BlockLayout::BlockLayout(std::size_t message_size, std::size_t block_index)
-    : offset(block_index * kBlockSize),
-      size(std::min(kBlockSize, message_size - offset)),
-      shard_size(std::min(kShardSize, size)),
-      data_count(std::max<std::size_t>(1, (size + kShardSize - 1) / kShardSize)) {}
-
-std::size_t BlockLayout::count_blocks(std::size_t message_size) {
-  return std::max<std::size_t>(1, (message_size + kBlockSize - 1) / kBlockSize);
-}
-
-std::size_t BlockLayout::get_shard_size(std::size_t shard_index) const {
-  return shard_index + 1 == data_count ? size - shard_index * kShardSize : shard_size;
-}
 
 void parse_packet(std::string_view bytes, Packet& packet) {
   ByteReader reader(bytes, "a peer's packet");
@@ -187,7 +175,7 @@ void append_shard(std::string& packet, const ShardFrame& shard) {
   output = store_big_endian(output, shard.number - shard.predecessor, 2);
   output = store_big_endian(output, shard.message_size, 4);
   output = store_big_endian(output, shard.block_index, 2);
-  output = store_big_endian(output, shard.shard_index, 1);
+  output = store_big_endian(output, shard.shard_index | (shard.is_wide ? kWideFlag : 0U), 1);
   store_big_endian(output, static_cast<std::uint8_t>(shard.message_class), 1);
   packet.append(header.data(), header.size()).append(shard.bytes);
 }

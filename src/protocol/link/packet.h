@@ -23,15 +23,21 @@ using MessageNumber = std::uint64_t;  // Consecutive within a lane.
 
 // With the association's prefix, the cipher, UDP and IPv6, a packet fits into an MTU of 1,280.
 inline constexpr std::size_t kBasePacketSize = 1202;
-// Fits into an MTU of 9,000. A link uses it on a clean path that has passed a probe of this size.
+// These fit into an MTU of 1,500 and of 9,000. See PathMtu.
+inline constexpr std::size_t kWidePacketSize = 1406;
 inline constexpr std::size_t kLargePacketSize = 8400;
 inline constexpr std::size_t kPacketHeaderSize = 11;
 inline constexpr std::size_t kLevelsFrameSize = 7;
 inline constexpr std::size_t kDatagramHeaderSize = 3;
 inline constexpr std::size_t kShardHeaderSize = 19;
-inline constexpr std::size_t kShardSize = 1152;
+inline constexpr std::size_t kShardSize = 1161;
+inline constexpr std::size_t kWideShardSize =
+    kWidePacketSize - kPacketHeaderSize - kShardHeaderSize;
 inline constexpr std::size_t kMaxDataShardCount = 32;  // Per block.
 inline constexpr std::size_t kMaxShardCount = 64;      // Per block, with parity.
+inline constexpr std::size_t kBlockSize = kShardSize * kMaxDataShardCount;
+// The kernel sends packets of one size in one batch.
+static_assert(kBlockSize % kWideShardSize == 0);
 inline constexpr std::size_t kMaxAckRangeCount = 16;
 inline constexpr MessageNumber kMessageWindow =
     4096;  // Bounds a message's distance from the floor.
@@ -47,13 +53,24 @@ static_assert(kPacketHeaderSize + kLevelsFrameSize +
                            kShardHeaderSize + kShardSize) <=
               kBasePacketSize);
 
-// A message is cut into shards, and the shards are grouped into blocks. Any data_count of a block's
-// data and parity shards restore it.
+// A message is cut into blocks, and each block into shards of kShardSize or kWideShardSize. Any
+// data_count of a block's data and parity shards restore it.
 struct BlockLayout {
-  BlockLayout(std::size_t message_size, std::size_t block_index);
-  [[nodiscard]] static std::size_t count_blocks(std::size_t message_size);
+  BlockLayout(std::size_t message_size, std::size_t block_index, bool is_wide = false)
+      : offset(block_index * kBlockSize),
+        size(std::min(kBlockSize, message_size - offset)),
+        shard_size(std::min(is_wide ? kWideShardSize : kShardSize, size)),
+        data_count(is_wide ? count_parts(size, kWideShardSize) : count_parts(size, kShardSize)) {}
+  [[nodiscard]] static std::size_t count_blocks(std::size_t message_size) {
+    return count_parts(message_size, kBlockSize);
+  }
   // Only the last data shard of a message is shorter than shard_size.
-  [[nodiscard]] std::size_t get_shard_size(std::size_t shard_index) const;
+  [[nodiscard]] std::size_t get_shard_size(std::size_t shard_index) const {
+    return shard_index + 1 == data_count ? size - shard_index * shard_size : shard_size;
+  }
+  [[nodiscard]] static std::size_t count_parts(std::size_t size, std::size_t part_size) {
+    return std::max<std::size_t>(1, (size + part_size - 1) / part_size);
+  }
 
   std::size_t offset;
   std::size_t size;
@@ -106,6 +123,7 @@ struct ShardFrame {
   std::size_t shard_index = 0;
   std::string_view bytes;
   MessageClass message_class = MessageClass::kRecord;
+  bool is_wide = false;
 };
 
 struct PacketHeader {

@@ -60,10 +60,10 @@ std::string compute_parity_shard(std::string_view bytes, const BlockLayout& bloc
   ShardPointers shards{};
   for (std::size_t index = 0; index < block.data_count; ++index) {
     coefficients[index] = get_coefficient(shard_index, index);
-    shards[index] = to_bytes(bytes.data() + index * kShardSize);
+    shards[index] = to_bytes(bytes.data() + index * block.shard_size);
   }
   const std::size_t last_index = block.data_count - 1;
-  std::array<unsigned char, kShardSize> padded_shard{};
+  std::array<unsigned char, kWideShardSize> padded_shard{};
   std::copy_n(shards[last_index], block.get_shard_size(last_index), padded_shard.begin());
   shards[last_index] = padded_shard.data();
   return combine_shards(coefficients.data(), shards, block.data_count, block.shard_size);
@@ -94,7 +94,8 @@ void restore_data_shards(std::string& message, const BlockLayout& block,
   for (std::size_t row = 0; row < count; ++row) {
     const std::size_t index = missing_indexes[row];
     combine_shards(&inverse[row * count], remainders, count, block.shard_size)
-        .copy(message.data() + block.offset + index * kShardSize, block.get_shard_size(index));
+        .copy(message.data() + block.offset + index * block.shard_size,
+              block.get_shard_size(index));
   }
 }
 
