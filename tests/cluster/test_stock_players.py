@@ -47,3 +47,31 @@ def test_stock_player_leaves_a_silent_node(browser, cluster, clip_path, start_ff
             sequence = cluster.show_channel("final")["renditions"]["144p"]["next_sequence"] + 2
             wait_for_picture(browser, sequence * GOP_FRAME_COUNT)
         assert evaluate_video(browser, "window.indexOffsets.size") == 1
+
+
+# Those of docs/playback.md.
+WAITING_CONFIGS = {
+    "hls.js": {"manifestLoadPolicy": {"default": {
+        "maxTimeToFirstByteMs": 5000, "maxLoadTimeMs": 1e9,
+        "errorRetry": {"maxNumRetry": 1e6, "retryDelayMs": 2000, "maxRetryDelayMs": 2000},
+    }}},
+    "shaka": {"manifest": {"retryParameters": {"maxAttempts": 1e6, "backoffFactor": 1}}},
+}
+
+
+@pytest.mark.parametrize("name", WAITING_CONFIGS)
+def test_stock_player_that_joins_before_the_broadcast_gets_the_source(
+    browser, cluster, clip_path, start_ffmpeg, name
+):
+    generate_clip(clip_path, 100, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
+    channel, node = create_video_channel(cluster), cluster.nodes[0]
+    url = get_live_url(node, "final/index.m3u8")
+
+    def count_requests(text):
+        return sum(text in entry for entry in list_requested_urls(browser))
+
+    with open_stock_player(browser, cluster.vmesh, name, url, WAITING_CONFIGS[name]):
+        wait_until(lambda: count_requests("final/index.m3u8") >= 3, "two retries")
+        start_ffmpeg("rtmp", node, channel)
+        wait_until(lambda: evaluate_video(browser, "video.played.length"), "playback")
+        wait_until(lambda: count_requests("/source/"), "a request for the source")
