@@ -77,7 +77,9 @@ class ChunkPushTest : public testing::Test {
     };
   }
 
-  void commit_chunks(int count, std::size_t size = kChunkSize) {
+  // The first chunk of a segment is committed `delay` from now, by default in the segment's tail.
+  void commit_chunks(int count, std::size_t size = kChunkSize, Duration delay = 1600ms) {
+    if (payload_.empty()) network_.run_for(delay);
     for (int index = 0; index < count; ++index) {
       const std::string payload(size, static_cast<char>('a' + payload_.size() % 23));
       payload_ += payload;
@@ -118,6 +120,19 @@ TEST_F(ChunkPushTest, SendsEachByteOnceAndAheadOfItsSegment) {
     EXPECT_EQ(chunk_bytes_[node_id], 10 * kChunkSize);
     EXPECT_EQ(segment_bytes_[node_id], 2 * TestNetwork::create_body(1).size());
   }
+}
+
+TEST_F(ChunkPushTest, PushesLowBitrateTwicePerSegment) {
+  network_.received_segment_counts.clear();
+  commit_chunks(9, kChunkSize, 0s);
+  expect_delivery(10ms);
+  EXPECT_EQ(network_.received_segment_counts[kEdge], 2);
+  EXPECT_EQ(chunk_bytes_[kEdge], 9 * kChunkSize);
+}
+
+TEST_F(ChunkPushTest, SendsHighBitrateAheadThroughoutTheSegment) {
+  commit_chunks(4, 10 * kChunkSize, 0s);
+  EXPECT_EQ(chunk_bytes_[kEdge], 40 * kChunkSize);
 }
 
 TEST_F(ChunkPushTest, NeitherListsNorServesSegmentInProgress) {
@@ -174,20 +189,6 @@ TEST_F(ChunkPushTest, ContinuesSegmentFromAnotherSourceWhenFirstDies) {
   expect_delivery(10ms);
   EXPECT_EQ(chunk_bytes_[kEdge], 15 * kChunkSize);
   EXPECT_EQ(segment_bytes_[kRelay], TestNetwork::create_body(1).size());
-}
-
-TEST_F(ChunkPushTest, SendsWholeSegmentToNodeThatDoesNotAcceptChunks) {
-  filter_ = [](const NodeId& source, SendMessage& send) {
-    if (source == kEdge && send.message.delivery().has_subscribe()) {
-      send.message.mutable_delivery()->mutable_subscribe()->clear_accepts_chunks();
-    }
-    return true;
-  };
-  network_.run_for(6s);  // The subscription is renewed.
-  commit_chunks(5);
-  expect_delivery(10ms);
-  EXPECT_EQ(chunk_bytes_[kRelay], 5 * kChunkSize);
-  EXPECT_EQ(chunk_bytes_[kEdge], 0U);
 }
 
 }  // namespace

@@ -136,6 +136,24 @@ TEST_F(JoinRouterTest, PacksJoinsAgainSoonAfterSurge) {
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n0");
 }
 
+TEST_F(JoinRouterTest, SubscribesToNothing) {
+  network.save_segments();
+  EXPECT_EQ(network.join_channel(kEdge).status, 200);
+  network.run_for(10s);
+  EXPECT_EQ(network.event_counts["stream_opened"], 0);
+  // The request, the admission and the variants, and a barrier at two replicas.
+  EXPECT_EQ(network.message_count, 7);
+}
+
+TEST_F(JoinRouterTest, ReadsVariantsItselfIfTheAdmittingNodeSendsNone) {
+  network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
+    return !send.message.delivery().has_variant_list();
+  };
+  const TimedResponse response = network.join_channel(kEdge);
+  EXPECT_EQ(get_target(response), "c3-n0");
+  EXPECT_LT(response.latency, 300ms);
+}
+
 TEST_F(JoinRouterTest, SkipsDeadRelay) {
   network.dead_nodes = {"c3-n0"};
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");

@@ -153,7 +153,7 @@ TEST_F(MediaResponderTest, RejectsLowerEpochFromSubscribedSource) {
   network.live_edge.set_epoch(2);
   std::uint64_t token = 0;
   network.filter = [&](const NodeId& source, const SendMessage& send) {
-    if (source == kEdge && send.message.delivery().subscribe().push()) {
+    if (source == kEdge && send.message.delivery().subscribe().push_mask() != 0) {
       token = send.message.delivery().subscribe().token();
     }
     return true;
@@ -220,6 +220,46 @@ TEST_F(MediaResponderTest, AnswersNotFoundForNumberThatAnEarlierGenerationSkippe
   }
 }
 
+// P4. Each number is fetched by itself, so a later one may be served first, but none is denied.
+TEST_F(MediaResponderTest, DeniesNoUnlistedSegmentOfAPausedRendition) {
+  for (const bool is_renamed : {false, true}) {
+    TestNetwork lossy_network(4, 3);
+    lossy_network.measure_delivery({kEdge});
+    // The nodes hear nothing of segments 1 and 2, of the pause, or of the new name.
+    lossy_network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
+      return !send.message.delivery().has_notice() && !send.message.delivery().has_push();
+    };
+    lossy_network.lagging_replicas = {"c0-n0"};
+    lossy_network.save_segments(2);
+    pb::LiveEdge& live_edge = lossy_network.live_edge;
+    live_edge.set_paused(!is_renamed);
+    if (is_renamed) {
+      pb::SequenceRange& range = *live_edge.add_skipped_ranges();
+      range.set_begin(3);
+      range.set_end(20);
+      live_edge.set_generation(1);
+      live_edge.set_first_sequence(20);
+      live_edge.set_next_sequence(20);
+      live_edge.clear_window();
+    }
+    lossy_network.commit_live_edge();
+    lossy_network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
+      const pb::DeliveryMessage& body = send.message.delivery();
+      return body.fetch_reply().sequence() != 1 && body.push().segment().info().sequence() != 1;
+    };
+    for (const char* node_id : {kEdge, "c0-n2"}) {
+      EXPECT_EQ(lossy_network.get_segment(node_id, 1).status, 503);
+      EXPECT_EQ(lossy_network.get_segment(node_id, 2).status, 200);
+      EXPECT_EQ(lossy_network.get_segment(node_id, 3).status, 404);
+    }
+    lossy_network.filter = nullptr;
+    lossy_network.run_for(2s);
+    for (const char* node_id : {kEdge, "c0-n2"}) {
+      EXPECT_EQ(*lossy_network.get_segment(node_id, 1).body, "body 1");
+    }
+  }
+}
+
 TEST_F(MediaResponderTest, ListsResumedRenditionWhenResumeNoticeIsLost) {
   network.live_edge.set_paused(true);
   network.save_segments();
@@ -230,6 +270,17 @@ TEST_F(MediaResponderTest, ListsResumedRenditionWhenResumeNoticeIsLost) {
   network.live_edge.set_paused(false);
   network.commit_live_edge();
   EXPECT_EQ(network.get_playlist(kEdge).status, 200);
+}
+
+TEST_F(MediaResponderTest, DropsTheLiveEdgeOfAChannelThatBecomesTheArchiveOfARecovery) {
+  ASSERT_EQ(network.get_playlist(kEdge).next_sequence, 0U);
+  network.filter = [](const NodeId& /*source*/, const SendMessage& /*send*/) { return false; };
+  network.save_segments(2);
+  pb::Membership& membership = *network.config.mutable_membership();
+  membership.mutable_retiring_replicas()->Swap(membership.mutable_replicas());
+  network.update_config();
+  network.filter = nullptr;
+  EXPECT_EQ(*network.get_segment(kEdge, 1).body, "body 1");
 }
 
 TEST_F(MediaResponderTest, StartsAgainWhenChannelHasNewGeneration) {

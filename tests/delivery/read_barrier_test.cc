@@ -154,6 +154,81 @@ TEST(ReadBarrierTest, SharesBarriersAmongConcurrentRequests) {
   EXPECT_LE(barrier_count, 52);
 }
 
+// Counts the barrier requests of each node from now on.
+void count_barriers(TestNetwork& network, std::map<NodeId, int>& counts) {
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (send.message.delivery().has_barrier_request()) ++counts[source];
+    return true;
+  };
+}
+
+TEST(ReadBarrierTest, AsksOneParentAndTwoReplicasOnceForTheBlockedReloadsOfACabinet) {
+  TestNetwork network(4, 5);
+  const std::vector<NodeId> node_ids = {"c3-n0", "c3-n2", "c3-n3", "c3-n4"};
+  network.save_segments();
+  network.measure_delivery(node_ids);
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  EXPECT_LT(network.measure_delivery(node_ids), 10ms);
+  using testing::Pair;
+  EXPECT_THAT(counts, testing::ElementsAre(Pair("c3-n0", 2), Pair("c3-n2", 1), Pair("c3-n3", 1),
+                                           Pair("c3-n4", 1)));
+}
+
+TEST(ReadBarrierTest, BlockedReloadDoesNotWaitForItsDeferredBarrier) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  network.measure_delivery({"c3-n2"});
+  const RequestId reload = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, 2);
+  network.save_segments();
+  EXPECT_LT(network.wait_for_response(reload).latency, 30ms);
+}
+
+TEST(ReadBarrierTest, RenditionsShareABarrier) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  for (const char* name : {"source", "720p", "360p"}) network.get_playlist("c3-n2", {}, name);
+  network.run_for(100ms);
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  for (const char* name : {"720p", "source", "360p", "720p"}) {
+    network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, {}, name);
+  }
+  network.run_for(1s);
+  EXPECT_EQ(counts["c3-n2"], 2);  // That of the first request had started before the others.
+}
+
+TEST(ReadBarrierTest, StalledRenditionDelaysNeitherAnotherNorAJoin) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  for (const NodeId& replica : network.config.membership().replicas()) {
+    network.get_node(replica).replica.stalled_log_number = kLogId.number + 1;
+  }
+  EXPECT_LT(network.join_channel("c3-n2").latency, 30ms);
+  const RequestId stalled =
+      network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, {}, "360p");
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_LT(network.get_playlist("c3-n2").latency, 60ms);
+    network.run_for(70ms);
+  }
+  EXPECT_EQ(network.wait_for_response(stalled).status, 503);
+}
+
+TEST(ReadBarrierTest, LimitsBarriersOfSteadyPollingToTenPerSecond) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  RequestId request_id = 0;
+  for (int index = 0; index < 500; ++index) {
+    if (index == 300) counts.clear();
+    request_id = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+    network.run_for(10ms);
+  }
+  EXPECT_LE(counts["c3-n2"], 21);
+  EXPECT_LT(network.wait_for_response(request_id).latency, 140ms);
+}
+
 TEST(ReadBarrierTest, NeverListsLessThanWasSavedUnderLossAndReordering) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);

@@ -20,7 +20,7 @@ void suppress_node(TestNetwork& network, const NodeId& observer_id, const NodeId
 
 Route get_route(TestNetwork& network, const NodeId& node_id) {
   const Context& context = network.get_node(node_id).context;
-  return compute_route(context.get_directory(), network.config, context.get_settings().self);
+  return compute_route(context.get_directory(), network.config, context.get_settings());
 }
 
 TEST(RelayTreeTest, SkipsSuppressedRelayUnlessItIsTheLastCandidate) {
@@ -356,7 +356,7 @@ TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
   EXPECT_EQ(network.event_counts["stream_closed"], network.event_counts["stream_opened"]);
   for (const NodeId& node_id : network.get_node_ids()) {
     EXPECT_EQ(network.get_node(node_id).service.get_cache_size_bytes(), 0U);
-    EXPECT_FALSE(network.get_node(node_id).service.is_busy());
+    EXPECT_EQ(network.get_node(node_id).context.get_tick_request(), MonotonicTime::max());
   }
 }
 

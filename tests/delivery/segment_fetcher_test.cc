@@ -40,5 +40,28 @@ TEST(SegmentFetcherTest, ParallelRequestsForOldSegmentsOverflowNoLinkQueue) {
   EXPECT_LT(max_requested_count * kSegmentSize, kLinkQueueSize / 2);
 }
 
+// The links answer, but every segment takes longer than an attempt's timeout.
+TEST(SegmentFetcherTest, RepeatsFewBytesWhileEverySourceIsSlow) {
+  constexpr int kSegmentCount = 30;
+  constexpr const char* kRelay = "c3-n0";
+  TestNetwork network(4, 1);
+  network.measure_delivery({kRelay});
+  int fetch_count = 0;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    if (source == kRelay && send.message.delivery().has_fetch_request()) ++fetch_count;
+    return send.lane != Lane::kBulk;
+  };
+  const std::string payload(std::size_t{4} << 20, 'x');
+  for (int index = 0; index < kSegmentCount; ++index) {
+    network.commit_chunk(payload);
+    network.save_segments();
+    network.get_playlist(kRelay);
+    network.run_for(1s);
+  }
+  EXPECT_LT(fetch_count, kSegmentCount / 2);
+  network.filter = nullptr;
+  EXPECT_LT(network.measure_delivery({kRelay}), 1s);
+}
+
 }  // namespace
 }  // namespace vmesh::delivery

@@ -53,7 +53,7 @@ SegmentPointer FakeReplica::find_open_part(LogId /*log_id*/, MediaId media_id) c
 
 void FakeReplica::confirm_live_edge(LogId log_id,
                                     std::function<void(const pb::LiveEdge&)> callback) {
-  if (active) callback(*find_live_edge(log_id));
+  if (active && log_id.number != stalled_log_number) callback(*find_live_edge(log_id));
 }
 
 void FakeReplica::read_segment(SegmentKey key,
@@ -79,7 +79,8 @@ void FakeReplica::commit(const pb::LiveEdge& live_edge, const SegmentPointer& se
   listener_.on_live_edge(kLogId, live_edge, segment);
 }
 
-TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed)
+TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed,
+                         const std::function<void(pb::NodeInfo&)>& configure_node)
     : config(create_config()), random_(seed) {
   for (int index = 0; index < cabinet_count * nodes_per_cabinet; ++index) {
     Settings settings;
@@ -92,6 +93,7 @@ TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t
     self.set_https_port(8443);
     self.set_uplink_bps(kUplinkBps);
     self.set_version(1);
+    if (configure_node) configure_node(self);
     nodes_[self.id()] = std::make_unique<TestNode>(settings, random_());
   }
   for (auto& [node_id, node] : nodes_) {
@@ -205,6 +207,15 @@ RequestId TestNetwork::start_part_request(const NodeId& node_id, ViewerRequest::
                                 .part_index = part.part_index});
 }
 
+void TestNetwork::watch_segment(const NodeId& node_id, std::uint32_t viewer_count) {
+  ViewerRequest request{.kind = ViewerRequest::Kind::kSegment,
+                        .channel = "final",
+                        .rendition = "720p",
+                        .sequence = live_edge.next_sequence() - 1};
+  request.request_count = viewer_count;
+  send_request(node_id, std::move(request));
+}
+
 RequestId TestNetwork::send_request(const NodeId& node_id, ViewerRequest request) {
   request.request_id = request_times_.size() + 1;
   request.secure = is_secure;
@@ -285,6 +296,7 @@ void TestNetwork::execute_effects(const NodeId& node_id) {
 
 void TestNetwork::transmit_message(const NodeId& source, SendMessage send) {
   ++message_count;
+  max_peer_count = std::max(max_peer_count, fan_in_.record_message(source, send, now_));
   inline_payload(send);
   const std::string cabinet = get_cabinet(send.destination);
   const bool is_remote = get_cabinet(source) != cabinet;
@@ -323,8 +335,11 @@ void TestNetwork::run_step() {
            .viewer_playing_time_total = playing_time_total_,
            .viewer_busy_time_total = busy_time_total_});
     }
-    if (now_ - node->tick_time >= (node->service.is_busy() ? 10ms : 250ms)) {
+    if (now_ >= std::min(node->tick_time + 250ms, node->context.get_tick_request())) {
       node->tick_time = now_;
+      ++tick_count;
+      node->context.clear_tick_request();
+      node->context.get_timers().run_due_timers(now_);
       node->service.handle_tick();
       execute_effects(node_id);
     }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "delivery/delivery_service.h"
+#include "support/fan_in_audit.h"
 
 namespace vmesh::delivery {
 
@@ -35,6 +36,7 @@ class FakeReplica : public log::SavedSegments {
   pb::Incarnations incarnations;
   std::optional<LogNumber> paused_log_number;          // One of the empty renditions.
   std::map<LogNumber, pb::LiveEdge> other_live_edges;  // Changes send no notice.
+  std::optional<LogNumber> stalled_log_number;         // No barrier confirms it.
   Sequence retention_floor = 0;
   Sequence listing_floor = 0;
   std::map<Sequence, SegmentPointer> segments;
@@ -80,7 +82,8 @@ class TestNetwork {
   // May change the message. Returns false to drop it.
   using Filter = std::function<bool(const NodeId& source, SendMessage& send)>;
 
-  TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1);
+  TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1,
+              const std::function<void(pb::NodeInfo&)>& configure_node = {});
 
   [[nodiscard]] static std::string get_cabinet(const NodeId& node_id);
   [[nodiscard]] static std::string create_body(Sequence sequence, std::string_view chunks = {});
@@ -102,6 +105,8 @@ class TestNetwork {
                           const std::string& rendition = "720p",
                           const std::string& channel = "final");
   RequestId start_part_request(const NodeId& node_id, ViewerRequest::Kind kind, MediaId part);
+  // Starts the requests of `viewer_count` viewers for the newest segment.
+  void watch_segment(const NodeId& node_id, std::uint32_t viewer_count);
   // Throws after 7 s without a response.
   TimedResponse wait_for_response(RequestId request_id);
   TimedResponse get_playlist(const NodeId& node_id, std::optional<Sequence> sequence = {},
@@ -134,6 +139,8 @@ class TestNetwork {
   std::map<std::string, int> inbound_segment_counts;  // Across each cabinet's uplink.
   std::map<NodeId, int> received_segment_counts;
   int message_count = 0;
+  int tick_count = 0;
+  std::size_t max_peer_count = 0;  // That one node has served at a time.
 
  private:
   struct Packet {
@@ -148,6 +155,7 @@ class TestNetwork {
 
   std::map<NodeId, std::unique_ptr<TestNode>> nodes_;
   std::multimap<MonotonicTime, Packet> packets_;
+  FanInAudit fan_in_;
   std::map<NodeId, double> sent_bytes_;
   Duration playing_time_total_{};
   Duration busy_time_total_{};

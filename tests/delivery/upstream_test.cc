@@ -10,9 +10,13 @@ namespace {
 TEST(UpstreamTest, RanksEachLinkOnceWhileEstimatesChangeBetweenCalls) {
   const MonotonicTime start_time(1h);
   Context context({}, 1, start_time);
-  Upstream upstream(context, {1, kSourceLog});
+  UpdateTimer timer(context, [] {});
+  RetryBudget budget(context);
+  Upstream upstream(context, timer, budget, 1, kSourceLog + 1);
   upstream.set_route({.sources = {{.node_id = "a"}, {.node_id = "b"}, {.node_id = "c"}}});
-  upstream.update_subscriptions(false);
+  upstream.set_demand({get_log_bit(kSourceLog)});
+  upstream.select_sources();
+  upstream.send_due_subscriptions();
   context.set_time(start_time + 1s);
   std::map<NodeId, int> call_counts;
   context.set_link_source([&](const NodeId& peer) {

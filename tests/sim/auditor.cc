@@ -81,6 +81,10 @@ void Auditor::observe_lease(NodeHost& node, const Event& event) {
 }
 
 void Auditor::observe_message(const NodeHost& node, const SendMessage& send) {
+  const std::size_t peer_count =
+      fan_in_.record_message(node.get_id(), send, cluster_->get_environment().get_time());
+  require(peer_count <= FanInAudit::kMaxPeerCount, "P28",
+          "node={} serves peer_count={} for one channel", node.get_id(), peer_count);
   if (!send.message.has_log()) return;
   const pb::LogMessage& message = send.message.log();
   const LogId log_id = vmesh::get_log_id(send.message);

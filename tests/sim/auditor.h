@@ -7,6 +7,7 @@
 
 #include "sim/cluster.h"
 #include "sim/history.h"
+#include "support/fan_in_audit.h"
 
 namespace vmesh::sim {
 
@@ -65,6 +66,7 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   const Cluster* cluster_ = nullptr;
   std::map<std::string, ChannelId> channel_ids_;  // By name. Includes the archives of merges.
   History* history_ = nullptr;
+  FanInAudit fan_in_;
   std::map<LogId, LogAudit> logs_;
   std::map<SegmentKey, Copies> last_chunks_;
   std::map<std::pair<LogId, MediaId>, Copies> last_part_chunks_;

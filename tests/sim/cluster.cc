@@ -54,6 +54,9 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserve
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     for (std::uint32_t slot = 0; slot < scenario.topology.nodes_per_cabinet; ++slot) {
       node_settings.self = create_node_info(index, slot);
+      if (scenario.region_count > 0) {
+        node_settings.self.set_region(fmt::format("r{}", index % scenario.region_count));
+      }
       // One node's setting must have no effect, also on its own replicas.
       node_settings.self.set_default_retention_ms((nodes_.empty() ? 1s : scenario.retention) / 1ms);
       auto node = std::make_unique<NodeHost>(context_, node_settings, observer);

@@ -34,6 +34,10 @@ struct Settings {
   // Committed chunks are pushed ahead of their segment once this many bytes have accumulated. Fewer
   // fit into TCP's initial congestion window, and would gain nothing.
   std::uint64_t min_chunk_push_bytes = 16 << 10;
+  // The shape of the relay tree, which all nodes must share. Only the simulator changes it, to get
+  // every position and `busy` replies with few nodes.
+  std::size_t root_cabinet_count = 8;
+  std::size_t max_channel_peer_count = 128;  // P28.
   std::uint64_t wal_file_bytes = 32 << 20;
   // The replicas' shares of the disk leave this much free. See log::DiskBudget.
   std::uint64_t disk_reserve_bytes = 64 << 20;

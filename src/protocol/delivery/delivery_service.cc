@@ -15,17 +15,9 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kSweepInterval = 200ms;
-
-// Returns the negative reply to a Subscribe or a FetchRequest.
-pb::DeliveryMessage create_refusal(const pb::DeliveryMessage& request) {
-  if (request.has_fetch_request()) {
-    return create_fetch_reply(request.fetch_request(), false);
-  }
-  pb::DeliveryMessage reply;
-  reply.mutable_notice()->set_token(request.subscribe().token());
-  reply.mutable_notice()->set_is_reply(true);
-  return reply;
-}
+// Of a request that the directories of two nodes disagree about, and of one to a full node.
+constexpr Duration kCycleRetryDelay = 250ms;
+constexpr Duration kFullRetryDelay = 2s;
 
 ViewerResponse create_initialization_response(const ViewerRequest& request) {
   const std::optional<pb::MediaConfig> media = codec::parse_initialization_name(request.query);
@@ -70,11 +62,13 @@ DeliveryService::DeliveryService(Context& context, ChannelFinder& resolver,
       resolver_(resolver),
       sender_(context),
       origin_(context, sender_, saved_segments),
-      streams_(context, sender_),
+      streams_(context, sender_, std::bind_front(&DeliveryService::handle_stream_change, this)),
       overload_(context),
       responder_(context, streams_, overload_),
-      join_router_(context, streams_, overload_,
-                   std::bind_front(&DeliveryService::serve_media, this)) {}
+      variant_reader_(context, streams_),
+      join_router_(context, streams_, overload_, variant_reader_,
+                   std::bind_front(&DeliveryService::serve_media, this)),
+      peer_limiter_(context) {}
 
 void DeliveryService::handle_request(const ViewerRequest& request) {
   const MonotonicTime now = context_.get_time();
@@ -89,6 +83,7 @@ void DeliveryService::handle_request(const ViewerRequest& request) {
       handle_resolution(request, resolution, now);
     });
   }
+  streams_.run_updates();
 }
 
 void DeliveryService::handle_message(const NodeId& source, pb::Message message) {
@@ -97,31 +92,23 @@ void DeliveryService::handle_message(const NodeId& source, pb::Message message) 
   const pb::ChannelConfig* config = context_.get_directory().find_channel(log_id.channel_id);
   if (config == nullptr || log_id.number == kFrameLog) return;
   const pb::DeliveryMessage& body = message.delivery();
-  if (body.has_admit_request()) {
-    overload_.register_ladder(*config);
-    pb::DeliveryMessage reply;
-    *reply.mutable_admit_reply() = overload_.admit_viewer(body.admit_request());
-    send_message(context_, source, log_id, std::move(reply));
-  } else if (body.has_admit_reply()) {
-    join_router_.handle_reply(source, body.admit_reply());
-  } else if (body.to_origin()) {
-    origin_.handle_request(source, log_id, body);
-  } else {
-    handle_stream_message(source, *config, std::move(message));
-  }
+  if ((is_demand(body) || body.has_admit_request()) && !admit_request(source, *config, body))
+    return;
+  dispatch_message(source, *config, std::move(message));
+  streams_.run_updates();
 }
 
 void DeliveryService::handle_channel_change(ChannelId channel_id) {
-  responder_.abort_obsolete_requests();
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  if (config == nullptr) return;
-  for (LogNumber number = kSourceLog; number < get_log_count(*config); ++number) {
-    update_stream({channel_id, number});
-  }
+  streams_.update_route(channel_id);
+  responder_.handle_channel_change(channel_id);
+  variant_reader_.handle_change(channel_id);
+  streams_.run_updates();
 }
 
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
+  const std::size_t withdrawn_count = overload_.get_withdrawn_count();
   overload_.handle_resource_sample(sample);
+  if (overload_.get_withdrawn_count() > withdrawn_count) responder_.review_held_requests();
   sender_.handle_resource_sample(sample);
 }
 
@@ -129,22 +116,15 @@ void DeliveryService::handle_tick() {
   if (context_.is_stopping() && !responder_.is_stopping()) {
     for (const ViewerRequest& request : responder_.begin_stop()) handle_request(request);
   }
-  const bool sweep = sweep_throttle_.try_acquire(context_.get_time(), kSweepInterval);
-  const std::set<LogId> busy_streams = std::exchange(busy_streams_, {});
-  if (sweep) {
-    for (const LogId log_id : streams_.get_log_ids()) update_stream(log_id);
+  if (sweep_throttle_.try_acquire(context_.get_time(), kSweepInterval)) {
     origin_.remove_expired();
     streams_.remove_expired();
-    responder_.abort_obsolete_requests();
     join_router_.remove_expired();
-  } else {
-    for (const LogId log_id : busy_streams) update_stream(log_id);
+    peer_limiter_.remove_expired();
   }
-  join_router_.handle_tick();
+  streams_.run_updates();
   sender_.handle_tick();
 }
-
-bool DeliveryService::is_busy() const { return !busy_streams_.empty() || join_router_.is_busy(); }
 
 void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill_report(report); }
 
@@ -175,9 +155,7 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
 void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                                   MonotonicTime arrival_time) {
   const pb::ChannelConfig* archive = find_archive(context_.get_directory(), config, request);
-  const Stream& stream =
-      responder_.handle_request(request, archive != nullptr ? *archive : config, arrival_time);
-  if (stream.is_busy()) busy_streams_.insert(stream.get_log_id());
+  responder_.handle_request(request, archive != nullptr ? *archive : config, arrival_time);
 }
 
 void DeliveryService::handle_resolution(const ViewerRequest& request, Resolution resolution,
@@ -194,48 +172,53 @@ void DeliveryService::handle_resolution(const ViewerRequest& request, Resolution
   }
 }
 
-void DeliveryService::handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
-                                            pb::Message message) {
-  const LogId log_id = get_log_id(message);
+void DeliveryService::dispatch_message(const NodeId& source, const pb::ChannelConfig& config,
+                                       pb::Message message) {
   const pb::DeliveryMessage& body = message.delivery();
-  const bool is_demand = (body.has_subscribe() && !body.subscribe().cancel()) ||
-                         body.has_barrier_request() || body.has_fetch_request();
-  if (is_demand && could_form_cycle(config, log_id, body.sender_tier())) {
-    if (!body.has_barrier_request()) send_message(context_, source, log_id, create_refusal(body));
-    return;
+  if (body.has_admit_request()) {
+    join_router_.handle_admit_request(source, config, body.admit_request());
+  } else if (body.has_admit_reply()) {
+    join_router_.handle_reply(source, body.admit_reply());
+  } else if (body.has_variant_list()) {
+    join_router_.handle_variants(body.variant_list().token(), body.variant_list());
+  } else if (body.to_origin()) {
+    origin_.handle_request(source, config, message.log_number(), body);
+  } else {
+    streams_.handle_message(source, config, std::move(message));
   }
-  // A sender that has not learned of a merge may offer output that the merge has replaced.
-  if (!is_demand && message.membership_number() < get_last_merge(config).membership_number())
-    return;
-  Stream* stream =
-      is_demand ? &streams_.get_stream(config, log_id.number) : streams_.find_stream(log_id);
-  if (stream == nullptr) return;
-  if (body.has_chunk_push()) {
-    return stream->handle_chunk_push(source,
-                                     std::move(*message.mutable_delivery()->mutable_chunk_push()));
-  }
-  stream->handle_message(source, std::move(message));
-  update_stream(log_id);
-  join_router_.handle_live_edge(log_id.channel_id);
 }
 
-// The sender's directory or feeder assignment may differ from this node's. Even creating a stream
-// could then form a cycle: a new stream subscribes to the sender.
-bool DeliveryService::could_form_cycle(const pb::ChannelConfig& config, LogId log_id,
-                                       Tier sender_tier) {
-  if (sender_tier == pb::DeliveryMessage::TIER_LEAF) {
-    const Stream* stream = streams_.find_stream(log_id);
-    return stream == nullptr || stream->has_feeder();
+bool DeliveryService::admit_request(const NodeId& source, const pb::ChannelConfig& config,
+                                    const pb::DeliveryMessage& request) {
+  const LogId log_id{config.id(), kSourceLog};
+  if (is_demand(request) && !request.to_origin() &&
+      streams_.could_form_cycle(source, config, request.sender_tier())) {
+    send_message(context_, source, log_id, create_busy_reply(request, kCycleRetryDelay));
+    return false;
   }
-  return sender_tier != pb::DeliveryMessage::TIER_OTHER_CABINET &&
-         sender_tier <= streams_.get_route(config).tier;
+  bool is_guest = request.to_substitute();
+  if (request.has_admit_request()) {
+    const pb::NodeInfo* node = context_.get_directory().find_node(source);
+    is_guest = node == nullptr || node->cabinet() != context_.get_settings().self.cabinet() ||
+               !streams_.get_route(config).serves_cabinet;
+  }
+  if (is_guest ? peer_limiter_.admit_guest(config.id(), source,
+                                           streams_.get_route(config).max_child_count)
+               : peer_limiter_.admit_child(config.id(), source)) {
+    return true;
+  }
+  pb::DeliveryMessage reply = create_busy_reply(request, kFullRetryDelay);
+  if (request.has_admit_request()) {
+    reply.mutable_admit_reply()->set_token(request.admit_request().token());
+  }
+  send_message(context_, source, log_id, std::move(reply));
+  return false;
 }
 
-void DeliveryService::update_stream(LogId log_id) {
-  Stream* stream = streams_.find_stream(log_id);
-  if (stream == nullptr) return;
-  responder_.answer_held_requests(*stream, stream->run_timers());
-  if (stream->is_busy()) busy_streams_.insert(log_id);
+void DeliveryService::handle_stream_change(Stream& stream,
+                                           const std::vector<FetchResult>& results) {
+  responder_.answer_held_requests(stream, results);
+  variant_reader_.handle_change(stream.get_log_id().channel_id);
 }
 
 }  // namespace vmesh::delivery

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
-
 #include "delivery/admission/join_router.h"
 #include "delivery/admission/overload_controller.h"
 #include "delivery/relay/origin.h"
+#include "delivery/relay/peer_limiter.h"
 #include "delivery/relay/stream_table.h"
 #include "delivery/serving/media_responder.h"
 #include "delivery/serving/steering_snapshot.h"
@@ -31,10 +30,9 @@ class DeliveryService {
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
   void handle_resource_sample(const ResourceSample& sample);
+  // Call after the due timers, and at least every 250 ms while the node has requests.
   void handle_tick();
 
-  // False while one tick per 250 ms is enough. Otherwise ticks are 10 ms apart.
-  [[nodiscard]] bool is_busy() const;
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
   // Returns the estimated viewers that this node's replica of `log_id` supplies.
@@ -42,7 +40,7 @@ class DeliveryService {
     return origin_.get_audience(log_id);
   }
   [[nodiscard]] std::size_t count_subscribed_renditions() const {
-    return streams_.get_log_ids().size();
+    return streams_.count_subscribed_renditions();
   }
   [[nodiscard]] SteeringSnapshotPointer find_steering_snapshot() const {
     return steering_.find_snapshot();
@@ -59,11 +57,11 @@ class DeliveryService {
                    MonotonicTime arrival_time);
   void handle_resolution(const ViewerRequest& request, Resolution resolution,
                          MonotonicTime arrival_time);
-  void handle_stream_message(const NodeId& source, const pb::ChannelConfig& config,
-                             pb::Message message);
-  [[nodiscard]] bool could_form_cycle(const pb::ChannelConfig& config, LogId log_id,
-                                      Tier sender_tier);
-  void update_stream(LogId log_id);
+  void dispatch_message(const NodeId& source, const pb::ChannelConfig& config, pb::Message message);
+  // Returns false, and tells `source`, if this node must not serve `request`.
+  [[nodiscard]] bool admit_request(const NodeId& source, const pb::ChannelConfig& config,
+                                   const pb::DeliveryMessage& request);
+  void handle_stream_change(Stream& stream, const std::vector<FetchResult>& results);
 
   Context& context_;
   ChannelFinder& resolver_;
@@ -73,8 +71,9 @@ class DeliveryService {
   StreamTable streams_;
   OverloadController overload_;
   MediaResponder responder_;
+  VariantReader variant_reader_;
   JoinRouter join_router_;
-  std::set<LogId> busy_streams_;  // Updated on every tick; the others only on each sweep.
+  PeerLimiter peer_limiter_;
   Throttle sweep_throttle_;
 };
 

@@ -71,9 +71,9 @@ class DeliveryCore::Services {
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const bool is_active = tick_time_ - client_time_ < kIdleDelay;
-    const Duration interval = delivery_.is_busy() || context_.is_stopping() ? kBusyTickInterval
-                              : is_active                                   ? kActiveTickInterval
-                                                                            : kIdleTickInterval;
+    const Duration interval = context_.is_stopping() ? kBusyTickInterval
+                              : is_active            ? kActiveTickInterval
+                                                     : kIdleTickInterval;
     return std::max({std::min(context_.get_tick_request(), tick_time_ + interval),
                      tick_time_ + min_tick_interval_, context_.get_time()});
   }

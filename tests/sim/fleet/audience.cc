@@ -66,10 +66,11 @@ void Audience::add_viewers(NodeHost& node, std::size_t channel_index, std::uint3
 }
 
 void Audience::send_request(Follower& follower, Kind kind, std::optional<Sequence> sequence) {
-  const ViewerRequest request{.kind = kind,
-                              .channel = format_channel_name(follower.channel_index),
-                              .rendition = scenario_.renditions[follower.rendition_index].name,
-                              .sequence = sequence};
+  ViewerRequest request{.kind = kind,
+                        .channel = format_channel_name(follower.channel_index),
+                        .rendition = scenario_.renditions[follower.rendition_index].name,
+                        .sequence = sequence};
+  if (kind == Kind::kSegment) request.request_count = follower.viewer_count;
   follower.node->send_viewer_request(request, [=, this, &follower](const ViewerResponse& response) {
     if (response.status != 200) {
       require(response.status == 503, "P3", "node={} answered {}", follower.node->get_id(),
@@ -123,6 +124,22 @@ Audience::Totals Audience::take_totals() {
     }
   }
   return totals;
+}
+
+std::vector<double> Audience::list_egress(double factor) const {
+  std::vector<double> rates;
+  for (std::size_t index = 0; index < cabinets_.size(); ++index) {
+    const Shard& shard = *fleet_.get_shards()[index];
+    if (shard.is_lost()) continue;
+    std::map<const NodeHost*, std::uint64_t> rates_bps;
+    for (const auto& [key, follower] : cabinets_[index].followers) {
+      rates_bps[follower.node] += follower.viewer_count * bitrates_bps_[follower.rendition_index];
+    }
+    for (const NodeHost* node : shard.get_nodes()) {
+      rates.push_back(factor * static_cast<double>(rates_bps[node]));
+    }
+  }
+  return rates;
 }
 
 std::map<std::size_t, std::uint32_t> Audience::count_viewers(std::size_t cabinet_index) const {

@@ -34,6 +34,8 @@ class Audience {
 
   // Each only while the fleet is not running.
   [[nodiscard]] Totals take_totals();  // Omits lost cabinets.
+  // Returns the bits per second that each running node sends to viewers, times `factor`.
+  [[nodiscard]] std::vector<double> list_egress(double factor) const;
   [[nodiscard]] std::map<std::size_t, std::uint32_t> count_viewers(std::size_t cabinet_index) const;
 
  private:

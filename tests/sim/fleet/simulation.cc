@@ -17,10 +17,7 @@ using Json = nlohmann::ordered_json;
 
 // Bitrates and uplinks are this many times lower than in production.
 constexpr std::uint64_t kBitrateDivisor = 750;
-// A cohort reserves bandwidth for one viewer only, so a production uplink would be overrun.
-constexpr std::uint64_t kUplinkBps = 100'000'000'000 / kBitrateDivisor;
 constexpr std::uint64_t kSourceBps = 6'000'000 / kBitrateDivisor;
-constexpr std::uint32_t kMaxCohortSize = 100;
 constexpr double kMeanSessionSeconds = 600;
 constexpr std::size_t kCreationClientCount = 64;
 constexpr std::size_t kLostCabinetIndex = 0;
@@ -28,16 +25,15 @@ constexpr std::size_t kLostCabinetIndex = 0;
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kPhaseTimeout = 60s;
 constexpr Duration kSegmentDuration = 2s;
-constexpr Duration kRampDuration = 8s;
 constexpr Duration kSettlingDuration = 3s;  // The subscriptions of the ramp's joins lapse.
 constexpr Duration kSteadyDuration = 4s;
 constexpr Duration kClientTimeout = 600ms;
 constexpr Duration kLossDuration = 8s;
 constexpr Duration kMaxWait = 4s;  // P9.
 
-Scenario create_scenario(const Topology& topology) {
+Scenario create_scenario(const Options& options) {
   constexpr std::uint32_t kFps = 2;
-  return {.topology = topology,
+  return {.topology = options.topology,
           .renditions = {{"source"},
                          {"720p", kSourceBps / 2, 16000},
                          {"480p", kSourceBps / 4, 8000},
@@ -45,16 +41,18 @@ Scenario create_scenario(const Topology& topology) {
           .fps = kFps,
           .frame_padding_bytes = kSourceBps / 8 / kFps,
           .network_delay = 1ms,
-          .disk_latency = 2ms};
+          .disk_latency = 2ms,
+          .region_count = options.region_count};
 }
 
 class Simulation {
  public:
   explicit Simulation(const Options& options)
       : options_(options),
-        scenario_(create_scenario(options.topology)),
+        scenario_(create_scenario(options)),
         random_(options.seed),
-        fleet_(scenario_, kUplinkBps, random_.draw_bits(), options.thread_count),
+        fleet_(scenario_, static_cast<std::uint64_t>(options.uplink_gbps * 1e9 / kBitrateDivisor),
+               random_.draw_bits(), options.thread_count),
         meter_(fleet_),
         audience_(fleet_, scenario_, {kSourceBps, kSourceBps / 2, kSourceBps / 4, kSourceBps / 8}),
         acquisitions_(fleet_.get_shards().size()) {
@@ -81,7 +79,7 @@ class Simulation {
     start_publishers();
     start_viewers();
     report["steady"] = measure_steady_state();
-    report["cabinet_loss"] = measure_cabinet_loss();
+    if (options_.loses_cabinet) report["cabinet_loss"] = measure_cabinet_loss();
     if (options_.get_freed_bytes) report["heap_mib"] = measure_memory();
     return report;
   }
@@ -154,27 +152,14 @@ class Simulation {
     fleet_.run_for(2 * kSegmentDuration);
   }
 
-  // Zipf with an exponent of 1.
-  [[nodiscard]] double get_mean_viewer_count(std::size_t channel_index) const {
-    return static_cast<double>(options_.viewer_count) / static_cast<double>(channel_index + 1) /
-           cumulative_weights_.back();
-  }
-
   void schedule_join(Shard& home, std::size_t channel_index, std::uint32_t viewer_count,
                      Duration max_delay) {
-    Shard* entry = &home;
-    if (get_mean_viewer_count(channel_index) < static_cast<double>(options_.packed_viewer_count)) {
-      std::size_t index = channel_index % fleet_.get_cabinet_count();
-      if (fleet_.get_shards()[index]->is_lost())
-        index = 1 + channel_index / fleet_.get_cabinet_count() % (fleet_.get_cabinet_count() - 1);
-      entry = fleet_.get_shards()[index].get();
-    }
-    entry->get_environment().schedule(
-        random_.draw_duration(0s, max_delay), [=, this, home_index = home.get_index()] {
-          audience_.join_channel(*entry, channel_index, viewer_count, home_index);
-        });
+    home.get_environment().schedule(random_.draw_duration(0s, max_delay), [=, this, &home] {
+      audience_.join_channel(home, channel_index, viewer_count, home.get_index());
+    });
   }
 
+  // Zipf with an exponent of 1.
   std::size_t draw_channel_index() {
     return std::ranges::lower_bound(cumulative_weights_,
                                     random_.draw_real(0, cumulative_weights_.back())) -
@@ -191,13 +176,14 @@ class Simulation {
     for (std::size_t cabinet_index = 0; cabinet_index < counts.size(); ++cabinet_index) {
       for (std::size_t index = 0; index < cumulative_weights_.size(); ++index) {
         for (std::uint32_t count = counts[cabinet_index][index]; count > 0;) {
-          const std::uint32_t cohort_size = std::min(count, kMaxCohortSize);
-          schedule_join(*fleet_.get_shards()[cabinet_index], index, cohort_size, kRampDuration);
+          const std::uint32_t cohort_size = std::min(count, options_.cohort_size);
+          schedule_join(*fleet_.get_shards()[cabinet_index], index, cohort_size,
+                        std::chrono::seconds(options_.ramp_s));
           count -= cohort_size;
         }
       }
     }
-    fleet_.run_for(kRampDuration);
+    fleet_.run_for(std::chrono::seconds(options_.ramp_s));
     report_progress("settling");
     run_with_churn(kSettlingDuration);
   }
@@ -223,6 +209,7 @@ class Simulation {
     Json report = {{"viewers", totals.viewer_count},
                    {"viewers_served_in_other_cabinet", totals.remote_viewer_count},
                    {"followers", totals.follower_count},
+                   {"viewer_gbps", summarize_values(audience_.list_egress(kBitrateDivisor / 1e9))},
                    {"max_segment_interval_s", to_seconds(totals.max_wait)}};
     report.update(meter_.create_report());
     meter_.reset();
@@ -243,7 +230,7 @@ class Simulation {
     }
     for (auto [channel_index, count] : audience_.count_viewers(kLostCabinetIndex)) {
       while (count > 0) {
-        const std::uint32_t cohort_size = std::min(count, kMaxCohortSize);
+        const std::uint32_t cohort_size = std::min(count, options_.cohort_size);
         schedule_join(draw_cabinet(), channel_index, cohort_size, 1s);
         count -= cohort_size;
       }

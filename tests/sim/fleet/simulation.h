@@ -13,8 +13,12 @@ struct Options {
   std::uint64_t viewer_count = 0;
   std::uint64_t seed = 1;
   unsigned thread_count = 1;
-  // The viewers of a channel with fewer viewers all join in one cabinet, not in their own.
-  std::uint64_t packed_viewer_count = 0;
+  std::size_t region_count = 0;     // 0 gives the nodes no region.
+  std::uint32_t cohort_size = 100;  // The most viewers that share a join.
+  int ramp_s = 8;                   // In which they join.
+  // Before scaling. A cohort reserves bandwidth for one viewer, so it would overrun a real uplink.
+  double uplink_gbps = 100;
+  bool loses_cabinet = true;
   // Returns the heap bytes that the calling thread has freed so far. Empty omits the memory
   // figures.
   std::function<std::size_t()> get_freed_bytes;

@@ -37,6 +37,9 @@ TrafficMeter::TrafficMeter(const Fleet& fleet) : fleet_(fleet) {
       ++sender.message_counts[destination.get_address()];
       ++sender.kind_counts[get_kind(message)];
       sender.byte_count += size;
+      if (message.delivery().has_push())
+        sender.pushed_logs.emplace(destination.get_address(),
+                                   LogId{message.channel_id(), message.log_number()});
       if ((message.delivery().has_push() || message.delivery().fetch_reply().has_segment()) &&
           source.get_info().cabinet() != destination.get_info().cabinet()) {
         ++sender.remote_segment_count;
@@ -61,6 +64,10 @@ Json TrafficMeter::summarize_processes(std::size_t begin, std::size_t end) const
   const double duration_s = to_seconds(fleet_.get_time() - start_time_);
   std::map<std::string, std::vector<double>> samples;
   std::map<std::string, double> kind_rates;
+  std::vector<std::set<LogId>> fetched_logs(senders_.size());
+  for (const Sender& sender : senders_) {
+    for (const auto& [address, log_id] : sender.pushed_logs) fetched_logs[address].insert(log_id);
+  }
   for (std::size_t address = begin; address < end; ++address) {
     if (fleet_.get_shard(static_cast<Address>(address)).is_lost()) continue;
     const Sender& sender = senders_[address];
@@ -72,6 +79,7 @@ Json TrafficMeter::summarize_processes(std::size_t begin, std::size_t end) const
       received_count += senders_[peer].message_counts[address];
       if (sender.message_counts[peer] + senders_[peer].message_counts[address] > 0) ++peer_count;
     }
+    samples["fetched_renditions"].push_back(static_cast<double>(fetched_logs[address].size()));
     samples["peers"].push_back(peer_count);
     samples["sent_per_s"].push_back(sent_count / duration_s);
     samples["received_per_s"].push_back(received_count / duration_s);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <vector>
 
 #include "sim/fleet/fleet.h"
@@ -27,7 +28,8 @@ class TrafficMeter {
   struct Sender {
     std::vector<std::uint32_t> message_counts;  // By the destination's address.
     std::uint64_t byte_count = 0;
-    std::uint64_t remote_segment_count = 0;  // Sent to another cabinet for viewers.
+    std::uint64_t remote_segment_count = 0;           // Sent to another cabinet for viewers.
+    std::set<std::pair<Address, LogId>> pushed_logs;  // With their receivers.
     std::map<const google::protobuf::FieldDescriptor*, std::uint64_t> kind_counts;
   };
 

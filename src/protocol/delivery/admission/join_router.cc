@@ -7,67 +7,45 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
-#include "core/merge_archive.h"
-#include "core/merges.h"
 #include "core/rendition_names.h"
 #include "delivery/admission/admission_token.h"
 #include "delivery/admission/node_selection.h"
 #include "delivery/relay/messages.h"
+#include "delivery/serving/playlist.h"
 #include "delivery/serving/responses.h"
 #include "delivery/serving/steering.h"
-#include "delivery/serving/variants.h"
 
 namespace vmesh::delivery {
 namespace {
 
 constexpr std::size_t kMaxJoinCount = 16384;
-constexpr Duration kLiveEdgeTimeout = 400ms;
+// Leaves time for a barrier through dead relays before kConfirmationTimeout.
+constexpr Duration kLocalReadDelay = 250ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
 constexpr Duration kConfirmationTimeout = 950ms;
 constexpr Duration kRefusalLifetime = 500ms;
 // Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
 // viewers.
 constexpr Duration kRefusalDelay = 600ms;
+constexpr Duration kRefusalSlack = 10ms;
 constexpr Duration kSilenceLifetime = 3s;
 // A cabinet whose heartbeats have stopped is no backup, until the controllers have had the time to
 // suppress its nodes.
 constexpr Duration kHeartbeatTimeout = 300ms;
 constexpr Duration kHeartbeatLifetime = 8s;
 constexpr Duration kJoinRateTimeConstant = 10s;
+constexpr Duration kMemberJoinTimeConstant = 6s;
 constexpr double kHotJoinCount = 3;
 // A channel cools within 15 s of a surge of any size.
 constexpr double kMaxRecentJoinCount = 8;
+// With delivery sets: about the rate at which every node would be a full member.
+constexpr double kHotRoutedJoinCount = 7.5;
 constexpr double kSpareMargin = 0.1;     // Worth the viewer's second connection.
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 // A draining node spreads a channel's viewers over this many nodes.
 constexpr std::uint64_t kRedirectTargetCount = 4;
 // By then the other nodes know of an operator's drain, and so redirect no viewer back.
 constexpr Duration kRedirectDelay = 1500ms;
-
-// Draws from `avoided_cabinet` only if no third cabinet has a node.
-const pb::NodeInfo* select_remote_node_avoiding(Context& context, const ViewerRequest& request,
-                                                const std::string& excluded_cabinet,
-                                                const std::string& avoided_cabinet) {
-  const pb::NodeInfo* node =
-      select_remote_node(context, request, excluded_cabinet, avoided_cabinet);
-  return node != nullptr ? node : select_remote_node(context, request, excluded_cabinet);
-}
-
-// A merge off air gives a rendition a name without segments. After the end of the broadcast, or for
-// rewind, a join then offers the playlist with the last segments. Unless its end is proven, that is
-// served only under a rewind URL that names the merge.
-const pb::LiveEdge& select_playlist(const pb::ChannelConfig& config, const Stream& stream,
-                                    const pb::LiveEdge& live_edge, bool is_rewind) {
-  if (!live_edge.window().empty()) return live_edge;
-  const auto ended = std::ranges::find_if(live_edge.ended(), [&](const pb::LiveEdge& entry) {
-    const bool is_same_broadcast = !entry.broadcast().ended() && !entry.paused();
-    return (live_edge.broadcast().ended() || (is_rewind && is_same_broadcast)) &&
-           !entry.window().empty() && entry.next_sequence() == live_edge.next_sequence() &&
-           stream.get_retention_floor() < entry.next_sequence() &&
-           (is_rewind || is_end_proven(config, stream.get_log_id().number, entry));
-  });
-  return ended != live_edge.ended().end() ? *ended : live_edge;
-}
 
 std::string format_rewind_query(std::uint64_t merge_number) {
   return merge_number == 0
@@ -78,22 +56,13 @@ std::string format_rewind_query(std::uint64_t merge_number) {
 }  // namespace
 
 void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConfig& config) {
-  if (joins_.size() + admitted_join_count_ >= kMaxJoinCount) {
+  if (joins_.size() >= kMaxJoinCount) {
     refuse_join(request, "overloaded", "too many joins are waiting");
     return;
   }
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    streams_.get_stream(config, number).demand_live_edge();
-  }
-  const std::uint64_t token = context_.generate_token();
-  joins_[token] = {request, config.id(), context_.get_time(),
-                   streams_.get_stream(config, kSourceLog).get_barrier().issue_ticket(),
-                   select_candidates(config, request)};
-  if (has_live_edges(config)) {
-    advance_join(token);
-  } else {
-    live_edge_waiters_[config.id()].push_back(token);
-  }
+  const std::uint64_t token = add_join(request, config.id());
+  joins_.at(token).candidates = select_candidates(config, request);
+  advance_join(token);
 }
 
 bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::ChannelConfig& config) {
@@ -118,8 +87,8 @@ bool JoinRouter::redirect_viewer(const ViewerRequest& request, const pb::Channel
       parse_rendition_name(config, request.rendition).generation == kUnknownGeneration) {
     return false;
   }
-  const std::uint64_t token = context_.generate_token();
-  Join& join = joins_[token] = {request, config.id(), context_.get_time()};
+  const std::uint64_t token = add_join(request, config.id());
+  Join& join = joins_.at(token);
   for (const auto& [weight, node_id] : targets) {
     join.candidates.push_back({node_id, pb::AdmitRequest::BOUND_NONE});
   }
@@ -140,20 +109,63 @@ void JoinRouter::send_redirect(const ViewerRequest& request, const pb::NodeInfo&
   context_.emit(std::move(response));
 }
 
+void JoinRouter::handle_admit_request(const NodeId& source, const pb::ChannelConfig& config,
+                                      const pb::AdmitRequest& request) {
+  if (request.role() == pb::AdmitRequest::ROLE_ROUTER) {
+    return set_router_.route_join(source, config, request);
+  }
+  const LogId log_id{config.id(), kSourceLog};
+  pb::DeliveryMessage reply;
+  reply.mutable_admit_reply()->set_token(request.token());
+  if (variant_reader_.get_read_count() < kMaxJoinCount) {
+    *reply.mutable_admit_reply() = request.role() == pb::AdmitRequest::ROLE_MEMBER
+                                       ? admit_as_member(config, request)
+                                       : admit_viewer(config, request);
+  }
+  if (reply.admit_reply().admitted() && request.variants_timeout_ms() > 0) {
+    const Duration timeout = std::min<Duration>(
+        std::chrono::milliseconds(request.variants_timeout_ms()), kConfirmationTimeout);
+    variant_reader_.read_variants(
+        config, request.is_rewind(), context_.get_time() + timeout,
+        [this, source, log_id, token = request.token()](const pb::VariantList* variants) {
+          if (variants == nullptr) return;
+          pb::DeliveryMessage message;
+          *message.mutable_variant_list() = *variants;
+          message.mutable_variant_list()->set_token(token);
+          send_message(context_, source, log_id, std::move(message));
+        });
+  }
+  send_message(context_, source, log_id, std::move(reply));
+}
+
+void JoinRouter::handle_variants(std::uint64_t token, const pb::VariantList& variants) {
+  const auto entry = joins_.find(token);
+  if (entry == joins_.end()) return set_router_.handle_variants(variants);
+  entry->second.variants = variants;
+  finish_join(token);
+}
+
 void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply) {
   const auto entry = joins_.find(reply.token());
-  if (entry == joins_.end()) return;
+  if (entry == joins_.end()) return set_router_.handle_reply(source, reply);
   Join& join = entry->second;
   if (!join.admit_request_time || join.candidates.front().node_id != source) return;
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
-  const pb::NodeInfo* target = context_.get_directory().find_node(source);
-  if (reply.admitted() && config != nullptr && target != nullptr) {
-    accept_join(reply.token(), *config, *target, reply);
-    return;
+  if (reply.is_pending()) {
+    join.candidates.front().is_pending = true;
+    return schedule_timer(join);
+  }
+  join.admit_request_time.reset();
+  if (reply.admitted()) {
+    join.admission = reply;
+    schedule_timer(join);
+    return finish_join(reply.token());
+  }
+  if (join.candidates.front().is_router) {
+    std::erase_if(join.candidates, [](const Candidate& candidate) { return candidate.is_router; });
+    return advance_join(reply.token());
   }
   refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime,
                        reply.spare_utilization()};
-  join.admit_request_time.reset();
   advance_join(reply.token());
 }
 
@@ -167,57 +179,109 @@ void JoinRouter::handle_heartbeat(const NodeId& source, MonotonicTime time, bool
   }
 }
 
-void JoinRouter::handle_live_edge(ChannelId channel_id) {
-  answer_admitted_joins(channel_id);
-  if (!live_edge_waiters_.contains(channel_id)) return;
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  if (config != nullptr && !has_live_edges(*config)) return;
-  const auto waiters = live_edge_waiters_.extract(channel_id);
-  for (const std::uint64_t token : waiters.mapped()) advance_join(token);
-}
-
-void JoinRouter::handle_tick() {
-  const MonotonicTime now = context_.get_time();
-  if (!context_.is_draining()) active_time_ = now;
-  std::vector<std::uint64_t> due_tokens;
-  for (auto& [token, join] : joins_) {
-    if (is_reply_overdue(join)) {
-      refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
-                                                    now + kSilenceLifetime};
-      join.admit_request_time.reset();
-      due_tokens.push_back(token);
-    }
-  }
-  std::erase_if(live_edge_waiters_, [&](const auto& entry) {
-    if (now - joins_.at(entry.second.front()).start_time < kLiveEdgeTimeout) return false;
-    due_tokens.insert(due_tokens.end(), entry.second.begin(), entry.second.end());
-    return true;
-  });
-  for (const std::uint64_t token : due_tokens) advance_join(token);
-  for (auto entry = admitted_joins_.begin(); entry != admitted_joins_.end();) {
-    answer_admitted_joins((entry++)->first);
-  }
-  while (!held_refusals_.empty() && held_refusals_.begin()->first <= now) {
-    context_.emit(std::move(held_refusals_.extract(held_refusals_.begin()).mapped()));
-  }
-}
-
 void JoinRouter::remove_expired() {
   const MonotonicTime now = context_.get_time();
+  if (!context_.is_draining()) active_time_ = now;
   std::erase_if(refusals_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   std::erase_if(heartbeat_times_,
                 [&](const auto& entry) { return now - entry.second >= kHeartbeatLifetime; });
-  std::erase_if(join_rates_, [&](const auto& entry) {
-    return now - entry.second.update_time >= 3 * kJoinRateTimeConstant;
-  });
+  for (auto* rates : {&join_rates_, &member_joins_}) {
+    std::erase_if(*rates, [&](const auto& entry) {
+      return now - entry.second.update_time >= 3 * kJoinRateTimeConstant;
+    });
+  }
+  set_router_.remove_expired();
 }
 
-bool JoinRouter::is_reply_overdue(const Join& join) const {
-  if (!join.admit_request_time) return false;
-  const MonotonicTime deadline = std::min(
+void JoinRouter::JoinRate::advance_time(MonotonicTime now, Duration time_constant) {
+  count *= std::exp(-to_seconds(now - std::exchange(update_time, now)) / to_seconds(time_constant));
+}
+
+std::uint64_t JoinRouter::add_join(const ViewerRequest& request, ChannelId channel_id) {
+  const std::uint64_t token = context_.generate_token();
+  joins_[token] = {
+      request, channel_id, context_.get_time(),
+      std::make_unique<Timer>(context_.get_timers(), [this, token] { handle_timer(token); })};
+  return token;
+}
+
+MonotonicTime JoinRouter::get_reply_deadline(const Join& join) const {
+  if (!join.admit_request_time) return MonotonicTime::max();
+  if (join.candidates.front().is_pending) return join.start_time + kRemoteSearchTimeout;
+  return std::min(
       *join.admit_request_time + get_reply_timeout(context_, join.candidates.front().node_id),
       join.start_time + kRemoteSearchTimeout + kMinReplyTimeout);
-  return context_.get_time() >= deadline;
+}
+
+void JoinRouter::schedule_timer(Join& join) {
+  MonotonicTime time = get_reply_deadline(join);
+  if (join.request.kind == ViewerRequest::Kind::kJoin && !join.is_reading_variants) {
+    time = std::min(time, join.start_time + kLocalReadDelay);
+  }
+  if (time == MonotonicTime::max()) return join.timer->cancel();
+  join.timer->schedule(time);
+}
+
+void JoinRouter::handle_timer(std::uint64_t token) {
+  const MonotonicTime now = context_.get_time();
+  Join& join = joins_.at(token);
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(join.channel_id);
+  if (config == nullptr) return advance_join(token);
+  if (now >= join.start_time + kLocalReadDelay) read_variants(token, *config);
+  if (now < get_reply_deadline(join)) return schedule_timer(join);
+  refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
+                                                now + kSilenceLifetime};
+  join.admit_request_time.reset();
+  advance_join(token);
+}
+
+void JoinRouter::read_variants(std::uint64_t token, const pb::ChannelConfig& config) {
+  Join& join = joins_.at(token);
+  if (join.request.kind != ViewerRequest::Kind::kJoin ||
+      std::exchange(join.is_reading_variants, true) || join.variants) {
+    return;
+  }
+  variant_reader_.read_variants(config, join.request.rewind.has_value(),
+                                join.start_time + kConfirmationTimeout,
+                                [this, token](const pb::VariantList* variants) {
+                                  const auto entry = joins_.find(token);
+                                  if (entry == joins_.end()) return;
+                                  if (variants != nullptr) return handle_variants(token, *variants);
+                                  refuse_join(entry->second.request, "unavailable",
+                                              "no quorum of replicas confirmed the live edge");
+                                  joins_.erase(entry);
+                                });
+}
+
+pb::AdmitReply JoinRouter::admit_viewer(const pb::ChannelConfig& config, pb::AdmitRequest request) {
+  const pb::VariantList variants = variant_reader_.list_variants(config, /*is_rewind=*/false);
+  request.clear_bitrates_bps();
+  for (const auto& entry : variants.entries()) request.add_bitrates_bps(entry.bandwidth_bps());
+  overload_.register_ladder(config);
+  return overload_.admit_viewer(request);
+}
+
+pb::AdmitReply JoinRouter::admit_as_member(const pb::ChannelConfig& config,
+                                           pb::AdmitRequest request) {
+  JoinRate& joins =
+      member_joins_.try_emplace(config.id(), JoinRate{0, context_.get_time()}).first->second;
+  joins.advance_time(context_.get_time(), kMemberJoinTimeConstant);
+  auto viewer_count = static_cast<std::uint32_t>(joins.count);
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const Stream* stream = streams_.find_stream({config.id(), number});
+    if (stream != nullptr) viewer_count += stream->count_viewers();
+  }
+  pb::AdmitReply reply;
+  reply.set_token(request.token());
+  if (viewer_count < SetRouter::kMemberViewerCount) {
+    request.set_bound(overload_.get_spare_utilization() > request.min_spare_utilization()
+                          ? pb::AdmitRequest::BOUND_CAPACITY
+                          : pb::AdmitRequest::BOUND_SPILL);
+    reply = admit_viewer(config, std::move(request));
+  }
+  reply.set_viewer_count(viewer_count);
+  if (reply.admitted()) ++joins.count;
+  return reply;
 }
 
 void JoinRouter::advance_join(std::uint64_t token) {
@@ -233,12 +297,20 @@ void JoinRouter::advance_join(std::uint64_t token) {
     }
     const Candidate& candidate = join.candidates.front();
     pb::DeliveryMessage message;
-    *message.mutable_admit_request() = create_admit_request(*config, token, candidate.bound);
-    if (candidate.node_id == context_.get_node_id()) {
-      const pb::AdmitReply reply = overload_.admit_viewer(message.admit_request());
+    pb::AdmitRequest& request = *message.mutable_admit_request();
+    request.set_token(token);
+    request.set_bound(candidate.bound);
+    if (candidate.is_router) {
+      request.set_role(pb::AdmitRequest::ROLE_ROUTER);
+      request.set_is_secure(join.request.secure);
+      request.set_min_spare_utilization(overload_.get_spare_utilization());
+    } else if (candidate.node_id == context_.get_node_id()) {
+      const pb::AdmitReply reply = admit_viewer(*config, request);
       if (!reply.admitted()) continue;
-      accept_join(token, *config, context_.get_settings().self, reply);
-      return;
+      join.admission = reply;
+      read_variants(token, *config);
+      join.timer->cancel();
+      return finish_join(token);
     }
     if (const Refusal* refusal = find_refusal(candidate)) {
       if (refusal->bound != pb::AdmitRequest::BOUND_CAPACITY &&
@@ -249,9 +321,14 @@ void JoinRouter::advance_join(std::uint64_t token) {
       continue;
     }
     if (context_.get_time() - join.start_time >= kRemoteSearchTimeout) continue;
+    if (join.request.kind == ViewerRequest::Kind::kJoin && !join.variants) {
+      request.set_is_rewind(join.request.rewind.has_value());
+      request.set_variants_timeout_ms(static_cast<std::uint32_t>(
+          (join.start_time + kConfirmationTimeout - context_.get_time()) / 1ms));
+    }
     send_message(context_, candidate.node_id, {config->id(), kSourceLog}, std::move(message));
     join.admit_request_time = context_.get_time();
-    return;
+    return schedule_timer(join);
   }
   if (config == nullptr) {
     refuse_join(join.request, "unavailable", "the channel was deleted during the request");
@@ -268,41 +345,13 @@ void JoinRouter::advance_join(std::uint64_t token) {
   joins_.erase(token);
 }
 
-bool JoinRouter::has_live_edges(const pb::ChannelConfig& config) {
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    if (streams_.get_stream(config, number).find_live_edge() == nullptr) return false;
-  }
-  return true;
-}
-
-bool JoinRouter::request_new_names(const pb::ChannelConfig& config) {
-  bool is_pending = false;
-  const std::uint32_t broadcast_number = get_broadcast_number(config);
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    const pb::LiveEdge& live_edge = get_live_edge(config, number);
-    if (live_edge.paused() || live_edge.broadcast().number() == broadcast_number) continue;
-    is_pending = true;
-    ReadBarrier& barrier = streams_.get_stream(config, number).get_barrier();
-    if (!barrier.is_waiting()) std::ignore = barrier.issue_ticket();
-  }
-  return is_pending;
-}
-
-std::uint32_t JoinRouter::get_broadcast_number(const pb::ChannelConfig& config) {
-  std::uint32_t broadcast_number = 0;
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    broadcast_number =
-        std::max(broadcast_number, get_live_edge(config, number).broadcast().number());
-  }
-  return broadcast_number;
-}
-
 bool JoinRouter::count_join(ChannelId channel_id) {
   const MonotonicTime now = context_.get_time();
   JoinRate& rate = join_rates_.try_emplace(channel_id, JoinRate{0, now}).first->second;
-  const double age = to_seconds(now - rate.update_time) / to_seconds(kJoinRateTimeConstant);
-  rate = {std::min(rate.count * std::exp(-age) + 1, kMaxRecentJoinCount), now};
-  return rate.count > kHotJoinCount;
+  rate.advance_time(now, kJoinRateTimeConstant);
+  rate.count = std::min(rate.count + 1, kMaxRecentJoinCount);
+  const bool is_routed = !context_.get_settings().self.region().empty();
+  return rate.count > (is_routed ? kHotRoutedJoinCount : kHotJoinCount);
 }
 
 std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::ChannelConfig& config,
@@ -318,8 +367,9 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   if (!count_join(config.id())) {
     for (const NodeId& node_id : streams_.get_route(config).relays) {
       const pb::NodeInfo* node = context_.get_directory().find_node(node_id);
-      if (!node->suppressed() && accepts_scheme(*node, request)) {
-        candidates.push_back({node_id, pb::AdmitRequest::BOUND_PACK});
+      const bool is_router = !self.region().empty();
+      if (!node->suppressed() && (is_router || accepts_scheme(*node, request))) {
+        candidates.push_back({node_id, pb::AdmitRequest::BOUND_PACK, is_router});
       }
     }
   }
@@ -332,8 +382,7 @@ std::deque<JoinRouter::Candidate> JoinRouter::select_candidates(const pb::Channe
   // A draining node depends on these, so one silent cabinet must not have them all.
   const pb::NodeInfo* node = nullptr;
   for (int index = 0; index < kSpillCandidateCount; ++index) {
-    node = select_remote_node_avoiding(context_, request, self.cabinet(),
-                                       node != nullptr ? node->cabinet() : "");
+    node = select_partner_node(context_, request, node != nullptr ? node->cabinet() : "");
     if (node != nullptr) candidates.push_back({node->id(), pb::AdmitRequest::BOUND_SPILL});
   }
   if (is_admitted) {
@@ -361,9 +410,15 @@ std::string JoinRouter::find_silent_cabinet() const {
   return {};
 }
 
-const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
-                                              const ViewerRequest& request,
+const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config, const Join& join,
                                               const pb::NodeInfo& target) {
+  const ViewerRequest& request = join.request;
+  const pb::NodeInfo* member =
+      context_.get_directory().find_node(join.admission.value().backup_id());
+  if (member != nullptr && !member->suppressed() && accepts_scheme(*member, request) &&
+      member->cabinet() != find_silent_cabinet()) {
+    return member;
+  }
   const pb::NodeInfo& self = context_.get_settings().self;
   if (target.cabinet() != self.cabinet() && !context_.is_draining()) return &self;
   // Random backups spread the viewers of a failed cabinet over the whole fleet.
@@ -378,99 +433,41 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config,
   return accepts_scheme(*relay, request) ? relay : node;
 }
 
-const pb::LiveEdge& JoinRouter::get_live_edge(const pb::ChannelConfig& config, LogNumber number) {
-  const pb::LiveEdge* live_edge = streams_.get_stream(config, number).find_live_edge();
-  return live_edge != nullptr ? *live_edge : pb::LiveEdge::default_instance();
-}
-
-const pb::LiveEdge& JoinRouter::select_source_playlist(const pb::ChannelConfig& config,
-                                                       bool is_rewind) {
-  return select_playlist(config, streams_.get_stream(config, kSourceLog),
-                         get_live_edge(config, kSourceLog), is_rewind);
-}
-
-std::vector<Variant> JoinRouter::list_variants(const pb::ChannelConfig& config,
-                                               std::size_t withdrawn_count, bool is_rewind) {
-  std::vector<Variant> variants;
-  std::size_t source_count = 0;
-  const std::uint32_t broadcast_number = get_broadcast_number(config);
-  const pb::LiveEdge& source = select_source_playlist(config, is_rewind);
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    const pb::LiveEdge& live_edge = get_live_edge(config, number);
-    // A player would stop at the ended playlist of a rendition that has yet to get its new name.
-    if (live_edge.broadcast().number() < broadcast_number) continue;
-    // A name that began after a pause has nothing to play before its first segment.
-    const pb::LiveEdge& playlist =
-        select_playlist(config, streams_.get_stream(config, number), live_edge, is_rewind);
-    const bool is_returning =
-        playlist.generation() > 0 && playlist.window().empty() && !source.window().empty() &&
-        number + 1 < get_log_count(config) &&
-        (live_edge.broadcast().ended() || playlist.first_sequence() > source.first_sequence());
-    const bool is_paused = live_edge.paused() || is_returning;
-    // Primaries pause independently, but the ladder is only ever withdrawn from the top.
-    if (is_paused) variants.resize(source_count);
-    if (is_paused || is_withdrawn(config, number, withdrawn_count)) continue;
-    if (std::optional<Variant> variant = create_variant(config, number, playlist)) {
-      variants.push_back(std::move(*variant));
-    }
-    if (number == kSourceLog) source_count = variants.size();
+void JoinRouter::finish_join(std::uint64_t token) {
+  const Join& join = joins_.at(token);
+  const bool is_redirect = join.request.kind == ViewerRequest::Kind::kPlaylist;
+  if (!join.admission || (!join.variants && !is_redirect)) return;
+  const Directory& directory = context_.get_directory();
+  const pb::ChannelConfig* config = directory.find_channel(join.channel_id);
+  const NodeId& target_id = join.candidates.front().is_router ? join.admission->node_id()
+                                                              : join.candidates.front().node_id;
+  const pb::NodeInfo* target = target_id == context_.get_node_id() ? &context_.get_settings().self
+                                                                   : directory.find_node(target_id);
+  if (config == nullptr || target == nullptr) {
+    refuse_join(join.request, "unavailable",
+                "the channel or the node was deleted during the request");
+  } else if (is_redirect) {
+    send_redirect(join.request, *target);
+  } else {
+    send_playlist(join, *config, *target);
   }
-  return variants;
+  joins_.erase(token);
 }
 
-pb::AdmitRequest JoinRouter::create_admit_request(const pb::ChannelConfig& config,
-                                                  std::uint64_t token, Bound bound) {
-  pb::AdmitRequest request;
-  request.set_token(token);
-  request.set_bound(bound);
-  for (const Variant& variant : list_variants(config, 0, /*is_rewind=*/false)) {
-    request.add_bitrates_bps(variant.bandwidth_bps);
-  }
-  return request;
-}
-
-void JoinRouter::accept_join(std::uint64_t token, const pb::ChannelConfig& config,
-                             const pb::NodeInfo& target, const pb::AdmitReply& admission) {
-  Join join = std::move(joins_.extract(token).mapped());
-  if (join.request.kind == ViewerRequest::Kind::kPlaylist) {
-    return send_redirect(join.request, target);
-  }
-  admitted_joins_[config.id()].emplace(
-      join.ticket, AdmittedJoin{std::move(join.request), join.start_time, target, admission});
-  ++admitted_join_count_;
-  answer_admitted_joins(config.id());
-}
-
-void JoinRouter::answer_admitted_joins(ChannelId channel_id) {
-  const auto entry = admitted_joins_.find(channel_id);
-  if (entry == admitted_joins_.end()) return;
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  for (auto& joins = entry->second; !joins.empty(); joins.erase(joins.begin())) {
-    const auto& [ticket, join] = *joins.begin();
-    const Duration age = context_.get_time() - join.start_time;
-    if (config != nullptr && has_live_edges(*config) &&
-        streams_.get_stream(*config, kSourceLog).get_barrier().is_confirmed(ticket)) {
-      if (age < kConfirmationTimeout && request_new_names(*config)) return;
-      send_playlist(join, *config);
-    } else {
-      if (age < kConfirmationTimeout) return;
-      refuse_join(join.request, "unavailable", "no quorum of replicas confirmed the live edge");
-    }
-    --admitted_join_count_;
-  }
-  admitted_joins_.erase(entry);
-}
-
-void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig& config) {
-  const auto& [request, start_time, target, admission] = join;
-  const bool is_rewind = request.rewind.has_value();
-  if (!are_variants_known(config, select_source_playlist(config, is_rewind), is_rewind)) {
+void JoinRouter::send_playlist(const Join& join, const pb::ChannelConfig& config,
+                               const pb::NodeInfo& target) {
+  const ViewerRequest& request = join.request;
+  const pb::AdmitReply& admission = join.admission.value();
+  if (join.variants.value().is_off_air()) {
     context_.emit(create_error_response(request, kStatusUnavailable, "off_air",
                                         "the broadcast has yet to save its first two segments"));
     return;
   }
-  const std::vector<Variant> variants =
-      list_variants(config, admission.withdrawn_count(), is_rewind);
+  std::vector<Variant> variants;
+  for (const pb::VariantList::Entry& entry : join.variants.value().entries()) {
+    if (is_withdrawn(config, entry.log_number(), admission.withdrawn_count())) continue;
+    variants.push_back({entry.name(), entry.bandwidth_bps(), entry.attributes()});
+  }
   if (variants.empty()) {
     refuse_join(request, "overloaded", "every rendition is shed, or about to start");
     return;
@@ -483,7 +480,7 @@ void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig
   std::string query = format_admission_token(config);
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
-  if (request.rewind) query += '&' + format_rewind_query(get_last_merge(config).number());
+  if (request.rewind) query += '&' + format_rewind_query(join.variants->merge_number());
   std::vector<Pathway> pathways = {
       {target.id(), format_channel_url(target, request),
        fmt::format("&{}={}", kAdmittingNodeParameterName, target.id())}};
@@ -491,7 +488,7 @@ void JoinRouter::send_playlist(const AdmittedJoin& join, const pb::ChannelConfig
   if (request.is_relative) {
     pathways.front() = {target.id()};
     query += fmt::format("&{}", kRelativeParameter);
-  } else if (const pb::NodeInfo* backup = select_backup(config, request, target)) {
+  } else if (const pb::NodeInfo* backup = select_backup(config, join, target)) {
     pathways.push_back({backup->id(), format_channel_url(*backup, request)});
     steering_url = format_steering_url(*backup, request, {target.id(), backup->id()});
   }
@@ -505,9 +502,18 @@ void JoinRouter::refuse_join(const ViewerRequest& request, std::string_view code
   response.retry_after_s = overload_.schedule_retry_s(request.secure);
   if (send_time > context_.get_time() && held_refusals_.size() < kMaxJoinCount) {
     held_refusals_.emplace(send_time, std::move(response));
+    refusal_timer_.schedule_by(send_time, kRefusalSlack);
   } else {
     context_.emit(std::move(response));
   }
+}
+
+void JoinRouter::send_due_refusals() {
+  while (!held_refusals_.empty() && held_refusals_.begin()->first <= context_.get_time()) {
+    context_.emit(std::move(held_refusals_.extract(held_refusals_.begin()).mapped()));
+  }
+  if (!held_refusals_.empty())
+    refusal_timer_.schedule(held_refusals_.begin()->first, kRefusalSlack);
 }
 
 }  // namespace vmesh::delivery

@@ -2,10 +2,14 @@
 
 #include <iterator>
 
+#include "core/digest.h"
+
 namespace vmesh::delivery {
 namespace {
 
 constexpr int kDrawCount = 8;
+constexpr std::size_t kPartnerCount = 16;
+constexpr Duration kPartnerLifetime = 4s;
 
 template <typename Container>
 const auto& draw_element(Context& context, const Container& container) {
@@ -13,23 +17,36 @@ const auto& draw_element(Context& context, const Container& container) {
   return *std::next(container.begin(), static_cast<std::ptrdiff_t>(index));
 }
 
+std::size_t count_nodes(const Directory::CabinetMap& cabinets,
+                        const std::string& excluded_cabinet) {
+  std::size_t node_count = 0;
+  for (const auto& [cabinet, node_ids] : cabinets) {
+    if (cabinet != excluded_cabinet) node_count += node_ids.size();
+  }
+  return node_count;
+}
+
+// Returns the cabinet of the node with `index` among those that count_nodes counts, and reduces
+// `index` to the node's index in that cabinet.
+Directory::CabinetMap::const_iterator find_cabinet(const Directory::CabinetMap& cabinets,
+                                                   const std::string& excluded_cabinet,
+                                                   std::size_t& index) {
+  for (auto entry = cabinets.begin();; ++entry) {
+    if (entry->first == excluded_cabinet) continue;
+    if (index < entry->second.size()) return entry;
+    index -= entry->second.size();
+  }
+}
+
 // Draws in proportion to the number of nodes, so that every node is equally likely. `cabinets` is
 // not empty. Returns `excluded_cabinet` only if no other has a node.
 Directory::CabinetMap::const_iterator draw_cabinet(Context& context,
                                                    const Directory::CabinetMap& cabinets,
                                                    const std::string& excluded_cabinet) {
-  const auto get_weight = [&](const auto& entry) -> std::size_t {
-    return entry.first == excluded_cabinet ? 0 : entry.second.size();
-  };
-  std::size_t node_count = 0;
-  for (const auto& entry : cabinets) node_count += get_weight(entry);
-  auto entry = cabinets.begin();
-  if (node_count == 0) return entry;
-  for (std::size_t index = (context.generate_token() >> 1U) % node_count;
-       index >= get_weight(*entry); ++entry) {
-    index -= get_weight(*entry);
-  }
-  return entry;
+  const std::size_t node_count = count_nodes(cabinets, excluded_cabinet);
+  if (node_count == 0) return cabinets.begin();
+  std::size_t index = (context.generate_token() >> 1U) % node_count;
+  return find_cabinet(cabinets, excluded_cabinet, index);
 }
 
 }  // namespace
@@ -65,6 +82,41 @@ const pb::NodeInfo* select_remote_node(Context& context, const ViewerRequest& re
     if (++entry == cabinets.end()) entry = cabinets.begin();
   }
   return nullptr;
+}
+
+const pb::NodeInfo* select_partner_node(Context& context, const ViewerRequest& request,
+                                        const std::string& avoided_cabinet) {
+  const Directory& directory = context.get_directory();
+  const std::string& own_cabinet = context.get_settings().self.cabinet();
+  const std::size_t node_count = count_nodes(directory.get_cabinets(), own_cabinet);
+  const std::size_t partner_count = std::min(kPartnerCount, node_count);
+  const std::uint64_t seed = compute_hash(context.get_node_id(), 0) >> 1U;
+  const std::uint64_t first_draw = context.generate_token() >> 1U;
+  for (std::size_t draw = 0; draw < partner_count; ++draw) {
+    const std::size_t partner = (first_draw + draw) % partner_count;
+    const Duration phase =
+        kPartnerLifetime * static_cast<int>(partner) / static_cast<int>(kPartnerCount);
+    const auto period =
+        static_cast<std::uint64_t>((context.get_time() - kDistantPast + phase) / kPartnerLifetime);
+    // Each partner walks through its own range of the nodes.
+    const std::size_t begin = partner * node_count / partner_count;
+    const std::size_t end = (partner + 1) * node_count / partner_count;
+    std::size_t index = begin + (seed + period) % (end - begin);
+    const auto& [cabinet, node_ids] = *find_cabinet(directory.get_cabinets(), own_cabinet, index);
+    const pb::NodeInfo* node =
+        directory.find_node(*std::next(node_ids.begin(), static_cast<std::ptrdiff_t>(index)));
+    if (cabinet != avoided_cabinet && !node->suppressed() && accepts_scheme(*node, request))
+      return node;
+  }
+  return select_remote_node_avoiding(context, request, own_cabinet, avoided_cabinet);
+}
+
+const pb::NodeInfo* select_remote_node_avoiding(Context& context, const ViewerRequest& request,
+                                                const std::string& excluded_cabinet,
+                                                const std::string& avoided_cabinet) {
+  const pb::NodeInfo* node =
+      select_remote_node(context, request, excluded_cabinet, avoided_cabinet);
+  return node != nullptr ? node : select_remote_node(context, request, excluded_cabinet);
 }
 
 const pb::NodeInfo* select_any_remote_node(Context& context, const ViewerRequest& request,

@@ -19,7 +19,9 @@ class AudienceMeter {
     std::uint64_t request_count = 0;
   };
 
-  std::vector<Sample> samples_;  // Oldest first. At most 33.
+  [[nodiscard]] std::uint64_t count_requests(MonotonicTime end_time) const;
+
+  std::vector<Sample> samples_;  // Oldest first. At most 37.
 };
 
 }  // namespace vmesh::delivery

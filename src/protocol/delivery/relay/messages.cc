@@ -1,5 +1,6 @@
 #include "delivery/relay/messages.h"
 
+#include "delivery/relay/log_mask.h"
 #include "delivery/relay/push_message.h"
 
 namespace vmesh::delivery {
@@ -9,7 +10,16 @@ namespace {
 MessageClass get_message_class(const pb::DeliveryMessage& body) {
   if (body.has_barrier_request()) return MessageClass::kBarrier;
   if (body.has_fetch_request() || body.has_fetch_reply()) return MessageClass::kFetch;
-  return body.has_admit_request() ? MessageClass::kAdmission : MessageClass::kPush;
+  const bool is_new = body.has_admit_request() || body.subscribe().request_number() == 1;
+  return is_new ? MessageClass::kAdmission : MessageClass::kPush;
+}
+
+// Nobody waits for these. A later request or another source makes up for their loss.
+bool is_ahead(const pb::DeliveryMessage& body) {
+  if (body.has_subscribe() || body.barrier_request().is_early()) {
+    return !get_subscription(body).needs_reply();
+  }
+  return body.has_chunk_push() || body.barrier_reply().is_early() || body.notice().is_redundant();
 }
 
 }  // namespace
@@ -23,7 +33,7 @@ void send_message(Context& context, const NodeId& destination, LogId log_id,
   const Lane lane = body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()
                         ? Lane::kBulk
                         : Lane::kStream;
-  const Urgency urgency = body.has_chunk_push() ? Urgency::kAhead : Urgency::kAwaited;
+  const Urgency urgency = is_ahead(body) ? Urgency::kAhead : Urgency::kAwaited;
   const MessageClass message_class = get_message_class(body);
   pb::Message message = context.create_message(log_id);
   *message.mutable_delivery() = std::move(body);
@@ -56,12 +66,48 @@ pb::DeliveryMessage create_push_message(std::uint64_t token, const pb::LiveEdge&
   return message;
 }
 
-pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request,
-                                         const pb::LiveEdge& live_edge) {
+void fill_rendition_notice(LogNumber number, const RenditionView& view, bool includes_live_edge,
+                           pb::RenditionNotice& notice) {
+  notice.set_log_number(number);
+  notice.set_next_log_index(get_next_log_index(view.live_edge));
+  notice.set_retention_floor(view.retention_floor);
+  if (includes_live_edge && view.live_edge != nullptr)
+    *notice.mutable_live_edge() = *view.live_edge;
+}
+
+LogIndex find_next_log_index(const pb::Subscribe& request, LogNumber number) {
+  const auto state =
+      std::ranges::find(request.renditions(), number, &pb::RenditionState::log_number);
+  return state == request.renditions().end() ? 0 : state->next_log_index();
+}
+
+pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request) {
   pb::DeliveryMessage message;
-  pb::BarrierReply& reply = *message.mutable_barrier_reply();
-  reply.set_token(request.token());
-  if (live_edge.log_index() >= request.next_log_index()) *reply.mutable_live_edge() = live_edge;
+  message.mutable_barrier_reply()->set_token(request.token());
+  message.mutable_barrier_reply()->set_subscription_token(request.subscription().token());
+  message.mutable_barrier_reply()->set_is_early(request.is_early());
+  return message;
+}
+
+void add_reply_rendition(const pb::BarrierRequest& request, LogNumber number,
+                         const RenditionView& view, bool is_confirmed, pb::BarrierReply& reply) {
+  const bool is_newer =
+      get_next_log_index(view.live_edge) > find_next_log_index(request.subscription(), number);
+  fill_rendition_notice(number, view, is_newer, *reply.add_renditions());
+  if (is_confirmed) reply.set_confirmed_mask(reply.confirmed_mask() | get_log_bit(number));
+}
+
+bool is_demand(const pb::DeliveryMessage& body) {
+  return body.subscribe().notice_mask() != 0 || body.subscribe().needs_reply() ||
+         body.has_barrier_request() || body.has_fetch_request();
+}
+
+pb::DeliveryMessage create_busy_reply(const pb::DeliveryMessage& request, Duration retry_delay) {
+  pb::DeliveryMessage message;
+  message.mutable_busy()->set_token(request.has_fetch_request()
+                                        ? request.fetch_request().token()
+                                        : get_subscription(request).token());
+  message.mutable_busy()->set_retry_delay_ms(static_cast<std::uint32_t>(retry_delay / 1ms));
   return message;
 }
 

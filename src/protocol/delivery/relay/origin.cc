@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/channel.h"
 #include "delivery/relay/messages.h"
 
 namespace vmesh::delivery {
@@ -10,6 +11,10 @@ namespace {
 
 constexpr std::size_t kMaxReadCount = 256;
 constexpr Duration kReadTimeout = 5s;
+// Only the chunks of a segment's last fifth shorten its delay by being sent at once. Earlier ones
+// are sent in pieces that are this many times larger, which still cause no burst on an uplink.
+constexpr int kTailDivisor = 5;
+constexpr std::size_t kEarlyChunkFactor = 16;
 
 }  // namespace
 
@@ -20,22 +25,18 @@ Origin::Origin(Context& context, SegmentSender& sender, log::SavedSegments& save
                                 .get_audience = std::bind_front(&Origin::get_audience, this)});
 }
 
-void Origin::handle_request(const NodeId& source, LogId log_id,
+void Origin::handle_request(const NodeId& source, const pb::ChannelConfig& config, LogNumber number,
                             const pb::DeliveryMessage& request) {
-  if (request.has_subscribe()) {
-    handle_subscribe(source, log_id, request.subscribe());
-  } else if (request.has_barrier_request()) {
-    if (request.retention_floor() > get_retention_floor(log_id)) {
-      raised_floors_[log_id] = request.retention_floor();
-    }
-    handle_barrier(source, log_id, request.barrier_request());
-  } else if (request.has_fetch_request()) {
-    handle_fetch(source, log_id, request.fetch_request());
+  if (request.has_fetch_request()) {
+    handle_fetch(source, {config.id(), number}, request.fetch_request());
+  } else if (request.has_subscribe() || request.has_barrier_request()) {
+    handle_subscribe(source, config, get_subscription(request));
   }
+  if (request.has_barrier_request()) handle_barrier(source, config, request.barrier_request());
 }
 
 void Origin::remove_expired() {
-  for (auto& [log_id, publication] : publications_) publication.subscribers.remove_expired();
+  for (auto& [channel_id, publication] : publications_) publication.subscribers.remove_expired();
   std::erase_if(publications_,
                 [](const auto& entry) { return entry.second.subscribers.is_empty(); });
   std::erase_if(raised_floors_, [&](const auto& entry) {
@@ -48,8 +49,8 @@ void Origin::remove_expired() {
 }
 
 std::uint32_t Origin::get_audience(LogId log_id) const {
-  const auto entry = publications_.find(log_id);
-  return entry == publications_.end() ? 0 : entry->second.subscribers.get_audience();
+  const auto entry = publications_.find(log_id.channel_id);
+  return entry == publications_.end() ? 0 : entry->second.subscribers.get_audience(log_id.number);
 }
 
 Sequence Origin::get_retention_floor(LogId log_id) const {
@@ -58,27 +59,85 @@ Sequence Origin::get_retention_floor(LogId log_id) const {
   return raised == raised_floors_.end() ? floor : std::max(floor, raised->second);
 }
 
-void Origin::handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request) {
-  const pb::LiveEdge* live_edge = saved_segments_.find_live_edge(log_id);
-  const MediaId next_part = live_edge == nullptr ? MediaId(0, 0) : get_next_part(*live_edge);
-  Publication& publication =
-      publications_.try_emplace(log_id, Publication{{context_, sender_, log_id}, next_part})
-          .first->second;
-  publication.subscribers.raise_retention_floor(get_retention_floor(log_id));
-  publication.subscribers.handle_subscribe(source, request, live_edge, live_edge != nullptr);
+RenditionView Origin::get_view(LogId log_id) const {
+  return {saved_segments_.find_live_edge(log_id), get_retention_floor(log_id)};
 }
 
-void Origin::handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request) {
-  saved_segments_.confirm_live_edge(
-      log_id, [this, source, log_id, request,
-               incarnations = saved_segments_.get_incarnations(log_id.channel_id)](
-                  const pb::LiveEdge& live_edge) {
-        pb::DeliveryMessage reply = create_barrier_reply(request, live_edge);
-        reply.set_retention_floor(get_retention_floor(log_id));
-        reply.mutable_barrier_reply()->set_from_origin(true);
-        *reply.mutable_barrier_reply()->mutable_incarnations() = incarnations;
-        send_message(context_, source, log_id, std::move(reply));
-      });
+void Origin::handle_subscribe(const NodeId& source, const pb::ChannelConfig& config,
+                              const pb::Subscribe& request) {
+  const ChannelId channel_id = config.id();
+  const LogNumber log_count = get_log_count(config);
+  auto entry = publications_.find(channel_id);
+  if (entry == publications_.end()) {
+    if (request.notice_mask() == 0 && !request.needs_reply()) return;
+    const auto get_rendition_view = [this, channel_id](LogNumber number) {
+      return get_view({channel_id, number});
+    };
+    Publication publication{{context_, sender_, channel_id, log_count, get_rendition_view},
+                            std::vector<Position>(log_count)};
+    for (LogNumber number = kSourceLog; number < log_count; ++number) {
+      const pb::LiveEdge* live_edge = saved_segments_.find_live_edge({channel_id, number});
+      if (live_edge != nullptr) publication.positions[number].next_part = get_next_part(*live_edge);
+    }
+    entry = publications_.emplace(channel_id, std::move(publication)).first;
+  }
+  bool is_active = false;
+  for (LogNumber number = kSourceLog; number < log_count && !is_active; ++number) {
+    is_active = saved_segments_.find_live_edge({channel_id, number}) != nullptr;
+  }
+  SubscriberTable& subscribers = entry->second.subscribers;
+  subscribers.set_connected(is_active);
+  subscribers.send_notices();
+  subscribers.handle_subscribe(source, request);
+}
+
+// The renditions that are confirmed at once share a reply. Each other one gets its own.
+void Origin::handle_barrier(const NodeId& source, const pb::ChannelConfig& config,
+                            const pb::BarrierRequest& request) {
+  struct Barrier {
+    NodeId source;
+    pb::BarrierRequest request;
+    pb::Incarnations incarnations;
+    pb::DeliveryMessage reply;
+    bool is_collecting = true;
+  };
+  const ChannelId channel_id = config.id();
+  const LogMask mask = request.mask() & get_rendition_mask(get_log_count(config));
+  for (const pb::RenditionState& state : request.subscription().renditions()) {
+    const LogId log_id{channel_id, state.log_number()};
+    if (contains_log(mask, log_id.number) &&
+        state.retention_floor() > get_retention_floor(log_id)) {
+      raised_floors_[log_id] = state.retention_floor();
+    }
+  }
+  const auto barrier = std::make_shared<Barrier>(
+      Barrier{source, request, saved_segments_.get_incarnations(channel_id),
+              create_barrier_reply(request)});
+  const auto send_reply = [this, channel_id, barrier] {
+    pb::DeliveryMessage reply =
+        std::exchange(barrier->reply, create_barrier_reply(barrier->request));
+    reply.mutable_barrier_reply()->set_from_origin(true);
+    *reply.mutable_barrier_reply()->mutable_incarnations() = barrier->incarnations;
+    send_message(context_, barrier->source, {channel_id, kSourceLog}, std::move(reply));
+  };
+  for (const LogNumber number : LogNumbers(mask)) {
+    const LogId log_id{channel_id, number};
+    saved_segments_.confirm_live_edge(
+        log_id, [this, log_id, barrier, send_reply](const pb::LiveEdge& live_edge) {
+          add_reply_rendition(barrier->request, log_id.number,
+                              {&live_edge, get_retention_floor(log_id)}, /*is_confirmed=*/true,
+                              *barrier->reply.mutable_barrier_reply());
+          if (!barrier->is_collecting) send_reply();
+        });
+  }
+  barrier->is_collecting = false;
+  pb::BarrierReply& reply = *barrier->reply.mutable_barrier_reply();
+  if (reply.confirmed_mask() == 0) return;
+  for (const LogNumber number : LogNumbers(mask & ~reply.confirmed_mask())) {
+    add_reply_rendition(request, number, get_view({channel_id, number}), /*is_confirmed=*/false,
+                        reply);
+  }
+  send_reply();
 }
 
 void Origin::handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request) {
@@ -111,22 +170,32 @@ void Origin::finish_read(SegmentKey key, const log::SegmentRead& result) {
 
 void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
                             const SegmentPointer& segment) {
-  const auto entry = publications_.find(log_id);
+  const auto entry = publications_.find(log_id.channel_id);
   if (entry == publications_.end()) return;
-  auto& [subscribers, next_part] = entry->second;
+  SubscriberTable& subscribers = entry->second.subscribers;
+  Position& position = entry->second.positions.at(log_id.number);
   // A replica that catches up advances its live edge past segments that it never offers.
   const MediaId first_offered =
       segment ? MediaId(segment->info().sequence(), 0) : get_next_part(live_edge);
-  if (first_offered > next_part) subscribers.skip_pushes(first_offered);
-  next_part = get_next_part(live_edge);
-  subscribers.raise_retention_floor(get_retention_floor(log_id));
-  subscribers.publish_live_edge(live_edge);
-  if (segment) subscribers.publish_segment(live_edge, segment);
+  if (first_offered > position.next_part) subscribers.skip_pushes(log_id.number, first_offered);
+  position.next_part = get_next_part(live_edge);
+  if (segment) {
+    const Duration duration = std::chrono::microseconds(segment->info().duration_us());
+    position.tail_time = context_.get_time() + duration - duration / kTailDivisor;
+  }
+  subscribers.set_connected(true);
+  subscribers.record_live_edge_change(log_id.number);
+  subscribers.send_notices();
+  if (segment) subscribers.publish_segment(log_id.number, live_edge, segment);
 }
 
 void Origin::publish_chunks(LogId log_id, const PartialSegment& partial) {
-  const auto entry = publications_.find(log_id);
-  if (entry != publications_.end()) entry->second.subscribers.publish_chunks(partial);
+  const auto entry = publications_.find(log_id.channel_id);
+  if (entry == publications_.end()) return;
+  const bool is_tail = context_.get_time() >= entry->second.positions.at(log_id.number).tail_time;
+  entry->second.subscribers.publish_chunks(
+      log_id.number, partial,
+      context_.get_settings().min_chunk_push_bytes * (is_tail ? 1 : kEarlyChunkFactor));
 }
 
 }  // namespace vmesh::delivery

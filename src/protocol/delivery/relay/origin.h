@@ -16,14 +16,20 @@ class Origin {
   Origin(const Origin&) = delete;
   Origin& operator=(const Origin&) = delete;
 
-  void handle_request(const NodeId& source, LogId log_id, const pb::DeliveryMessage& request);
+  void handle_request(const NodeId& source, const pb::ChannelConfig& config, LogNumber number,
+                      const pb::DeliveryMessage& request);
   void remove_expired();
   [[nodiscard]] std::uint32_t get_audience(LogId log_id) const;
 
  private:
+  // The last published live edge of a rendition.
+  struct Position {
+    MediaId next_part{0, 0};
+    MonotonicTime tail_time = kDistantPast;  // When the next segment is nearly complete.
+  };
   struct Publication {
     SubscriberTable subscribers;
-    MediaId next_part;  // Of the last published live edge.
+    std::vector<Position> positions;  // By log number.
   };
   struct Read {
     MonotonicTime start_time;
@@ -31,8 +37,11 @@ class Origin {
   };
 
   [[nodiscard]] Sequence get_retention_floor(LogId log_id) const;
-  void handle_subscribe(const NodeId& source, LogId log_id, const pb::Subscribe& request);
-  void handle_barrier(const NodeId& source, LogId log_id, const pb::BarrierRequest& request);
+  [[nodiscard]] RenditionView get_view(LogId log_id) const;
+  void handle_subscribe(const NodeId& source, const pb::ChannelConfig& config,
+                        const pb::Subscribe& request);
+  void handle_barrier(const NodeId& source, const pb::ChannelConfig& config,
+                      const pb::BarrierRequest& request);
   void handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request);
   void finish_read(SegmentKey key, const log::SegmentRead& result);
   void publish_change(LogId log_id, const pb::LiveEdge& live_edge, const SegmentPointer& segment);
@@ -41,7 +50,7 @@ class Origin {
   Context& context_;
   SegmentSender& sender_;
   log::SavedSegments& saved_segments_;
-  std::map<LogId, Publication> publications_;
+  std::map<ChannelId, Publication> publications_;
   // Retention floors from barrier requests, until the replica has reached them.
   std::map<LogId, Sequence> raised_floors_;
   std::map<SegmentKey, Read> reads_;  // Concurrent fetches of a segment share one read.

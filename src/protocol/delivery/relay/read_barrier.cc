@@ -9,96 +9,247 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kPacingInterval = 20ms;
-constexpr Duration kProbeDelay = 100ms;
+// Polling viewers get the pacing interval for about a second, and then this rate.
+constexpr double kViewerBarrierBurstCount = 50;
+constexpr double kViewerBarriersPerSecond = 10;
+// A barrier is overdue after twice the mean duration, within these bounds.
+constexpr Duration kMinOverdueDelay = 100ms;
+constexpr Duration kMaxOverdueDelay = 400ms;
 constexpr Duration kRetryInterval = 250ms;
-// Responsive relays are usually waiting for a commit, and bypassing them at once would send every
-// edge of a hot channel to the replicas.
-constexpr Duration kBypassDelay = 750ms;
+// Times within the interval between two segments, in twentieths of it. A root starts its early
+// barrier last, and each level below it one step sooner.
+constexpr int kIntervalShareCount = 20;
+constexpr int kRootStartShare = 8;
+constexpr int kLevelStepShare = 2;
+constexpr int kEarlyReplyShare = 11;
+constexpr Duration kEarlyStartSlack = 80ms;
 
 }  // namespace
 
-ReadBarrier::Ticket ReadBarrier::issue_ticket() {
-  issued_number_ = started_number_ + 1;
-  pursue_tickets();
-  return issued_number_;
-}
+ReadBarrier::ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstream,
+                         LogNumber log_count)
+    : context_(context),
+      timer_(timer),
+      upstream_(upstream),
+      renditions_(log_count),
+      viewer_barriers_(kViewerBarrierBurstCount, kViewerBarriersPerSecond) {}
 
-ReadBarrier::Ticket ReadBarrier::issue_early_ticket() {
-  issued_number_ = started_number_ + 1;
-  send_due_requests();
-  return issued_number_;
-}
-
-void ReadBarrier::pursue_tickets() {
-  pursued_number_ = issued_number_;
-  issue_time_ = context_.get_time();
-  send_due_requests();
-}
-
-bool ReadBarrier::is_outstanding(std::uint64_t token) const {
-  return std::any_of(barriers_.begin(), barriers_.end(),
-                     [&](const Barrier& barrier) { return barrier.token == token; });
-}
-
-bool ReadBarrier::is_waiting() const {
-  return pursued_number_ > confirmed_number_ && context_.get_time() - issue_time_ < kTimeout;
-}
-
-void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
-                               const pb::Membership& membership) {
-  const pb::BarrierReply& reply = message.delivery().barrier_reply();
-  const auto barrier = std::find_if(barriers_.begin(), barriers_.end(), [&](const Barrier& entry) {
-    return entry.token == reply.token();
-  });
-  if (barrier == barriers_.end()) return;
-  if (reply.from_origin()) {
-    barrier->votes[source] = {message.membership_number(),
-                              log::get_incarnation(reply.incarnations(), source)};
-    log::merge_incarnations(barrier->incarnations, reply.incarnations());
-    // A superseded incarnation may lack segments that its successor helped to save.
-    const auto has_answered = [&](const NodeId& node_id) {
-      const auto vote = barrier->votes.find(node_id);
-      return vote != barrier->votes.end() &&
-             vote->second.membership_number == membership.number() &&
-             vote->second.incarnation == log::get_incarnation(barrier->incarnations, node_id);
-    };
-    if (!has_quorum(membership, has_answered)) return;
+ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester requester) {
+  Rendition& rendition = renditions_[number];
+  const bool is_peer = requester == Requester::kPeer;
+  if (rendition.pursued_number <= started_number_ || (is_peer && !has_peer_ticket_)) {
+    timer_.request_update();
   }
-  confirmed_number_ = barrier->number;
-  confirmed_floor_ = barrier->retention_floor;
-  barriers_.erase(barriers_.begin(), std::next(barrier));
+  has_peer_ticket_ |= is_peer;
+  rendition.pursuit_time = context_.get_time();
+  return rendition.pursued_number = rendition.issued_number = started_number_ + 1;
 }
 
-void ReadBarrier::send_due_requests() {
+ReadBarrier::Ticket ReadBarrier::issue_early_ticket(LogNumber number, MonotonicTime advance_time,
+                                                    Duration interval) {
+  const Duration share = interval / kIntervalShareCount;
+  const int start_share =
+      std::max(kLevelStepShare, kRootStartShare - kLevelStepShare * upstream_.get_depth());
+  const MonotonicTime start_time = advance_time + start_share * share;
+  if (start_time < early_start_time_) {
+    early_start_time_ = start_time;
+    timer_.request_update();
+  }
+  early_reply_time_ = std::max(early_reply_time_, advance_time + kEarlyReplyShare * share);
+  return renditions_[number].issued_number = started_number_ + 1;
+}
+
+void ReadBarrier::pursue_tickets(LogNumber number) {
+  Rendition& rendition = renditions_[number];
+  if (rendition.pursued_number < rendition.issued_number || !is_waiting(number)) {
+    has_peer_ticket_ = true;  // A blocked reload has waited long enough.
+    timer_.request_update();
+  }
+  rendition.pursued_number = rendition.issued_number;
+  rendition.pursuit_time = context_.get_time();
+}
+
+bool ReadBarrier::is_waiting(LogNumber number) const {
+  const Rendition& rendition = renditions_[number];
+  return rendition.pursued_number > rendition.confirmed_number &&
+         context_.get_time() - rendition.pursuit_time < kTimeout;
+}
+
+void ReadBarrier::reset_rendition(LogNumber number) {
+  renditions_[number] = {};
+  remove_renditions(get_log_bit(number), started_number_);
+}
+
+void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message, LogMask mask) {
+  const pb::BarrierReply& reply = message.delivery().barrier_reply();
+  const auto barrier = std::ranges::find(barriers_, reply.token(), &Barrier::token);
+  if (barrier == barriers_.end()) return;
+  const LogMask confirmed_mask =
+      barrier->mask & (reply.from_origin() ? add_vote(*barrier, source, message, mask) : mask);
+  if (confirmed_mask == 0) return;
+  for (const LogNumber number : LogNumbers(confirmed_mask)) {
+    renditions_[number].confirmed_number = barrier->number;
+    renditions_[number].confirmed_floor = barrier->retention_floors[number];
+  }
+  if (!barrier->is_early) {
+    const Duration duration = std::min(context_.get_time() - barrier->start_time, kMaxOverdueDelay);
+    mean_duration_ += (duration - mean_duration_) / 4;
+  }
+  changed_mask_ |= confirmed_mask;
+  remove_renditions(confirmed_mask, barrier->number);
+}
+
+void ReadBarrier::send_due_requests(bool has_new_source) {
   const MonotonicTime now = context_.get_time();
   while (!barriers_.empty() && now - barriers_.front().start_time >= kTimeout) {
     barriers_.pop_front();
   }
-  if (!is_waiting() && !has_deferred_barrier()) return;
-  const Duration interval = has_deferred_barrier() ? kPacingInterval : kRetryInterval;
-  if (now - start_time_ >= interval * upstream_.get_backoff_factor()) start_barrier();
-  if (is_waiting() && !barriers_.empty() && now - barriers_.front().start_time >= kProbeDelay) {
-    for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
+  LogMask outstanding_mask = 0;
+  LogMask overdue_mask = 0;
+  LogMask unrepeated_mask = 0;
+  for (const Barrier& barrier : barriers_) {
+    outstanding_mask |= barrier.mask;
+    if (!has_new_source && !timer_.is_due(barrier.overdue_time)) continue;
+    overdue_mask |= barrier.mask;
+    if (barrier.is_early && !barrier.is_repeated) unrepeated_mask |= barrier.mask;
+  }
+  LogMask waiting_mask = 0;
+  LogMask urgent_mask = 0;
+  LogMask early_mask = 0;
+  for (LogNumber number = kSourceLog; number < renditions_.size(); ++number) {
+    Rendition& rendition = renditions_[number];
+    const LogMask bit = get_log_bit(number);
+    if (rendition.issued_number > rendition.sent_number) early_mask |= bit;
+    if (rendition.pursued_number <= rendition.confirmed_number) continue;
+    if (timer_.is_due(rendition.pursuit_time + kTimeout)) {
+      rendition.pursued_number = 0;
+      changed_mask_ |= bit;
+      continue;
+    }
+    waiting_mask |= bit;
+    if (rendition.pursued_number > rendition.urgent_number || (outstanding_mask & bit) == 0) {
+      urgent_mask |= bit;
+    }
+  }
+  const Duration retry_interval = kRetryInterval * upstream_.get_backoff_factor();
+  const bool is_repeat_due =
+      unrepeated_mask != 0 || ((overdue_mask & waiting_mask) != 0 &&
+                               (has_new_source || timer_.is_due(repeat_time_ + retry_interval)));
+  if (!is_repeat_due && !is_start_due(urgent_mask, early_mask)) return;
+  const bool is_overdue = is_repeat_due || (overdue_mask & waiting_mask) != 0;
+  start_barrier(urgent_mask | early_mask | unrepeated_mask | (overdue_mask & waiting_mask),
+                waiting_mask, is_overdue);
+  // The barrier has changed the deadlines.
+  std::ignore = timer_.is_due(is_overdue ? now + retry_interval : barriers_.back().overdue_time);
+}
+
+LogMask ReadBarrier::add_vote(Barrier& barrier, const NodeId& source, const pb::Message& message,
+                              LogMask mask) const {
+  const pb::Incarnations& incarnations = message.delivery().barrier_reply().incarnations();
+  Vote new_vote{message.membership_number(), log::get_incarnation(incarnations, source), mask};
+  Vote& old_vote = barrier.votes[source];
+  if (old_vote.membership_number == new_vote.membership_number &&
+      old_vote.incarnation == new_vote.incarnation) {
+    new_vote.mask |= old_vote.mask;
+  }
+  old_vote = new_vote;
+  log::merge_incarnations(barrier.incarnations, incarnations);
+  const pb::Membership& membership = upstream_.get_membership();
+  LogMask quorum_mask = 0;
+  for (const LogNumber number : LogNumbers(mask)) {
+    // A superseded incarnation may lack segments that its successor helped to save.
+    const auto has_answered = [&](const NodeId& node_id) {
+      const auto vote = barrier.votes.find(node_id);
+      return vote != barrier.votes.end() && contains_log(vote->second.mask, number) &&
+             vote->second.membership_number == membership.number() &&
+             vote->second.incarnation == log::get_incarnation(barrier.incarnations, node_id);
+    };
+    if (has_quorum(membership, has_answered)) quorum_mask |= get_log_bit(number);
+  }
+  return quorum_mask;
+}
+
+void ReadBarrier::remove_renditions(LogMask mask, Ticket last_number) {
+  for (auto barrier = barriers_.begin();
+       barrier != barriers_.end() && barrier->number <= last_number;) {
+    barrier->mask &= ~mask;
+    barrier = barrier->mask == 0 ? barriers_.erase(barrier) : std::next(barrier);
   }
 }
 
-void ReadBarrier::start_barrier() {
-  start_time_ = context_.get_time();
-  barriers_.push_back(
-      {++started_number_, context_.generate_token(), start_time_, retention_floor_});
-  const Duration age = start_time_ - barriers_.front().start_time;
-  const bool bypass = upstream_.is_using_fallback() ||
-                      (is_waiting() && age >= kBypassDelay * upstream_.get_backoff_factor());
-  pb::DeliveryMessage request;
-  request.set_retention_floor(retention_floor_);
-  request.mutable_barrier_request()->set_token(barriers_.back().token);
-  request.mutable_barrier_request()->set_next_log_index(upstream_.get_next_log_index());
-  for (const Upstream::Link& link : upstream_.get_links()) {
-    const Source::Role role = link.source.role;
-    if (role == Source::Role::kRegular || (role == Source::Role::kFallback && bypass)) {
-      upstream_.send_request(link, request);
-    }
+bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
+  if ((urgent_mask | early_mask) == 0) return false;
+  MonotonicTime time = start_time_ + kPacingInterval * upstream_.get_backoff_factor();
+  if (urgent_mask != 0 && has_peer_ticket_) return timer_.is_due(time);
+  time = std::max(time, viewer_barriers_.get_refill_time());
+  // Without an early ticket, an abandoned one is left.
+  if (urgent_mask == 0 && early_start_time_ == MonotonicTime::max()) return false;
+  if (urgent_mask == 0 && early_start_time_ > time) {
+    if (!timer_.is_due(early_start_time_, kEarlyStartSlack)) return false;
+  } else if (!timer_.is_due(time)) {
+    return false;
   }
+  viewer_barriers_.remove_tokens(1, context_.get_time());
+  return true;
+}
+
+void ReadBarrier::start_barrier(LogMask mask, LogMask waiting_mask, bool is_overdue) {
+  start_time_ = context_.get_time();
+  if (is_overdue) {
+    repeat_time_ = start_time_;
+    for (Barrier& barrier : barriers_) barrier.is_repeated |= (barrier.mask & ~mask) == 0;
+    for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
+  }
+  const bool is_early = (mask & waiting_mask) == 0 && !is_overdue;
+  const Duration delay = std::clamp(2 * mean_duration_, kMinOverdueDelay, kMaxOverdueDelay) *
+                         upstream_.get_backoff_factor();
+  Barrier& barrier = barriers_.emplace_back(Barrier{
+      .number = ++started_number_,
+      .token = context_.generate_token(),
+      .mask = mask,
+      .is_early = is_early,
+      .start_time = start_time_,
+      .overdue_time = (is_early ? std::max(start_time_, early_reply_time_) : start_time_) + delay,
+      .retention_floors = std::vector<Sequence>(renditions_.size())});
+  has_peer_ticket_ = false;
+  early_start_time_ = MonotonicTime::max();
+
+  pb::BarrierRequest request;
+  request.set_token(barrier.token);
+  request.set_mask(mask);
+  request.set_is_early(is_early);
+  for (const LogNumber number : LogNumbers(mask)) {
+    Rendition& rendition = renditions_[number];
+    rendition.sent_number = barrier.number;
+    if (contains_log(waiting_mask, number)) rendition.urgent_number = barrier.number;
+    barrier.retention_floors[number] = rendition.retention_floor;
+    pb::RenditionState& state = *request.mutable_subscription()->add_renditions();
+    state.set_log_number(number);
+    state.set_retention_floor(rendition.retention_floor);
+  }
+  for (const Upstream::Link* link : select_links(is_overdue))
+    upstream_.send_barrier(*link, request);
+}
+
+std::vector<const Upstream::Link*> ReadBarrier::select_links(bool is_overdue) const {
+  std::vector<const Upstream::Link*> links;
+  const auto is_selected = [&](const NodeId& node_id) {
+    return std::ranges::any_of(links, [&](const Upstream::Link* link) {
+      return link->source.node_id == node_id && link->source.is_origin && link->is_healthy;
+    });
+  };
+  bool is_sufficient = false;
+  for (const Upstream::Link* link : upstream_.rank_links()) {
+    const bool is_new = link->sent_demand.notice_mask == 0 && link->demand.notice_mask != 0;
+    if (!link->is_enabled || link->source.role == Source::Role::kFeeder || link->retry_time ||
+        (is_sufficient && !is_overdue && !is_new)) {
+      continue;
+    }
+    links.push_back(link);
+    is_sufficient |= link->source.is_origin ? has_quorum(upstream_.get_membership(), is_selected)
+                                            : link->is_healthy;
+  }
+  return links;
 }
 
 }  // namespace vmesh::delivery

@@ -3,75 +3,118 @@
 #include <cstdint>
 #include <list>
 #include <map>
+#include <vector>
 
+#include "delivery/relay/token_bucket.h"
 #include "delivery/relay/upstream.h"
 #include "runtime/context.h"
 
 namespace vmesh::delivery {
 
-// Confirms that a node's live edge of one rendition is current.
+// Confirms that a node's live edges of one channel are current.
 //
 // Barriers are numbered. A ticket is the number of the next barrier to start, so it is confirmed
-// only by a barrier that started after it was issued. Waiting requests share that barrier.
+// only by a barrier that started after it was issued. Waiting requests of all renditions share that
+// barrier, but each rendition is confirmed by itself.
 class ReadBarrier {
  public:
   using Ticket = std::uint64_t;
   // How long a ticket is pursued.
   static constexpr Duration kTimeout = 2s;
 
-  ReadBarrier(Context& context, Upstream& upstream) : context_(context), upstream_(upstream) {}
+  enum class Requester : std::uint8_t {
+    kViewer,  // A steady flow of these gets fewer barriers.
+    kPeer,    // It has already waited for a barrier of its own.
+  };
 
-  [[nodiscard]] Ticket issue_ticket();
-  // For a request that needs the confirmation later. Until pursue_tickets is called, its barrier is
-  // not repeated, and does not bypass the relays.
-  [[nodiscard]] Ticket issue_early_ticket();
-  // Restarts kTimeout for all unconfirmed tickets.
-  void pursue_tickets();
+  ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstream, LogNumber log_count);
+
+  [[nodiscard]] Ticket issue_ticket(LogNumber number, Requester requester);
+  // For a request that needs the confirmation when the next segment is listed, which is expected
+  // `interval` after `advance_time`. Its barrier starts within that interval, after those of this
+  // node's children, so that one serves all.
+  [[nodiscard]] Ticket issue_early_ticket(LogNumber number, MonotonicTime advance_time,
+                                          Duration interval);
+  // Makes the rendition's unconfirmed tickets urgent, and restarts their kTimeout.
+  void pursue_tickets(LogNumber number);
   // True if the live edge includes every segment that was saved when `ticket` was issued.
-  [[nodiscard]] bool is_confirmed(Ticket ticket) const { return ticket <= confirmed_number_; }
-  [[nodiscard]] bool is_outstanding(std::uint64_t token) const;
-  [[nodiscard]] bool is_waiting() const;
-  // True while pacing defers the start of a barrier.
-  [[nodiscard]] bool has_deferred_barrier() const { return issued_number_ > started_number_; }
+  [[nodiscard]] bool is_confirmed(LogNumber number, Ticket ticket) const {
+    return ticket <= renditions_[number].confirmed_number;
+  }
+  // True while a ticket is pursued.
+  [[nodiscard]] bool is_waiting(LogNumber number) const;
+  // The node has dropped its live edge, so earlier barriers confirm nothing.
+  void reset_rendition(LogNumber number);
 
   // Later barriers raise the replicas' retention floor to `floor`.
-  void set_retention_floor(Sequence floor) { retention_floor_ = floor; }
+  void set_retention_floor(LogNumber number, Sequence floor) {
+    renditions_[number].retention_floor = floor;
+  }
   // Returns the highest retention floor that a quorum of replicas is known to have.
-  [[nodiscard]] Sequence get_confirmed_floor() const { return confirmed_floor_; }
+  [[nodiscard]] Sequence get_confirmed_floor(LogNumber number) const {
+    return renditions_[number].confirmed_floor;
+  }
 
-  // The caller first applies the reply's live edge. `membership` is this node's current one.
-  void handle_reply(const NodeId& source, const pb::Message& message,
-                    const pb::Membership& membership);
-  // Starts a barrier that was deferred by pacing, or repeats an unanswered one.
-  void send_due_requests();
+  // `mask` has those of the reply's confirmed renditions whose live edges the caller has applied.
+  void handle_reply(const NodeId& source, const pb::Message& message, LogMask mask);
+  // Starts a barrier for new tickets, or repeats an unanswered one.
+  void send_due_requests(bool has_new_source);
+  // Returns the renditions with a ticket that was confirmed or abandoned since the last call.
+  [[nodiscard]] LogMask take_changed_mask() { return std::exchange(changed_mask_, 0); }
 
  private:
+  struct Rendition {
+    Ticket issued_number = 0;
+    Ticket pursued_number = 0;
+    Ticket sent_number = 0;    // Of the last barrier that included it.
+    Ticket urgent_number = 0;  // Of the last one that started while it was waiting.
+    Ticket confirmed_number = 0;
+    MonotonicTime pursuit_time = kDistantPast;
+    Sequence retention_floor = 0;
+    Sequence confirmed_floor = 0;
+  };
   struct Vote {
     std::uint64_t membership_number = 0;
     std::uint64_t incarnation = 0;
+    LogMask mask = 0;
   };
   struct Barrier {
     Ticket number = 0;
     std::uint64_t token = 0;
+    LogMask mask = 0;  // Yet to be confirmed.
+    bool is_early = false;
+    bool is_repeated = false;
     MonotonicTime start_time;
-    Sequence retention_floor = 0;
+    MonotonicTime overdue_time;
+    std::vector<Sequence> retention_floors;  // By log number.
     std::map<NodeId, Vote> votes;
     pb::Incarnations incarnations;  // The highest that any vote lists.
   };
 
-  void start_barrier();
+  // Returns the renditions for which `barrier` has a quorum with this vote.
+  LogMask add_vote(Barrier& barrier, const NodeId& source, const pb::Message& message,
+                   LogMask mask) const;
+  void remove_renditions(LogMask mask, Ticket last_number);
+  [[nodiscard]] bool is_start_due(LogMask urgent_mask, LogMask early_mask);
+  void start_barrier(LogMask mask, LogMask waiting_mask, bool is_overdue);
+  // Returns the fewest sources whose answers suffice, and those that get a subscription anyway.
+  [[nodiscard]] std::vector<const Upstream::Link*> select_links(bool is_overdue) const;
 
   Context& context_;
+  UpdateTimer& timer_;
   Upstream& upstream_;
-  std::list<Barrier> barriers_;  // Outstanding, oldest first. Bounded by pacing and kTimeout.
-  Ticket issued_number_ = 0;
-  Ticket pursued_number_ = 0;
+  std::vector<Rendition> renditions_;  // By log number.
+  std::list<Barrier> barriers_;        // Outstanding, oldest first. Bounded by pacing and kTimeout.
   Ticket started_number_ = 0;
-  Ticket confirmed_number_ = 0;
-  Sequence retention_floor_ = 0;
-  Sequence confirmed_floor_ = 0;
-  MonotonicTime issue_time_ = kDistantPast;
+  LogMask changed_mask_ = 0;
+  TokenBucket viewer_barriers_;
+  bool has_peer_ticket_ = false;  // Since the last start.
+  // Of the early tickets since the last start.
+  MonotonicTime early_start_time_ = MonotonicTime::max();
+  MonotonicTime early_reply_time_ = kDistantPast;
   MonotonicTime start_time_ = kDistantPast;
+  MonotonicTime repeat_time_ = kDistantPast;
+  Duration mean_duration_{};  // Of the barriers that were not early.
 };
 
 }  // namespace vmesh::delivery

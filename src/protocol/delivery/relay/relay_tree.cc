@@ -1,6 +1,7 @@
 #include "delivery/relay/relay_tree.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "core/channel.h"
@@ -11,33 +12,146 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr std::size_t kRelayCount = 2;
-constexpr std::size_t kRootCabinetCount = 8;
 constexpr std::size_t kFanOut = 8;
+constexpr std::size_t kSubstituteCount = 4;
+// The relays serve this many edges of their cabinet, which serve the others.
+constexpr std::size_t kInnerEdgeCount = 48;
+// A first relay is the first parent of kFanOut first relays, and the second parent of as many
+// pairs.
+constexpr std::size_t kMaxChildCabinetRelayCount = kFanOut * (1 + kRelayCount);
+constexpr std::size_t kMaxFeederChildCount = 8;
 
-// Returns the two parent cabinets of `cabinet`, or none for a root.
-std::vector<std::string> select_parents(const Directory& directory, const pb::ChannelConfig& config,
-                                        const std::string& cabinet) {
-  using Rank = std::pair<std::uint64_t, std::string>;
-  const Rank own_rank{compute_hash(cabinet, config.id()), cabinet};
-  const auto is_stable = [&](const NodeId& node_id) {
-    return !directory.find_node(node_id)->suppressed();
-  };
-  std::vector<Rank> predecessors;
+using CabinetRank = std::pair<std::uint64_t, std::string_view>;
+
+CabinetRank get_cabinet_rank(ChannelId channel_id, std::string_view cabinet) {
+  return {compute_hash(cabinet, channel_id), cabinet};
+}
+
+std::vector<CabinetRank> rank_cabinets(const Directory& directory, ChannelId channel_id) {
+  std::vector<CabinetRank> ranks;
   for (const auto& [name, node_ids] : directory.get_cabinets()) {
-    Rank rank{compute_hash(name, config.id()), name};
-    if (rank < own_rank && std::any_of(node_ids.begin(), node_ids.end(), is_stable)) {
-      predecessors.push_back(std::move(rank));
+    ranks.push_back(get_cabinet_rank(channel_id, name));
+  }
+  std::ranges::sort(ranks);
+  return ranks;
+}
+
+// A channel's cabinets in the order of its tree. One that has failed keeps its index, so its loss
+// changes only the sources of its children.
+class CabinetOrder {
+ public:
+  CabinetOrder(const Directory& directory, const pb::ChannelConfig& config,
+               const Settings& settings)
+      : directory_(directory),
+        config_(config),
+        self_(settings.self),
+        root_count_(settings.root_cabinet_count),
+        ranks_(rank_cabinets(directory, config.id())) {
+    own_index_ = static_cast<std::size_t>(
+        std::ranges::lower_bound(ranks_, get_cabinet_rank(config.id(), self_.cabinet())) -
+        ranks_.begin());
+  }
+
+  [[nodiscard]] int get_own_level() const { return get_level(own_index_); }
+
+  // Returns the two parents of this node's cabinet, and then its substitutes. Returns none for a
+  // root, which a cabinet also becomes if fewer than two earlier ones are left.
+  [[nodiscard]] std::vector<std::size_t> select_parents() const {
+    if (own_index_ < root_count_) return {};
+    const std::size_t first_index = get_first_parent_index(own_index_);
+    std::vector<std::size_t> indexes;
+    for (const std::size_t index : {first_index, first_index + 1}) {
+      if (is_stable(index)) indexes.push_back(index);
+    }
+    add_substitutes(self_.cabinet(), own_index_, kRelayCount + kSubstituteCount, indexes);
+    if (indexes.size() < kRelayCount) indexes.clear();
+    return indexes;
+  }
+
+  // Extends `indexes` to `count` other cabinets before `end_index`, by a hash of `child`. A first
+  // relay prefers earlier levels, so that the tree gets no deeper.
+  void add_substitutes(std::string_view child, std::size_t end_index, std::size_t count,
+                       std::vector<std::size_t>& indexes) const {
+    const std::uint64_t seed = compute_hash(child, config_.id());
+    std::vector<std::tuple<bool, std::uint64_t, std::size_t>> candidates;
+    for (std::size_t index = 0; index < std::min(end_index, ranks_.size()); ++index) {
+      if (ranks_[index].second == self_.cabinet() || std::ranges::count(indexes, index) > 0)
+        continue;
+      candidates.emplace_back(end_index == own_index_ && get_level(index) >= get_own_level(),
+                              compute_hash(ranks_[index].second, seed), index);
+    }
+    std::ranges::sort(candidates);
+    for (const auto& [is_deep, hash, index] : candidates) {
+      if (indexes.size() >= count) return;
+      if (is_stable(index)) indexes.push_back(index);
     }
   }
-  if (predecessors.size() < kRootCabinetCount) return {};
-  std::sort(predecessors.begin(), predecessors.end());
-  const std::size_t index = (predecessors.size() - kRootCabinetCount) / kFanOut;
-  return {predecessors[index].second, predecessors[index + 1].second};
+
+  [[nodiscard]] Source create_source(std::size_t index, Source::Role role) const {
+    return {select_relays(directory_, config_, std::string(ranks_[index].second)).front(), role};
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_first_parent_index(std::size_t index) const {
+    return (index - root_count_) / kFanOut;
+  }
+
+  [[nodiscard]] int get_level(std::size_t index) const {
+    int level = 0;
+    for (; index >= root_count_; index = get_first_parent_index(index)) ++level;
+    return level;
+  }
+
+  [[nodiscard]] bool is_stable(std::size_t index) const {
+    return std::ranges::any_of(
+        directory_.get_cabinets().at(std::string(ranks_[index].second)),
+        [&](const NodeId& node_id) { return !directory_.find_node(node_id)->suppressed(); });
+  }
+
+  const Directory& directory_;
+  const pb::ChannelConfig& config_;
+  const pb::NodeInfo& self_;
+  std::size_t root_count_;
+  std::vector<CabinetRank> ranks_;
+  std::size_t own_index_ = 0;
+};
+
+// Sets the tier and the regular sources of a node that is no relay.
+void add_edge_sources(const Directory& directory, const pb::ChannelConfig& config,
+                      const pb::NodeInfo& self, Route& route) {
+  const std::set<NodeId>& node_ids = directory.get_cabinets().at(self.cabinet());
+  std::vector<std::pair<std::uint64_t, std::string_view>> edges;
+  if (node_ids.size() > kRelayCount + kInnerEdgeCount) {
+    for (const NodeId& node_id : node_ids) {
+      if (contains_node(route.relays, node_id)) continue;
+      edges.emplace_back(compute_hash(node_id, config.id()), node_id);
+    }
+    std::ranges::sort(edges);
+  }
+  const auto own_index = static_cast<std::size_t>(
+      std::ranges::find_if(edges, [&](const auto& edge) { return edge.second == self.id(); }) -
+      edges.begin());
+  if (own_index < kInnerEdgeCount) {
+    for (const NodeId& node_id : route.relays) {
+      route.sources.push_back({.node_id = node_id, .is_local = true});
+    }
+    route.max_child_count += std::min(
+        kMaxFeederChildCount + kRelayCount * (edges.size() / kInnerEdgeCount), kInnerEdgeCount);
+    return;
+  }
+  route.tier = pb::DeliveryMessage::TIER_OUTER_EDGE;
+  ++route.depth;
+  for (std::size_t offset = 0; offset < kInnerEdgeCount && route.sources.size() < kRelayCount;
+       ++offset) {
+    NodeId node_id(edges[(own_index + offset) % kInnerEdgeCount].second);
+    if (directory.find_node(node_id)->suppressed()) continue;
+    route.sources.push_back({.node_id = std::move(node_id), .is_local = true});
+  }
 }
 
 // Orders the replicas so that `cabinet` prefers its own, and cabinets spread over the others.
 void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
-                  const std::string& cabinet, Source::Role role, std::vector<Source>& sources) {
+                  const std::string& cabinet, std::vector<Source>& sources) {
   const std::uint64_t seed = compute_hash(cabinet, config.id());
   std::vector<std::tuple<bool, bool, std::uint64_t, NodeId>> ranks;
   for (const NodeId& node_id : get_members(config.membership())) {
@@ -47,8 +161,7 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
   }
   std::sort(ranks.begin(), ranks.end());
   for (const auto& [is_remote, suppressed, hash, node_id] : ranks) {
-    sources.push_back(
-        {.node_id = node_id, .role = role, .is_origin = true, .is_local = !is_remote});
+    sources.push_back({.node_id = node_id, .is_origin = true, .is_local = !is_remote});
   }
   const auto& retiring_replicas = config.membership().retiring_replicas();
   std::vector<NodeId> retiring_ids(retiring_replicas.begin(), retiring_replicas.end());
@@ -59,16 +172,23 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
   for (const NodeId& node_id : retiring_ids) {
     if (is_member(config.membership(), node_id)) continue;
     // A holder of a merge's archive serves its playlists once they have ended.
-    sources.push_back({.node_id = node_id,
-                       .role = is_merge_archive(config) ? role : Source::Role::kFetchOnly,
-                       .is_origin = true});
+    sources.push_back(
+        {.node_id = node_id,
+         .role = is_merge_archive(config) ? Source::Role::kRegular : Source::Role::kFetchOnly,
+         .is_origin = true});
   }
 }
 
 }  // namespace
 
-std::vector<NodeId> select_relays(const Directory& directory, const pb::ChannelConfig& config,
-                                  const std::string& cabinet) {
+std::vector<std::string_view> sort_cabinets(const Directory& directory, ChannelId channel_id) {
+  std::vector<std::string_view> names;
+  for (const auto& [hash, name] : rank_cabinets(directory, channel_id)) names.push_back(name);
+  return names;
+}
+
+std::vector<NodeId> sort_nodes(const Directory& directory, const pb::ChannelConfig& config,
+                               const std::string& cabinet, std::size_t count) {
   const auto entry = directory.get_cabinets().find(cabinet);
   if (entry == directory.get_cabinets().end()) return {};
   std::vector<std::tuple<bool, std::size_t, std::uint64_t, std::string_view>> ranks;
@@ -78,16 +198,23 @@ std::vector<NodeId> select_relays(const Directory& directory, const pb::ChannelC
     ranks.emplace_back(node.suppressed(), std::min<std::size_t>(slot_offset, kRelayCount),
                        compute_hash(node_id, config.id()), node_id);
   }
-  std::sort(ranks.begin(), ranks.end());
-  std::vector<NodeId> relays;
-  for (std::size_t index = 0; index < std::min(kRelayCount, ranks.size()); ++index) {
-    relays.emplace_back(std::get<std::string_view>(ranks[index]));
+  count = std::min(count, ranks.size());
+  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<std::ptrdiff_t>(count));
+  std::vector<NodeId> node_ids;
+  for (std::size_t index = 0; index < count; ++index) {
+    node_ids.emplace_back(std::get<std::string_view>(ranks[index]));
   }
-  return relays;
+  return node_ids;
+}
+
+std::vector<NodeId> select_relays(const Directory& directory, const pb::ChannelConfig& config,
+                                  const std::string& cabinet) {
+  return sort_nodes(directory, config, cabinet, kRelayCount);
 }
 
 Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
-                    const pb::NodeInfo& self) {
+                    const Settings& settings) {
+  const pb::NodeInfo& self = settings.self;
   Route route;
   route.membership = config.membership();
   // The archive's replicas may be gone. A quorum of its channel's is one of the archive too, or has
@@ -97,25 +224,53 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
     *route.membership.mutable_replicas() = owner->membership().replicas();
   }
   route.relays = select_relays(directory, config, self.cabinet());
-  for (const NodeId& node_id : route.relays) {
-    if (node_id == self.id()) break;
-    route.sources.push_back({.node_id = node_id, .is_local = true});
+  route.serves_cabinet =
+      contains_node(route.relays, self.id()) &&
+      directory.get_cabinets().at(self.cabinet()).size() <= kRelayCount + kInnerEdgeCount;
+  const CabinetOrder cabinets(directory, config, settings);
+  std::vector<std::size_t> parents = cabinets.select_parents();
+  route.depth = parents.empty() ? 0 : cabinets.get_own_level();
+  if (contains_node(list_assigned_nodes(config.membership()), self.id())) {
+    route.max_child_count = kRelayCount * settings.root_cabinet_count;
   }
-  bool is_root = false;
-  if (route.sources.size() < kRelayCount) {
-    const bool is_first = route.sources.empty();
-    route.tier =
-        is_first ? pb::DeliveryMessage::TIER_FIRST_RELAY : pb::DeliveryMessage::TIER_SECOND_RELAY;
-    const std::vector<std::string> parents = select_parents(directory, config, self.cabinet());
-    is_root = parents.empty();
-    for (std::size_t index = is_first ? 0 : 1; index < parents.size(); ++index) {
-      route.sources.push_back(
-          {.node_id = select_relays(directory, config, parents[index]).front()});
+  // A node that the directory lacks relays for itself, unless its cabinet has two others.
+  if (route.relays.empty() || route.relays.front() == self.id()) {
+    route.tier = pb::DeliveryMessage::TIER_FIRST_RELAY;
+    route.max_child_count += 1 + kInnerEdgeCount + kMaxChildCabinetRelayCount;
+    if (parents.empty()) add_replicas(directory, config, self.cabinet(), route.sources);
+    for (const std::size_t index : parents) {
+      route.sources.push_back(cabinets.create_source(index, route.sources.size() < kRelayCount
+                                                                ? Source::Role::kRegular
+                                                                : Source::Role::kSubstitute));
     }
+    return route;
   }
-  add_replicas(directory, config, self.cabinet(),
-               is_root ? Source::Role::kRegular : Source::Role::kFallback, route.sources);
+  ++route.depth;
+  std::vector<std::size_t> indexes;
+  if (route.relays.size() < kRelayCount || route.relays.back() == self.id()) {
+    route.tier = pb::DeliveryMessage::TIER_SECOND_RELAY;
+    route.max_child_count += kInnerEdgeCount;
+    route.sources.push_back({.node_id = route.relays.front(), .is_local = true});
+    if (parents.empty()) {
+      add_replicas(directory, config, self.cabinet(), route.sources);
+      return route;
+    }
+    route.sources.push_back(cabinets.create_source(parents[1], Source::Role::kRegular));
+    indexes.push_back(parents[1]);
+  } else {
+    add_edge_sources(directory, config, self, route);
+  }
+  const std::size_t regular_count = indexes.size();
+  cabinets.add_substitutes(self.id(), SIZE_MAX, regular_count + kSubstituteCount, indexes);
+  for (const std::size_t index : std::span(indexes).subspan(regular_count)) {
+    route.sources.push_back(cabinets.create_source(index, Source::Role::kSubstitute));
+  }
   return route;
+}
+
+bool precedes_cabinet(ChannelId channel_id, std::string_view cabinet,
+                      std::string_view other_cabinet) {
+  return get_cabinet_rank(channel_id, cabinet) < get_cabinet_rank(channel_id, other_cabinet);
 }
 
 }  // namespace vmesh::delivery

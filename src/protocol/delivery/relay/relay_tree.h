@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/settings.h"
 #include "proto/delivery.pb.h"
 #include "runtime/directory.h"
 
@@ -14,10 +15,10 @@ using Tier = pb::DeliveryMessage::Tier;
 // A node from which this node may obtain a channel's output.
 struct Source {
   enum class Role : std::uint8_t {
-    kRegular,    // Always subscribed.
-    kFallback,   // Subscribed while no regular source is responsive.
-    kFetchOnly,  // A retiring replica, which may hold old segments.
-    kFeeder,     // An edge that a relay assigned. Not part of a Route.
+    kRegular,     // Always subscribed.
+    kSubstitute,  // Subscribed while every source before it has failed.
+    kFetchOnly,   // A retiring replica, which may hold old segments.
+    kFeeder,      // An edge that a relay assigned. Not part of a Route.
   };
 
   NodeId node_id;
@@ -28,23 +29,39 @@ struct Source {
 
 // One node's position in a channel's relay tree.
 //
-// A relay source is in a cabinet that precedes the node's own in an order that depends only on the
-// channel and cabinet names, or has a lower tier in the same cabinet. Relays check the latter, so
-// requests cannot cycle even while nodes have different directories.
+// Nodes are ordered by tier, and then by a rank of their cabinet that depends only on the channel
+// and the cabinet's name. Every relay source precedes its subscriber, so each prefix of that order
+// is a tree too. Relays check the order, so requests cannot cycle even while directories differ.
 struct Route {
   Tier tier = pb::DeliveryMessage::TIER_EDGE;
-  std::vector<NodeId> relays;   // Of this node's cabinet.
-  std::vector<Source> sources;  // In order of preference for segment bytes.
+  int depth = 0;                    // The relays between this node and a replica.
+  std::size_t max_child_count = 0;  // Of this position, including a replica's roots.
+  bool serves_cabinet = false;      // Those include every other node of its cabinet.
+  std::vector<NodeId> relays;       // Of this node's cabinet.
+  std::vector<Source> sources;      // In order of preference for segment bytes.
   pb::Membership membership;
 };
+
+// Returns every cabinet, in the order of the channel's tree.
+[[nodiscard]] std::vector<std::string_view> sort_cabinets(const Directory& directory,
+                                                          ChannelId channel_id);
+
+// Returns up to `count` nodes of `cabinet`: the relays, then the edges, then the suppressed nodes.
+[[nodiscard]] std::vector<NodeId> sort_nodes(const Directory& directory,
+                                             const pb::ChannelConfig& config,
+                                             const std::string& cabinet, std::size_t count);
 
 // Returns the first and second relay of `cabinet`, or fewer if it has fewer nodes.
 [[nodiscard]] std::vector<NodeId> select_relays(const Directory& directory,
                                                 const pb::ChannelConfig& config,
                                                 const std::string& cabinet);
 
-// Takes time proportional to the number of cabinets plus the size of three cabinets.
+// Takes time proportional to the number of cabinets plus the size of seven cabinets.
 [[nodiscard]] Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
-                                  const pb::NodeInfo& self);
+                                  const Settings& settings);
+
+// True if `cabinet` is before `other_cabinet` in the channel's tree.
+[[nodiscard]] bool precedes_cabinet(ChannelId channel_id, std::string_view cabinet,
+                                    std::string_view other_cabinet);
 
 }  // namespace vmesh::delivery

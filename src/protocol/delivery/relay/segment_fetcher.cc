@@ -11,9 +11,11 @@ constexpr std::size_t kMaxFetchCount = 512;
 constexpr std::size_t kMaxRequestedSize = std::size_t{6} << 20;
 // A player starts three segments before the live edge.
 constexpr Sequence kJoinSegmentCount = 3;
+constexpr std::size_t kPartsPerSegment = 6;
 constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kOverduePushLifetime = 2500ms;
 constexpr Duration kProbeDelay = 50ms;
-// For a source whose health no subscription monitors, or that was already unhealthy.
+// For a source whose health no subscription monitors, or that has been silent.
 constexpr Duration kUnmonitoredTimeout = 250ms;
 // For a healthy source. It grows with transfer times, so that a slow link carries no duplicates.
 constexpr Duration kMinAttemptTimeout = 700ms;
@@ -31,19 +33,8 @@ bool SegmentFetcher::start_fetch(MediaId media_id, bool is_live) {
     return true;
   }
   if (fetches_.size() >= kMaxFetchCount && !is_live) return false;
-  const MonotonicTime now = context_.get_time();
-  const bool is_queued = !is_live && is_old_segment(media_id) && count_free_slots() <= 0;
-  Fetch& fetch = fetches_[media_id];
-  fetch = {.start_time = now, .is_live = is_live, .is_queued = is_queued, .attempt_time = now};
-  if (is_queued) return true;
-  for (const Upstream::Link& link : upstream_.get_links()) {
-    if (is_live && Upstream::will_push(link, media_id) && upstream_.is_healthy(link)) {
-      fetch.token = link.token;
-      fetch.awaits_push = true;
-      return true;
-    }
-  }
-  start_attempt(media_id, fetch);
+  fetches_[media_id] = {.start_time = context_.get_time(), .is_live = is_live};
+  timer_.request_update();
   return true;
 }
 
@@ -56,7 +47,7 @@ void SegmentFetcher::handle_segment(const SegmentPointer& segment) {
   const auto entry = fetches_.find(get_media_id(segment->info()));
   if (entry == fetches_.end()) return;
   transfer_duration_ = context_.get_time() - entry->second.start_time;
-  if (!entry->first.is_part()) segment_size_ = std::max<std::size_t>(segment->body().size(), 1);
+  budget_.record_delivery(segment->body().size());
   finish_fetch({.media_id = entry->first, .segment = segment});
 }
 
@@ -71,9 +62,16 @@ void SegmentFetcher::handle_refusal(MediaId media_id, std::uint64_t token) {
 
 void SegmentFetcher::handle_incomplete_push(MediaId media_id, std::uint64_t token) {
   const auto entry = fetches_.find(media_id);
-  if (entry != fetches_.end() && entry->second.awaits_push && entry->second.token == token) {
-    start_attempt(media_id, entry->second);
+  if (entry != fetches_.end() &&
+      (!entry->second.is_started || (entry->second.awaits_push && entry->second.token == token))) {
+    entry->second.has_incomplete_push = true;
   }
+}
+
+void SegmentFetcher::handle_live_edge(const pb::LiveEdge& live_edge) {
+  next_sequence_ = live_edge.next_sequence();
+  if (live_edge.window().empty()) return;
+  segment_size_ = std::max<std::size_t>(live_edge.window().rbegin()->size(), 1);
 }
 
 void SegmentFetcher::send_due_requests() {
@@ -81,17 +79,23 @@ void SegmentFetcher::send_due_requests() {
   std::ptrdiff_t free_slot_count = count_free_slots();
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
     auto& [media_id, fetch] = *entry++;
-    const bool has_timed_out = now - fetch.start_time >= kFetchTimeout;
-    if (fetch.is_queued && !has_timed_out) {
-      if (is_old_segment(media_id) && free_slot_count-- <= 0) continue;
-      fetch.is_queued = false;
-      fetch.start_time = now;
-      start_attempt(media_id, fetch);
-    } else if (has_timed_out ||
-               (has_attempt_failed(media_id, fetch) && !start_attempt(media_id, fetch))) {
+    if (timer_.is_due(fetch.start_time + kFetchTimeout)) {
+      if (fetch.awaits_push) {
+        overdue_push_id_ = media_id;
+        overdue_push_time_ = now;
+      }
       finish_fetch({.media_id = media_id});
-    } else if (now - fetch.attempt_time >= kProbeDelay) {
-      upstream_.probe_link(fetch.token);
+      continue;
+    }
+    if (!fetch.is_started) {
+      if (!fetch.is_live && is_old_segment(media_id) && free_slot_count-- <= 0) continue;
+      fetch.is_started = true;
+      fetch.start_time = now;
+      if (fetch.is_live && !fetch.has_incomplete_push) await_push(media_id, fetch);
+    }
+    if (!advance_fetch(media_id, fetch)) {
+      finish_fetch({.media_id = media_id});
+      timer_.request_update();  // A queued fetch may start.
     }
   }
 }
@@ -104,20 +108,79 @@ bool SegmentFetcher::is_old_segment(MediaId media_id) const {
 std::ptrdiff_t SegmentFetcher::count_free_slots() const {
   return static_cast<std::ptrdiff_t>(kMaxRequestedSize / segment_size_ + 1) -
          std::ranges::count_if(fetches_, [&](const auto& entry) {
-           return !entry.second.is_queued && is_old_segment(entry.first);
+           return entry.second.is_started && is_old_segment(entry.first);
          });
 }
 
-bool SegmentFetcher::has_attempt_failed(MediaId media_id, const Fetch& fetch) const {
+bool SegmentFetcher::advance_fetch(MediaId media_id, Fetch& fetch) {
+  const bool is_pending = is_attempt_pending(media_id, fetch);
+  if (is_pending && timer_.is_due(fetch.attempt_time + kProbeDelay))
+    upstream_.probe_link(fetch.token);
+  if (is_pending && !is_attempt_overdue(fetch)) return true;
+
+  std::vector<const Upstream::Link*> links = list_candidates(fetch);
+  if (links.empty()) return false;
+  const auto was_asked = [&](const Upstream::Link* link) {
+    return fetch.asked_tokens.contains(link->token);
+  };
+  // An update follows when such a source answers again.
+  std::erase_if(links, [&](const Upstream::Link* link) {
+    return link->retry_time || (link->is_silent && was_asked(link));
+  });
+  if (links.empty()) return true;
+  const bool is_repeat =
+      is_pending || (media_id <= overdue_push_id_ &&
+                     context_.get_time() - overdue_push_time_ < kOverduePushLifetime);
+  if (is_repeat &&
+      !budget_.try_repeat_fetch(estimate_size(media_id), is_pending && fetch.link_was_silent)) {
+    std::ignore = timer_.is_due(context_.get_time() + RetryBudget::kPollInterval);
+    return true;
+  }
+  auto next = std::ranges::find_if_not(links, was_asked);
+  if (next == links.end()) {
+    for (const Upstream::Link* link : links) fetch.asked_tokens.erase(link->token);
+    next = links.begin();
+  }
+  start_attempt(media_id, fetch, **next);
+  return true;
+}
+
+void SegmentFetcher::await_push(MediaId media_id, Fetch& fetch) {
+  for (const Upstream::Link& link : upstream_.get_links()) {
+    if (!Upstream::will_push(link, number_, media_id) || !link.is_healthy) continue;
+    fetch.token = link.token;
+    fetch.awaits_push = true;
+    fetch.attempt_time = context_.get_time();
+    return;
+  }
+}
+
+bool SegmentFetcher::is_attempt_pending(MediaId media_id, const Fetch& fetch) const {
   const Upstream::Link* link = upstream_.find_link(fetch.token);
-  if (link == nullptr || fetch.refused_tokens.contains(fetch.token)) return true;
-  if (fetch.awaits_push && !Upstream::will_push(*link, media_id)) return true;
-  const Duration age = context_.get_time() - fetch.attempt_time;
-  const bool has_timed_out = age >= kUnmonitoredTimeout * upstream_.get_backoff_factor();
-  if (!link->subscribed || !fetch.link_was_healthy) return has_timed_out;
-  return !upstream_.is_healthy(*link) ||
-         (has_timed_out &&
-          age >= std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout));
+  return link != nullptr && !link->retry_time && !fetch.has_incomplete_push &&
+         !fetch.refused_tokens.contains(fetch.token) &&
+         (!fetch.awaits_push || Upstream::will_push(*link, number_, media_id));
+}
+
+bool SegmentFetcher::is_attempt_overdue(Fetch& fetch) {
+  const Upstream::Link& link = *upstream_.find_link(fetch.token);
+  fetch.link_was_silent |= link.is_silent;
+  const auto is_alternative = [&](const Upstream::Link& other) {
+    return other.is_enabled && other.is_healthy && !fetch.refused_tokens.contains(other.token);
+  };
+  if (!link.is_healthy && std::ranges::any_of(upstream_.get_links(), is_alternative)) {
+    return true;
+  }
+  Duration timeout = kUnmonitoredTimeout * upstream_.get_backoff_factor();
+  if (link.is_enabled && !fetch.link_was_silent) {
+    timeout = std::max(timeout,
+                       std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout));
+  }
+  return timer_.is_due(fetch.attempt_time + timeout);
+}
+
+std::size_t SegmentFetcher::estimate_size(MediaId media_id) const {
+  return media_id.is_part() ? segment_size_ / kPartsPerSegment : segment_size_;
 }
 
 std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& fetch) const {
@@ -125,7 +188,7 @@ std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& 
   std::erase_if(links,
                 [&](const auto* link) { return fetch.refused_tokens.contains(link->token); });
   const auto is_available = [&](const Upstream::Link* link) {
-    return link->subscribed && upstream_.is_healthy(*link);
+    return link->is_enabled && link->is_healthy;
   };
   if (std::none_of(links.begin(), links.end(), is_available)) return links;
   // Such a source is only slow. Copies from the replicas would spread its overload to their
@@ -139,27 +202,17 @@ std::vector<const Upstream::Link*> SegmentFetcher::list_candidates(const Fetch& 
   return links;
 }
 
-bool SegmentFetcher::start_attempt(MediaId media_id, Fetch& fetch) {
-  const std::vector<const Upstream::Link*> links = list_candidates(fetch);
-  if (links.empty()) return false;
-  auto next = std::find_if(links.begin(), links.end(), [&](const auto* link) {
-    return !fetch.asked_tokens.contains(link->token);
-  });
-  if (next == links.end()) {
-    fetch.asked_tokens.clear();
-    next = links.begin();
-  }
-  const Upstream::Link& link = **next;
+void SegmentFetcher::start_attempt(MediaId media_id, Fetch& fetch, const Upstream::Link& link) {
   fetch.token = link.token;
-  fetch.awaits_push = false;
-  fetch.link_was_healthy = upstream_.is_healthy(link);
+  fetch.awaits_push = fetch.has_incomplete_push = false;
+  fetch.link_was_silent = link.is_silent;
   fetch.attempt_time = context_.get_time();
   fetch.asked_tokens.insert(link.token);
   pb::DeliveryMessage request;
   request.mutable_fetch_request()->set_token(link.token);
   set_media_id(*request.mutable_fetch_request(), media_id);
-  upstream_.send_request(link, std::move(request));
-  return true;
+  upstream_.send_request(link, number_, std::move(request));
+  std::ignore = timer_.is_due(fetch.attempt_time + kProbeDelay);
 }
 
 void SegmentFetcher::finish_fetch(FetchResult result) {

@@ -13,11 +13,7 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kDemandDuration = 10s;
-// Most joins end at another node. Their subscriptions would outnumber those of viewers if they
-// lasted for kDemandDuration.
-constexpr Duration kJoinDemandDuration = 1500ms;
-// Viewers do not announce that they leave, so a join counts for this long on average.
-constexpr std::size_t kMaxBarrierWaiterCount = 8192;
+constexpr Duration kReadDemandDuration = ReadBarrier::kTimeout;
 // A late segment suggests a lost cabinet, which may also have held the source that pushes. Probing
 // that source replaces it while the takeover runs.
 constexpr Duration kMinProbedLateness = 100ms;
@@ -42,93 +38,93 @@ bool adds_output(const pb::LiveEdge& offered, const pb::LiveEdge& known) {
 
 }  // namespace
 
-Stream::Stream(Context& context, SegmentCache& cache, SegmentSender& sender, LogId log_id,
-               const Route& route)
-    : context_(context),
-      cache_(cache),
-      sender_(sender),
+Stream::Stream(const RelayResources& resources, UpdateTimer& timer, Upstream& upstream,
+               ReadBarrier& barrier, SubscriberTable& subscribers, LogId log_id)
+    : context_(resources.context),
+      cache_(resources.cache),
+      sender_(resources.sender),
+      timer_(timer),
+      upstream_(upstream),
+      barrier_(barrier),
+      subscribers_(subscribers),
       log_id_(log_id),
-      upstream_(context, log_id),
-      barrier_(context, upstream_),
-      fetcher_(context, upstream_),
-      subscribers_(context, sender, log_id) {
-  set_route(route);
-  context_.report({.severity = Severity::kDebug, .name = "stream_opened", .log_id = log_id_});
-}
-
-void Stream::set_route(const Route& route) {
-  membership_ = route.membership;
-  upstream_.set_route(route);
-}
+      fetcher_(context_, timer, resources.budget, upstream, log_id.number) {}
 
 void Stream::close() {
-  upstream_.set_route({});
+  upstream_.set_next_log_index(log_id_.number, 0);
+  barrier_.reset_rendition(log_id_.number);
   cache_.remove_log(log_id_);
-  context_.report({.severity = Severity::kDebug, .name = "stream_closed", .log_id = log_id_});
 }
 
 void Stream::demand_notices() {
-  demand_end_time_ = context_.get_time() + kDemandDuration;
-  upstream_.update_subscriptions(needs_segments());
-}
-
-void Stream::demand_live_edge() {
-  demand_end_time_ = std::max(demand_end_time_, context_.get_time() + kJoinDemandDuration);
-  upstream_.update_subscriptions(needs_segments());
+  if (!has_viewers()) timer_.request_update();
+  viewer_end_time_ = context_.get_time() + kDemandDuration;
 }
 
 void Stream::demand_segments() {
+  if (!needs_segments()) timer_.request_update();
   segment_demand_time_ = context_.get_time();
   demand_notices();
 }
 
-void Stream::refresh_subscribers() {
-  subscribers_.remove_expired();
-  std::uint32_t audience = subscribers_.get_audience();
-  if (context_.get_time() - segment_demand_time_ < kDemandDuration) {
-    audience += std::max(1U, audience_.get_viewer_count(context_.get_time()));
-  }
-  upstream_.set_audience(audience);
-  upstream_.set_has_viewers(context_.get_time() < demand_end_time_);
+void Stream::cancel_segment_demand() {
+  if (std::exchange(segment_demand_time_, kDistantPast) != kDistantPast) timer_.request_update();
 }
 
-void Stream::handle_message(const NodeId& source, pb::Message message) {
-  pb::DeliveryMessage& body = *message.mutable_delivery();
-  if (is_upstream(source, body.notice().token()) || body.has_barrier_request() ||
-      barrier_.is_outstanding(body.barrier_reply().token())) {
-    subscribers_.raise_retention_floor(body.retention_floor());
-    barrier_.set_retention_floor(get_retention_floor());
+void Stream::demand_live_edge() { read_end_time_ = context_.get_time() + kReadDemandDuration; }
+
+ReadBarrier::Ticket Stream::issue_early_ticket() {
+  // Parts follow each other too closely to defer a barrier.
+  Duration interval{};
+  if (live_edge_ && !has_parts(*live_edge_)) {
+    interval = kTargetDuration;
+    for (const pb::SegmentInfo& info : live_edge_->window()) {
+      interval = std::min<Duration>(interval, std::chrono::microseconds(info.duration_us()));
+    }
   }
-  if (body.has_notice()) {
-    handle_notice(source, body.notice());
-  } else if (body.has_push()) {
+  return barrier_.issue_early_ticket(log_id_.number, advance_time_, interval);
+}
+
+void Stream::handle_message(const NodeId& source, pb::DeliveryMessage& body) {
+  if (body.has_push()) {
     handle_push(source, *body.mutable_push());
-  } else if (body.has_barrier_reply()) {
-    handle_barrier_reply(source, message);
   } else if (body.has_fetch_reply()) {
     handle_fetch_reply(source, *body.mutable_fetch_reply());
-  } else {
-    handle_request(source, body);
+  } else if (body.has_fetch_request()) {
+    handle_fetch_request(source, body.fetch_request());
   }
+}
+
+bool Stream::handle_notice(const NodeId& source, const pb::RenditionNotice& notice) {
+  raise_retention_floor(notice.retention_floor());
+  if (notice.has_live_edge() && !accept_live_edge(source, notice.live_edge())) return false;
+  return live_edge_ && get_next_log_index(&*live_edge_) >= notice.next_log_index();
+}
+
+void Stream::raise_retention_floor(Sequence floor) {
+  if (floor <= retention_floor_) return;
+  retention_floor_ = floor;
+  barrier_.set_retention_floor(log_id_.number, floor);
+  has_changed_ = true;
 }
 
 void Stream::handle_chunk_push(const NodeId& source, pb::ChunkPush push) {
   if (is_upstream(source, push.token()) && chunks_.add_chunks(std::move(push))) {
-    subscribers_.publish_chunks(chunks_.get_partial_segment());
+    subscribers_.publish_chunks(log_id_.number, chunks_.get_partial_segment(),
+                                context_.get_settings().min_chunk_push_bytes);
   }
 }
 
-std::vector<FetchResult> Stream::run_timers() {
-  upstream_.update_subscriptions(needs_segments());
+void Stream::send_due_requests() {
   if (is_segment_overdue()) {
     for (const Upstream::Link& link : upstream_.get_links()) {
-      if (link.push_requested) upstream_.probe_link(link.token);
+      if (contains_log(link.demand.push_mask, log_id_.number)) upstream_.probe_link(link.token);
     }
   }
-  barrier_.send_due_requests();
-  if (live_edge_) fetcher_.set_next_sequence(live_edge_->next_sequence());
-  fetcher_.send_due_requests();
-  answer_barrier_waiters();
+  if (!fetcher_.is_idle()) fetcher_.send_due_requests();
+}
+
+std::vector<FetchResult> Stream::take_results() {
   std::vector<FetchResult> results = fetcher_.take_results();
   for (const FetchResult& result : results) forward_result(result);
   return results;
@@ -143,36 +139,36 @@ SegmentPointer Stream::find_segment(MediaId media_id) {
   return segment ? extract_part(*segment, media_id.part_index) : nullptr;
 }
 
-bool Stream::is_busy() const {
-  return !live_edge_ || barrier_.is_waiting() || barrier_.has_deferred_barrier() ||
-         !fetcher_.is_idle() || is_segment_overdue();
+std::uint32_t Stream::count_audience() const {
+  const MonotonicTime now = context_.get_time();
+  const bool is_requested = now - segment_demand_time_ < kDemandDuration;
+  return subscribers_.get_audience(log_id_.number) +
+         (is_requested ? std::max(1U, audience_.get_viewer_count(now)) : 0);
 }
 
-bool Stream::is_segment_overdue() const {
-  const Duration interval = live_edge_ && has_parts(*live_edge_) ? kPartTarget : kTargetDuration;
-  const Duration lateness = context_.get_time() - advance_time_ - interval;
-  return lateness >= kMinProbedLateness && lateness < kMaxProbedLateness;
+bool Stream::needs_notices() const {
+  return has_viewers() || contains_log(subscribers_.get_notice_mask(), log_id_.number);
+}
+
+bool Stream::needs_segments() const {
+  return context_.get_time() - segment_demand_time_ < kDemandDuration ||
+         contains_log(subscribers_.get_push_mask(), log_id_.number);
 }
 
 bool Stream::has_demand() const {
-  return context_.get_time() < demand_end_time_ || !subscribers_.is_empty() ||
-         barrier_.is_waiting() || !fetcher_.is_idle();
+  return needs_notices() || context_.get_time() < read_end_time_ || awaits_barrier() ||
+         !fetcher_.is_idle();
 }
 
-void Stream::handle_request(const NodeId& source, const pb::DeliveryMessage& request) {
-  if (request.has_subscribe()) {
-    subscribers_.handle_subscribe(source, request.subscribe(), find_live_edge(),
-                                  upstream_.is_connected());
-  } else if (request.has_fetch_request()) {
-    handle_fetch_request(source, request.fetch_request());
-  } else if (request.has_barrier_request() && barrier_waiters_.size() < kMaxBarrierWaiterCount) {
-    barrier_waiters_.push_back(
-        {source, request.barrier_request(), barrier_.issue_ticket(), context_.get_time()});
-  }
+bool Stream::is_segment_overdue() {
+  const Duration interval = live_edge_ && has_parts(*live_edge_) ? kPartTarget : kTargetDuration;
+  const MonotonicTime due_time = advance_time_ + interval;
+  return context_.get_time() < due_time + kMaxProbedLateness && needs_segments() &&
+         timer_.is_due(due_time + kMinProbedLateness);
 }
 
 void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& request) {
-  upstream_.update_subscriptions(needs_segments());
+  demand_live_edge();
   const MediaId media_id = get_media_id(request);
   const SegmentPointer segment = find_segment(media_id);
   if (!segment && fetcher_.start_fetch(media_id, false)) {
@@ -180,12 +176,6 @@ void Stream::handle_fetch_request(const NodeId& source, const pb::FetchRequest& 
   } else {
     sender_.send_fetch_reply(source, log_id_, request, segment, false);
   }
-}
-
-void Stream::handle_notice(const NodeId& source, const pb::Notice& notice) {
-  if (!is_upstream(source, notice.token())) return;
-  upstream_.handle_notice(notice);
-  if (notice.has_live_edge()) accept_live_edge(source, notice.live_edge());
 }
 
 void Stream::handle_push(const NodeId& source, pb::Push& push) {
@@ -225,13 +215,6 @@ bool Stream::restore_segment(pb::Push& push) {
   return restore_body(push, partial);
 }
 
-void Stream::handle_barrier_reply(const NodeId& source, const pb::Message& message) {
-  const pb::BarrierReply& reply = message.delivery().barrier_reply();
-  if (!barrier_.is_outstanding(reply.token())) return;
-  if (reply.has_live_edge() && !accept_live_edge(source, reply.live_edge())) return;
-  if (live_edge_) barrier_.handle_reply(source, message, membership_);
-}
-
 void Stream::handle_fetch_reply(const NodeId& source, pb::FetchReply& reply) {
   if (!is_upstream(source, reply.token())) return;
   if (reply.expired()) {
@@ -259,8 +242,10 @@ bool Stream::accept_live_edge(const NodeId& source, const pb::LiveEdge& live_edg
     rewind_playlists_.clear();
   }
   live_edge_ = live_edge;
-  upstream_.set_next_log_index(get_next_log_index(&live_edge));
-  subscribers_.publish_live_edge(live_edge);
+  has_changed_ = true;
+  upstream_.set_next_log_index(log_id_.number, get_next_log_index(&live_edge));
+  fetcher_.handle_live_edge(live_edge);
+  subscribers_.record_live_edge_change(log_id_.number);
   for (const pb::SegmentInfo& info : live_edge.window()) {
     if (info.sequence() >= first_new.sequence) handle_listing({info.sequence()});
   }
@@ -275,7 +260,7 @@ void Stream::handle_listing(MediaId media_id) {
   fetcher_.handle_listing(media_id);
   if (!needs_segments()) return;
   if (const SegmentPointer segment = find_segment(media_id)) {
-    subscribers_.publish_segment(*live_edge_, segment);
+    subscribers_.publish_segment(log_id_.number, *live_edge_, segment);
   } else {
     fetcher_.start_fetch(media_id, true);
   }
@@ -328,38 +313,20 @@ void Stream::forward_result(const FetchResult& result) {
   bool pushed = false;
   if (result.is_live && result.segment && live_edge_ &&
       find_digest(*live_edge_, result.media_id) != nullptr) {
-    subscribers_.publish_segment(*live_edge_, result.segment);
+    subscribers_.publish_segment(log_id_.number, *live_edge_, result.segment);
     pushed = true;
   }
   const auto waiters = fetch_waiters_.extract(result.media_id);
   if (waiters.empty()) return;
   for (const auto& [node_id, request] : waiters.mapped()) {
-    if (pushed && subscribers_.is_pushed(node_id, result.media_id)) continue;
+    if (pushed && subscribers_.is_pushed(node_id, log_id_.number, result.media_id)) continue;
     sender_.send_fetch_reply(node_id, log_id_, request, result.segment, result.expired);
-  }
-}
-
-void Stream::answer_barrier_waiters() {
-  for (; !barrier_waiters_.empty(); barrier_waiters_.pop_front()) {
-    const BarrierWaiter& waiter = barrier_waiters_.front();
-    if (live_edge_ && barrier_.is_confirmed(waiter.ticket)) {
-      pb::DeliveryMessage reply = create_barrier_reply(waiter.request, *live_edge_);
-      reply.set_retention_floor(get_retention_floor());
-      send_message(context_, waiter.node_id, log_id_, std::move(reply));
-    } else if (context_.get_time() - waiter.arrival_time < ReadBarrier::kTimeout) {
-      return;
-    }
   }
 }
 
 bool Stream::is_upstream(const NodeId& source, std::uint64_t token) const {
   const Upstream::Link* link = upstream_.find_link(token);
   return link != nullptr && link->source.node_id == source;
-}
-
-bool Stream::needs_segments() const {
-  return context_.get_time() - segment_demand_time_ < kDemandDuration ||
-         subscribers_.has_push_subscriber();
 }
 
 }  // namespace vmesh::delivery

@@ -1,159 +1,208 @@
 #include "delivery/relay/subscriber_table.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "core/digest.h"
 #include "delivery/relay/chunk_buffer.h"
-#include "delivery/relay/messages.h"
 
 namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kSubscriptionLifetime = 8s;
-constexpr std::size_t kMaxSubscriberCount = 4096;
 constexpr std::size_t kMinDirectEdgeCount = 3;
+constexpr Duration kFeederSelectionInterval = 1s;
 
 }  // namespace
 
-void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe& request,
-                                       const pb::LiveEdge* live_edge, bool connected) {
+SubscriberTable::SubscriberTable(Context& context, SegmentSender& sender, ChannelId channel_id,
+                                 LogNumber log_count, ViewSource get_view)
+    : context_(context),
+      sender_(sender),
+      channel_id_(channel_id),
+      log_count_(log_count),
+      get_view_(std::move(get_view)) {}
+
+void SubscriberTable::handle_subscribe(const NodeId& source, const pb::Subscribe& request) {
   const auto entry = subscribers_.find(source);
-  if (request.cancel()) {
-    if (entry != subscribers_.end() && entry->second.token == request.token()) {
-      set_push(entry->second, false);
+  const bool is_known = entry != subscribers_.end() && entry->second.token == request.token();
+  const bool is_stale = is_known && request.request_number() < entry->second.request_number;
+  if (!is_stale && (request.notice_mask() & get_rendition_mask(log_count_)) == 0) {
+    if (is_known) {
       subscribers_.erase(entry);
       release_leaves(source);
+      update_masks();
     }
+    Subscriber requester{request.token()};
+    if (request.needs_reply()) send_notice(source, requester, 0, /*is_reply=*/true);
     return;
   }
-  if (entry == subscribers_.end() && subscribers_.size() >= kMaxSubscriberCount) return;
-
   Subscriber& subscriber = subscribers_[source];
-  if (subscriber.token != request.token()) {
-    subscriber.first_push_id.reset();
-    subscriber.sent_chunk_size = 0;
-  }
-  subscriber.token = request.token();
-  subscriber.renewal_time = context_.get_time();
-  subscriber.audience = request.audience();
-  subscriber.accepts_chunks = request.accepts_chunks();
-  set_push(subscriber, request.push());
-  subscriber.accepts_feeder = request.push() && request.accepts_feeder();
-  if (!subscriber.accepts_feeder) {
-    subscriber.feeder_id.clear();
-    release_leaves(source);
-  } else if (subscriber.feeder_id.empty()) {
-    subscriber.feeder_id = select_feeder(source);
-  }
-
-  pb::DeliveryMessage message = create_notice(subscriber, live_edge);
-  pb::Notice& notice = *message.mutable_notice();
-  notice.set_is_reply(true);
-  notice.set_connected(connected && !context_.is_stopping());
-  if (notice.next_log_index() > request.next_log_index()) *notice.mutable_live_edge() = *live_edge;
-  send_message(context_, source, log_id_, std::move(message));
-}
-
-void SubscriberTable::publish_live_edge(const pb::LiveEdge& live_edge) {
-  for (auto& [node_id, subscriber] : subscribers_) {
-    pb::DeliveryMessage message = create_notice(subscriber, &live_edge);
-    message.mutable_notice()->set_connected(!context_.is_stopping());
-    *message.mutable_notice()->mutable_live_edge() = live_edge;
-    send_message(context_, node_id, log_id_, std::move(message));
-  }
-}
-
-void SubscriberTable::publish_chunks(const PartialSegment& partial) {
-  const std::size_t size = partial.get_size();
-  if (size > ChunkBuffer::kMaxSize) return;
-  for (auto& [node_id, subscriber] : subscribers_) {
-    const std::size_t offset = subscriber.get_sent_size(partial.sequence);
-    if (subscriber.accepts_chunks && is_pushed(node_id, partial.sequence) &&
-        size >= offset + context_.get_settings().min_chunk_push_bytes &&
-        sender_.try_send_chunks(node_id, log_id_, subscriber.token, partial, offset)) {
-      subscriber.chunk_sequence = partial.sequence;
-      subscriber.sent_chunk_size = size;
+  if ((is_stale || !apply_request(source, request, subscriber)) && !request.needs_reply()) return;
+  LogMask live_edge_mask = 0;
+  for (const LogNumber number : LogNumbers(subscriber.notice_mask)) {
+    if (get_next_log_index(get_view_(number).live_edge) > find_next_log_index(request, number)) {
+      live_edge_mask |= get_log_bit(number);
     }
   }
-}
-
-void SubscriberTable::publish_segment(const pb::LiveEdge& live_edge,
-                                      const SegmentPointer& segment) {
-  const MediaId media_id = get_media_id(segment->info());
-  for (auto& [node_id, subscriber] : subscribers_) {
-    if (!is_pushed(node_id, media_id)) continue;
-    const std::size_t sent_size = subscriber.get_sent_size(media_id.sequence);
-    sender_.send_push(node_id, log_id_, subscriber.token, live_edge, segment,
-                      media_id.is_part() ? 0 : sent_size);
-    if (media_id.is_part() &&
-        sent_size == get_parts_size(live_edge.open_segment(), media_id.part_index)) {
-      subscriber.chunk_sequence = media_id.sequence;
-      subscriber.sent_chunk_size = sent_size + segment->body().size();
-    }
-  }
-}
-
-void SubscriberTable::skip_pushes(MediaId media_id) {
-  for (auto& [node_id, subscriber] : subscribers_) {
-    if (!subscriber.push) continue;
-    subscriber.first_push_id = std::max(subscriber.first_push_id.value_or(media_id), media_id);
-  }
+  send_notice(source, subscriber, live_edge_mask, /*is_reply=*/true);
 }
 
 void SubscriberTable::remove_expired() {
-  for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
-    if (context_.get_time() - entry->second.renewal_time < kSubscriptionLifetime) {
-      ++entry;
-      continue;
+  const std::size_t removed_count = std::erase_if(subscribers_, [&](const auto& entry) {
+    if (context_.get_time() - entry.second.renewal_time < kSubscriptionLifetime) return false;
+    release_leaves(entry.first);
+    return true;
+  });
+  if (removed_count > 0) update_masks();
+}
+
+void SubscriberTable::set_connected(bool connected) {
+  connected &= !context_.is_stopping();
+  has_connection_changed_ |= std::exchange(connected_, connected) != connected;
+}
+
+void SubscriberTable::send_notices() {
+  const LogMask changed_mask = std::exchange(changed_mask_, 0);
+  const bool concerns_all = std::exchange(has_connection_changed_, false);
+  if (changed_mask == 0 && !concerns_all) return;
+  for (auto& [node_id, subscriber] : subscribers_) {
+    if (concerns_all || (subscriber.notice_mask & changed_mask) != 0) {
+      send_notice(node_id, subscriber, changed_mask, /*is_reply=*/false);
     }
-    set_push(entry->second, false);
-    release_leaves(entry->first);
-    entry = subscribers_.erase(entry);
   }
 }
 
-bool SubscriberTable::is_pushed(const NodeId& node_id, MediaId media_id) const {
-  const auto entry = subscribers_.find(node_id);
-  if (entry == subscribers_.end()) return false;
-  const std::optional<MediaId>& first_id = entry->second.first_push_id;
-  return first_id && *first_id <= media_id;
+void SubscriberTable::publish_chunks(LogNumber number, const PartialSegment& partial,
+                                     std::size_t min_size) {
+  const std::size_t size = partial.get_size();
+  if (size > ChunkBuffer::kMaxSize) return;
+  for (auto& [node_id, subscriber] : subscribers_) {
+    PushState& push = subscriber.pushes[number];
+    const std::size_t offset = push.get_sent_size(partial.sequence);
+    if (push.includes(partial.sequence) && size >= offset + min_size &&
+        sender_.try_send_chunks(node_id, {channel_id_, number}, subscriber.token, partial,
+                                offset)) {
+      push.chunk_sequence = partial.sequence;
+      push.sent_chunk_size = size;
+    }
+  }
 }
 
-std::uint32_t SubscriberTable::get_audience() const {
+void SubscriberTable::publish_segment(LogNumber number, const pb::LiveEdge& live_edge,
+                                      const SegmentPointer& segment) {
+  const MediaId media_id = get_media_id(segment->info());
+  for (auto& [node_id, subscriber] : subscribers_) {
+    PushState& push = subscriber.pushes[number];
+    if (!push.includes(media_id)) continue;
+    const std::size_t sent_size = push.get_sent_size(media_id.sequence);
+    sender_.send_push(node_id, {channel_id_, number}, subscriber.token, live_edge, segment,
+                      media_id.is_part() ? 0 : sent_size);
+    if (media_id.is_part() &&
+        sent_size == get_parts_size(live_edge.open_segment(), media_id.part_index)) {
+      push.chunk_sequence = media_id.sequence;
+      push.sent_chunk_size = sent_size + segment->body().size();
+    }
+  }
+}
+
+void SubscriberTable::skip_pushes(LogNumber number, MediaId media_id) {
+  for (auto& [node_id, subscriber] : subscribers_) {
+    if (!contains_log(subscriber.push_mask, number)) continue;
+    std::optional<MediaId>& first_id = subscriber.pushes[number].first_push_id;
+    first_id = std::max(first_id.value_or(media_id), media_id);
+  }
+}
+
+bool SubscriberTable::is_pushed(const NodeId& node_id, LogNumber number, MediaId media_id) const {
+  const auto entry = subscribers_.find(node_id);
+  return entry != subscribers_.end() && entry->second.pushes[number].includes(media_id);
+}
+
+std::uint32_t SubscriberTable::get_audience(LogNumber number) const {
   std::uint32_t audience = 0;
-  for (const auto& [node_id, subscriber] : subscribers_) audience += subscriber.audience;
+  if (!contains_log(push_mask_, number)) return audience;
+  for (const auto& [node_id, subscriber] : subscribers_) {
+    audience += subscriber.pushes[number].audience;
+  }
   return audience;
 }
 
-pb::DeliveryMessage SubscriberTable::create_notice(Subscriber& subscriber,
-                                                   const pb::LiveEdge* live_edge) const {
-  if (!subscriber.feeder_id.empty()) {
-    subscriber.first_push_id.reset();
-  } else if (subscriber.push && !subscriber.first_push_id && live_edge != nullptr) {
-    subscriber.first_push_id = get_next_part(*live_edge);
+bool SubscriberTable::apply_request(const NodeId& source, const pb::Subscribe& request,
+                                    Subscriber& subscriber) {
+  const LogMask notice_mask = request.notice_mask() & get_rendition_mask(log_count_);
+  const LogMask push_mask = request.push_mask() & notice_mask;
+  bool needs_notice = std::exchange(subscriber.token, request.token()) != request.token() ||
+                      subscriber.pushes.empty();
+  if (needs_notice) subscriber.pushes.assign(log_count_, {});
+  subscriber.request_number = request.request_number();
+  subscriber.renewal_time = context_.get_time();
+  if (notice_mask != subscriber.notice_mask || push_mask != subscriber.push_mask) {
+    needs_notice |=
+        ((notice_mask & ~subscriber.notice_mask) | (push_mask & ~subscriber.push_mask)) != 0;
+    for (const LogNumber number : LogNumbers(push_mask ^ subscriber.push_mask)) {
+      subscriber.pushes[number] = {};
+    }
+    subscriber.notice_mask = notice_mask;
+    subscriber.push_mask = push_mask;
+    update_masks();
   }
+  for (const pb::RenditionState& state : request.renditions()) {
+    if (contains_log(push_mask, state.log_number())) {
+      subscriber.pushes[state.log_number()].audience = state.audience();
+    }
+  }
+  const bool accepts_feeder = push_mask != 0 && request.accepts_feeder();
+  if (std::exchange(subscriber.accepts_feeder, accepts_feeder) && !accepts_feeder) {
+    subscriber.feeder_id.clear();
+    subscriber.feeder_throttle.reset();
+    release_leaves(source);
+  } else if (accepts_feeder && subscriber.feeder_id.empty() &&
+             subscriber.feeder_throttle.try_acquire(context_.get_time(),
+                                                    kFeederSelectionInterval)) {
+    subscriber.feeder_id = select_feeder(source, push_mask);
+    needs_notice |= !subscriber.feeder_id.empty();
+  }
+  return needs_notice;
+}
+
+void SubscriberTable::send_notice(const NodeId& node_id, Subscriber& subscriber,
+                                  LogMask live_edge_mask, bool is_reply) {
   pb::DeliveryMessage message;
   pb::Notice& notice = *message.mutable_notice();
-  message.set_retention_floor(retention_floor_);
   notice.set_token(subscriber.token);
+  notice.set_connected(connected_ && !context_.is_stopping());
+  notice.set_is_reply(is_reply);
+  notice.set_is_redundant(!is_reply && subscriber.push_mask == 0);
   notice.set_feeder_id(subscriber.feeder_id);
-  notice.set_next_log_index(get_next_log_index(live_edge));
-  if (subscriber.first_push_id) {
-    notice.set_first_push_sequence(subscriber.first_push_id->sequence);
-    notice.set_first_push_part_index(subscriber.first_push_id->part_index);
+  for (const LogNumber number : LogNumbers(subscriber.notice_mask)) {
+    const RenditionView view = get_view_(number);
+    pb::RenditionNotice& rendition = *notice.add_renditions();
+    fill_rendition_notice(number, view, contains_log(live_edge_mask, number), rendition);
+    std::optional<MediaId>& first_id = subscriber.pushes[number].first_push_id;
+    if (!subscriber.feeder_id.empty()) {
+      first_id.reset();
+    } else if (contains_log(subscriber.push_mask, number) && !first_id &&
+               view.live_edge != nullptr) {
+      first_id = get_next_part(*view.live_edge);
+    }
+    if (first_id) {
+      rendition.set_first_push_sequence(first_id->sequence);
+      rendition.set_first_push_part_index(first_id->part_index);
+    }
   }
-  return message;
+  send_message(context_, node_id, {channel_id_, kSourceLog}, std::move(message));
 }
 
-void SubscriberTable::set_push(Subscriber& subscriber, bool push) {
-  if (subscriber.push == push) return;
-  push_count_ = push ? push_count_ + 1 : push_count_ - 1;
-  subscriber.push = push;
-  subscriber.sent_chunk_size = 0;
-  subscriber.first_push_id.reset();
+void SubscriberTable::update_masks() {
+  notice_mask_ = push_mask_ = 0;
+  for (const auto& [node_id, subscriber] : subscribers_) {
+    notice_mask_ |= subscriber.notice_mask;
+    push_mask_ |= subscriber.push_mask;
+  }
 }
 
-NodeId SubscriberTable::select_feeder(const NodeId& node_id) const {
+NodeId SubscriberTable::select_feeder(const NodeId& node_id, LogMask push_mask) const {
   std::map<std::string_view, std::size_t> leaf_counts;
   for (const auto& [id, subscriber] : subscribers_) {
     if (subscriber.feeder_id == node_id) return {};
@@ -164,13 +213,15 @@ NodeId SubscriberTable::select_feeder(const NodeId& node_id) const {
     }
   }
   if (leaf_counts.size() < kMinDirectEdgeCount) return {};
-  // Each rendition breaks ties differently, so that one edge is not the busiest feeder of all.
+  // A feeder that lacks a rendition must subscribe to it. Each channel breaks ties differently, so
+  // that one edge is not the busiest feeder of all.
   const auto get_rank = [&](const auto& entry) {
-    return std::pair{entry.second, compute_hash(entry.first, log_id_.channel_id + log_id_.number)};
+    const auto& [id, leaf_count] = entry;
+    return std::tuple(leaf_count >= leaf_counts.size(),
+                      std::popcount(push_mask & ~subscribers_.at(NodeId(id)).push_mask), leaf_count,
+                      compute_hash(id, channel_id_));
   };
-  const auto& [feeder_id, leaf_count] = *std::min_element(
-      leaf_counts.begin(), leaf_counts.end(),
-      [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+  const auto& [feeder_id, leaf_count] = *std::ranges::min_element(leaf_counts, {}, get_rank);
   return leaf_count < leaf_counts.size() ? NodeId(feeder_id) : NodeId();
 }
 

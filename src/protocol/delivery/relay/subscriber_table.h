@@ -1,86 +1,107 @@
 #pragma once
 
-#include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "core/partial_segment.h"
+#include "delivery/relay/log_mask.h"
+#include "delivery/relay/messages.h"
 #include "delivery/relay/segment_sender.h"
 #include "proto/delivery.pb.h"
 #include "runtime/context.h"
 
 namespace vmesh::delivery {
 
-// The subscribers of one rendition at a replica or a relay. A subscription lapses unless renewed.
+// The subscribers of one channel at a replica or a relay. A subscription lapses unless renewed.
 //
 // A relay pushes to about the square root of its edges, and assigns each other edge one of those as
 // its feeder. Invariant: a subscriber's feeder is a subscriber that has `accepts_feeder` and no
 // feeder.
 class SubscriberTable {
  public:
-  SubscriberTable(Context& context, SegmentSender& sender, LogId log_id)
-      : context_(context), sender_(sender), log_id_(log_id) {}
+  using ViewSource = std::function<RenditionView(LogNumber)>;
 
-  // Applies `request` and answers it. `live_edge` is null if the publisher has none yet.
-  void handle_subscribe(const NodeId& source, const pb::Subscribe& request,
-                        const pb::LiveEdge* live_edge, bool connected);
+  SubscriberTable(Context& context, SegmentSender& sender, ChannelId channel_id,
+                  LogNumber log_count, ViewSource get_view);
 
-  // Sends a notice to every subscriber.
-  void publish_live_edge(const pb::LiveEdge& live_edge);
+  // Applies `request`, and answers it if it needs a reply or changes what this node sends.
+  void handle_subscribe(const NodeId& source, const pb::Subscribe& request);
+  void remove_expired();
+
+  // Each makes the next send_notices tell the subscribers.
+  void set_connected(bool connected);
+  void record_live_edge_change(LogNumber number) { changed_mask_ |= get_log_bit(number); }
+  // Sends each subscriber one notice of the changes since the last call.
+  void send_notices();
+
   // Sends each subscriber for which is_pushed is true the bytes of `partial` that it lacks, unless
-  // they are few or the uplink is busy.
-  void publish_chunks(const PartialSegment& partial);
+  // they are fewer than `min_size` or the uplink is busy.
+  void publish_chunks(LogNumber number, const PartialSegment& partial, std::size_t min_size);
   // Sends those subscribers `segment`, which may be a part, without the bytes that they have got as
   // chunks or parts.
-  void publish_segment(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  void publish_segment(LogNumber number, const pb::LiveEdge& live_edge,
+                       const SegmentPointer& segment);
   // Makes later notices state that nothing before `media_id` will be pushed.
-  void skip_pushes(MediaId media_id);
+  void skip_pushes(LogNumber number, MediaId media_id);
 
-  void remove_expired();
-  // Later notices carry the highest such value.
-  void raise_retention_floor(Sequence floor) {
-    retention_floor_ = std::max(retention_floor_, floor);
-  }
-
-  [[nodiscard]] Sequence get_retention_floor() const { return retention_floor_; }
-  [[nodiscard]] bool is_pushed(const NodeId& node_id, MediaId media_id) const;
-  [[nodiscard]] bool has_push_subscriber() const { return push_count_ > 0; }
+  [[nodiscard]] bool is_pushed(const NodeId& node_id, LogNumber number, MediaId media_id) const;
+  // Each is the union over the subscribers.
+  [[nodiscard]] LogMask get_notice_mask() const { return notice_mask_; }
+  [[nodiscard]] LogMask get_push_mask() const { return push_mask_; }
   // Returns the sum of the audiences that the push subscribers reported.
-  [[nodiscard]] std::uint32_t get_audience() const;
+  [[nodiscard]] std::uint32_t get_audience(LogNumber number) const;
   [[nodiscard]] bool is_empty() const { return subscribers_.empty(); }
 
  private:
-  struct Subscriber {
-    std::uint64_t token = 0;
-    MonotonicTime renewal_time;
-    bool push = false;
-    bool accepts_feeder = false;  // Implies `push`.
-    NodeId feeder_id;             // Empty unless another edge supplies the segments.
+  struct PushState {
     std::uint32_t audience = 0;
     std::optional<MediaId> first_push_id;  // Empty unless this node pushes.
-    bool accepts_chunks = false;
     Sequence chunk_sequence = 0;
     std::size_t sent_chunk_size = 0;  // Of segment chunk_sequence.
 
+    [[nodiscard]] bool includes(MediaId media_id) const {
+      return first_push_id && *first_push_id <= media_id;
+    }
     [[nodiscard]] std::size_t get_sent_size(Sequence sequence) const {
       return sequence == chunk_sequence ? sent_chunk_size : 0;
     }
   };
+  struct Subscriber {
+    std::uint64_t token = 0;
+    std::uint64_t request_number = 0;
+    MonotonicTime renewal_time;
+    LogMask notice_mask = 0;
+    LogMask push_mask = 0;
+    bool accepts_feeder = false;  // Implies a push_mask.
+    NodeId feeder_id;             // Empty unless another edge supplies the segments.
+    Throttle feeder_throttle;
+    std::vector<PushState> pushes;  // By log number.
+  };
 
-  [[nodiscard]] pb::DeliveryMessage create_notice(Subscriber& subscriber,
-                                                  const pb::LiveEdge* live_edge) const;
-  void set_push(Subscriber& subscriber, bool push);
+  // Returns true if the subscriber must learn of the result.
+  bool apply_request(const NodeId& source, const pb::Subscribe& request, Subscriber& subscriber);
+  // The notice has the live edges of `live_edge_mask`.
+  void send_notice(const NodeId& node_id, Subscriber& subscriber, LogMask live_edge_mask,
+                   bool is_reply);
+  void update_masks();
   // Returns the feeder for `node_id`, or an empty id if this node should push to it.
-  [[nodiscard]] NodeId select_feeder(const NodeId& node_id) const;
+  [[nodiscard]] NodeId select_feeder(const NodeId& node_id, LogMask push_mask) const;
   // Makes this node push to the subscribers whose feeder is `feeder_id`.
   void release_leaves(const NodeId& feeder_id);
 
   Context& context_;
   SegmentSender& sender_;
-  LogId log_id_;
-  std::map<NodeId, Subscriber> subscribers_;
-  std::size_t push_count_ = 0;
-  Sequence retention_floor_ = 0;
+  ChannelId channel_id_;
+  LogNumber log_count_;
+  ViewSource get_view_;
+  std::map<NodeId, Subscriber> subscribers_;  // PeerLimiter bounds it.
+  LogMask notice_mask_ = 0;
+  LogMask push_mask_ = 0;
+  LogMask changed_mask_ = 0;
+  bool connected_ = true;
+  bool has_connection_changed_ = false;
 };
 
 }  // namespace vmesh::delivery

@@ -8,29 +8,53 @@
 namespace vmesh::delivery {
 namespace {
 
-constexpr Duration kRenewalInterval = 1s;
+// Of the requests that need a reply, while the source announces nothing.
+constexpr Duration kIdleProbeInterval = 1s;
 // A source that announces each segment proves the subscription, so renewals only keep it from
 // lapsing. See journal/fleet-scale.md.
-constexpr Duration kLiveRenewalInterval = 5s;
+constexpr Duration kRenewalInterval = 5s;
+constexpr Duration kAudienceInterval = 1s;
+constexpr Duration kRenewalSlack = 250ms;
 constexpr Duration kAnnouncementTimeout = 2200ms;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kMaxSilenceRetryInterval = 1s;
 constexpr Duration kMaxRetryInterval = 2s;
+constexpr Duration kMinBusyDelay = 100ms;
+constexpr Duration kMaxBusyDelay = 10s;
 constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kHandshakePollInterval = 50ms;
 constexpr int kMaxBackoffFactor = 16;
-constexpr Duration kMinFeederTimeout = 1s;
+// Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
+// relay would overload it.
+constexpr Duration kFeederTimeout = 850ms;
+// A source that answers is replaced only after it has lacked a quorum for this long, since the
+// substitutes usually lack it too.
+constexpr Duration kQuorumTimeout = 500ms;
 // A notice may trail another source's by this much plus one round trip.
 constexpr Duration kLagTolerance = 50ms;
-// The push returns to a preferred source after it has been healthy for this long.
+// The same for the first notice, which may wait for subscriptions and handshakes further up.
+constexpr Duration kFirstNoticeTolerance = 750ms;
+// The pushes return to a preferred source after it has been healthy for this long.
 constexpr Duration kDemotionDuration = 6s;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
 
-// A repetition would only wait behind the last request, and lengthen the backlog of `source`.
-Duration get_min_request_interval(const Context& context, const NodeId& source) {
-  return std::min(2 * context.get_link(source).processing_delay, kMaxRetryInterval);
+bool has_role(const Upstream::Link& link, Source::Role role) { return link.source.role == role; }
+
+// Smaller changes travel with the next barrier or renewal.
+bool is_large_change(std::uint32_t left, std::uint32_t right) {
+  return std::max(left, right) - std::min(left, right) > std::max(left, right) / 8;
 }
 
 }  // namespace
+
+Upstream::Upstream(Context& context, UpdateTimer& timer, RetryBudget& budget, ChannelId channel_id,
+                   LogNumber log_count)
+    : context_(context),
+      timer_(timer),
+      budget_(budget),
+      channel_id_(channel_id),
+      renditions_(log_count) {}
 
 void Upstream::set_route(const Route& route) {
   const bool had_feeder = has_feeder();
@@ -41,244 +65,414 @@ void Upstream::set_route(const Route& route) {
     sources.insert(sources.begin(), old_links.front().source);
   }
   for (const Source& source : sources) {
-    const auto old_link = std::find_if(old_links.begin(), old_links.end(), [&](const Link& link) {
+    const auto old_link = std::ranges::find_if(old_links, [&](const Link& link) {
       return link.source.node_id == source.node_id && link.source.is_origin == source.is_origin;
     });
     if (old_link == old_links.end()) {
-      links_.push_back({.token = context_.generate_token()});
+      links_.push_back(create_link(source, context_.generate_token()));
     } else {
       links_.push_back(std::move(*old_link));
+      links_.back().source = source;
       old_links.erase(old_link);
     }
-    links_.back().source = source;
   }
-  for (Link& link : old_links) cancel_subscription(link);
+  for (Link& link : old_links) disable_link(link);
   tier_ = route.tier;
+  depth_ = route.depth;
+  membership_ = route.membership;
 }
 
-void Upstream::set_next_log_index(LogIndex next_log_index) {
-  next_log_index_ = next_log_index;
+bool Upstream::set_demand(const Demand& demand) { return std::exchange(demand_, demand) != demand; }
+
+bool Upstream::set_audience(LogNumber number, std::uint32_t audience) {
+  if (std::exchange(renditions_[number].audience, audience) == audience) return false;
+  const Link* link = find_link(push_token_);
+  return link != nullptr && is_large_change(link->progress[number].sent_audience, audience);
+}
+
+void Upstream::set_next_log_index(LogNumber number, LogIndex next_log_index) {
+  renditions_[number].next_log_index = next_log_index;
   for (Link& link : links_) {
-    if (link.subscribed && link.next_log_index < next_log_index && !link.lagging_since) {
-      link.lagging_since = context_.get_time();
+    Progress& progress = link.progress[number];
+    if (contains_log(link.sent_demand.notice_mask, number) &&
+        progress.next_log_index < next_log_index && !progress.lagging_since) {
+      progress.lagging_since = context_.get_time();
     }
   }
 }
 
 void Upstream::handle_notice(const pb::Notice& notice) {
-  Link& link = *find_mutable_link(notice.token());
-  if (!link.subscribed) return;
-  if (notice.is_reply()) link.unanswered_since.reset();
-  if (!notice.is_reply()) link.announcement_time = context_.get_time();
+  Link& link = get_link(notice.token());
+  if (!link.is_enabled) return;
+  if (notice.is_reply()) {
+    link.unanswered_since.reset();
+    link.retry_time.reset();
+  } else {
+    link.announcement_time = context_.get_time();
+  }
   link.connected = notice.connected();
   link.feeder_id = notice.feeder_id();
-  link.next_log_index = notice.next_log_index();
-  if (link.next_log_index >= next_log_index_) link.lagging_since.reset();
-  link.first_push_id.reset();
-  if (notice.has_first_push_sequence()) {
-    link.first_push_id.emplace(notice.first_push_sequence(), notice.first_push_part_index());
+  for (const pb::RenditionNotice& rendition : notice.renditions()) {
+    if (!contains_log(link.sent_demand.notice_mask, rendition.log_number())) continue;
+    record_progress(link, rendition);
+    std::optional<MediaId>& first_push_id = link.progress[rendition.log_number()].first_push_id;
+    first_push_id.reset();
+    if (rendition.has_first_push_sequence()) {
+      first_push_id.emplace(rendition.first_push_sequence(), rendition.first_push_part_index());
+    }
   }
 }
 
-void Upstream::update_subscriptions(bool push) {
-  const MonotonicTime now = context_.get_time();
-  using_fallback_ = true;
+void Upstream::handle_barrier_reply(const pb::BarrierReply& reply) {
+  Link& link = get_link(reply.subscription_token());
+  for (const pb::RenditionNotice& rendition : reply.renditions()) {
+    if (contains_log(link.sent_demand.notice_mask, rendition.log_number())) {
+      record_progress(link, rendition);
+    }
+  }
+}
+
+void Upstream::handle_busy(const pb::Busy& busy) {
+  Link& link = get_link(busy.token());
+  if (!link.is_enabled) return;
+  link.unanswered_since.reset();
+  link.retry_time =
+      context_.get_time() + std::clamp<Duration>(std::chrono::milliseconds(busy.retry_delay_ms()),
+                                                 kMinBusyDelay, kMaxBusyDelay);
+  std::ranges::fill(link.progress, Progress());
+}
+
+bool Upstream::select_sources() {
   backoff_factor_ = kMaxBackoffFactor;
-  const auto is_regular = [](const Link& link) {
-    return link.source.role == Source::Role::kRegular;
-  };
-  const bool has_regular_link =
-      std::ranges::any_of(links_, is_regular);  // Not at an archive's root.
+  const bool has_regular_link = std::ranges::any_of(
+      links_, [](const Link& link) { return has_role(link, Source::Role::kRegular); });
   for (const Link& link : links_) {
-    if (has_regular_link && !is_regular(link)) continue;
-    using_fallback_ &= !has_regular_link || !is_responsive(link);
+    if (backoff_factor_ == 1 || (has_regular_link && !has_role(link, Source::Role::kRegular))) {
+      continue;
+    }
     backoff_factor_ = std::min(
         backoff_factor_,
         static_cast<int>(get_reply_timeout(context_, link.source.node_id) / kMinReplyTimeout));
   }
-  for (Link& link : links_) {
-    if (!is_healthy(link)) link.unhealthy_time = now;
-    if (!is_enabled(link)) cancel_subscription(link);
+  for (Link& link : links_) update_health(link);
+  const bool has_enabled_link = enable_links();
+  update_connected();
+
+  if (has_feeder() && (!links_.front().connected || links_.front().retry_time ||
+                       has_failed(links_.front(), kFeederTimeout))) {
+    feeder_failure_time_ = context_.get_time();
+    context_.report({.severity = Severity::kDebug,
+                     .name = "feeder_failed",
+                     .log_id = {channel_id_, kFrameLog},
+                     .detail = "feeder=" + links_.front().source.node_id});
   }
-  update_feeder(push);
   const Link* push_link = select_push_link();
+  const bool accepts_feeder =
+      demand_.accepts_feeder && demand_.push_mask != 0 && tier_ == pb::DeliveryMessage::TIER_EDGE &&
+      push_link != nullptr && has_role(*push_link, Source::Role::kRegular) &&
+      timer_.is_due(feeder_failure_time_ + kFeederRetryInterval, kRenewalSlack);
+  update_feeder(accepts_feeder ? push_link->feeder_id : NodeId());
   for (Link& link : links_) {
-    if (!is_enabled(link)) continue;
-    const bool link_push =
-        push && (&link == push_link || link.source.role == Source::Role::kFeeder);
-    if (!link.subscribed || link.push_requested != link_push ||
-        link.accepts_feeder != (link_push && accepts_feeder(link)) ||
-        (now - link.request_time >= get_renewal_interval(link) &&
-         now - link.request_time >= get_min_request_interval(context_, link.source.node_id))) {
-      send_subscribe(link, link_push);
+    if (has_role(link, Source::Role::kFeeder)) {
+      link.demand = {demand_.push_mask, demand_.push_mask};
+    } else if (link.token == push_token_) {
+      link.demand = {demand_.notice_mask, demand_.push_mask, accepts_feeder};
+    } else if (link.is_enabled) {
+      link.demand = {demand_.notice_mask};
     }
   }
+  return has_enabled_link;
 }
 
 void Upstream::probe_link(std::uint64_t token) {
-  Link* link = find_mutable_link(token);
-  if (link != nullptr && link->subscribed && !link->unanswered_since &&
-      context_.get_time() - link->request_time >=
-          std::max(kProbeInterval * backoff_factor_,
-                   get_min_request_interval(context_, link->source.node_id))) {
-    send_subscribe(*link, link->push_requested);
-  }
+  Link& link = get_link(token);
+  // A repetition would only wait behind the last request, and lengthen the source's backlog.
+  link.is_probe_requested |=
+      link.is_enabled && !link.unanswered_since && !link.retry_time &&
+      timer_.is_due(link.probe_time + kProbeInterval * backoff_factor_) &&
+      timer_.is_due(
+          link.probe_time +
+          std::min(2 * context_.get_link(link.source.node_id).processing_delay, kMaxRetryInterval));
 }
 
-void Upstream::send_request(const Link& link, pb::DeliveryMessage request) {
+void Upstream::send_barrier(const Link& link, pb::BarrierRequest request) {
+  pb::Subscribe& subscription = *request.mutable_subscription();
+  fill_subscription(get_link(link.token), is_probe_due(link), subscription);
+  pb::DeliveryMessage message;
+  *message.mutable_barrier_request() = std::move(request);
+  send_request(link, kSourceLog, std::move(message));
+}
+
+void Upstream::send_request(const Link& link, LogNumber number, pb::DeliveryMessage request) {
   request.set_to_origin(link.source.is_origin);
-  if (link.source.role == Source::Role::kFeeder) {
-    request.set_sender_tier(pb::DeliveryMessage::TIER_LEAF);
-  } else if (link.source.is_local) {
-    request.set_sender_tier(tier_);
+  request.set_to_substitute(has_role(link, Source::Role::kSubstitute));
+  request.set_sender_tier(has_role(link, Source::Role::kFeeder) ? pb::DeliveryMessage::TIER_LEAF
+                                                                : tier_);
+  send_message(context_, link.source.node_id, {channel_id_, number}, std::move(request));
+}
+
+void Upstream::send_due_subscriptions() {
+  for (Link& link : links_) {
+    if (!link.is_enabled) continue;
+    const bool needs_reply = is_probe_due(link);
+    if (!needs_reply && !is_renewal_due(link)) continue;
+    pb::DeliveryMessage message;
+    fill_subscription(link, needs_reply, *message.mutable_subscribe());
+    send_request(link, kSourceLog, std::move(message));
   }
-  send_message(context_, link.source.node_id, log_id_, std::move(request));
 }
 
 const Upstream::Link* Upstream::find_link(std::uint64_t token) const {
-  const auto link = std::find_if(links_.begin(), links_.end(),
-                                 [&](const Link& candidate) { return candidate.token == token; });
+  const auto link = std::ranges::find(links_, token, &Link::token);
   return link == links_.end() ? nullptr : &*link;
 }
 
-Upstream::Link* Upstream::find_mutable_link(std::uint64_t token) {
-  const Link* link = find_link(token);
-  return link == nullptr ? nullptr : &links_[static_cast<std::size_t>(link - links_.data())];
-}
-
 std::vector<const Upstream::Link*> Upstream::rank_links() const {
-  std::vector<std::pair<int, const Link*>> penalties;
-  penalties.reserve(links_.size());
-  for (const Link& link : links_) penalties.emplace_back(compute_penalty(link), &link);
-  std::ranges::sort(penalties);  // Links of equal penalty keep their order, by address.
   std::vector<const Link*> ranking;
   ranking.reserve(links_.size());
-  for (const auto& [penalty, link] : penalties) ranking.push_back(link);
+  for (const Link& link : links_) {
+    if (link.is_enabled || has_role(link, Source::Role::kFetchOnly)) ranking.push_back(&link);
+  }
+  // Links of equal penalty keep their order, by address.
+  std::ranges::sort(ranking, {},
+                    [&](const Link* link) { return std::pair(compute_penalty(*link), link); });
   return ranking;
 }
 
-bool Upstream::is_healthy(const Link& link) const {
-  if (!is_responsive(link)) return false;
-  if (!link.lagging_since) return true;
+bool Upstream::will_push(const Link& link, LogNumber number, MediaId media_id) {
+  const std::optional<MediaId>& first_id = link.progress[number].first_push_id;
+  return contains_log(link.sent_demand.push_mask, number) && first_id && *first_id <= media_id;
+}
+
+Upstream::Link Upstream::create_link(Source source, std::uint64_t token) const {
+  return {std::move(source), token, std::vector<Progress>(renditions_.size())};
+}
+
+Upstream::Link& Upstream::get_link(std::uint64_t token) {
+  return *std::ranges::find(links_, token, &Link::token);
+}
+
+void Upstream::record_progress(Link& link, const pb::RenditionNotice& notice) {
+  Progress& progress = link.progress[notice.log_number()];
+  progress.next_log_index = notice.next_log_index();
+  if (progress.next_log_index >= renditions_[notice.log_number()].next_log_index) {
+    progress.lagging_since.reset();
+  }
+}
+
+void Upstream::update_health(Link& link) {
+  if (!link.is_enabled) return;
+  const MonotonicTime now = context_.get_time();
+  link.is_silent =
+      link.unanswered_since &&
+      timer_.is_due(*link.unanswered_since + get_reply_timeout(context_, link.source.node_id));
+  // Leaving a source for a slow handshake would start more handshakes.
+  if (link.is_silent && !link.unresponsive_since && context_.is_connecting(link.source.node_id)) {
+    link.is_silent = timer_.is_due(now + kHandshakePollInterval);
+  }
+  if (!link.is_silent && link.connected && !link.retry_time) {
+    link.unresponsive_since.reset();
+  } else if (!link.unresponsive_since) {
+    link.unresponsive_since = now;
+  }
+  const bool was_healthy =
+      std::exchange(link.is_healthy, !link.unresponsive_since && !is_lagging(link));
+  if (!was_healthy || !link.is_healthy) link.unhealthy_time = now;
+}
+
+bool Upstream::is_lagging(const Link& link) {
+  MonotonicTime deadline = MonotonicTime::max();
+  for (const Progress& progress : link.progress) {
+    if (!progress.lagging_since) continue;
+    const Duration tolerance = progress.next_log_index == 0 ? kFirstNoticeTolerance : kLagTolerance;
+    deadline = std::min(deadline, *progress.lagging_since + tolerance * backoff_factor_);
+  }
+  if (deadline == MonotonicTime::max() || !timer_.is_due(deadline)) return false;
   Duration round_trip_time{};
   for (const Link& other : links_) {
-    if (other.subscribed)
-      round_trip_time =
-          std::max(round_trip_time, context_.get_link(other.source.node_id).round_trip);
+    if (!other.is_enabled) continue;
+    round_trip_time = std::max(round_trip_time, context_.get_link(other.source.node_id).round_trip);
   }
-  return context_.get_time() - *link.lagging_since <
-         kLagTolerance * backoff_factor_ + round_trip_time;
+  return timer_.is_due(deadline + round_trip_time);
 }
 
-bool Upstream::will_push(const Link& link, MediaId media_id) {
-  return link.push_requested && link.first_push_id && *link.first_push_id <= media_id;
+bool Upstream::has_failed(const Link& link, Duration duration) {
+  return link.unresponsive_since && timer_.is_due(*link.unresponsive_since + duration);
 }
 
-bool Upstream::is_connected() const {
-  return std::any_of(links_.begin(), links_.end(),
-                     [&](const Link& link) { return is_enabled(link) && is_responsive(link); });
+bool Upstream::enable_links() {
+  bool has_enabled_link = false;
+  bool needs_substitute = true;
+  for (Link& link : links_) {
+    if (has_role(link, Source::Role::kFeeder)) continue;
+    bool is_enabled = has_role(link, Source::Role::kRegular);
+    if (has_role(link, Source::Role::kSubstitute) && needs_substitute) {
+      is_enabled = link.is_enabled || budget_.try_change_source();
+      needs_substitute =
+          is_enabled || timer_.is_due(context_.get_time() + RetryBudget::kPollInterval);
+    }
+    if (!is_enabled) {
+      disable_link(link);
+      continue;
+    }
+    has_enabled_link |= !std::exchange(link.is_enabled, true);
+    needs_substitute &=
+        link.is_silent || link.retry_time || has_failed(link, kQuorumTimeout * backoff_factor_);
+  }
+  return has_enabled_link;
 }
 
-bool Upstream::is_responsive(const Link& link) const {
-  // Leaving a source for a slow handshake would start more handshakes.
-  return link.connected && (!link.unanswered_since ||
-                            context_.get_time() - *link.unanswered_since <
-                                get_reply_timeout(context_, link.source.node_id) ||
-                            context_.is_connecting(link.source.node_id));
-}
-
-// Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
-// relay would overload it.
-bool Upstream::has_failed(const Link& feeder) const {
-  return !feeder.connected || (!is_responsive(feeder) &&
-                               context_.get_time() - *feeder.unanswered_since >= kMinFeederTimeout);
-}
-
-bool Upstream::is_enabled(const Link& link) const {
-  return link.source.role == Source::Role::kRegular || link.source.role == Source::Role::kFeeder ||
-         (link.source.role == Source::Role::kFallback && using_fallback_);
+void Upstream::update_connected() {
+  bool has_enabled_link = false;  // Not at the root of a recovery's archive.
+  bool has_responsive_replica = false;
+  bool has_failed_replica = false;
+  for (const Link& link : links_) {
+    if (!link.is_enabled || has_role(link, Source::Role::kFeeder)) continue;
+    has_enabled_link = true;
+    if (link.source.is_origin) {
+      (link.unresponsive_since ? has_failed_replica : has_responsive_replica) = true;
+    } else if (!link.unresponsive_since) {
+      is_connected_ = true;
+      return;
+    }
+  }
+  const auto may_vote = [&](const NodeId& node_id) {
+    return std::ranges::any_of(links_, [&](const Link& link) {
+      return link.source.is_origin && link.source.node_id == node_id &&
+             !has_failed(link, kQuorumTimeout * backoff_factor_);
+    });
+  };
+  is_connected_ = !has_enabled_link || (has_responsive_replica &&
+                                        (!has_failed_replica || has_quorum(membership_, may_vote)));
 }
 
 int Upstream::compute_penalty(const Link& link) const {
-  if (!is_healthy(link)) return 3;
-  if (!is_enabled(link)) return 2;
-  if (link.source.role == Source::Role::kFeeder) return 0;
-  return context_.get_time() - link.unhealthy_time < kDemotionDuration ? 1 : 0;
+  if (link.is_silent || link.retry_time) return 4;
+  if (!link.is_healthy) return 3;
+  if (!link.is_enabled) return 2;
+  if (has_role(link, Source::Role::kFeeder)) return 0;
+  return timer_.is_due(link.unhealthy_time + kDemotionDuration, kRenewalSlack) ? 0 : 1;
 }
 
-Duration Upstream::get_renewal_interval(const Link& link) const {
-  if (!is_healthy(link)) return std::min(kRetryInterval * backoff_factor_, kMaxRetryInterval);
-  const bool is_live = context_.get_time() - link.announcement_time < kAnnouncementTimeout;
-  const bool has_stale_audience = link.push_requested && link.audience != audience_;
-  return is_live && !has_stale_audience ? kLiveRenewalInterval : kRenewalInterval;
-}
-
-bool Upstream::accepts_feeder(const Link& link) const {
-  return has_viewers_ && tier_ == pb::DeliveryMessage::TIER_EDGE &&
-         link.source.role == Source::Role::kRegular &&
-         context_.get_time() - feeder_failure_time_ >= kFeederRetryInterval;
-}
-
-const Upstream::Link* Upstream::select_push_link() const {
+const Upstream::Link* Upstream::select_push_link() {
   const Link* best_link = nullptr;
+  const Link* current_link = nullptr;
   for (const Link& link : links_) {
-    if (!is_enabled(link) || link.source.role == Source::Role::kFeeder) continue;
+    if (!link.is_enabled || has_role(link, Source::Role::kFeeder)) continue;
+    if (link.token == push_token_) current_link = &link;
     if (best_link == nullptr || compute_penalty(link) < compute_penalty(*best_link)) {
       best_link = &link;
     }
   }
+  // A move repeats the chunks of every segment in progress.
+  if (best_link != current_link && current_link != nullptr && !current_link->unresponsive_since &&
+      current_link->sent_demand.push_mask != 0 && !budget_.try_change_source()) {
+    std::ignore = timer_.is_due(context_.get_time() + RetryBudget::kPollInterval);
+    best_link = current_link;
+  }
+  push_token_ = best_link == nullptr ? 0 : best_link->token;
   return best_link;
 }
 
-void Upstream::update_feeder(bool push) {
-  if (has_feeder() && has_failed(links_.front())) {
-    feeder_failure_time_ = context_.get_time();
-    context_.report({.severity = Severity::kDebug,
-                     .name = "feeder_failed",
-                     .log_id = log_id_,
-                     .detail = "feeder=" + links_.front().source.node_id});
-  }
-  const Link* relay = select_push_link();
-  NodeId feeder_id =
-      push && relay != nullptr && accepts_feeder(*relay) ? relay->feeder_id : NodeId();
+void Upstream::update_feeder(const NodeId& feeder_id) {
+  if (has_feeder() && links_.front().source.node_id == feeder_id) return;
+  // `feeder_id` may refer to a link.
+  Source source{.node_id = feeder_id, .role = Source::Role::kFeeder, .is_local = true};
   if (has_feeder()) {
-    if (links_.front().source.node_id == feeder_id) return;
-    cancel_subscription(links_.front());
+    disable_link(links_.front());
     links_.erase(links_.begin());
   }
-  if (feeder_id.empty()) return;
-  Source source{.node_id = std::move(feeder_id), .role = Source::Role::kFeeder, .is_local = true};
-  links_.insert(links_.begin(), {.source = std::move(source), .token = context_.generate_token()});
+  if (source.node_id.empty()) return;
+  links_.insert(links_.begin(), create_link(std::move(source), context_.generate_token()));
+  links_.front().is_enabled = true;
 }
 
-void Upstream::send_subscribe(Link& link, bool push) {
-  link.accepts_feeder = push && accepts_feeder(link);
-  link.audience = audience_;
-  if (link.push_requested != push) link.first_push_id.reset();
-  link.subscribed = true;
-  link.push_requested = push;
-  link.request_time = context_.get_time();
-  if (!link.unanswered_since) link.unanswered_since = link.request_time;
-  pb::DeliveryMessage request;
-  request.mutable_subscribe()->set_token(link.token);
-  request.mutable_subscribe()->set_next_log_index(next_log_index_);
-  request.mutable_subscribe()->set_push(push);
-  request.mutable_subscribe()->set_accepts_feeder(link.accepts_feeder);
-  request.mutable_subscribe()->set_accepts_chunks(push);
-  // The relay still receives a leaf's audience, so the feeder must not add it.
-  if (push && link.source.role != Source::Role::kFeeder) {
-    request.mutable_subscribe()->set_audience(audience_);
+// True if the next request must be answered, and is sent now.
+bool Upstream::is_probe_due(const Link& link) {
+  if (link.retry_time && !link.unanswered_since) return timer_.is_due(*link.retry_time);
+  const bool adds_demand = (link.demand.notice_mask & ~link.sent_demand.notice_mask) != 0 ||
+                           (link.demand.push_mask & ~link.sent_demand.push_mask) != 0 ||
+                           link.demand.accepts_feeder != link.sent_demand.accepts_feeder;
+  if (link.is_probe_requested || adds_demand) return true;
+  if (!link.is_healthy) {
+    const Duration age = link.probe_time - link.unresponsive_since.value_or(link.probe_time);
+    const Duration interval =
+        std::max({kRetryInterval * backoff_factor_, std::min(age / 2, kMaxSilenceRetryInterval),
+                  2 * context_.get_link(link.source.node_id).processing_delay});
+    return timer_.is_due(link.probe_time + std::min(interval, kMaxRetryInterval));
   }
-  send_request(link, std::move(request));
+  return link.demand.notice_mask != 0 &&
+         timer_.is_due(std::max(link.probe_time + kIdleProbeInterval,
+                                link.announcement_time + kAnnouncementTimeout),
+                       kRenewalSlack);
 }
 
-void Upstream::cancel_subscription(Link& link) {
-  if (!link.subscribed) return;
-  link = Link{.source = link.source, .token = link.token};
+bool Upstream::is_renewal_due(const Link& link) {
+  if (link.retry_time) return false;
+  if (link.demand != link.sent_demand) return true;
+  if (link.demand.notice_mask == 0) return false;
+  Duration interval = kRenewalInterval;
+  for (const LogNumber number : LogNumbers(link.token == push_token_ ? link.demand.push_mask : 0)) {
+    if (is_large_change(link.progress[number].sent_audience, renditions_[number].audience)) {
+      interval = kAudienceInterval;
+    }
+  }
+  return timer_.is_due(link.request_time + interval, kRenewalSlack);
+}
+
+void Upstream::fill_subscription(Link& link, bool needs_reply, pb::Subscribe& request) {
+  const Demand& demand = link.demand;
+  for (const LogNumber number : LogNumbers(link.sent_demand.notice_mask & ~demand.notice_mask)) {
+    link.progress[number] = {};
+  }
+  for (const LogNumber number : LogNumbers(link.sent_demand.push_mask ^ demand.push_mask)) {
+    link.progress[number].first_push_id.reset();
+  }
+  link.sent_demand = demand;
+  link.request_time = context_.get_time();
+  if (needs_reply) {
+    link.probe_time = link.request_time;
+    link.is_probe_requested = false;
+    if (!link.unanswered_since) link.unanswered_since = link.request_time;
+  }
+  request.set_token(link.token);
+  request.set_request_number(++link.request_count);
+  request.set_notice_mask(demand.notice_mask);
+  request.set_push_mask(demand.push_mask);
+  request.set_accepts_feeder(demand.accepts_feeder);
+  request.set_needs_reply(needs_reply);
+  LogMask missing_mask = demand.notice_mask;
+  for (const pb::RenditionState& state : request.renditions()) {
+    missing_mask &= ~get_log_bit(state.log_number());
+  }
+  for (const LogNumber number : LogNumbers(missing_mask)) {
+    request.add_renditions()->set_log_number(number);
+  }
+  for (pb::RenditionState& state : *request.mutable_renditions()) {
+    const LogNumber number = state.log_number();
+    state.set_next_log_index(renditions_[number].next_log_index);
+    // The relay still receives a leaf's audience, so the feeder must not add it.
+    if (link.token == push_token_ && contains_log(demand.push_mask, number)) {
+      state.set_audience(link.progress[number].sent_audience = renditions_[number].audience);
+    }
+  }
+  // The request has changed the deadlines.
+  if (needs_reply) update_health(link);
+  std::ignore = is_probe_due(link);
+  std::ignore = is_renewal_due(link);
+}
+
+void Upstream::disable_link(Link& link) {
+  if (!link.is_enabled) return;
+  const bool was_subscribed = link.sent_demand.notice_mask != 0;
+  const std::uint64_t request_count = link.request_count + 1;
+  link = create_link(link.source, link.token);
+  link.request_count = request_count;
+  if (!was_subscribed) return;
   pb::DeliveryMessage request;
   request.mutable_subscribe()->set_token(link.token);
-  request.mutable_subscribe()->set_cancel(true);
-  send_request(link, std::move(request));
+  request.mutable_subscribe()->set_request_number(request_count);
+  send_request(link, kSourceLog, std::move(request));
 }
 
 }  // namespace vmesh::delivery

@@ -24,6 +24,7 @@ constexpr std::size_t kMaxHeldCount = 65536;
 constexpr Duration kBlockingTimeout = 3 * kTargetDuration;
 // Below the time for which a stopping node redirects its clients.
 constexpr Duration kStopBlockingTimeout = 2s;
+constexpr Duration kTimeoutSlack = 5ms;
 constexpr Duration kSegmentTimeout = 4s;
 // A polling player that gets an empty playlist waits a whole target duration for the next one.
 constexpr Duration kFirstSegmentTimeout = 400ms;
@@ -174,14 +175,13 @@ bool is_outside_generation(const pb::LiveEdge& live_edge, std::uint32_t generati
 
 }  // namespace
 
-Stream& MediaResponder::handle_request(const ViewerRequest& request,
-                                       const pb::ChannelConfig& config,
-                                       MonotonicTime arrival_time) {
+void MediaResponder::handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
+                                    MonotonicTime arrival_time) {
   const RenditionName name = parse_rendition_name(config, request.rendition);
   Stream& stream = streams_.get_stream(config, name.number);
   if (name.is_obsolete && request.kind == ViewerRequest::Kind::kPlaylist) {
     context_.emit(create_playlist_expired(request));
-    return stream;
+    return;
   }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   const bool follows_live_edge =
@@ -212,49 +212,84 @@ Stream& MediaResponder::handle_request(const ViewerRequest& request,
   } else if (held_count_ >= kMaxHeldCount) {
     context_.emit(create_unavailable(request, "overloaded", "too many requests are waiting"));
   } else {
-    held_requests_[stream.get_log_id()].push_back(std::move(held));
-    ++held_count_;
+    hold_request(stream.get_log_id(), std::move(held));
   }
-  return stream;
 }
 
 void MediaResponder::answer_held_requests(Stream& stream, const std::vector<FetchResult>& results) {
-  const auto entry = held_requests_.find(stream.get_log_id());
-  if (entry == held_requests_.end()) return;
-  for (HeldRequest& held : std::exchange(entry->second, {})) {
-    if (Decision response = decide_response(held, stream, results)) {
-      context_.emit(std::move(*response));
-      --held_count_;
-    } else {
-      entry->second.push_back(std::move(held));
-    }
-  }
-  if (entry->second.empty()) held_requests_.erase(entry);
+  review_requests(stream.get_log_id(), results, MonotonicTime::max());
 }
 
-void MediaResponder::abort_obsolete_requests() {
-  std::erase_if(held_requests_, [&](const auto& entry) {
-    if (streams_.find_stream(entry.first) != nullptr) return false;
-    for (const HeldRequest& held : entry.second) {
-      context_.emit(create_unavailable(held.request, "unavailable",
-                                       "the channel was deleted or replaced during the request"));
-    }
-    held_count_ -= entry.second.size();
-    return true;
-  });
+void MediaResponder::handle_channel_change(ChannelId channel_id) {
+  for (auto entry = held_requests_.lower_bound({channel_id, 0});
+       entry != held_requests_.end() && entry->first.channel_id == channel_id;) {
+    review_requests((entry++)->first, {}, MonotonicTime::max());
+  }
+}
+
+void MediaResponder::review_held_requests() {
+  for (auto entry = held_requests_.begin(); entry != held_requests_.end();) {
+    review_requests((entry++)->first, {}, MonotonicTime::max());
+  }
 }
 
 std::vector<ViewerRequest> MediaResponder::begin_stop() {
   blocking_deadline_ = context_.get_time() + kStopBlockingTimeout;
   std::vector<ViewerRequest> requests;
   for (auto& [log_id, held_requests] : held_requests_) {
-    held_count_ -= std::erase_if(held_requests, [&](const HeldRequest& held) {
+    held_count_ -= std::erase_if(held_requests.requests, [&](const HeldRequest& held) {
       if (held.request.kind != ViewerRequest::Kind::kPlaylist) return false;
       requests.push_back(held.request);
       return true;
     });
   }
+  review_held_requests();
   return requests;
+}
+
+void MediaResponder::hold_request(LogId log_id, HeldRequest held) {
+  const auto review = [this, log_id] { review_requests(log_id, {}, context_.get_time()); };
+  HeldRequests& entry =
+      held_requests_.try_emplace(log_id, context_.get_timers(), review).first->second;
+  entry.timer.schedule_by(held.wakeup_time, kTimeoutSlack);
+  entry.requests.push_back(std::move(held));
+  ++held_count_;
+}
+
+void MediaResponder::review_requests(LogId log_id, const std::vector<FetchResult>& results,
+                                     MonotonicTime time) {
+  const auto entry = held_requests_.find(log_id);
+  if (entry == held_requests_.end()) return;
+  Stream* stream = streams_.find_stream(log_id);
+  std::vector<HeldRequest>& requests = entry->second.requests;
+  MonotonicTime wakeup_time = MonotonicTime::max();
+  for (HeldRequest& held : std::exchange(requests, {})) {
+    Decision response;
+    if (stream == nullptr) {
+      response = create_unavailable(held.request, "unavailable",
+                                    "the channel was deleted or replaced during the request");
+    } else if (held.wakeup_time <= time) {
+      response = decide_response(held, *stream, results);
+    }
+    if (response) {
+      context_.emit(std::move(*response));
+      --held_count_;
+    } else {
+      wakeup_time = std::min(wakeup_time, held.wakeup_time);
+      requests.push_back(std::move(held));
+    }
+  }
+  if (requests.empty()) {
+    held_requests_.erase(entry);
+  } else {
+    entry->second.timer.schedule(wakeup_time, kTimeoutSlack);
+  }
+}
+
+bool MediaResponder::is_due(HeldRequest& held, MonotonicTime time) const {
+  if (context_.get_time() >= time) return true;
+  held.wakeup_time = std::min(held.wakeup_time, time);
+  return false;
 }
 
 MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stream& stream,
@@ -266,6 +301,7 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
     held = {held.request,    held.arrival_time, get_first_epoch(config),
             held.generation, std::nullopt,      held.is_renamed};
   }
+  held.wakeup_time = MonotonicTime::max();
   // Only the configuration tells what a merge has renamed. An archive of 0.3.0 has no merges.
   if (const pb::LiveEdge* live_edge = stream.find_live_edge();
       live_edge != nullptr && live_edge->merge_number() > get_last_merge(config).number() &&
@@ -320,7 +356,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
     }
     // The end is final, but the channel may have been deleted, and rewind's start advances.
     if ((!request.sequence || request.rewind) && !confirm_live_edge(held, stream)) {
-      return await_confirmation(held, stream);
+      return await_confirmation(held);
     }
     if (request.rewind) return decide_rewind(held, stream, config, *ended, /*is_ended=*/true);
     return create_ended_playlist(request, config, *ended);
@@ -345,12 +381,12 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                                                               *request.sequence, part_index);
   if (must_block && !is_too_far) {
     held.has_blocked = true;
-    if (!held.ticket) held.ticket = stream.get_barrier().issue_early_ticket();
+    if (!held.ticket) held.ticket = stream.issue_early_ticket();
     return check_blocking_timeout(held, "no such segment within 3 target durations");
   }
   // Whatever its _HLS_msn is, the viewer may have seen a later playlist at another node.
   if ((is_too_far || !has_defect("stale_playlist")) && !confirm_live_edge(held, stream)) {
-    return await_confirmation(held, stream);
+    return await_confirmation(held);
   }
   if (is_too_far) {
     return create_error_response(
@@ -359,12 +395,12 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                     next_sequence + 1, kMaxAdvancePartCount));
   }
   if (live_edge->window().empty() && part_counts.open_segment == 0 &&
-      context_.get_time() - held.arrival_time < kFirstSegmentTimeout) {
+      !is_due(held, held.arrival_time + kFirstSegmentTimeout)) {
     return std::nullopt;
   }
   if (request.sequence && part_index && ends_with_short_part(*live_edge, *request.sequence) &&
       held.arrival_time > stream.get_advance_time() + kPartTarget &&
-      context_.get_time() - held.arrival_time < kMinOffAirReloadInterval) {
+      !is_due(held, held.arrival_time + kMinOffAirReloadInterval)) {
     return std::nullopt;
   }
   if (request.rewind) return decide_rewind(held, stream, config, *live_edge, /*is_ended=*/false);
@@ -384,15 +420,14 @@ MediaResponder::Decision MediaResponder::decide_rewind(HeldRequest& held, Stream
                                                        const pb::ChannelConfig& config,
                                                        const pb::LiveEdge& playlist,
                                                        bool is_ended) {
-  ReadBarrier& barrier = stream.get_barrier();
   if (!held.retention_floor) held.retention_floor = stream.get_retention_floor();
   if (clamp_start(playlist, *held.retention_floor) >
-      clamp_start(playlist, barrier.get_confirmed_floor())) {
-    if (!barrier.is_waiting()) std::ignore = barrier.issue_ticket();
-    return await_confirmation(held, stream);
+      clamp_start(playlist, stream.get_confirmed_floor())) {
+    if (!stream.awaits_barrier()) std::ignore = stream.issue_ticket();
+    return await_confirmation(held);
   }
   ViewerRequest request = held.request;
-  request.rewind.value().first_sequence = barrier.get_confirmed_floor();
+  request.rewind.value().first_sequence = stream.get_confirmed_floor();
   ViewerResponse response =
       stream.get_rewind_playlists().create_response(request, config, playlist, is_ended);
   if (is_ended) ++response.next_sequence;
@@ -534,26 +569,26 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
 }
 
 bool MediaResponder::confirm_live_edge(HeldRequest& held, Stream& stream) {
-  if (!held.ticket) held.ticket = stream.get_barrier().issue_ticket();
-  return stream.get_barrier().is_confirmed(*held.ticket);
+  if (!held.ticket) held.ticket = stream.issue_ticket();
+  if (stream.is_confirmed(*held.ticket)) return true;
+  if (held.has_blocked) stream.pursue_tickets();
+  return false;
 }
 
-MediaResponder::Decision MediaResponder::await_confirmation(const HeldRequest& held,
-                                                            Stream& stream) const {
+MediaResponder::Decision MediaResponder::await_confirmation(HeldRequest& held) const {
   if (!held.has_blocked) return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
-  stream.get_barrier().pursue_tickets();
   return check_blocking_timeout(held, kUnconfirmedReason);
 }
 
-MediaResponder::Decision MediaResponder::check_timeout(const HeldRequest& held, Duration timeout,
+MediaResponder::Decision MediaResponder::check_timeout(HeldRequest& held, Duration timeout,
                                                        std::string_view reason) const {
-  if (context_.get_time() - held.arrival_time < timeout) return std::nullopt;
+  if (!is_due(held, held.arrival_time + timeout)) return std::nullopt;
   return create_unavailable(held.request, "unavailable", reason);
 }
 
-MediaResponder::Decision MediaResponder::check_blocking_timeout(const HeldRequest& held,
+MediaResponder::Decision MediaResponder::check_blocking_timeout(HeldRequest& held,
                                                                 std::string_view reason) const {
-  if (context_.get_time() >= blocking_deadline_) {
+  if (is_due(held, blocking_deadline_)) {
     return create_unavailable(held.request, "unavailable", "the node is stopping");
   }
   return check_timeout(held, kBlockingTimeout, reason);

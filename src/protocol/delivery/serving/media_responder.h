@@ -17,13 +17,15 @@ class MediaResponder {
   MediaResponder(Context& context, StreamTable& streams, OverloadController& overload)
       : context_(context), streams_(streams), overload_(overload) {}
 
-  // Answers or holds `request`, and returns the stream that it uses.
-  Stream& handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
-                         MonotonicTime arrival_time);
-  // Answers the held requests that the state of `stream`, `results` or a timeout decides.
+  // Answers or holds `request`.
+  void handle_request(const ViewerRequest& request, const pb::ChannelConfig& config,
+                      MonotonicTime arrival_time);
+  // Answers the held requests that a change of `stream` or `results` decides.
   void answer_held_requests(Stream& stream, const std::vector<FetchResult>& results);
-  // Answers 503 to the held requests whose channel was deleted or has a new generation.
-  void abort_obsolete_requests();
+  // The same, after a change of the channel's configuration.
+  void handle_channel_change(ChannelId channel_id);
+  // The same for every channel, after a change of this node's state.
+  void review_held_requests();
   // Returns the held playlist requests, which the caller must answer or submit again. The process
   // exits soon, so later blocking requests get 503 before it does.
   [[nodiscard]] std::vector<ViewerRequest> begin_stop();
@@ -42,9 +44,23 @@ class MediaResponder {
     bool fetching = false;
     bool was_known_saved = false;             // When the fetch started.
     std::optional<Sequence> retention_floor;  // When `ticket` was confirmed. Only for rewind.
+    MonotonicTime wakeup_time;                // When the last decision changes without an input.
+  };
+  struct HeldRequests {
+    HeldRequests(TimerQueue& timers, std::function<void()> callback)
+        : timer(timers, std::move(callback)) {}
+
+    std::vector<HeldRequest> requests;
+    Timer timer;  // For the first wakeup_time.
   };
   using Decision = std::optional<ViewerResponse>;  // Empty while the request must wait.
 
+  void hold_request(LogId log_id, HeldRequest held);
+  // Decides the requests whose wakeup_time is at most `time` again. Answers 503 if the channel was
+  // deleted, or has a new generation.
+  void review_requests(LogId log_id, const std::vector<FetchResult>& results, MonotonicTime time);
+  // Returns true from `time` on. Before, it has `held` decided again at `time`.
+  [[nodiscard]] bool is_due(HeldRequest& held, MonotonicTime time) const;
   [[nodiscard]] Decision decide_response(HeldRequest& held, Stream& stream,
                                          const std::vector<FetchResult>& results);
   [[nodiscard]] Decision decide_playlist(HeldRequest& held, Stream& stream,
@@ -65,18 +81,17 @@ class MediaResponder {
   // Starts a barrier for `held` on the first call.
   [[nodiscard]] static bool confirm_live_edge(HeldRequest& held, Stream& stream);
   // For a playlist request that lacks only a barrier. Returns 503 at the request's timeout.
-  [[nodiscard]] Decision await_confirmation(const HeldRequest& held, Stream& stream) const;
+  [[nodiscard]] Decision await_confirmation(HeldRequest& held) const;
   // Returns 503 if `held` arrived `timeout` or longer ago.
-  [[nodiscard]] Decision check_timeout(const HeldRequest& held, Duration timeout,
+  [[nodiscard]] Decision check_timeout(HeldRequest& held, Duration timeout,
                                        std::string_view reason) const;
   // The same, for a request that waits for a future segment or part.
-  [[nodiscard]] Decision check_blocking_timeout(const HeldRequest& held,
-                                                std::string_view reason) const;
+  [[nodiscard]] Decision check_blocking_timeout(HeldRequest& held, std::string_view reason) const;
 
   Context& context_;
   StreamTable& streams_;
   OverloadController& overload_;
-  std::map<LogId, std::vector<HeldRequest>> held_requests_;
+  std::map<LogId, HeldRequests> held_requests_;
   std::size_t held_count_ = 0;
   MonotonicTime blocking_deadline_ = MonotonicTime::max();
 };
