@@ -300,6 +300,8 @@ TEST_F(SessionTest, ReplicaFinalizesSessionOfCrashedIngestNode) {
 }
 
 TEST_F(SessionTest, FrameDelayedPastLeaseExpiryDoesNotExtendSession) {
+  config.set_low_latency(true);  // The replicas then learn each commit within 50 ms.
+  publish_config();
   publish_frames(3);
   std::vector<SendMessage> delayed_messages;
   drop_filter = [&](const NodeId& source, const SendMessage& send) {

@@ -900,8 +900,8 @@ TEST_F(MergeTest, RenditionThatIsAheadOfTheMergedFramesIsNotMerged) {
 }
 
 TEST_F(MergeTest, ConflictWithCommittedRecordStopsTheReplicaDurably) {
-  send_frames(1);
-  advance_time(500ms);
+  send_frames(2);
+  advance_time(1s);  // Includes a heartbeat, which has the commit index.
   const pb::LogStatus status = get_log_status("a", kSourceLog);
   pb::Message message = create_message(kSourceLog);
   pb::AppendRequest& request = *message.mutable_log()->mutable_append_request();

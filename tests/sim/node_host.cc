@@ -15,6 +15,17 @@ constexpr Duration kMaxLateWakeupDelay = 20ms;
 constexpr double kLateWakeupProbability = 0.02;
 constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
 
+std::string_view get_input_name(const Input& input) {
+  return std::visit(
+      Overloaded{[](const Tick&) { return "timer"; }, [](const WalSynced&) { return "sync"; },
+                 [](const SegmentStored&) { return "segment_file"; },
+                 [](const SegmentLoaded&) { return "segment_file"; },
+                 [](const EncoderFinished&) { return "encoder"; },
+                 [](const IngestMessage&) { return "publisher"; },
+                 [](const auto&) { return "other"; }},
+      input);
+}
+
 }  // namespace
 
 NodeHost::NodeHost(ProcessContext& context, const Settings& settings, NodeObserver& observer)
@@ -105,6 +116,7 @@ void NodeHost::handle_peer_message(PeerMessage message, Thread thread) {
 
 void NodeHost::handle_input(Input input) {
   count_operation();
+  report_activity(get_input_name(input));
   handle_requests();
   execute_log_effects(core_->handle(std::move(input), get_local_time()));
 }
@@ -184,7 +196,7 @@ void NodeHost::schedule_tick(Thread thread, MonotonicTime time) {
   const MonotonicTime now = get_local_time();
   time = std::max(time, now);
   const auto [scheduled, is_new] = tick_times_.try_emplace(thread, time);
-  if (!is_new && scheduled->second <= time) return;
+  if (!is_new && (scheduled->second == time || scheduled->second <= now)) return;
   scheduled->second = time;
   Task tick = [this, thread, time] {
     const auto entry = tick_times_.find(thread);

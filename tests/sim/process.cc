@@ -174,6 +174,7 @@ void Process::handle_packet(Process& source, const std::string& packet, Monotoni
                             Thread thread) {
   ThreadState& state = get_state(thread);
   if (!state.links) return;
+  report_activity("packet", thread);
   std::vector<link::IncomingMessage> messages;
   peers_[source.address_] = &source;
   state.links->use_link(source.address_).handle_packet(packet, arrival_time, messages);
@@ -215,10 +216,11 @@ void Process::flush_links(Thread thread) {
               if (run_number == peer.run_number_) peer.receive_packet(*this, packet, thread);
             });
       });
-  if (time >= state.flush_time) return;
-  state.flush_time = time;
-  Task expire = [&state, time] {
-    if (state.flush_time == time) state.flush_time = MonotonicTime::max();
+  if (std::exchange(state.flush_time, time) == time || time == MonotonicTime::max()) return;
+  Task expire = [this, &state, thread, time] {
+    if (state.flush_time != time) return;
+    state.flush_time = MonotonicTime::max();
+    report_activity("link_timer", thread);
   };
   get_environment().schedule(to_real_duration(time - now), bind_to_run(std::move(expire), thread));
 }

@@ -29,6 +29,8 @@ struct ProcessContext {
   std::function<void(const Process& source, const Process& destination, const pb::Message&,
                      std::size_t)>
       observe_message;
+  // Sees each event that needs the main thread of a process, with its cause. May be empty.
+  std::function<void(const Process&, std::string_view)> observe_activity;
   // Messages of these kinds (see get_message_kind) are lost. Each entry is one fault.
   std::multiset<int> dropped_message_kinds;
 };
@@ -83,6 +85,10 @@ class Process {
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer, Thread thread = Thread::kMain) const;
 
   void count_operation();
+  void report_activity(std::string_view cause, Thread thread = Thread::kMain) const {
+    if (context_.observe_activity && thread == Thread::kMain)
+      context_.observe_activity(*this, cause);
+  }
   // The message goes to the same thread of its destination.
   void execute(SendMessage& effect, Thread thread = Thread::kMain);
   void execute(const Event& event);

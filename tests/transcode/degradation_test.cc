@@ -37,6 +37,12 @@ class DegradationTest : public testing::Test, public ScriptedCluster {
     };
   }
 
+  // The leases then have their shortest duration.
+  void approach_segment_end() {
+    send_frames(9);
+    advance_time(50ms);
+  }
+
   void heal_links() {
     drop_filter = nullptr;
     loss_ratios.clear();
@@ -82,6 +88,7 @@ TEST_P(LossRateTest, WritersWithoutLagKeepTheirLeases) {
 INSTANTIATE_TEST_SUITE_P(Percentage, LossRateTest, testing::Values(20, 40, 60));
 
 TEST_F(DegradationTest, WritersMoveIfOnlySingleHeartbeatsAreAnswered) {
+  approach_segment_end();
   std::map<std::pair<NodeId, NodeId>, int> heartbeat_counts;
   drop_filter = [&](const NodeId& source, const SendMessage& send) {
     if (source != "d" && source != "x") return false;
@@ -109,6 +116,7 @@ TEST_F(DegradationTest, WritersWithStalledStreamsMoveWithoutLoss) {
 }
 
 TEST_F(DegradationTest, HeartbeatsFromGrowingQueueDoNotExtendLease) {
+  approach_segment_end();
   std::deque<SendMessage> queue;
   drop_filter = [&](const NodeId& source, const SendMessage& send) {
     if (source == "x" && send.message.log().has_heartbeat()) queue.push_back(send);
@@ -198,6 +206,7 @@ TEST_F(DegradationTest, ReleaseIsRepeatedUntilEachReplicaConfirmsIt) {
 }
 
 TEST_F(DegradationTest, HeartbeatsOfHolderThatHearsNoReplyDoNotExtendLease) {
+  approach_segment_end();
   drop_filter = [](const NodeId&, const SendMessage& send) {
     const auto& leases = send.message.log().heartbeat().leases();
     return send.destination == "x" || (!leases.empty() && leases[0].has_release());

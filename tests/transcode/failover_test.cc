@@ -12,6 +12,30 @@ TEST_F(TranscodeTest, StandbysTakeOverInRankOrder) {
   }
 }
 
+TEST_F(TranscodeTest, TakeoverAvoidsStandbyThatIsPersistentlySlow) {
+  start_stream();
+  processing_delays["y"] = 30ms;
+  send_frames(24 * kFps - 11);
+  nodes["x"].core.reset();
+  send_frames(15);
+  EXPECT_EQ(get_holder(kHighLog), "z");
+  nodes["z"].core.reset();
+  send_frames(15);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+}
+
+TEST_F(TranscodeTest, TakeoverKeepsItsOrderIfAllStandbysAreSlowOrOneWasBriefly) {
+  start_stream();
+  processing_delays = {{"y", 30ms}, {"z", 20ms}};
+  send_frames(18 * kFps);
+  processing_delays["y"] = 150ms;
+  send_frames(4 * kFps);
+  processing_delays.clear();
+  nodes["x"].core.reset();
+  send_frames(15);
+  EXPECT_EQ(get_holder(kHighLog), "y");
+}
+
 TEST_F(TranscodeTest, UnlistedPrimaryKeepsItsLeaseAndDoesNotBecomeStandby) {
   start_stream();
   config.mutable_renditions(1)->mutable_candidates()->DeleteSubrange(0, 1);
@@ -182,12 +206,13 @@ TEST_F(TranscodeTest, ReplicaTicksWhenLeaseExpires) {
   nodes["a"].settings.lease_duration = 663ms;
   start_stream();
   nodes["x"].core.reset();
-  int aligned_count = 0;
+  std::set<MonotonicTime> aligned_times;
   for (int index = 0; index < 66; ++index) {
     advance_time(10ms);
-    aligned_count += nodes["a"].core->get_next_tick_time().time_since_epoch() % 10ms == 3ms ? 1 : 0;
+    const MonotonicTime time = nodes["a"].core->get_next_tick_time();
+    if (time.time_since_epoch() % 10ms == 3ms) aligned_times.insert(time);
   }
-  EXPECT_EQ(aligned_count, 1);
+  EXPECT_EQ(aligned_times.size(), 1);
 }
 
 TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {

@@ -76,6 +76,7 @@ TEST_F(SteadyTrafficTest, IncompleteBatchIsCommittedAfterDisconnect) {
 }
 
 TEST_F(SteadyTrafficTest, ReplicaAnswersEverySecondHeartbeatWhileItsRepliesArrive) {
+  config.set_low_latency(true);  // It has no slack, so its heartbeats have the shortest interval.
   start_stream();
   advance_time(1s);
   EXPECT_EQ(heartbeat_count, 20);

@@ -40,8 +40,6 @@ void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
 
 void FrameLogOwner::handle_tick() {
   if (finished_) return;
-  if (candidate_) candidate_->handle_tick();
-  if (writer_) writer_->handle_tick();
   update_state();
 }
 

@@ -166,10 +166,11 @@ void IngestService::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
   });
 }
 
-void IngestService::handle_tick(const std::vector<log::OrphanedFrameLog>& orphans) {
-  for (const log::OrphanedFrameLog& orphan : orphans) {
-    finalizers_.try_emplace(orphan.channel_id, context_, orphan);
-  }
+void IngestService::handle_orphan(const log::OrphanedFrameLog& orphan) {
+  finalizers_.try_emplace(orphan.channel_id, context_, orphan);
+}
+
+void IngestService::handle_tick() {
   visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
   refusals_.handle_tick();
   std::erase_if(resenders_, [](const auto& entry) { return entry.second.is_finished(); });

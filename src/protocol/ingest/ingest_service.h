@@ -27,7 +27,8 @@ class IngestService {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   // `orphans` are the frame logs for which this node's replicas request finalization.
-  void handle_tick(const std::vector<log::OrphanedFrameLog>& orphans);
+  void handle_orphan(const log::OrphanedFrameLog& orphan);
+  void handle_tick();
 
   [[nodiscard]] bool is_busy() const {
     return !sessions_.empty() || !finalizers_.empty() || !resenders_.empty();

@@ -6,7 +6,6 @@
 
 #include "core/channel.h"
 #include "core/digest.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
@@ -39,7 +38,10 @@ void RepairBudget::consume_bytes(std::size_t byte_count) {
 }
 
 void Backfill::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
-  inventories_[source] = {status, context_.get_time()};
+  inventories_[source] = {
+      status,
+      context_.get_time() + kInventoryLifetime - kStatusInterval +
+          std::max<Duration>(kStatusInterval, std::chrono::milliseconds(status.interval_ms()))};
   needs_scan_ = true;
 }
 
@@ -122,12 +124,11 @@ std::optional<Backfill::MissingSegment> Backfill::find_missing(LogNumber number,
 void Backfill::handle_tick() {
   const MonotonicTime now = context_.get_time();
   if (!inventory_deadline_) inventory_deadline_ = now + kInventoryLifetime;
-  std::erase_if(inventories_,
-                [&](const auto& entry) { return now - entry.second.time > kInventoryLifetime; });
+  std::erase_if(inventories_, [&](const auto& entry) { return now > entry.second.expiry_time; });
   std::erase_if(transfers_, [&](const auto& entry) {
     return now >= entry.second.deadline || !inventories_.contains(entry.second.segment.source);
   });
-  if (needs_scan_ && !budget_.is_available()) request_busy_tick(context_);
+  is_throttled_ = needs_scan_ && !budget_.is_available();
   if (!needs_scan_ || !budget_.is_available() || !environment_.wal.is_healthy() ||
       !environment_.disk_share.allows_backfill || environment_.disk_share.is_exhausted()) {
     return;
@@ -141,7 +142,7 @@ void Backfill::handle_tick() {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     if (transfers_.contains(number)) continue;
     if (logs_[number]->get_store().get_archive().get_unsynced_count() >= kMaxUnsyncedSegments) {
-      needs_scan_ = true;
+      needs_scan_ = is_throttled_ = true;
     } else if (const auto missing = find_missing(number, context_.generate_token())) {
       transfers_[number] = {*missing, now + kTransferTimeout};
       pb::Message message = context_.create_message(logs_[number]->get_id());

@@ -8,6 +8,9 @@
 
 namespace vmesh::log {
 
+// Between a replica's statuses, unless it and its peers are steady.
+inline constexpr Duration kStatusInterval = 500ms;
+
 // Limits the repair traffic that all replicas of a node receive.
 class RepairBudget {
  public:
@@ -34,6 +37,8 @@ class Backfill {
   void handle_request(const NodeId& source, LogNumber number, const pb::BackfillRequest& request);
   void handle_reply(LogNumber number, pb::BackfillReply reply);
   void handle_tick();
+  // True if handle_tick has to start or to supervise a transfer.
+  [[nodiscard]] bool is_busy() const { return is_throttled_ || !transfers_.empty(); }
   // True if every other member has recently reported that it votes.
   [[nodiscard]] bool are_peers_active(const pb::Membership& membership) const;
   // True if every other member has also reported the tails that this replica has.
@@ -68,7 +73,7 @@ class Backfill {
  private:
   struct PeerInventory {
     pb::ReplicaStatus status;
-    MonotonicTime time;
+    MonotonicTime expiry_time;
   };
   struct MissingSegment {
     NodeId source;
@@ -97,6 +102,7 @@ class Backfill {
   std::set<NodeId> copied_peers_;
   std::map<LogNumber, Transfer> transfers_;  // One at a time for each log.
   bool needs_scan_ = false;
+  bool is_throttled_ = false;  // The last scan waited for the budget, or for syncs.
   // Members that are up report by this time. Unset until the first tick after an inventory is lost.
   std::optional<MonotonicTime> inventory_deadline_;
 };

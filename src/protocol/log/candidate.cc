@@ -7,7 +7,6 @@
 #include "core/channel.h"
 #include "log/incarnations.h"
 #include "log/link_delay.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body) {
@@ -33,7 +32,7 @@ const pb::Membership& Candidate::get_membership() const {
 void Candidate::probe_until(MonotonicTime deadline) {
   probe_start_time_ = context_.get_time();
   probe_deadline_ = deadline;
-  handle_tick();
+  send_request();
 }
 
 const Candidate::Reply* Candidate::find_reply(const NodeId& replica,
@@ -61,6 +60,7 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
     // An answer to an earlier probe is no refusal.
     request_->refused |= reply.result() != pb::LeaseReply::RESULT_AVAILABLE ||
                          reply.promised_epoch() >= request_->epoch;
+    schedule_timeout();
     if (find_reply(source, pb::LeaseReply::RESULT_GRANTED) != nullptr) return std::nullopt;
   }
   if (granted && (!request_ || reply.promised_epoch() != request_->epoch)) return std::nullopt;
@@ -93,8 +93,7 @@ void Candidate::begin_request(Epoch epoch, const pb::LeaseReply& notice, Monoton
   context_.report(
       {.severity = Severity::kDebug, .name = "lease_requested", .log_id = log_id_, .epoch = epoch});
   replies_.clear();
-  send_throttle_.reset();
-  handle_tick();
+  send_request();
 }
 
 Duration Candidate::get_resend_interval() const {
@@ -166,18 +165,26 @@ std::optional<Grant> Candidate::collect_grant() {
                                                           : std::nullopt};
 }
 
-void Candidate::handle_tick() {
-  if (request_) {
-    const Duration age = context_.get_time() - request_->start_time;
-    if (age >= context_.get_settings().lease_duration +
-                   get_quorum_processing_delay(context_, get_membership()) ||
-        (request_->refused && !request_->quorum_time && age >= request_->refusal_timeout)) {
-      withdraw();
-    }
-  }
+MonotonicTime Candidate::get_withdrawal_time() const {
+  const Duration timeout = context_.get_settings().lease_duration +
+                           get_quorum_processing_delay(context_, get_membership());
+  return request_->start_time + (request_->refused && !request_->quorum_time
+                                     ? std::min(timeout, request_->refusal_timeout)
+                                     : timeout);
+}
+
+void Candidate::schedule_timeout() {
   if (!request_ && !is_probing()) return;
-  request_busy_tick(context_);
-  if (send_throttle_.try_acquire(context_.get_time(), get_resend_interval())) send_request();
+  timer_.schedule(std::min(send_time_ + get_resend_interval(),
+                           request_ ? get_withdrawal_time() : probe_deadline_));
+}
+
+void Candidate::handle_timeout() {
+  const MonotonicTime now = context_.get_time();
+  if (request_ && now >= get_withdrawal_time()) withdraw();
+  if ((request_ || is_probing()) && now >= send_time_ + get_resend_interval()) send_request();
+  schedule_timeout();
+  if (const std::function<void()> listener = listener_) listener();
 }
 
 void Candidate::send_request() {
@@ -189,6 +196,8 @@ void Candidate::send_request() {
   request.set_is_saturated(context_.refuses_broadcasts());
   if (claim_) *request.mutable_claim() = *claim_;
   send_to_replicas(context_, log_id_, body);
+  send_time_ = context_.get_time();
+  schedule_timeout();
 }
 
 void Candidate::withdraw() {
@@ -201,7 +210,11 @@ void Candidate::withdraw() {
   send_to_replicas(context_, log_id_, body);
   withdrawn_epoch_ = request_->epoch;
   request_.reset();
-  replies_.clear();
+  // The refusals still explain why there is no quorum.
+  std::erase_if(replies_, [](const auto& entry) {
+    const pb::LeaseReply::Result result = entry.second.reply.result();
+    return result == pb::LeaseReply::RESULT_GRANTED || result == pb::LeaseReply::RESULT_AVAILABLE;
+  });
 }
 
 bool Candidate::is_refused(pb::LeaseReply::Result result) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -32,12 +33,15 @@ class Candidate {
   // The candidate is passive: it waits for the replicas' vacancy notices.
   Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim = {});
 
+  // `listener` runs after each timeout: a repetition, a withdrawal or the end of the probing. It
+  // may destroy the candidate.
+  void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+
   // Also asks the replicas, until `deadline`.
   void probe_until(MonotonicTime deadline);
 
   // Returns the grant once a quorum has made it. The candidate must then be discarded.
   [[nodiscard]] std::optional<Grant> handle_reply(const NodeId& source, const pb::Message& message);
-  void handle_tick();
   // Returns the grants of an unfinished request to their replicas.
   void withdraw();
 
@@ -79,7 +83,11 @@ class Candidate {
   // `notice` is the reply that makes the candidate ask for `epoch`.
   void begin_request(Epoch epoch, const pb::LeaseReply& notice, MonotonicTime start_time);
   [[nodiscard]] Duration get_resend_interval() const;
+  // Returns when request_ is withdrawn without a quorum.
+  [[nodiscard]] MonotonicTime get_withdrawal_time() const;
   void send_request();
+  void schedule_timeout();
+  void handle_timeout();
 
   Context& context_;
   LogId log_id_;
@@ -93,7 +101,9 @@ class Candidate {
   std::map<NodeId, Reply> replies_;
   pb::Incarnations incarnations_;
   std::optional<std::uint64_t> session_end_;
-  Throttle send_throttle_;
+  MonotonicTime send_time_ = kDistantPast;
+  std::function<void()> listener_;
+  Timer timer_{context_.get_timers(), [this] { handle_timeout(); }};
 };
 
 // Sends `body` to every replica of `log_id`. Does nothing if the channel has been deleted.

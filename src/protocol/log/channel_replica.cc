@@ -16,14 +16,23 @@
 #include "log/frame_reader.h"
 #include "log/link_delay.h"
 #include "log/sessions.h"
-#include "runtime/busy_tick.h"
 #include "runtime/cabinet_conflict.h"
 
 namespace vmesh::log {
 namespace {
 
-constexpr Duration kStatusInterval = 500ms;
+constexpr Duration kSteadyStatusInterval = 2500ms;  // Exceeds a segment.
+constexpr Duration kMaxNoticeDelay = 100ms;         // A sync precedes it.
+// The periodic work of a healthy replica runs with its inputs, if it has any in this range.
+constexpr Duration kMinTickInterval = 100ms;
+constexpr Duration kMaxTickInterval = 650ms;
+// While a replica reconciles or backfills, and while its frame log has no live lease.
+constexpr Duration kBusyTickInterval = 10ms;
+constexpr Duration kVacantTickInterval = 50ms;
+constexpr Duration kIdleTickInterval = 1s;
 constexpr Duration kSegmentDuration = 2s;
+// The repair of a lost acknowledgement would delay a segment that ends within this time.
+constexpr Duration kAwaitedDuration = 200ms;
 // Above this, only the source rendition keeps frames from being trimmed.
 constexpr std::size_t kMaxBackfillFrameBytes = 64 << 20;
 // Leaves a broadcaster time to resume, which also commits the tail.
@@ -48,6 +57,19 @@ bool is_near_segment_end(const pb::LogState& state, Duration margin) {
   return state.has_frames() ? is_near(state.frames()) : is_near(state.checkpoint());
 }
 
+// True if the commit of record `index` lists a segment or part, or changes an epoch, a session or
+// a playlist's name or state. Requires an index above the base.
+bool is_commit_visible(const RecordLog& records, LogIndex index) {
+  const pb::Record& record = records.get_record(index);
+  if (!record.has_chunk()) return !record.has_frame();
+  const pb::Checkpoint& previous = records.get_state(index - 1).checkpoint();
+  const pb::Checkpoint& checkpoint = record.state().checkpoint();
+  return checkpoint.generation() != previous.generation() ||
+         checkpoint.paused() != previous.paused() ||
+         checkpoint.broadcast().number() != previous.broadcast().number() ||
+         checkpoint.broadcast().ended() != previous.broadcast().ended();
+}
+
 std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
   std::uint32_t end_count = std::numeric_limits<std::uint32_t>::max();
   for (const auto& log : logs) {
@@ -57,6 +79,13 @@ std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
                                         .end_count());
   }
   return end_count;
+}
+
+// True for the messages of a steady broadcast, and for queries.
+bool is_routine(const pb::LogMessage& body) {
+  return body.has_append_request() || body.has_sync_notice() || body.has_read_request() ||
+         body.has_status_request() || body.has_tail_request() || body.has_backfill_request() ||
+         body.peer_status().steady();
 }
 
 bool has_unreadable_segments(const ReplicaLogs& logs) {
@@ -69,7 +98,8 @@ bool has_unreadable_segments(const ReplicaLogs& logs) {
 
 ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
                                const SavedSegments::Listener& listener, ReplicaFinder find_replica,
-                               const pb::ChannelConfig& config, StoredChannel stored)
+                               std::function<void()> on_timeout, const pb::ChannelConfig& config,
+                               StoredChannel stored)
     : context_(context),
       find_replica_(std::move(find_replica)),
       environment_{context, wal, listener},
@@ -77,8 +107,8 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
       lifecycle_(environment_, logs_, config.id(), stored.header),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
       backfill_(environment_, logs_, budget),
-      needs_initial_backfill_(
-          contains_node(config.membership().replicas(), context.get_node_id())) {
+      needs_initial_backfill_(contains_node(config.membership().replicas(), context.get_node_id())),
+      timer_(context.get_timers(), std::move(on_timeout)) {
   environment_.get_learners = std::bind_front(&ChannelReplica::get_learners, this);
   handle_config(config);
 }
@@ -86,10 +116,14 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
 void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
   is_idle_ = false;
   environment_.retention = get_replica_retention(context_, config);
-  if (!lifecycle_.handle_config(config)) return;
-  earlier_tails_.clear();
-  backfill_.clear_inventories();
-  advance_lifecycle();
+  if (lifecycle_.handle_config(config)) {
+    earlier_tails_.clear();
+    backfill_.clear_inventories();
+    unsteady_peer_time_ = context_.get_time();
+    advance_lifecycle();
+  }
+  needs_tick_ = true;
+  schedule_tick();
 }
 
 void ChannelReplica::advance_lifecycle() {
@@ -108,10 +142,20 @@ void ChannelReplica::advance_lifecycle() {
 }
 
 void ChannelReplica::handle_message(const NodeId& source, pb::Message message) {
+  needs_tick_ |= !is_routine(message.log());
+  route_message(source, std::move(message));
+  schedule_tick();
+}
+
+void ChannelReplica::route_message(const NodeId& source, pb::Message message) {
   const pb::LogMessage& body = message.log();
   const LogNumber number = message.log_number();
   is_idle_ &= body.has_status_request() || body.has_peer_status();
   if (body.has_status_request()) {
+    if (body.status_request().has_host_delay_ms()) {
+      logs_[number]->get_lease().record_host_delay(
+          source, std::chrono::milliseconds(body.status_request().host_delay_ms()));
+    }
     pb::Message reply = context_.create_message(get_log_id(message));
     *reply.mutable_log()->mutable_status_reply() = create_status(body.status_request().token());
     context_.send(source, std::move(reply));
@@ -204,7 +248,8 @@ void ChannelReplica::advance_archive() {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     logs_[number]->apply_proven_records();
   }
-  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
+  if (context_.get_time() - status_time_ >= kStatusInterval) {
+    status_time_ = context_.get_time();
     send_peer_status(list_assigned_nodes(config_.membership()));
     backfill_.update_copied_peers();
   }
@@ -291,6 +336,9 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
     claimed_end_count_ = config_.end_count();
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
+    if (std::ranges::any_of(body.append_request().records(), is_commit_record)) {
+      send_due_status(/*has_notices=*/true);
+    }
   } else if (body.has_lease_request() &&
              !(body.lease_request().has_claim() && (must_end_session() || has_old_key)) &&
              !(message.log_number() == kFrameLog &&
@@ -311,6 +359,7 @@ void ChannelReplica::handle_reconcile_request(const NodeId& source,
 
 void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status) {
   backfill_.handle_peer_status(source, status);
+  if (!status.steady()) unsteady_peer_time_ = context_.get_time();
   if (backfill_.are_peers_active(config_.membership()))
     environment_.active_peers_time = context_.get_time();
   if (status.logs(kFrameLog).lease_live()) {
@@ -337,6 +386,12 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
 void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                                       pb::Heartbeat::Lease& lease) {
   if (lease.log_number() >= logs_.size()) return;
+  renew_lease(source, renewal_time, lease);
+  schedule_tick();
+}
+
+void ChannelReplica::renew_lease(const NodeId& source, MonotonicTime renewal_time,
+                                 pb::Heartbeat::Lease& lease) {
   is_idle_ = false;
   if (is_active()) logs_[lease.log_number()]->handle_heartbeat(source, renewal_time, lease);
   if (lease.has_release()) {
@@ -346,7 +401,7 @@ void ChannelReplica::handle_heartbeat(const NodeId& source, MonotonicTime renewa
   const Position frame_commit = logs_[kFrameLog]->get_records().get_commit();
   if (lease.needs_single_frames()) single_frame_request_time_ = context_.get_time();
   lease.set_needs_single_frames(context_.get_time() - single_frame_request_time_ <
-                                context_.get_settings().lease_duration);
+                                2 * context_.get_settings().lease_duration);
   lease.set_frame_commit_epoch(frame_commit.epoch);
   lease.set_frame_commit_index(frame_commit.index);
   if (lease.log_number() != kFrameLog &&
@@ -380,21 +435,46 @@ void ChannelReplica::handle_segment_loaded(const SegmentLoaded& loaded) {
   archive.handle_loaded(is_void ? SegmentLoaded{loaded.key} : loaded);
   if (archive.is_readable(sequence) == was_readable) return;
   is_idle_ = false;
-  status_throttle_.reset();
+  status_time_ = kDistantPast;
+  needs_tick_ = true;
+  schedule_tick();
 }
 
 void ChannelReplica::handle_tick() {
+  tick_time_ = context_.get_time();
+  needs_tick_ = false;
+  run_periodic_work();
+  schedule_tick();
+}
+
+void ChannelReplica::schedule_tick() {
+  if (needs_tick_) return timer_.schedule_by(context_.get_time(), kBusyTickInterval);
+  if (is_idle_) return timer_.schedule(tick_time_ + kIdleTickInterval, kIdleTickInterval / 4);
+  if (backfill_.is_busy()) return timer_.schedule(tick_time_ + kBusyTickInterval);
+  if (lifecycle_.is_stopped() || lifecycle_.is_former() || is_archive_holder()) {
+    return timer_.schedule(tick_time_ + kVacantTickInterval, kVacantTickInterval);
+  }
+  if (!is_active()) return timer_.schedule(tick_time_ + kBusyTickInterval);
+  // The frame log may need a finalizer from its vacancy on.
+  MonotonicTime deadline =
+      std::clamp(logs_[kFrameLog]->get_lease().get_vacancy_time(), tick_time_ + kVacantTickInterval,
+                 tick_time_ + kMaxTickInterval);
+  for (auto& [number, supervisor] : supervisors_) {
+    supervisor.check_progress();
+    if (config_.initialized()) deadline = std::min(deadline, supervisor.get_deadline(config_));
+  }
+  const MonotonicTime time = std::min(deadline, tick_time_ + kMinTickInterval);
+  timer_.schedule(time, deadline - time);
+}
+
+void ChannelReplica::run_periodic_work() {
   advance_lifecycle();
   if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
   if (is_archive_holder()) return advance_archive();
   if (is_idle_) return;
-  if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
-    send_peer_status(is_merge_archive(config_) ? list_assigned_nodes(config_.membership())
-                                               : get_members(config_.membership()));
-  }
-  if (lifecycle_.is_former()) return;
-  if (!is_active()) return request_busy_tick(context_);
+  send_due_status(/*has_notices=*/false);
+  if (lifecycle_.is_former() || !is_active()) return;
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
   track_session();
@@ -433,30 +513,28 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   supervisors_.at(number).handle_tick(config_);
 }
 
-// Without parts, only the commit of a segment's last records delays viewers. Other commits, and at
-// a replica those of all frames, become known with the writer's next append or heartbeat.
-std::vector<NodeId> ChannelReplica::get_learners(LogNumber number) const {
+// Primaries learn each commit of frames at once. Replicas do so only for the records that viewers
+// wait for, and learn other commits from the writer's next append or heartbeat.
+Learners ChannelReplica::get_learners(LogNumber number) const {
   const RecordLog& records = logs_[number]->get_records();
   const Position tail = records.get_tail();
-  bool is_awaited = config_.low_latency() || records.get_commit().epoch != tail.epoch;
+  Learners learners{.is_awaited = config_.low_latency()};
+  bool has_replica_learners = records.get_commit().epoch != tail.epoch;
   // A committed tail counts too, since a peer may still need this acknowledgement of it.
   for (LogIndex index = std::min<LogIndex>(records.get_commit_index() + 1, tail.index);
        index <= tail.index; ++index) {
-    is_awaited |=
-        is_near_segment_end(records.get_state(index), context_.get_settings().chunk_duration) ||
-        (index > records.get_base_index() && is_commit_record(records.get_record(index)));
+    learners.is_awaited |= is_near_segment_end(records.get_state(index), kAwaitedDuration);
+    has_replica_learners |= index <= records.get_base_index() || is_commit_visible(records, index);
   }
-  if (!is_awaited) return {};
-  std::vector<NodeId> learners;
-  if (records.get_records().empty() || !records.get_records().back().has_frame()) {
-    learners = get_members(config_.membership());
-  }
+  learners.is_awaited |= has_replica_learners;
+  if (has_replica_learners) learners.replicas = get_members(config_.membership());
   if (number != kFrameLog) return learners;
   for (LogNumber reader_log = kSourceLog; reader_log < logs_.size(); ++reader_log) {
     const LeaseGrantor& lease = logs_[reader_log]->get_lease();
     const NodeId& holder = lease.get_fence().holder();
-    if (lease.is_live() && !holder.empty() && !contains_node(learners, holder)) {
-      learners.push_back(holder);
+    if (lease.is_live() && !holder.empty() && !contains_node(learners.replicas, holder) &&
+        !contains_node(learners.primaries, holder)) {
+      learners.primaries.push_back(holder);
     }
   }
   return learners;
@@ -545,9 +623,33 @@ std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const 
   return OrphanedFrameLog{config_.id(), frames.get_tail(), session_expired};
 }
 
-void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers) {
+bool ChannelReplica::is_steady() const {
+  const pb::Membership& membership = config_.membership();
+  const auto is_live = [](const auto& log) { return !log->get_lease().is_overdue(); };
+  return is_active() && !is_merge_archive(config_) && membership.next_replicas().empty() &&
+         membership.retiring_replicas().empty() && std::ranges::all_of(logs_, is_live) &&
+         environment_.wal.is_healthy() && !environment_.disk_share.is_exhausted() &&
+         backfill_.are_peers_active(membership) && !is_backfilling();
+}
+
+void ChannelReplica::send_due_status(bool has_notices) {
+  const MonotonicTime now = context_.get_time();
+  if (now - status_time_ < (has_notices ? 3 * kStatusInterval : kStatusInterval)) return;
+  const bool is_rare = now - unsteady_peer_time_ >= kSteadyStatusInterval && is_steady();
+  if (is_rare && !has_notices && now - status_time_ < kSteadyStatusInterval) return;
+  status_time_ = now;
+  send_peer_status(is_merge_archive(config_) ? list_assigned_nodes(config_.membership())
+                                             : get_members(config_.membership()),
+                   is_rare ? kSteadyStatusInterval : kStatusInterval,
+                   has_notices ? kMaxNoticeDelay : Duration::zero());
+}
+
+void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers, Duration interval,
+                                      Duration max_delay) {
   pb::Message message = context_.create_message({config_.id(), kFrameLog});
   pb::ReplicaStatus& status = *message.mutable_log()->mutable_peer_status() = create_status(0);
+  status.set_steady(is_steady());
+  status.set_interval_ms(interval / 1ms);
   // Peers use only the positions and the ranges, which fit into one packet.
   for (pb::LogStatus& log : *status.mutable_logs()) {
     log.clear_fence();
@@ -556,7 +658,12 @@ void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers) {
     log.mutable_tail()->clear_epoch_start();
   }
   for (const NodeId& peer : peers) {
-    if (peer != context_.get_node_id()) context_.send(peer, message);
+    if (peer == context_.get_node_id()) continue;
+    if (max_delay == Duration::zero()) {
+      context_.send(peer, message);
+    } else {
+      context_.send_lazily(peer, message, Lane::kStream, context_.get_time() + max_delay);
+    }
   }
 }
 

@@ -28,9 +28,11 @@ class ChannelReplica {
   // `find_replica` returns this node's replica of another channel id, or null.
   using ReplicaFinder = std::function<const ChannelReplica*(ChannelId)>;
 
+  // `on_timeout` must call handle_tick, and may then destroy the replica.
   ChannelReplica(Context& context, WalQueue& wal, RepairBudget& budget,
                  const SavedSegments::Listener& listener, ReplicaFinder find_replica,
-                 const pb::ChannelConfig& config, StoredChannel stored);
+                 std::function<void()> on_timeout, const pb::ChannelConfig& config,
+                 StoredChannel stored);
   ChannelReplica(const ChannelReplica&) = delete;
   ChannelReplica& operator=(const ChannelReplica&) = delete;
 
@@ -79,6 +81,11 @@ class ChannelReplica {
   }
 
  private:
+  void route_message(const NodeId& source, pb::Message message);
+  void renew_lease(const NodeId& source, MonotonicTime renewal_time, pb::Heartbeat::Lease& lease);
+  void run_periodic_work();
+  // Call after each input. Only a deadline of a lease, or unfinished work, causes a wakeup soon.
+  void schedule_tick();
   void handle_release(const NodeId& source, LogNumber number, const pb::LeaseRelease& release,
                       bool is_withdrawal);
   void handle_member_message(const NodeId& source, const pb::Message& message);
@@ -100,11 +107,16 @@ class ChannelReplica {
   [[nodiscard]] bool must_end_session() const;
   void supervise_primary(LogNumber number);
   // Returns the nodes other than the writer that apply the commit rule to log `number`.
-  [[nodiscard]] std::vector<NodeId> get_learners(LogNumber number) const;
+  [[nodiscard]] Learners get_learners(LogNumber number) const;
   void trim_frames();
   void track_session();
   [[nodiscard]] bool can_idle() const;
-  void send_peer_status(const std::vector<NodeId>& peers);
+  // True if this replica is on air, and needs no records or segments from its peers.
+  [[nodiscard]] bool is_steady() const;
+  // `has_notices` says that sync notices are about to go to the peers.
+  void send_due_status(bool has_notices);
+  void send_peer_status(const std::vector<NodeId>& peers, Duration interval = kStatusInterval,
+                        Duration max_delay = {});
   [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
 
   Context& context_;
@@ -125,11 +137,15 @@ class ChannelReplica {
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
   std::uint32_t claimed_end_count_ = 0;  // ChannelConfig.end_count at a new publisher's last claim.
-  Throttle status_throttle_;
+  MonotonicTime status_time_ = kDistantPast;         // Of the last one to the peers.
+  MonotonicTime unsteady_peer_time_ = kDistantPast;  // Of the last status that was not steady.
+  MonotonicTime tick_time_ = kDistantPast;
+  bool needs_tick_ = true;  // An input may have started work that handle_tick continues.
   bool is_idle_ = false;
   bool
       needs_initial_backfill_;  // False for a new member, since the one it replaces keeps its data.
   PublisherRegistry publishers_{context_};
+  Timer timer_;
 };
 
 }  // namespace vmesh::log

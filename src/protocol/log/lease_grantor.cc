@@ -192,8 +192,8 @@ bool LeaseGrantor::is_unassigned() const {
   return fence_.holder().empty() || (release_ && release_->cause() == pb::CAUSE_OFF_AIR);
 }
 
-bool LeaseGrantor::is_overdue() const {
-  return context_.get_time() >= get_vacancy_time() - context_.get_settings().lease_duration / 2;
+MonotonicTime LeaseGrantor::get_overdue_time() const {
+  return get_vacancy_time() - context_.get_settings().lease_duration / 2;
 }
 
 MonotonicTime LeaseGrantor::get_offer_time(const NodeId& candidate) const {
@@ -204,11 +204,17 @@ MonotonicTime LeaseGrantor::get_offer_time(const NodeId& candidate) const {
 
 std::vector<NodeId> LeaseGrantor::rank_candidates(const pb::RenditionConfig& rendition) const {
   std::vector<NodeId> candidates(rendition.candidates().begin(), rendition.candidates().end());
-  std::ranges::stable_sort(candidates, {}, [&](const NodeId& node_id) {
+  const auto get_rank = [&](const NodeId& node_id) {
     if (release_ && node_id == release_->successor()) return 0;
     if (node_id != fence_.holder()) return 1;
     return is_unassigned() ? 0 : 2;
-  });
+  };
+  std::ranges::stable_sort(candidates, {}, get_rank);
+  if (!is_unassigned()) {
+    ranking_.sort_standbys({std::ranges::lower_bound(candidates, 1, {}, get_rank),
+                            std::ranges::upper_bound(candidates, 1, {}, get_rank)},
+                           context_.get_time());
+  }
   return candidates;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "log/record_log.h"
+#include "log/standby_ranking.h"
 #include "runtime/context.h"
 
 namespace vmesh::log {
@@ -48,11 +49,16 @@ class LeaseGrantor {
 
   // True if the log awaits the first primary of a broadcast, instead of a successor.
   [[nodiscard]] bool is_unassigned() const;
-  // True once the holder has missed the renewals of half a lease.
-  [[nodiscard]] bool is_overdue() const;
+  // Returns when half of lease_duration remains, so that the holder has missed several renewals.
+  [[nodiscard]] MonotonicTime get_overdue_time() const;
+  [[nodiscard]] bool is_overdue() const { return context_.get_time() >= get_overdue_time(); }
   // Returns the time from which `candidate` may have the lease. It precedes the vacancy by a round
   // trip, which the candidate needs between learning of it and its request's arrival.
   [[nodiscard]] MonotonicTime get_offer_time(const NodeId& candidate) const;
+  // See StandbyRanking.
+  void record_host_delay(const NodeId& standby, Duration delay) {
+    ranking_.record_delay(standby, delay, context_.get_time());
+  }
   // Returns the candidates of `rendition` in takeover order.
   [[nodiscard]] std::vector<NodeId> rank_candidates(const pb::RenditionConfig& rendition) const;
   [[nodiscard]] pb::LeaseReply create_vacancy_notice(const NodeId& candidate) const;
@@ -77,6 +83,7 @@ class LeaseGrantor {
   std::optional<MonotonicTime> holder_time_;  // Of the last renewal or release.
   MonotonicTime lapse_time_ = kDistantPast;   // Of the last one that followed the lease's expiry.
   std::optional<pb::LeaseRelease> release_;
+  StandbyRanking ranking_;
   bool is_withdrawn_ = false;  // release_ is a candidate's.
 };
 

@@ -29,10 +29,8 @@ Duration get_link_delay(const Context& context, const NodeId& peer) {
 }
 
 Duration get_session_delay(const Context& context, const NodeId& replica) {
-  const LinkEstimate link = context.get_link(replica);
-  const Duration silence = context.get_time() - link.last_ack_time - link.processing_delay;
   return std::max(get_link_delay(context, replica),
-                  silence - get_reply_interval(context.get_settings()));
+                  context.get_liveness_sessions().get_silence(replica));
 }
 
 Duration get_quorum_delay(const Context& context, const pb::Membership& membership,

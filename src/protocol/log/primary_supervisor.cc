@@ -5,7 +5,6 @@
 
 #include "core/merges.h"
 #include "log/link_delay.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
@@ -31,7 +30,17 @@ void PrimarySupervisor::handle_tick(const pb::ChannelConfig& config) {
   const MonotonicTime offer_time = std::max(lease.get_offer_time(standbys.front()), *demand_time_);
   if (context_.get_time() >= offer_time) return wake_standbys(standbys, offer_time);
   announce_expiry(standbys.front());
-  context_.request_tick(offer_time);
+}
+
+MonotonicTime PrimarySupervisor::get_deadline(const pb::ChannelConfig& config) const {
+  const pb::RenditionConfig& rendition = get_rendition(config, log_.get_id().number);
+  if (!needs_primary(config) || rendition.candidates().empty()) return MonotonicTime::max();
+  const MonotonicTime now = context_.get_time();
+  const LeaseGrantor& lease = log_.get_lease();
+  if (!demand_time_) return now;
+  if (!lease.is_overdue()) return std::min(lease.get_overdue_time(), stall_time_);
+  const MonotonicTime offer_time = lease.get_offer_time(lease.rank_candidates(rendition).front());
+  return now >= offer_time ? notice_time_ : std::min(offer_time, announcement_time_);
 }
 
 bool PrimarySupervisor::needs_primary(const pb::ChannelConfig& config) const {
@@ -57,15 +66,25 @@ void PrimarySupervisor::check_progress() {
     stall_duration_ = {};
   }
   // A replica that cannot store the primary's output cannot judge its progress.
-  if (checkpoint.paused() || !environment_.wal.accepts_records() ||
-      environment_.disk_share.is_exhausted() ||
-      checkpoint.input_index() >= frames_.get_commit_index()) {
-    idle_time_ = now;
+  const bool is_exempt = checkpoint.paused() || !environment_.wal.accepts_records() ||
+                         environment_.disk_share.is_exhausted();
+  const bool was_idle =
+      std::exchange(is_idle_, is_exempt || checkpoint.input_index() >= frames_.get_commit_index());
+  const Settings& settings = context_.get_settings();
+  if (is_idle_ || was_idle) idle_time_ = now;
+  // This replica learns a commit up to one heartbeat interval later than the primary.
+  if (!is_idle_ && input_time_ && now - *input_time_ <= settings.lease_duration &&
+      context_.get_link(context_.get_node_id()).processing_delay <= settings.heartbeat_interval) {
+    idle_time_ = *input_time_;
+  }
+  if (!is_idle_ || is_exempt || checkpoint.input_index() >= frames_.get_tail().index) {
+    input_time_.reset();
+  } else if (!input_time_) {
+    input_time_ = now;
   }
   LeaseGrantor& lease = log_.get_lease();
   const MonotonicTime progress_time =
       std::max({idle_time_, log_.get_append_time(), lease.get_grant_time()});
-  const Settings& settings = context_.get_settings();
   const Duration wait = now - progress_time;
   peak_processing_delay_ =
       wait < settings.lease_duration
@@ -73,16 +92,17 @@ void PrimarySupervisor::check_progress() {
           : std::max(peak_processing_delay_,
                      context_.get_link(lease.get_fence().holder()).processing_delay);
   // The frames wait for both processes, and then the output.
-  lease.set_stalled(wait > settings.progress_timeout + 2 * peak_processing_delay_);
+  stall_time_ = is_idle_ ? MonotonicTime::max()
+                         : progress_time + settings.progress_timeout + 2 * peak_processing_delay_;
+  lease.set_stalled(now >= stall_time_);
 }
 
 void PrimarySupervisor::announce_expiry(const NodeId& standby) {
   const RecordLog& records = log_.get_records();
   const pb::Checkpoint& checkpoint = records.get_state(records.get_commit_index()).checkpoint();
-  if (checkpoint.paused() || !expiry_throttle_.try_acquire(
-                                 context_.get_time(), context_.get_settings().heartbeat_interval)) {
-    return;
-  }
+  if (context_.get_time() < announcement_time_) return;
+  announcement_time_ = context_.get_time() + context_.get_settings().heartbeat_interval;
+  if (checkpoint.paused()) return;
   pb::LeaseReply notice;
   notice.set_result(pb::LeaseReply::RESULT_EXPIRING);
   notice.set_resume_index(get_resume_index(checkpoint));
@@ -94,11 +114,11 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys,
   const LeaseGrantor& lease = log_.get_lease();
   const Settings& settings = context_.get_settings();
   // A lease that stays vacant has no reachable standby or no quorum.
-  const Duration interval = std::clamp((context_.get_time() - wake_time) / 4, kBusyTickInterval,
-                                       2 * settings.heartbeat_interval) +
+  const Duration interval = std::clamp((context_.get_time() - wake_time) / 4,
+                                       kUrgentHeartbeatInterval, 2 * settings.heartbeat_interval) +
                             context_.get_link(standbys.front()).processing_delay / 2;
-  if (interval < settings.heartbeat_interval) request_busy_tick(context_);
-  if (!vacancy_throttle_.try_acquire(context_.get_time(), interval)) return;
+  if (context_.get_time() < notice_time_) return;
+  notice_time_ = context_.get_time() + interval;
   for (const NodeId& standby : standbys) {
     if (context_.get_time() < wake_time) return;
     send_notice(standby, lease.create_vacancy_notice(standby));

@@ -14,6 +14,10 @@ class PrimarySupervisor {
 
   // Requires an active replica.
   void handle_tick(const pb::ChannelConfig& config);
+  // Call after each change of either log, or of its commit index.
+  void check_progress();
+  // Returns when handle_tick must run next, unless the lease or a log changes.
+  [[nodiscard]] MonotonicTime get_deadline(const pb::ChannelConfig& config) const;
   // False once the session has ended, and all output for its frames is committed.
   [[nodiscard]] bool needs_primary(const pb::ChannelConfig& config) const;
   // For how long frames have kept committing since the rendition's log last consumed one. Time off
@@ -21,7 +25,6 @@ class PrimarySupervisor {
   [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
 
  private:
-  void check_progress();
   void announce_expiry(const NodeId& standby);
   void wake_standbys(const std::vector<NodeId>& standbys, MonotonicTime wake_time);
   void send_notice(const NodeId& standby, pb::LeaseReply notice);
@@ -35,10 +38,14 @@ class PrimarySupervisor {
   MonotonicTime frame_commit_time_ = context_.get_time();
   Duration stall_duration_{};
   MonotonicTime idle_time_ = context_.get_time();  // When the primary last had nothing to do.
-  std::optional<MonotonicTime> demand_time_;       // Since when needs_primary has been true.
+  bool is_idle_ = true;
+  // When the frame log first had a record that the idle primary had not consumed.
+  std::optional<MonotonicTime> input_time_;
+  MonotonicTime stall_time_ = MonotonicTime::max();  // Unless the primary makes progress.
+  MonotonicTime notice_time_ = kDistantPast;         // When the next vacancy notices are due.
+  MonotonicTime announcement_time_ = kDistantPast;   // When the next expiry notice is due.
+  std::optional<MonotonicTime> demand_time_;         // Since when needs_primary has been true.
   Duration peak_processing_delay_{};  // Of the link to the primary, since its progress became late.
-  Throttle expiry_throttle_;
-  Throttle vacancy_throttle_;
 };
 
 }  // namespace vmesh::log

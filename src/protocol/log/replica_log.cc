@@ -90,7 +90,13 @@ void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseReque
     reply.set_token(request.token());
     return context_.send(source, std::move(message));
   }
+  const NodeId previous_holder = lease_.is_live() ? lease_.get_fence().holder() : NodeId();
+  const Epoch previous_epoch = lease_.get_promised_epoch();
   reply = lease_.handle_request(source, request, records_);
+  // A preempted holder would otherwise continue until its next heartbeat.
+  if (!previous_holder.empty() && lease_.get_promised_epoch() > previous_epoch) {
+    send_append_reply(previous_holder, previous_epoch, pb::AppendReply::RESULT_STALE_EPOCH, 0);
+  }
   if (reply.result() != pb::LeaseReply::RESULT_GRANTED) {
     return context_.send(source, std::move(message));
   }
@@ -112,6 +118,7 @@ void ReplicaLog::handle_append(const NodeId& source, const pb::AppendRequest& re
     return send_append_reply(source, request.epoch(), pb::AppendReply::RESULT_STALE_EPOCH, 0);
   }
   lease_.observe_epoch(request.epoch(), source);
+  needs_reliable_reply_ = request.needs_reliable_reply();
   persist_fence_change();
   if (!request.records().empty() || request.probe_index() != 0) {
     const pb::AppendReply::Result result = accept_records(request);
@@ -209,11 +216,14 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   *reply.mutable_incarnations() = environment_.incarnations;
   pb::Message notice = context_.create_message(log_id_);
   *notice.mutable_log()->mutable_sync_notice() = reply;
-  const std::vector<NodeId> learners = environment_.get_learners(log_id_.number);
-  // If nobody waits for the commit, the next reply or the writer's probe replaces a lost one.
-  environment_.wal.send_after_sync(writer, std::move(message),
-                                   learners.empty() ? Lane::kDatagram : Lane::kStream);
-  for (const NodeId& learner : learners) environment_.wal.send_after_sync(learner, notice);
+  const Learners learners = environment_.get_learners(log_id_.number);
+  // Any two acknowledgements commit. Otherwise the next one or the writer's probe replaces them.
+  const Lane lane = learners.is_awaited && needs_reliable_reply_ ? Lane::kStream : Lane::kDatagram;
+  environment_.wal.send_after_sync(writer, std::move(message), lane);
+  for (const NodeId& replica : learners.replicas) environment_.wal.send_after_sync(replica, notice);
+  for (const NodeId& primary : learners.primaries) {
+    environment_.wal.send_after_sync(primary, notice, lane);
+  }
 }
 
 void ReplicaLog::handle_sync_notice(const NodeId& source, const pb::AppendReply& notice,

@@ -15,6 +15,13 @@
 
 namespace vmesh::log {
 
+// The nodes that get a copy of an acknowledgement.
+struct Learners {
+  std::vector<NodeId> replicas;   // Set if the commit changes a playlist, or ends a session.
+  std::vector<NodeId> primaries;  // Set for the frame log.
+  bool is_awaited = false;        // A late commit would delay a segment or a part.
+};
+
 // What the logs of one channel share on a replica. Owned by ChannelReplica.
 struct ReplicaEnvironment {
   Context& context;
@@ -23,8 +30,7 @@ struct ReplicaEnvironment {
   pb::Incarnations incarnations;
   bool active = false;      // Reconciled: the logs vote, acknowledge and serve.
   std::string stop_reason;  // Once this is set, the replica is never active again.
-  // Returns the nodes that get a copy of each acknowledgement of a log.
-  std::function<std::vector<NodeId>(LogNumber)> get_learners;
+  std::function<Learners(LogNumber)> get_learners;
   Duration retention = kDefaultRetention;
   DiskShare disk_share;
   std::int64_t max_frame_bytes = 0;  // See DiskUsage.
@@ -118,6 +124,7 @@ class ReplicaLog {
   LogIndex last_index_in_old_files_ = 0;
   Sequence persisted_retention_floor_ = 0;
   MonotonicTime header_time_ = context_.get_time();  // When the retention timers were last saved.
+  bool needs_reliable_reply_ = true;                 // From the last append.
   Throttle rejection_throttle_;
 };
 

@@ -15,7 +15,6 @@ constexpr Duration kRecoveryInterval = 1s;
 // A write-ahead log that no recovery has repaired for this long counts as lost at the controllers.
 constexpr Duration kDiskFailureTimeout = 10s;
 constexpr Duration kShareInterval = 250ms;
-constexpr Duration kIdleTickInterval = 1s;
 // A playlist's window, after which a replica's demand reflects a new bitrate.
 constexpr Duration kMinShortageDuration = 12s;
 constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
@@ -45,8 +44,10 @@ bool has_recreated_name(const Directory& directory, const pb::ChannelConfig& sto
 
 }  // namespace
 
-ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered)
+ReplicaService::ReplicaService(Context& context, const RecoveredState& recovered,
+                               OrphanHandler on_orphan)
     : context_(context),
+      on_orphan_(std::move(on_orphan)),
       wal_(context, recovered),
       repair_budget_(context),
       scrubber_(context, *this, [this](SegmentKey key) { return find_stored_key(key); }),
@@ -84,7 +85,9 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
 void ReplicaService::start_replica(const pb::ChannelConfig& config, StoredChannel stored) {
   replicas_[config.id()] = std::make_unique<ChannelReplica>(
       context_, wal_, repair_budget_, listener_,
-      std::bind_front(&ReplicaService::find_replica, this), config, std::move(stored));
+      std::bind_front(&ReplicaService::find_replica, this),
+      std::bind_front(&ReplicaService::handle_replica_timeout, this, config.id()), config,
+      std::move(stored));
   assign_disk_shares(list_disk_usages());  // Before its first frame.
 }
 
@@ -177,14 +180,7 @@ void ReplicaService::handle_heartbeat(const NodeId& source, pb::Heartbeat heartb
       replica->handle_heartbeat(source, renewal_time, lease);
     }
   }
-  // A holder learns at once that a lease is over.
-  if (heartbeat.omits_reply() &&
-      std::ranges::all_of(heartbeat.leases(), &pb::Heartbeat::Lease::renewed)) {
-    return;
-  }
-  pb::Message reply;
-  *reply.mutable_log()->mutable_heartbeat_reply() = std::move(heartbeat);
-  context_.send(source, std::move(reply), Lane::kDatagram);
+  send_heartbeat_reply(context_, source, std::move(heartbeat));
 }
 
 void ReplicaService::handle_segment_stored(const SegmentStored& stored) {
@@ -206,27 +202,22 @@ bool ReplicaService::is_busy() const {
   return !std::ranges::all_of(replicas_, [](const auto& entry) { return entry.second->is_idle(); });
 }
 
-void ReplicaService::handle_tick() {
-  std::vector<ChannelId> expired_channels;
-  std::vector<ChannelId> stopped_channels;
-  const bool includes_idle = idle_throttle_.try_acquire(context_.get_time(), kIdleTickInterval);
-  for (const auto& [channel_id, replica] : replicas_) {
-    if (replica->is_idle() && !includes_idle) continue;
-    replica->handle_tick();
-    if (replica->get_lifecycle().has_expired()) {
-      expired_channels.push_back(channel_id);
-    } else if (replica->get_lifecycle().is_stopped()) {
-      stopped_channels.push_back(channel_id);
-    }
-  }
-  for (const ChannelId channel_id : expired_channels) {
+void ReplicaService::handle_replica_timeout(ChannelId channel_id) {
+  ChannelReplica& replica = *find_replica(channel_id);
+  replica.handle_tick();
+  if (replica.get_lifecycle().has_expired()) {
     delete_data(channel_id, release_data(channel_id));
     handle_channel_change(channel_id);  // A node that is still a member starts with an empty disk.
+  } else if (replica.get_lifecycle().is_stopped()) {
+    advance_exclusion(channel_id);
+  } else if (const std::optional<OrphanedFrameLog> log = replica.find_orphaned_frame_log()) {
+    on_orphan_(*log);
   }
-  for (const ChannelId channel_id : stopped_channels) advance_exclusion(channel_id);
+}
+
+void ReplicaService::handle_tick() {
   if (wal_.is_healthy() || disk_budget_.is_full()) wal_usable_time_ = context_.get_time();
   maintain_wal();
-  scrubber_.handle_tick();
   expire_unclaimed();
   if (is_busy() && share_throttle_.try_acquire(context_.get_time(), kShareInterval)) {
     assign_disk_shares(list_disk_usages());
@@ -343,14 +334,6 @@ void ReplicaService::write_stored_channel(ChannelId channel_id, const StoredChan
   }
   *entry.mutable_channel_header() = *stored.header;
   wal_.append({channel_id, kFrameLog}, std::move(entry));
-}
-
-std::vector<OrphanedFrameLog> ReplicaService::find_orphaned_frame_logs() const {
-  std::vector<OrphanedFrameLog> logs;
-  for (const auto& [channel_id, replica] : replicas_) {
-    if (const auto log = replica->find_orphaned_frame_log()) logs.push_back(*log);
-  }
-  return logs;
 }
 
 std::size_t ReplicaService::count_stalled_renditions() const {

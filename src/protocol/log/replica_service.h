@@ -22,9 +22,12 @@ struct RenditionView {
 // All replicas of one node, and the write-ahead log that they share. Performs no I/O.
 class ReplicaService : public SegmentReader {
  public:
+  // Runs repeatedly while a replica's frame log is orphaned.
+  using OrphanHandler = std::function<void(const OrphanedFrameLog&)>;
+
   // Adds the stored channel configurations to the directory. A replica starts when
   // handle_channel_change is called for its channel.
-  ReplicaService(Context& context, const RecoveredState& recovered);
+  ReplicaService(Context& context, const RecoveredState& recovered, OrphanHandler on_orphan);
 
   void handle_channel_change(ChannelId channel_id);
   // Requires a channel in the directory, and a valid message.log_number.
@@ -33,11 +36,11 @@ class ReplicaService : public SegmentReader {
   void handle_segment_stored(const SegmentStored& stored);
   void handle_segment_loaded(const SegmentLoaded& loaded);
   void handle_disk_sample(std::uint64_t free_bytes);
+  // Maintains what the replicas share. Each replica has a timer of its own.
   void handle_tick();
 
   [[nodiscard]] WalQueue& get_wal() { return wal_; }
   [[nodiscard]] bool is_busy() const;
-  [[nodiscard]] std::vector<OrphanedFrameLog> find_orphaned_frame_logs() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
   // Returns a channel for which ChannelReplica::is_recovering holds.
   [[nodiscard]] std::optional<ChannelId> find_reconciling_channel() const;
@@ -60,6 +63,7 @@ class ReplicaService : public SegmentReader {
   [[nodiscard]] ChannelReplica* find_replica(ChannelId channel_id) const;
   [[nodiscard]] RenditionStore* find_store(LogId log_id) const;
   [[nodiscard]] std::optional<SegmentKey> find_stored_key(SegmentKey lower_bound) const;
+  void handle_replica_timeout(ChannelId channel_id);
   void start_replica(const pb::ChannelConfig& config, StoredChannel stored);
   // Removes the replica or the unclaimed data of `channel_id`, and returns what the disk holds.
   [[nodiscard]] StoredChannel release_data(ChannelId channel_id);
@@ -82,6 +86,7 @@ class ReplicaService : public SegmentReader {
   void write_stored_channel(ChannelId channel_id, const StoredChannel& stored);
 
   Context& context_;
+  OrphanHandler on_orphan_;
   WalQueue wal_;
   RepairBudget repair_budget_;
   DiskBudget disk_budget_{context_.get_settings()};
@@ -97,7 +102,6 @@ class ReplicaService : public SegmentReader {
   MonotonicTime sufficient_space_time_ = start_time_;  // When all demands last fitted the disk.
   Throttle recovery_throttle_;
   Throttle share_throttle_;
-  Throttle idle_throttle_;
 };
 
 }  // namespace vmesh::log

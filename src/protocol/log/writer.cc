@@ -9,13 +9,12 @@
 #include "core/defects.h"
 #include "log/commit_record.h"
 #include "log/link_delay.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
 
 constexpr std::size_t kMaxUncommittedBytes = 8 << 20;
-constexpr std::size_t kMaxBatchBytes = 256 << 10;
+constexpr std::size_t kMaxBatchBytes = 1 << 20;
 // The holder stops this long before a replica can grant the lease again, to allow for clock drift.
 constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
@@ -23,6 +22,12 @@ constexpr Duration kExpiryMargin = 10ms;
 constexpr Duration kSuspensionTimeout = 100ms;
 // A lease outlasts the start of a joint phase, which may lack a quorum until the new member votes.
 constexpr Duration kJointExtension = 1s;
+// The share of the takeover slack that the heartbeat interval uses. All of it would make a failure
+// at any phase of a segment as slow as one at the worst phase.
+constexpr double kUsedSlackRatio = 2.0 / 3;
+// Two of three acknowledgements are then lost for about one commit in 400.
+constexpr double kMaxUnrepairedLossRatio = 0.03;
+constexpr int kOverloadIntervalFactor = 3;
 constexpr int kMaxEpochChangeCount = 8;
 constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;  // The default period of a CPU quota.
 constexpr Duration kMaxOverloadBatchDuration = 300ms;
@@ -85,6 +90,14 @@ Writer::Writer(Context& context, LogId log_id, const Grant& grant, pb::Record fi
   append(std::move(first_record));
 }
 
+Writer::~Writer() { detach_lease(); }
+
+void Writer::detach_lease() {
+  for (const auto& [node_id, replica] : replicas_) {
+    context_.get_liveness_sessions().detach_lease(node_id, *this);
+  }
+}
+
 const pb::Membership& Writer::get_membership() const {
   return context_.get_directory().find_channel(log_id_.channel_id)->membership();
 }
@@ -92,11 +105,14 @@ const pb::Membership& Writer::get_membership() const {
 void Writer::update_membership() {
   if (membership_number_ == get_membership().number()) return;
   membership_number_ = get_membership().number();
+  detach_lease();
   replicas_.clear();
   for (const NodeId& node_id : get_members(get_membership())) {
     replicas_[node_id].renewal_time = renewal_time_;
     replicas_[node_id].needs_retransmission = !uncommitted_.empty();
+    if (!has_ended()) context_.get_liveness_sessions().attach_lease(node_id, *this);
   }
+  schedule_timeout();
 }
 
 pb::Message Writer::create_append(const Replica& replica) const {
@@ -106,11 +122,13 @@ pb::Message Writer::create_append(const Replica& replica) const {
   request.set_commit_index(commit_index_);
   request.set_catch_up_source(catch_up_source_);
   request.set_round(replica.round);
+  request.set_needs_reliable_reply(true);
   return message;
 }
 
 void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time) {
   state_ = record.state();
+  if (state_.has_frames()) observe_input(state_.frames());
   if (record.has_frame() && state_.frames().segment_frame_count() != 0) {
     deadline = std::max(
         deadline, context_.get_time() + get_overload_batch_duration(context_, get_membership()));
@@ -121,7 +139,14 @@ void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime nex
   if (batch_deadline_ <= std::max(context_.get_time(), next_record_time) ||
       batch_bytes_ >= kMaxBatchBytes) {
     send_batch();
+  } else {
+    timer_.schedule_by(batch_deadline_);
   }
+}
+
+void Writer::observe_input(const pb::FrameState& input) {
+  slack_.observe_input(*context_.get_directory().find_channel(log_id_.channel_id), input,
+                       context_.get_time());
 }
 
 void Writer::send_batch() {
@@ -133,11 +158,14 @@ void Writer::send_batch() {
     record.set_index(tail_.index);
     record.set_commit_index(commit_index_);
   }
+  const bool is_reliable = needs_reliable_replies();
   for (const auto& [node_id, replica] : replicas_) {
     pb::Message message = create_append(replica);
+    message.mutable_log()->mutable_append_request()->set_needs_reliable_reply(is_reliable);
     message.mutable_log()->mutable_append_request()->mutable_records()->Add(batch_.begin(),
                                                                             batch_.end());
     context_.send(node_id, std::move(message));
+    context_.get_liveness_sessions().handle_append(node_id);
   }
   if (uncommitted_.empty()) progress_time_ = context_.get_time();
   uncommitted_bytes_ += std::exchange(batch_bytes_, 0);
@@ -145,6 +173,7 @@ void Writer::send_batch() {
   std::ranges::move(batch_, std::back_inserter(uncommitted_));
   batch_.clear();
   batch_deadline_ = MonotonicTime::max();
+  schedule_timeout();
 }
 
 void Writer::handle_append_reply(const NodeId& source, const pb::Message& message) {
@@ -163,13 +192,14 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   if (reply.result() == pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
     // Answers to messages sent before the last retransmission say nothing about it.
     replica.needs_retransmission |= reply.round() == replica.round;
-    request_busy_tick(context_);
+    schedule_timeout();
   }
   if (reply.result() != pb::AppendReply::RESULT_ACCEPTED) return;
 
   commit_tracker_.add_acknowledgement(source, reply, get_membership());
   if (get_synced_index(source) >= commit_index_) catch_up_source_ = source;
   advance_commit();
+  schedule_timeout();
 }
 
 LogIndex Writer::get_synced_index(const NodeId& replica) const {
@@ -197,26 +227,31 @@ void Writer::advance_commit() {
   append(std::move(commit_record));
 }
 
-void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
                                     const pb::Heartbeat::Lease& lease) {
   update_membership();
   if (lease.epoch() != epoch_ || !replicas_.contains(source)) return;
   observe_promise(lease.promised_epoch());
-  if (!lease.renewed() || send_time > context_.get_time()) return;
-  MonotonicTime& renewal_time = replicas_.at(source).renewal_time;
-  renewal_time = std::max(renewal_time, send_time);
+  if (!lease.renewed() ||
+      renewal_time > context_.get_time() + get_max_heartbeat_interval(context_.get_settings())) {
+    return;
+  }
+  Replica& replica = replicas_.at(source);
+  replica.renewal_time = std::max(replica.renewal_time, renewal_time);
   const pb::Membership& membership = get_membership();
-  const MonotonicTime quorum_time = get_renewal_time(membership);
+  const MonotonicTime quorum_time = get_quorum_renewal_time(membership);
   renewal_time_ = std::max(renewal_time_, quorum_time);
-  if (membership.next_replicas().empty()) return;
-  // No candidate has a joint quorum while a majority of the old set renews.
-  pb::Membership old_membership = membership;
-  old_membership.clear_next_replicas();
-  renewal_time_ = std::max(
-      renewal_time_, std::min(get_renewal_time(old_membership), quorum_time + kJointExtension));
+  if (!membership.next_replicas().empty()) {
+    // No candidate has a joint quorum while a majority of the old set renews.
+    pb::Membership old_membership = membership;
+    old_membership.clear_next_replicas();
+    renewal_time_ = std::max(renewal_time_, std::min(get_quorum_renewal_time(old_membership),
+                                                     quorum_time + kJointExtension));
+  }
+  schedule_timeout();
 }
 
-MonotonicTime Writer::get_renewal_time(const pb::Membership& membership) const {
+MonotonicTime Writer::get_quorum_renewal_time(const pb::Membership& membership) const {
   MonotonicTime latest_time = kDistantPast;
   for (const auto& [node_id, replica] : replicas_) {
     const MonotonicTime time = replica.renewal_time;
@@ -233,47 +268,60 @@ void Writer::observe_promise(Epoch promised_epoch) {
   highest_promise_ = std::max(highest_promise_, promised_epoch);
   if (has_seen_higher_epoch() && !final_status_ && !ignores_deposition()) {
     final_status_ = Status::kSuperseded;
-    request_busy_tick(context_);
+    detach_lease();
+    timer_.schedule(context_.get_time());
     context_.report(
         {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "superseded"});
   }
 }
 
-void Writer::handle_tick() {
-  if (final_status_) return;
-  update_membership();
-  const MonotonicTime now = context_.get_time();
-  const Duration lease_duration = context_.get_settings().lease_duration;
-  // Replicas extend the lease by the processing delay.
-  Duration renewal_age = now - renewal_time_;
-  if (renewal_age >= lease_duration / 4)
-    renewal_age -= get_quorum_processing_delay(context_, get_membership());
-  if (renewal_age >= lease_duration + kSuspensionTimeout && !ignores_deposition()) {
-    context_.report(
-        {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "expired"});
-    request_busy_tick(context_);
-    return release(pb::CAUSE_LEASE_EXPIRED);
-  }
-  if (now >= batch_deadline_) send_batch();
-  const Duration commit_wait = uncommitted_.empty() ? Duration::zero() : now - progress_time_;
-  if (commit_wait >= context_.get_settings().heartbeat_interval ||
-      renewal_age >= lease_duration / 4) {
-    request_busy_tick(context_);
-  }
-  // An overdue lease is renewed at every tick, so that a short outage costs it no further interval.
-  const bool is_overdue = renewal_age >= lease_duration / 2;
-  const pb::Heartbeat::Lease lease = create_lease();
-  for (auto& [node_id, replica] : replicas_) {
-    context_.get_liveness_sessions().renew_lease(node_id, lease, is_overdue);
-    if (!replica.needs_retransmission && commit_wait < context_.get_settings().heartbeat_interval) {
-      continue;
+Duration Writer::get_renewal_age() const {
+  const Duration age = context_.get_time() - renewal_time_;
+  if (age < context_.get_settings().lease_duration / 4) return age;
+  return age - get_quorum_processing_delay(context_, get_membership());
+}
+
+void Writer::schedule_timeout() {
+  if (has_ended()) return;
+  MonotonicTime time = renewal_time_ + context_.get_settings().lease_duration / 4;
+  if (time <= context_.get_time()) time += get_quorum_processing_delay(context_, get_membership());
+  for (const auto& [node_id, replica] : replicas_) {
+    if (replica.needs_retransmission) {
+      time = std::min(time, replica.retry_time + get_retry_interval(context_, node_id));
+    } else if (!uncommitted_.empty()) {
+      time = std::min(time, progress_time_ + get_retry_interval(context_, node_id));
     }
+  }
+  timer_.schedule(
+      std::min(batch_deadline_, std::max(time, timeout_time_ + kUrgentHeartbeatInterval)));
+}
+
+void Writer::handle_timeout() {
+  timeout_time_ = context_.get_time();
+  if (!has_ended()) {
+    if (get_renewal_age() >= context_.get_settings().lease_duration + kSuspensionTimeout &&
+        !ignores_deposition()) {
+      context_.report(
+          {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "expired"});
+      return release(pb::CAUSE_LEASE_EXPIRED);
+    }
+    if (context_.get_time() >= batch_deadline_) send_batch();
+    repeat_appends();
+    schedule_timeout();
+  }
+  if (const std::function<void()> listener = listener_) listener();
+}
+
+void Writer::repeat_appends() {
+  const MonotonicTime now = context_.get_time();
+  const Duration commit_wait = uncommitted_.empty() ? Duration::zero() : now - progress_time_;
+  for (auto& [node_id, replica] : replicas_) {
     const Duration retry_interval = get_retry_interval(context_, node_id);
     const bool waiting = commit_wait >= retry_interval && get_synced_index(node_id) < tail_.index;
-    if ((!replica.needs_retransmission && !waiting) ||
-        !replica.retry_throttle.try_acquire(now, retry_interval)) {
+    if ((!replica.needs_retransmission && !waiting) || now - replica.retry_time < retry_interval) {
       continue;
     }
+    replica.retry_time = now;
     if (replica.needs_retransmission) {
       retransmit(node_id, replica);
     } else {
@@ -311,9 +359,48 @@ pb::Heartbeat::Lease Writer::create_lease() const {
   return lease;
 }
 
+Duration Writer::get_heartbeat_interval() const {
+  const Settings& settings = context_.get_settings();
+  const Duration renewal_age = get_renewal_age();
+  Duration interval = settings.heartbeat_interval;
+  if (renewal_age >= settings.lease_duration / 2) {
+    interval =
+        kUrgentHeartbeatInterval;  // A short outage then costs the lease no further interval.
+  } else if (commit_index_ != 0 && renewal_age < settings.lease_duration / 4) {
+    interval += from_seconds(kUsedSlackRatio * to_seconds(get_slack()));
+  }
+  // Nodes that lack CPU time fall behind, and so have no slack. More heartbeats would keep them so.
+  const Duration delay = get_quorum_processing_delay(context_, get_membership());
+  return std::max(interval, kOverloadIntervalFactor * (delay - settings.heartbeat_interval));
+}
+
+Duration Writer::get_slack() const {
+  const pb::LogState& sent = uncommitted_.empty() ? committed_state_ : uncommitted_.back().state();
+  return std::max(slack_.get_slack(sent, committed_state_, context_.get_time()), {});
+}
+
+bool Writer::needs_reliable_replies() const {
+  return std::ranges::any_of(replicas_,
+                             [&](const auto& entry) {
+                               const auto& [node_id, replica] = entry;
+                               const LinkEstimate link = context_.get_link(node_id);
+                               return context_.get_time() - replica.renewal_time -
+                                              link.processing_delay >=
+                                          context_.get_settings().lease_duration / 4 ||
+                                      replica.full || link.loss_ratio > kMaxUnrepairedLossRatio;
+                             }) ||
+         commit_index_ == 0;
+}
+
+MonotonicTime Writer::get_renewal_time(const NodeId& replica) const {
+  return replicas_.at(replica).renewal_time;
+}
+
 void Writer::release(pb::Cause cause, const NodeId& successor, Duration move_penalty) {
   if (final_status_ == Status::kExpired) return;
   final_status_ = Status::kExpired;
+  detach_lease();
+  timer_.schedule(context_.get_time());
   pb::Heartbeat::Lease lease = create_lease();
   pb::LeaseRelease& release = *lease.mutable_release();
   release.set_epoch(epoch_);

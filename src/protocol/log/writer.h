@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "log/candidate.h"
 #include "log/commit_tracker.h"
+#include "log/takeover_slack.h"
 
 namespace vmesh::log {
 
@@ -23,7 +25,7 @@ struct UncommittedTail {
 // The holder of one epoch of one log: it appends records, commits them and renews the lease. Ingest
 // nodes and primaries use this same class. The directory must list the channel whenever a method
 // other than release is called.
-class Writer {
+class Writer final : public LeaseHolder {
  public:
   enum class Status : std::uint8_t {
     kLeading,
@@ -34,8 +36,13 @@ class Writer {
 
   // Appends `first_record`. No earlier record counts as committed until that one does.
   Writer(Context& context, LogId log_id, const Grant& grant, pb::Record first_record);
+  ~Writer();
 
-  // Sends `record` to the replicas at the first tick after `deadline`, in one message with those
+  // `listener` runs after each timeout of the writer: when its status becomes final, and every
+  // 10 ms while a commit or a renewal is overdue. It may destroy the writer.
+  void set_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+
+  // Sends `record` to the replicas at `deadline`, in one message with those
   // appended until then. It does not wait if the next record is expected after the earliest such
   // deadline.
   void append(pb::Record record, MonotonicTime deadline = kDistantPast,
@@ -46,9 +53,11 @@ class Writer {
   }
 
   void handle_append_reply(const NodeId& source, const pb::Message& message);
-  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
                               const pb::Heartbeat::Lease& lease);
-  void handle_tick();
+  // A primary passes the state of each frame record on its arrival. Without them, it renews at the
+  // shortest interval.
+  void observe_input(const pb::FrameState& input);
   // Sets Heartbeat.Lease.needs_single_frames.
   void set_needs_single_frames(bool value) { needs_single_frames_ = value; }
 
@@ -79,21 +88,34 @@ class Writer {
 
  private:
   struct Replica {
-    MonotonicTime renewal_time;  // Send time of the last heartbeat that it honoured.
+    MonotonicTime renewal_time;  // See LeaseHolder::get_renewal_time.
     std::uint64_t round = 1;
     bool needs_retransmission = false;
     bool full = false;
-    Throttle retry_throttle;
+    MonotonicTime retry_time = kDistantPast;  // Of the last probe or retransmission.
   };
 
+  void update_membership() override;
+  [[nodiscard]] ChannelId get_channel_id() const override { return log_id_.channel_id; }
+  [[nodiscard]] pb::Heartbeat::Lease create_lease() const override;
+  [[nodiscard]] Duration get_heartbeat_interval() const override;
+  [[nodiscard]] MonotonicTime get_renewal_time(const NodeId& replica) const override;
+
   [[nodiscard]] const pb::Membership& get_membership() const;
-  void update_membership();
+  void detach_lease();
+  // Returns the time since a quorum's renewal, less what the replicas add to the lease.
+  [[nodiscard]] Duration get_renewal_age() const;
+  [[nodiscard]] Duration get_slack() const;
+  // True unless every replica has recently answered, over a link with little loss.
+  [[nodiscard]] bool needs_reliable_replies() const;
+  void schedule_timeout();
+  void handle_timeout();
+  void repeat_appends();
   void send_batch();
   [[nodiscard]] LogIndex get_synced_index(const NodeId& replica) const;
   void advance_commit();
   // Returns the latest time at which a quorum of `membership` has renewed.
-  [[nodiscard]] MonotonicTime get_renewal_time(const pb::Membership& membership) const;
-  [[nodiscard]] pb::Heartbeat::Lease create_lease() const;
+  [[nodiscard]] MonotonicTime get_quorum_renewal_time(const pb::Membership& membership) const;
   void observe_promise(Epoch promised_epoch);
   [[nodiscard]] pb::Message create_append(const Replica& replica) const;
   void retransmit(const NodeId& node_id, Replica& replica);
@@ -121,6 +143,10 @@ class Writer {
   CommitTracker commit_tracker_;
   MonotonicTime renewal_time_;  // The latest time at which a quorum is known to have renewed.
   std::optional<Status> final_status_;
+  TakeoverSlack slack_{log_id_.number};
+  MonotonicTime timeout_time_ = kDistantPast;  // Of the last handle_timeout.
+  std::function<void()> listener_;
+  Timer timer_{context_.get_timers(), [this] { handle_timeout(); }};
 };
 
 }  // namespace vmesh::log

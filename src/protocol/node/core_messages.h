@@ -79,7 +79,7 @@ struct LookupResponse {
 // A heartbeat or its reply has arrived.
 struct HeartbeatObserved {
   NodeId source;
-  MonotonicTime time;
+  MonotonicTime time;  // Of its arrival, plus what its interval exceeds the shortest one by.
   bool has_release = false;
 };
 

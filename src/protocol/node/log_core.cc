@@ -47,8 +47,7 @@ bool needs_tick(const Input& input) {
   return std::visit(
       Overloaded{[](const PeerMessage& peer) { return needs_tick(peer.message); },
                  [](const IngestMessage& message) { return message.type != ingest::kFrame; },
-                 [](const IngestClosed&) { return true; }, [](const WalFailed&) { return true; },
-                 [](const auto&) { return false; }},
+                 [](const IngestClosed&) { return true; }, [](const auto&) { return false; }},
       input);
 }
 
@@ -61,7 +60,8 @@ class LogCore::Services {
            MonotonicTime now)
       : context_(std::move(settings), seed, now),
         agent_(context_, recovered.directory, [this] { return create_report(); }),
-        replicas_(context_, recovered),
+        replicas_(context_, recovered,
+                  [this](const log::OrphanedFrameLog& orphan) { ingest_.handle_orphan(orphan); }),
         next_heartbeat_time_(now) {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
       context_.emit(UpdatePeer{controller});
@@ -86,7 +86,7 @@ class LogCore::Services {
   [[nodiscard]] LogUpdates take_updates() { return publisher_.take_updates(); }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const bool has_logs = replicas_.is_busy() || transcoders_.is_busy() || ingest_.is_busy();
+    const bool has_logs = transcoders_.is_busy() || ingest_.is_busy();
     const bool is_busy =
         (has_logs && is_tick_needed_) || channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
@@ -128,8 +128,17 @@ class LogCore::Services {
   }
 
  private:
+  // Timers with slack run with an input, instead of causing a wakeup. One that has reached its
+  // deadline waits for the tick, before which the host reads the heartbeats that may cancel it.
+  void run_slack_timers() {
+    TimerQueue& timers = context_.get_timers();
+    const MonotonicTime now = context_.get_time();
+    if (now < timers.get_wakeup_time()) timers.run_due_timers(now);
+  }
+
   std::vector<Effect> finish_input() {
     apply_directory_changes();
+    run_slack_timers();
     std::vector<Effect> effects = context_.drain_effects([this](pb::Message message) {
       is_tick_needed_ |= needs_tick(message);
       handle_message(context_.get_node_id(), std::move(message));
@@ -177,7 +186,10 @@ class LogCore::Services {
               agent_.handle_handshake(started.peer);
             },
             [&](WalSynced& synced) { replicas_.get_wal().handle_synced(synced); },
-            [&](WalFailed& failed) { replicas_.get_wal().handle_failed(failed); },
+            [&](WalFailed& failed) {
+              replicas_.get_wal().handle_failed(failed);
+              request_busy_tick(context_);
+            },
             [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },
             [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
             [&](DirectorySaved& saved) { agent_.handle_directory_saved(saved); },
@@ -206,13 +218,14 @@ class LogCore::Services {
       transcoders_.handle_channel_change(channel_id);
       ingest_.handle_channel_change(channel_id);
       exporter_.handle_channel_change(channel_id);
+      context_.get_liveness_sessions().handle_channel_change(channel_id);
     });
   }
 
   void publish_heartbeat(const NodeId& source, const pb::Heartbeat& heartbeat) {
     if (publisher_.is_receiver_stalled()) return;
     publisher_.publish_lazily(HeartbeatObserved{
-        source, context_.get_time(),
+        source, context_.get_time() + get_lease_extension(context_.get_settings(), heartbeat),
         std::ranges::any_of(heartbeat.leases(), &pb::Heartbeat::Lease::has_release)});
   }
 
@@ -265,14 +278,14 @@ class LogCore::Services {
   }
 
   void handle_heartbeat_reply(const NodeId& source, const pb::Heartbeat& reply) {
-    const MonotonicTime send_time{Duration(reply.send_time_ns())};
+    const MonotonicTime renewal_time{Duration(reply.renewal_time_ns())};
     context_.get_liveness_sessions().handle_reply(source, reply);
     for (const pb::Heartbeat::Lease& lease : reply.leases()) {
       if (lease.has_release()) continue;
       if (lease.log_number() == kFrameLog) {
-        ingest_.handle_heartbeat_reply(source, send_time, lease);
+        ingest_.handle_heartbeat_reply(source, renewal_time, lease);
       } else {
-        transcoders_.handle_heartbeat_reply(source, send_time, lease);
+        transcoders_.handle_heartbeat_reply(source, renewal_time, lease);
       }
     }
   }
@@ -294,14 +307,13 @@ class LogCore::Services {
     apply_directory_changes();
     replicas_.handle_tick();
     transcoders_.handle_tick();
-    ingest_.handle_tick(replicas_.find_orphaned_frame_logs());
+    ingest_.handle_tick();
     channel_status_.handle_tick();
     isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
     // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
     const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
     if (is_periodic) next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
-    context_.get_liveness_sessions().send_heartbeats(is_periodic);
   }
 
   Context context_;

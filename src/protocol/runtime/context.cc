@@ -35,6 +35,7 @@ void Context::update_saturation() {
   const Duration delay = get_link(get_node_id()).processing_delay;
   const bool was_saturated = is_saturated();
   saturation_detector_.add_sample(delay, now_);
+  host_delay_.add_sample(delay, now_);
   if (is_saturated() == was_saturated) return;
   report({.severity = was_saturated ? Severity::kInfo : Severity::kWarning,
           .name = was_saturated ? "cpu_saturation_ended" : "cpu_saturated",
@@ -63,10 +64,16 @@ pb::Message Context::create_message(LogId log_id) const {
   return message;
 }
 
+std::vector<Effect> Context::take_effects() {
+  liveness_sessions_.flush_sessions();
+  piggyback_queue_.attach_messages();
+  return std::exchange(effects_, {});
+}
+
 std::vector<Effect> Context::drain_effects(const std::function<void(pb::Message)>& handle_message) {
   std::vector<Effect> effects;
-  while (!effects_.empty()) {
-    for (Effect& effect : take_effects()) {
+  for (std::vector<Effect> batch = take_effects(); !batch.empty(); batch = take_effects()) {
+    for (Effect& effect : batch) {
       auto* send = std::get_if<SendMessage>(&effect);
       if (send != nullptr && send->destination == get_node_id()) {
         inline_payload(*send);

@@ -13,8 +13,10 @@
 #include "core/time.h"
 #include "runtime/directory.h"
 #include "runtime/effects.h"
+#include "runtime/host_delay.h"
 #include "runtime/link_estimate.h"
 #include "runtime/liveness_sessions.h"
+#include "runtime/piggyback_queue.h"
 #include "runtime/saturation_detector.h"
 #include "runtime/statistics.h"
 #include "runtime/timer_queue.h"
@@ -49,10 +51,11 @@ class Context {
   [[nodiscard]] bool is_draining() const;
 
   [[nodiscard]] LivenessSessions& get_liveness_sessions() { return liveness_sessions_; }
+  [[nodiscard]] const LivenessSessions& get_liveness_sessions() const { return liveness_sessions_; }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
   [[nodiscard]] const Statistics& get_statistics() const { return statistics_; }
 
-  // The core runs the due timers at the start of each tick.
+  // The core runs the due timers at the start of each tick. The log core also does after an input.
   [[nodiscard]] TimerQueue& get_timers() { return timers_; }
 
   // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
@@ -72,6 +75,7 @@ class Context {
   // True while this core's thread lacks CPU time. A log core then sheds renditions, and a delivery
   // core refuses joins.
   [[nodiscard]] bool is_saturated() const { return saturation_detector_.is_saturated(); }
+  [[nodiscard]] Duration get_host_delay() const { return host_delay_.get_delay(); }
   // `value` is true while renditions are paused because the protocol thread lacked CPU time.
   void set_shedding(bool value) { is_shedding_ = value; }
   [[nodiscard]] bool refuses_broadcasts() const { return is_saturated() || is_shedding_; }
@@ -92,12 +96,22 @@ class Context {
             Urgency urgency = Urgency::kAwaited) {
     emit(SendMessage{destination, lane, std::move(message), {}, urgency});
   }
+  // Sends `message` together with the next one to `destination`, or else at `deadline`. Later
+  // messages may overtake it.
+  void send_lazily(const NodeId& destination, pb::Message message, Lane lane,
+                   MonotonicTime deadline) {
+    piggyback_queue_.push_message({.destination = destination,
+                                   .lane = lane,
+                                   .message = std::move(message),
+                                   .urgency = Urgency::kAhead},
+                                  deadline);
+  }
   void emit(Effect effect) { effects_.push_back(std::move(effect)); }
 
   // Emits `event` after filling in the channel and rendition names of event.log_id.
   void report(Event event);
 
-  [[nodiscard]] std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
+  [[nodiscard]] std::vector<Effect> take_effects();
   // The same, but passes the messages to this node to `handle_message`, which may emit more.
   [[nodiscard]] std::vector<Effect> drain_effects(
       const std::function<void(pb::Message)>& handle_message);
@@ -120,10 +134,12 @@ class Context {
   };
   bool is_stopping_ = false;
   SaturationDetector saturation_detector_;
+  HostDelay host_delay_;
   bool is_shedding_ = false;
   LivenessSessions liveness_sessions_{*this};
   Statistics statistics_;
   std::vector<Effect> effects_;
+  PiggybackQueue piggyback_queue_{timers_, effects_};
 };
 
 [[nodiscard]] inline LogId get_log_id(const pb::Message& message) {

@@ -132,6 +132,9 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
     checkpoint_sender_.handle_reply(source);
   } else if (message.log().has_read_reply() && reader_) {
     frame_source_ = source;
+    for (const pb::Record& record : message.log().read_reply().records()) {
+      writer_.observe_input(record.state().frames());
+    }
     reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
   }
   submit_jobs();
@@ -167,7 +170,6 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 
 void Primary::handle_tick() {
   update_single_frame_request();
-  writer_.handle_tick();
   if (reader_) reader_->handle_tick();
   // One frame in the encoder is no lag.
   const Duration backlog = reader_ ? get_backlog() - Duration(1s) / fps_ : Duration::zero();

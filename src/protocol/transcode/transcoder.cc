@@ -60,7 +60,7 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message,
     if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
       // Keeps the connections open that a takeover needs, and the configuration current.
       pb::LogMessage request;
-      request.mutable_status_request();
+      request.mutable_status_request()->set_host_delay_ms(context_.get_host_delay() / 1ms);
       log::send_to_replicas(context_, log_id_, request);
     }
   } else if (body.has_core_request()) {
@@ -78,6 +78,8 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message,
 
 void Transcoder::handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status) {
   offers_[standby] = {status, context_.get_time()};
+  ranking_.record_delay(standby, std::chrono::milliseconds(status.host_delay_ms()),
+                        context_.get_time());
   if (status.accepts_handover() && standby == requested_standby_) {
     move_lease(pb::CAUSE_CPU_OVERLOAD, standby);
   }
@@ -131,6 +133,7 @@ void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
   status.set_link_delay_ms(static_cast<std::uint32_t>(
       log::get_quorum_delay(context_, get_config().membership(), log::get_link_delay) / 1ms));
   status.set_accepts_handover(accepts_handover);
+  status.set_host_delay_ms(context_.get_host_delay() / 1ms);
   status.set_draining(context_.is_draining());
   // The primary repeats a checkpoint that has no answer.
   context_.send(primary, std::move(reply), accepts_handover ? Lane::kStream : Lane::kDatagram);
@@ -138,7 +141,6 @@ void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
 
 void Transcoder::handle_tick() {
   if (!primary_) {
-    candidate_->handle_tick();
     if (context_.get_time() - expiry_notice_time_ >= context_.get_settings().lease_duration / 2) {
       prefetch_reader_.reset();
     }
@@ -255,6 +257,14 @@ bool Transcoder::request_handover(double cores) {
   return true;
 }
 
+std::vector<NodeId> Transcoder::rank_standbys() const {
+  const auto& candidates = get_rendition(get_config(), log_id_.number).candidates();
+  std::vector<NodeId> standbys(candidates.begin(), candidates.end());
+  std::erase(standbys, context_.get_node_id());
+  ranking_.sort_standbys(standbys, context_.get_time());
+  return standbys;
+}
+
 bool Transcoder::has_offered(const NodeId& standby, double cores, std::uint64_t audience) const {
   const auto entry = offers_.find(standby);
   if (entry == offers_.end()) return false;
@@ -266,7 +276,7 @@ bool Transcoder::has_offered(const NodeId& standby, double cores, std::uint64_t 
 
 std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores,
                                                              std::uint64_t audience) const {
-  for (const NodeId& standby : get_rendition(get_config(), log_id_.number).candidates()) {
+  for (const NodeId& standby : rank_standbys()) {
     if (has_offered(standby, cores, audience)) return standby;
   }
   return std::nullopt;
@@ -275,13 +285,12 @@ std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores,
 // The degraded link may have kept recent offers from arriving, so an old or missing one counts too.
 std::optional<NodeId> Transcoder::find_standby_with_better_link() const {
   if (has_defect("zombie_primary")) return std::nullopt;
-  for (const NodeId& standby : get_rendition(get_config(), log_id_.number).candidates()) {
+  for (const NodeId& standby : rank_standbys()) {
     const auto offer = offers_.find(standby);
     const pb::StandbyStatus& status =
         offer == offers_.end() ? pb::StandbyStatus::default_instance() : offer->second.status;
-    if (standby != context_.get_node_id() && !status.draining() &&
-        primary_->get_move_policy().should_leave_link(
-            std::chrono::milliseconds(status.link_delay_ms()))) {
+    if (!status.draining() && primary_->get_move_policy().should_leave_link(
+                                  std::chrono::milliseconds(status.link_delay_ms()))) {
       return standby;
     }
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "log/standby_ranking.h"
 #include "transcode/primary.h"
 
 namespace vmesh::transcode {
@@ -51,6 +52,7 @@ class Transcoder {
 
   [[nodiscard]] const pb::ChannelConfig& get_config() const;
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
+  [[nodiscard]] std::vector<NodeId> rank_standbys() const;
   // Returns the first standby that recently offered at least `cores` to a rendition of `audience`.
   [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores,
                                                                  std::uint64_t audience = 0) const;
@@ -73,6 +75,7 @@ class Transcoder {
   LogId log_id_;
   std::optional<log::Candidate> candidate_;  // Invariant: set exactly while primary_ is null.
   std::unique_ptr<Primary> primary_;
+  log::StandbyRanking ranking_;
   MonotonicTime acquisition_time_ = kDistantPast;
   pb::Cause acquisition_cause_ = pb::CAUSE_RELEASED;
   std::optional<Duration> takeover_duration_;

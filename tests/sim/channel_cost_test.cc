@@ -1,0 +1,234 @@
+// Counts what a steady channel costs, and what an outage does to it at each phase of a segment.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <future>
+
+#include "core/channel.h"
+#include "sim/auditor.h"
+#include "sim/workload.h"
+
+namespace vmesh::sim {
+namespace {
+
+using Rates = std::map<std::string, double>;  // Per second.
+
+struct Parameters {
+  std::uint32_t fps = 30;
+  double load = 0.48;  // Cores of the top rendition.
+  bool low_latency = false;
+  bool has_reference_network = false;
+  std::size_t cabinet_count = 12;
+  std::size_t nodes_per_cabinet = 2;
+};
+
+Scenario create_scenario(const Parameters& parameters) {
+  const auto cost_us = static_cast<std::uint32_t>(parameters.load * 1e6 / parameters.fps);
+  const bool is_remote = parameters.has_reference_network;
+  return {.topology = {parameters.cabinet_count, parameters.nodes_per_cabinet, 1},
+          .renditions = {{"source"},
+                         {"high", 4000, cost_us},
+                         {"medium", 2000, cost_us / 2},
+                         {"low", 1000, cost_us * 5 / 16}},
+          .fps = parameters.fps,
+          .low_latency = parameters.low_latency,
+          .network_delay = is_remote ? 13ms : 40us,
+          .disk_latency = 1ms,
+          .uplink_loss = {is_remote ? 0.01 : 0}};
+}
+
+std::string get_body_name(const google::protobuf::Message& message) {
+  const auto* field = message.GetReflection()->GetOneofFieldDescriptor(
+      message, message.GetDescriptor()->FindOneofByName("body"));
+  return field == nullptr ? "empty" : field->name();
+}
+
+// One channel on an otherwise idle cluster.
+class SteadyChannel {
+ public:
+  SteadyChannel(std::uint64_t seed, const Parameters& parameters)
+      : environment_(seed, TraceLevel::kOff), scenario_(create_scenario(parameters)) {
+    auditor_.attach(cluster_, history_);
+    for (const auto& [id, process] : cluster_.get_context().processes) {
+      environment_.schedule(environment_.get_random().draw_duration(0s, 200ms),
+                            [&host = *process] { host.start(); });
+    }
+    environment_.run_for(3s);
+    bool exists = false;
+    cluster_.get_cabinets().front().controller->send_request(
+        {.kind = control::ControlRequest::Kind::kCreateChannel,
+         .body = format_channel_request("live", scenario_),
+         .stream_key = "key"},
+        [&](const AdminResponse& response) {
+          require(response.status == 200, "startup", "{}", response.json);
+          exists = true;
+        });
+    require(environment_.run_until([&] { return exists; }, 20s), "startup", "no channel");
+    environment_.run_for(1s);
+  }
+
+  // Returns the rates of the nodes' messages, packets and wakeups that the broadcast adds.
+  Rates measure_cost() {
+    environment_.run_for(3s);
+    const Rates idle_rates = measure_rates();
+    broadcaster_.start_session();
+    environment_.run_for(4s);
+    Rates rates = measure_rates();
+    for (const auto& [name, rate] : idle_rates) rates[name] -= rate;
+    return rates;
+  }
+
+  // Isolates the cabinet of the holder of log `number`, `phase` after the start of a segment.
+  // Returns the highest segment delay that follows, and the number of renditions that moved.
+  std::pair<Duration, std::size_t> run_outage(LogNumber number, Duration phase, Duration duration) {
+    broadcaster_.start_session();
+    std::deque<Probe> probes;
+    for (const Rendition& rendition : scenario_.renditions) {
+      probes.emplace_back(client_, RenditionKey{"live", rendition.name});
+    }
+    environment_.run_for(4s + phase);
+    const ChannelId channel_id = cluster_.get_channels().at("live").id();
+    const Cabinet& cabinet = cluster_.get_cabinets().at(
+        cluster_.get_cabinet_index(*auditor_.find_holder({channel_id, number})));
+    Partition partition{.inside = {cabinet.controller->get_address()}};
+    for (const NodeHost* node : cabinet.nodes) partition.inside.insert(node->get_address());
+    const std::uint64_t partition_id = cluster_.get_network().add_partition(partition);
+    environment_.schedule(duration, [&] { cluster_.get_network().remove_partition(partition_id); });
+    Duration delay{};
+    for (Duration elapsed{}; elapsed < 4s; elapsed += 20ms) {
+      environment_.run_for(20ms);
+      for (const Probe& probe : probes) delay = std::max(delay, probe.get_segment_delay());
+    }
+    std::size_t move_count = 0;
+    for (LogNumber rendition = kSourceLog; rendition <= probes.size(); ++rendition) {
+      move_count += auditor_.get_move_count({channel_id, rendition});
+    }
+    return {delay, move_count};
+  }
+
+ private:
+  Rates measure_rates() {
+    constexpr Duration kDuration = 10s;
+    constexpr Duration kWakeupDuration = 100us;  // Events within it share a wakeup.
+    const double unit = 1 / to_seconds(kDuration);
+    const auto is_node = [](const Process& process) { return process.get_info().http_port() != 0; };
+    Rates rates;
+    std::map<Address, MonotonicTime> wakeup_times;
+    ProcessContext& context = cluster_.get_context();
+    context.observe_message = [&](const Process& source, const Process&, const pb::Message& message,
+                                  std::size_t) {
+      if (!is_node(source)) return;
+      rates["messages"] += unit;
+      rates["messages." +
+            (message.has_log() ? get_body_name(message.log()) : get_body_name(message))] += unit;
+    };
+    context.observe_activity = [&](const Process& process, std::string_view cause) {
+      if (!is_node(process)) return;
+      if (cause == "packet") rates["packets"] += unit;
+      MonotonicTime& time = wakeup_times[process.get_address()];
+      if (environment_.get_time() - time < kWakeupDuration) return;
+      time = environment_.get_time();
+      rates["wakeups"] += unit;
+      rates[fmt::format("wakeups.{}", cause)] += unit;
+    };
+    environment_.run_for(kDuration);
+    context.observe_message = {};
+    context.observe_activity = {};
+    return rates;
+  }
+
+  Environment environment_;
+  Scenario scenario_;
+  Auditor auditor_;
+  History history_{environment_, scenario_, auditor_};
+  Cluster cluster_{environment_, scenario_, auditor_};
+  ViewerClient client_{cluster_, history_};
+  Broadcaster broadcaster_{cluster_, history_, "live", "key"};
+};
+
+// Returns the results of run_outage at `phase_count` evenly spaced phases.
+std::vector<std::pair<Duration, std::size_t>> sweep_phases(Parameters parameters, LogNumber number,
+                                                           int phase_count, Duration duration) {
+  parameters.cabinet_count = 5;
+  parameters.nodes_per_cabinet = 1;
+  std::vector<std::pair<Duration, std::size_t>> results;
+  results.reserve(phase_count);
+  for (int index = 0; index < phase_count; ++index) {
+    results.push_back(SteadyChannel(index + 1, parameters)
+                          .run_outage(number, index * Duration(2s) / phase_count, duration));
+  }
+  return results;
+}
+
+constexpr LogNumber kTopLog = kSourceLog + 1;
+
+TEST(ChannelCostTest, OutageOf500MillisecondsMovesNoLeaseAtAnyPhase) {
+  for (const Parameters& parameters :
+       {Parameters{.fps = 10, .has_reference_network = true},
+        Parameters{.fps = 2, .load = 0.032, .has_reference_network = true},
+        Parameters{.fps = 10, .low_latency = true}}) {
+    for (const auto& [delay, move_count] : sweep_phases(parameters, kTopLog, 12, 500ms)) {
+      EXPECT_EQ(move_count, 0) << "fps=" << parameters.fps;
+    }
+  }
+}
+
+TEST(ChannelCostTest, FailureAtAnyPhaseDelaysSegmentsNoMoreThanOneAtTheLastFrame) {
+  for (const double load : {0.032, 0.48}) {
+    for (const auto& [delay, move_count] : sweep_phases({.load = load}, kTopLog, 10, 1h)) {
+      EXPECT_EQ(move_count, 4);
+      EXPECT_LT(delay, Settings().lease_duration + 100ms) << "load=" << load;
+    }
+  }
+}
+
+TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
+  const std::vector<Parameters> columns = {{.fps = 30, .load = 0.032},
+                                           {.fps = 2, .load = 0.032},
+                                           {.fps = 30},
+                                           {.fps = 30, .has_reference_network = true},
+                                           {.fps = 30, .low_latency = true}};
+  std::map<std::string, std::map<std::size_t, double>> rows;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    for (const auto& [name, rate] : SteadyChannel(1, columns[index]).measure_cost()) {
+      if (std::abs(rate) >= 0.5) rows[name][index] = rate;
+    }
+  }
+  fmt::print("{:30}{:>12}{:>12}{:>12}{:>12}{:>12}\n", "", "30 fps", "2 fps", "load 0.48",
+             "reference", "low latency");
+  for (auto& [name, row] : rows) {
+    fmt::print("{:30}", name);
+    for (std::size_t index = 0; index < columns.size(); ++index) fmt::print("{:12.1f}", row[index]);
+    fmt::print("\n");
+  }
+}
+
+TEST(ChannelMeasurement, DISABLED_PrintsFailoverDelayByPhase) {
+  constexpr int kPhaseCount = 300;
+  constexpr int kBinCount = 10;
+  const auto measure = [&](const char* name, Parameters parameters, LogNumber number) {
+    parameters.has_reference_network = true;
+    std::vector<std::int64_t> delays_ms;
+    for (const auto& [delay, move_count] : sweep_phases(parameters, number, kPhaseCount, 1h)) {
+      delays_ms.push_back(delay / 1ms);
+    }
+    std::string line = fmt::format("{:16} median by phase:", name);
+    for (auto bin = delays_ms.begin(); bin != delays_ms.end(); bin += kPhaseCount / kBinCount) {
+      std::sort(bin, bin + kPhaseCount / kBinCount);
+      line += fmt::format(" {:4}", bin[kPhaseCount / kBinCount / 2]);
+    }
+    std::ranges::sort(delays_ms);
+    fmt::print("{}; p90={} p99={} max={}\n", line, delays_ms[kPhaseCount * 90 / 100],
+               delays_ms[kPhaseCount * 99 / 100 - 1], delays_ms.back());
+  };
+  std::array runs = {
+      std::async(std::launch::async, measure, "primary", Parameters{}, kTopLog),
+      std::async(std::launch::async, measure, "primary, light", Parameters{.load = 0.032}, kTopLog),
+      std::async(std::launch::async, measure, "ingest", Parameters{}, kFrameLog)};
+  for (std::future<void>& run : runs) run.get();
+}
+
+}  // namespace
+}  // namespace vmesh::sim
