@@ -57,6 +57,27 @@ TEST_F(LoadMonitorTest, LimitsEgressForAQueueThatTheLinksHaveAddedToTheirBase) {
   EXPECT_LE(get_limit_bps(), 40e6);
 }
 
+TEST_F(LoadMonitorTest, ProbesThreeOtherCabinetsOnlyWhileViewersHaveBytesInFlight) {
+  pb::NodeInfo node;
+  node.set_id("c");
+  node.set_cabinet("c");
+  context.get_directory().update_node(node);
+  const auto count_last_probes = [&](int sample_count) {
+    std::size_t count = 0;
+    for (int index = 0; index < sample_count; ++index) {
+      add_samples(1, 40e6);
+      context.get_timers().run_due_timers(context.get_time() + kSampleInterval);
+      count = context.take_effects().size();
+    }
+    return count;
+  };
+  EXPECT_EQ(count_last_probes(4), 0);
+  sample.viewer_unacknowledged_bytes = 100'000;
+  EXPECT_EQ(count_last_probes(40), 3);
+  sample.viewer_unacknowledged_bytes = 0;
+  EXPECT_EQ(count_last_probes(12), 0);
+}
+
 TEST_F(LoadMonitorTest, RestoresEgressWithinFifteenSecondsOfALongerRoute) {
   add_samples(8, 40e6);
   link.base_round_trip += 100ms;

@@ -118,8 +118,8 @@ class DeliveryCore::Services {
     if (message.has_config()) return forward_config(std::move(message));
     if (message.channel_id() != 0 && !config_exchange_.handle_message(source, message)) return;
     if (!message.has_delivery()) return;
-    client_time_ = context_.get_time();
     const ChannelId channel_id = message.channel_id();
+    if (channel_id != 0) client_time_ = context_.get_time();
     if (channel_id == 0 || !message.delivery().to_origin() || mirror_.use_channel(channel_id)) {
       return delivery_.handle_message(source, std::move(message));
     }

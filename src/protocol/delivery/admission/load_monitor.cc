@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "delivery/admission/node_selection.h"
 #include "delivery/serving/playlist.h"
 
 namespace vmesh::delivery {
@@ -11,6 +12,12 @@ namespace {
 constexpr double kUnlimitedBps = 1e15;
 constexpr std::size_t kMaxPeerCount = 32;
 constexpr Duration kPeerLifetime = 5s;
+// Relay traffic is too bursty to measure the uplink's queue in each sample. Probes do, while
+// viewers have enough bytes in flight to form one: 50 ms of 5 Mbit/s.
+constexpr std::uint64_t kMinProbedBacklogBytes = 32 << 10;
+constexpr Duration kProbeDuration = 2500ms;  // Spans the pause between two segments.
+constexpr Duration kProbeDelay = 125ms;      // After a sample, so that the next has a fresh result.
+constexpr std::size_t kProbedPeerCount = 3;
 // A viewer that waits longer than a segment lasts loses buffer. Up to this delay that may be a
 // finite peak, as after a cabinet loss, unless the node has been busy for a while.
 constexpr Duration kSaturatedQueueDelay = 4s;
@@ -79,11 +86,16 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
       .unacknowledged_viewer_bits = 8 * static_cast<double>(sample.viewer_unacknowledged_bytes)};
   measure_uplink(egress_sample);
   egress_limiter_.add_sample(egress_sample);
+  if (sample.viewer_unacknowledged_bytes >= kMinProbedBacklogBytes ||
+      egress_sample.are_viewers_waiting) {
+    backlog_time_ = now;
+  }
+  if (now - backlog_time_ < kProbeDuration) probe_timer_.schedule(now + kProbeDelay);
 }
 
 void LoadMonitor::record_peer(const NodeId& peer) {
   if (peers_.size() < kMaxPeerCount && !peers_.contains(peer) && peer != context_.get_node_id()) {
-    peers_.emplace(peer, Peer{context_.get_link(peer).round_trip});
+    peers_.emplace(peer, Peer{context_.get_link(peer).round_trip, {}, context_.get_time()});
   }
 }
 
@@ -127,6 +139,23 @@ double LoadMonitor::get_capacity_bps() const {
              : std::min(get_egress_bps() / utilization, egress_limiter_.get_capacity_bps());
 }
 
+void LoadMonitor::send_probes() {
+  const std::string& cabinet = context_.get_settings().self.cabinet();
+  std::size_t probe_count = 0;
+  for (const auto& [node_id, peer] : peers_) {
+    const pb::NodeInfo* node = context_.get_directory().find_node(node_id);
+    if (node == nullptr || node->cabinet() == cabinet) continue;
+    pb::Message probe;
+    probe.mutable_delivery();
+    context_.send(node_id, std::move(probe));  // A datagram would not be acknowledged.
+    if (++probe_count == kProbedPeerCount) return;
+  }
+  const pb::NodeInfo* node = select_remote_node(context_, {}, cabinet);
+  if (node == nullptr) return;
+  if (peers_.size() >= kMaxPeerCount) peers_.erase(peers_.begin());
+  record_peer(node->id());
+}
+
 void LoadMonitor::measure_uplink(EgressLimiter::Sample& sample) {
   LinkMinimum all_links;
   LinkMinimum remote_links;
@@ -146,7 +175,8 @@ void LoadMonitor::measure_uplink(EgressLimiter::Sample& sample) {
         remote_links.add_link(delay, link.loss_ratio);
       }
     }
-    const bool is_silent = context_.get_time() - link.last_ack_time > kPeerLifetime;
+    const bool is_silent =
+        context_.get_time() - std::max(link.last_ack_time, peer.add_time) > kPeerLifetime;
     entry = is_silent ? peers_.erase(entry) : std::next(entry);
   }
   // A single link cannot tell this node's queue from its peer's, and one inside the cabinet may

@@ -50,15 +50,20 @@ class LoadMonitor {
     Duration round_trip{};  // At the last sample.
     // Unlike the link's, it excludes a queue that viewers have built gradually.
     Duration base_round_trip{};
+    MonotonicTime add_time;
   };
 
   // Sets the queueing delay and the loss that all links with a new measurement share.
   void measure_uplink(EgressLimiter::Sample& sample);
+  // Makes the links to a few nodes of other cabinets measure their round trip.
+  void send_probes();
 
   Context& context_;
   EgressLimiter egress_limiter_;
   CpuLimiter cpu_limiter_;
   std::map<NodeId, Peer> peers_;
+  MonotonicTime backlog_time_ = kDistantPast;  // Of the last sample with viewers' bytes waiting.
+  Timer probe_timer_{context_.get_timers(), [this] { send_probes(); }};
   double egress_bits_total_ = 0;
   double uplink_seconds_total_ = 0;            // The time that the egress takes at the limit.
   Duration waiting_time_total_{};              // With segments waiting, and no work for them.
