@@ -67,7 +67,8 @@ class DeliveryHost {
 
   Process& process_;
   Mailbox<DeliveryRequest>& log_mailbox_;
-  EventLoop loop_;
+  // A longer interval would limit a link inside a cabinet, whose window is 192 KiB.
+  EventLoop loop_{/*batch_interval=*/1ms};
   Mailbox<LogUpdate> mailbox_;
   security::RevocationList revocations_;
   DeliveryCore core_;

@@ -13,6 +13,10 @@ namespace vmesh::node {
 // destroy it after, everything that uses its io_context. Not thread-safe, except where stated.
 class EventLoop {
  public:
+  // While input keeps arriving within `batch_interval` after the loop has become idle, the loop
+  // sleeps for that long instead of waking for each. Zero disables that.
+  explicit EventLoop(Duration batch_interval = {}) : batch_interval_(batch_interval) {}
+
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
 
   // Replaces the time of the next call of `on_tick`. Each call of `on_tick` must set it again.
@@ -25,8 +29,12 @@ class EventLoop {
   void stop() { io_context_.stop(); }  // Thread-safe.
 
  private:
+  // Returns false after stop().
+  bool run_handler();
   void run_ready_handlers();
 
+  const Duration batch_interval_;
+  double short_idle_ratio_ = 0;  // Of the idle periods that input ends within batch_interval_.
   boost::asio::io_context io_context_{1};
   DeadlineTimer tick_timer_{io_context_, [this] { tick_due_ = true; }};
   MonotonicTime deadline_;  // tick_time_, or the time of its scheduling if that is later.
