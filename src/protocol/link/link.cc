@@ -16,6 +16,12 @@ constexpr Duration kMaxStreamAge = 3s;
 constexpr Duration kMaxBulkAge = 10s;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
+constexpr Duration kProbeSpacing = 1ms;  // Between the repeated probes of all links.
+constexpr Duration kMaxProbeReservation = 1s;
+// Such loss on all links together is more likely a shared bottleneck than a faulty path.
+constexpr double kMaxProcessLossRatio = 0.12;
+// Beside such a wait, nobody notices the round trip of a repair.
+constexpr Duration kMaxProcessingDelay = 250ms;
 // Beyond it, a receiver keeps further bulk messages at their senders.
 constexpr Duration kMaxBacklogWait = 50ms;
 // A quarter of the smallest window.
@@ -154,6 +160,8 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   }
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
+    reserved_probe_time_ = group_.probe_time =
+        std::clamp(group_.probe_time, now, now + kMaxProbeReservation) + kProbeSpacing;
     sent.urgency = AckUrgency::kImmediate;
   } else if (packet.size() == empty_size && ack_tracker_.get_deadline() > now) {
     // A probe goes last, because the kernel refuses the whole batch of an oversized packet.
@@ -182,7 +190,9 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
       static_cast<double>(senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes());
   const bool has_backlog = backlog > get_send_rate() * to_seconds(estimator_.get_round_trip());
   const bool is_congested = rate_controller_.is_congested();
-  const double loss_ratio = is_congested ? 0 : estimator_.get_isolated_loss_ratio();
+  const bool adds_redundancy = estimator_.has_recent_loss() && !is_stressed(now);
+  const double loss_ratio =
+      adds_redundancy && !is_congested ? estimator_.get_isolated_loss_ratio() : 0;
   if (senders_[0].has_shards()) senders_[0].write_shards(draft, loss_ratio);
   if ((!senders_[0].has_shards() || draft.shards.empty()) &&
       now >= bulk_credit_.get_send_time(loss_detector_.get_bytes_in_flight())) {
@@ -200,9 +210,16 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   }
   if (is_lazy) return AckUrgency::kLazy;
   // A burst of loss takes a message with its parity, which only the timeout then repairs.
-  return draft.awaited_message_size > kMinPromptMessageSize && estimator_.has_recent_loss()
+  return draft.awaited_message_size > kMinPromptMessageSize && adds_redundancy
              ? AckUrgency::kPrompt
              : AckUrgency::kDelayed;
+}
+
+// Redundant packets would then add to the cause.
+bool Link::is_stressed(MonotonicTime now) const {
+  return group_.loss.get_ratio() > kMaxProcessLossRatio ||
+         group_.processing_delay.exceeds(kMaxProcessingDelay, now) ||
+         peer_processing_delay_.exceeds(kMaxProcessingDelay, now);
 }
 
 void Link::expire_messages(MonotonicTime now) {
@@ -236,8 +253,9 @@ MonotonicTime Link::get_probe_time() const {
   if (!stall_time || std::ranges::all_of(senders_, &LaneSender::is_empty)) {
     return MonotonicTime::max();
   }
-  return last_probe_time_ +
-         std::clamp((last_probe_time_ - *stall_time) / 16, kMinProbeInterval, kMaxProbeInterval);
+  return std::max(reserved_probe_time_,
+                  last_probe_time_ + std::clamp((last_probe_time_ - *stall_time) / 16,
+                                                kMinProbeInterval, kMaxProbeInterval));
 }
 
 MonotonicTime Link::get_deadline() const {

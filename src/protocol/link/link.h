@@ -33,6 +33,7 @@ struct LinkGroup {
   LinkStatistics statistics;
   // When the oldest waiting message of a class that keeps its order arrived. See Inbox.
   MonotonicTime ordered_backlog_time = MonotonicTime::max();
+  MonotonicTime probe_time = kDistantPast;  // Stalled links have reserved their probes up to it.
   ProtocolLevelRange levels{kMinProtocolLevel, kMaxProtocolLevel};
   Packet parsed_packet;  // Scratch space, like shard_buffer.
   std::string shard_buffer;
@@ -87,6 +88,7 @@ class Link final : private LossDetector::Listener {
   AckUrgency write_shards(PacketDraft& draft, MonotonicTime now);
   // MonotonicTime::max() if there is no shard that only time holds back. Disregards the pacer.
   [[nodiscard]] MonotonicTime get_shard_time() const;
+  [[nodiscard]] bool is_stressed(MonotonicTime now) const;
   [[nodiscard]] Duration get_bulk_pause(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
 
@@ -105,6 +107,7 @@ class Link final : private LossDetector::Listener {
   PathMtu path_mtu_;
   BulkCredit bulk_credit_;
   std::size_t unreported_bytes_ = 0;  // In flight since the last request for an immediate answer.
+  MonotonicTime reserved_probe_time_ = kDistantPast;
   bool has_delivered_levels_ = false;
   bool is_circuit_open_ = false;
 };

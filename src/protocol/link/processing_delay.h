@@ -24,6 +24,10 @@ class ProcessingDelay {
     return from_seconds(to_seconds(peak_) * std::exp2(-age / to_seconds(kHalfLife)));
   }
 
+  [[nodiscard]] bool exceeds(Duration limit, MonotonicTime now) const {
+    return peak_ > limit && get_delay(now) > limit;
+  }
+
  private:
   static constexpr Duration kHalfLife = 500ms;
 
