@@ -48,14 +48,16 @@ TEST(EncoderUpgradeTest, SuccessorWithOtherParameterSetsKeepsTheInitializationSe
   const std::string own_record = state.avc_decoder_configuration();
   const std::string own_sps = own_record.substr(8, own_record.at(7));
   ++state.mutable_avc_decoder_configuration()->at(11);  // The SPS's level.
+  state.clear_configuration_digest();                   // As in a state of release 0.4.0.
   parameters.state = state.SerializeAsString();
   const auto successor = create_h264_encoder(parameters);
   std::int64_t time = 0;
-  for (const std::uint64_t sequence : {0, 0, 1}) {
+  // The first keyframe under the new record repeats its parameter sets too.
+  for (const auto& [sequence, has_sps] : {std::pair(0, true), {0, true}, {1, true}, {1, false}}) {
     const EncoderOutput output = successor->encode(create_job(time += 3000, sequence));
     EXPECT_EQ(get_config(output).video().avc_decoder_configuration(),
               sequence == 0 ? state.avc_decoder_configuration() : own_record);
-    EXPECT_EQ(output.payload.find(own_sps), sequence == 0 ? 4 : std::string::npos);
+    EXPECT_EQ(output.payload.find(own_sps), has_sps ? 4 : std::string::npos);
   }
 }
 
