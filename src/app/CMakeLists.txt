@@ -3,7 +3,8 @@ target_precompile_headers(vmesh_app PRIVATE ${COMMON_HEADERS} ${NETWORK_HEADERS}
                           <nlohmann/json.hpp>)
 
 add_executable(vmesh cli/main.cc)
-target_compile_definitions(vmesh PRIVATE VMESH_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(cli/main.cc host/process_config.cc
+                            PROPERTIES COMPILE_DEFINITIONS VMESH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(vmesh PRIVATE vmesh_app)
 
 # Only vmesh-media links the FFmpeg libraries, whose loading costs every process time and memory.

@@ -83,6 +83,21 @@ TEST(AgentTest, RestartsFromSnapshotWithoutControllers) {
   EXPECT_EQ(cluster.get_node("c2-n2").save_count, save_count);
 }
 
+TEST(AgentTest, SavesBytesInProportionToChangesAndRestartsFromThem) {
+  constexpr int kChannelCount = 300;
+  TestCluster cluster(3, 1, 1);
+  for (int index = 0; index < kChannelCount; ++index) {
+    ASSERT_EQ(cluster.create_channel(std::to_string(index)).status, 200);
+  }
+  cluster.run_for(35s);
+  const TestCluster::Node& node = cluster.get_node("c1-n1");
+  EXPECT_GE(node.save_count, kChannelCount);
+  EXPECT_LE(node.saved_byte_count, 10 * node.snapshot.size());
+  const std::uint64_t checksum = node.context->get_directory().get_checksum();
+  cluster.start_node("c1-n1");
+  EXPECT_EQ(node.context->get_directory().get_checksum(), checksum);
+}
+
 TEST(AgentTest, ResolvesNewChannelAtEveryNodeWhileOneControllerIsDown) {
   TestCluster cluster(6, 2, 3);
   for (const auto& [node_id, node] : cluster.get_nodes()) {

@@ -89,6 +89,22 @@ class EtcdClientTest : public testing::Test {
     return wait_for_result<StoreWriteResult>(
         [&](auto callback) { client->write_entry(write, callback); });
   }
+  void start_watch(Revision after_revision) {
+    watched = {};
+    client->watch_entries({1, after_revision}, [this](StoreWatchResult result) {
+      result.entries.insert(result.entries.begin(), watched.entries.begin(), watched.entries.end());
+      watched = std::move(result);
+    });
+  }
+  // Returns all results of the watch, once it has reached `revision` or has ended.
+  StoreWatchResult wait_for_watch(Revision revision) {
+    io_context.restart();
+    while (watched.error.empty() &&
+           (watched.entries.empty() || watched.entries.back().revision < revision)) {
+      if (io_context.run_one_for(kRecoveryTimeout) == 0) break;
+    }
+    return watched;
+  }
   EtcdClient::Response call_method(std::string_view method, const nlohmann::json& body) {
     return wait_for_result<EtcdClient::Response>([&](auto callback) {
       client->call_method(endpoints.front(), method, body, kRecoveryTimeout, callback);
@@ -97,7 +113,7 @@ class EtcdClientTest : public testing::Test {
   StoreReadResult read_until_success() {
     const MonotonicTime deadline = MonotonicClock::now() + kRecoveryTimeout;
     while (true) {
-      StoreReadResult result = execute(StoreRead{});
+      StoreReadResult result = execute(StoreRead{.is_full = true});
       if (result.error.empty() || MonotonicClock::now() > deadline) return result;
       io_context.restart();
       io_context.run_for(50ms);
@@ -114,6 +130,7 @@ class EtcdClientTest : public testing::Test {
   std::array<std::unique_ptr<ChildProcess>, kMemberCount> members;
   std::vector<net::HttpAddress> endpoints;
   std::unique_ptr<EtcdClient> client;
+  StoreWatchResult watched;
 };
 
 TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
@@ -135,13 +152,17 @@ TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
     if (random() % 3 == 0) write.expected_revision = random() % expected_store.get_revision();
     ASSERT_EQ(execute(write).revision, expected_store.execute(write).revision);
 
-    const StoreRead read{.after_revision = random() % (expected_store.get_revision() + 1)};
+    const StoreRead read{.is_full = random() % 2 == 0};
     const StoreReadResult actual = execute(read);
     const StoreReadResult expected = expected_store.execute(read);
     EXPECT_NE(actual.store_id, 0);
     ASSERT_EQ(actual.revision, expected.revision) << actual.error;
     EXPECT_EQ(actual.entries, expected.entries);
   }
+  StoreWatch watch{.after_revision = 3};
+  start_watch(watch.after_revision);
+  EXPECT_EQ(wait_for_watch(expected_store.get_revision()).entries,
+            expected_store.advance_watch(watch).entries);
 }
 
 TEST_F(EtcdClientTest, DistinguishesConflictFromRefusalForLackOfSpace) {
@@ -167,8 +188,30 @@ TEST_F(EtcdClientTest, ReadsEntriesOfSeveralPages) {
     }
     ASSERT_EQ(call_method("kv/txn", {{"success", puts}}).error, "");
   }
-  EXPECT_EQ(execute(StoreRead{}).entries.size(), kEntryCount);
-  EXPECT_EQ(execute(StoreRead{.after_revision = 2}).entries.size(), kEntryCount - digits.size());
+  EXPECT_EQ(execute(StoreRead{.is_full = true}).entries.size(), kEntryCount);
+  start_watch(2);
+  EXPECT_EQ(wait_for_watch(1 + digits.size()).entries.size(), kEntryCount - digits.size());
+}
+
+TEST_F(EtcdClientTest, WatchesDeletionsAndForeignKeysAndReportsCompaction) {
+  start_watch(1);
+  ASSERT_EQ(execute(StoreWrite{.key = "ke", .value = "value"}).revision, 2);
+  ASSERT_EQ(call_method("kv/put", {{"key", "b3RoZXI="}}).error, "");
+  ASSERT_EQ(call_method("kv/deleterange", {{"key", "L3ZtZXNoL3YxL2tl"}}).error, "");
+  EXPECT_EQ(wait_for_watch(4).entries,
+            (std::vector<StoreEntry>{{"ke", "value", 2}, {"", "", 3}, {"ke", "", 4, true}}));
+
+  ASSERT_EQ(call_method("kv/compaction", {{"revision", "4"}, {"physical", true}}).error, "");
+  start_watch(1);
+  EXPECT_TRUE(wait_for_watch(4).is_compacted);
+}
+
+TEST_F(EtcdClientTest, EndsWatchWhenItsMemberExits) {
+  start_watch(1);
+  ASSERT_EQ(execute(StoreWrite{.key = "key"}).revision, 2);
+  ASSERT_EQ(wait_for_watch(2).error, "");
+  members.front().reset();
+  EXPECT_NE(wait_for_watch(3).error, "");
 }
 
 // A signal takes effect later, so this waits until the child has stopped.

@@ -29,7 +29,8 @@ class EtcdClusterIdTest : public testing::Test {
   }
   StoreReadResult read_store(EtcdClient& client) {
     std::vector<StoreReadResult> results;
-    client.read_entries({}, [&](StoreReadResult result) { results.push_back(std::move(result)); });
+    client.read_entries({.is_full = true},
+                        [&](StoreReadResult result) { results.push_back(std::move(result)); });
     while (results.empty()) io_context.run_one();
     return results.front();
   }

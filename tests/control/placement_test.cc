@@ -167,6 +167,10 @@ TEST(PlacementTest, SpreadsTakeoversOfThousandNodesEvenly) {
 TEST(PlacementTest, GivesPausedRenditionAStandbyWithSpareCores) {
   Fleet fleet(4, 1);
   ASSERT_TRUE(fleet.add_channels(24));
+  for (pb::ChannelRecord& record : fleet.records) {
+    record.set_on_air(true);
+    fleet.model.set_channel(record);
+  }
   pb::ChannelRecord& record = fleet.records.front();
   const auto& candidates = record.config().renditions(1).candidates();
   pb::PrimaryReport report;

@@ -37,6 +37,8 @@ class RepairServiceTest : public testing::Test {
 };
 
 TEST_F(RepairServiceTest, WritesNothingInSteadyState) {
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_event_count("budget_reserved") == 1; }, 5s));
   const Revision revision = cluster.get_store().get_revision();
   cluster.run_for(60s);
   EXPECT_EQ(cluster.get_store().get_revision(), revision);

@@ -418,6 +418,7 @@ TEST_F(StoreOrderTest, RefusesBackupThatNoControllerCanHaveWritten) {
 
 TEST_F(StoreOrderTest, RefusesBackupWithUnusableAddressKeyOrCounter) {
   create_channel("final");
+  cluster.run_for(5s);  // Until its record says that it is on air.
   const json valid = execute_request({.kind = Kind::kGetBackup});
   const json candidate = valid["channels"][0]["renditions"][0]["candidates"][0];
   const std::string max_integer = std::to_string(UINT64_MAX);
@@ -447,8 +448,11 @@ TEST_F(StoreOrderTest, ControllersRestoreDeletionsThatEveryRunningNodeMissed) {
   for (const char* name : {"deleted", "recreated"}) delete_channel(name);
   create_channel("recreated", "second");
   cluster.run_for(2s);
-  isolate_nodes("-n1");
+  isolate_nodes("");
   cluster.set_store(MemoryStore(++store_id));  // The controllers keep their tombstones.
+  cluster.run_for(
+      1s);  // Until they have discarded the rest, which they would give the stale nodes.
+  isolate_nodes("-n1");
   cluster.run_for(10s);
   execute_request({.kind = Kind::kAcceptStore});
   cluster.run_for(5s);
@@ -625,8 +629,9 @@ TEST_F(StoreOrderTest, ConfirmsDeletionOnceQuorumOfReplicasHasSyncedIt) {
   cluster.set_isolated(config.membership().replicas(0), true);
   execute_request({.kind = Kind::kDeleteChannel, .channel = "final"});
   for (const int index : {1, 2}) {
-    EXPECT_THAT(cluster.get_node(config.membership().replicas(index)).snapshot,
-                testing::Not(HasSubstr(config.stream_key_hash())));
+    const NodeId& node_id = config.membership().replicas(index);
+    cluster.start_node(node_id);  // From what it has synced.
+    EXPECT_TRUE(cluster.get_node(node_id).context->get_directory().has_tombstone(config.id()));
   }
 }
 

@@ -66,6 +66,10 @@ void TestCluster::start_controller(const NodeId& controller_id) {
   ControllerSettings settings = controller_settings_;
   settings.self.set_id(controller_id);
   settings.self.set_cabinet(get_cabinet(controller_id));
+  watches_.erase(controller_id);
+  std::erase_if(inputs_, [&](const auto& input) {
+    return input.first == controller_id && std::holds_alternative<StoreWatchResult>(input.second);
+  });
   controllers_[controller_id] = std::make_unique<ControllerCore>(settings, next_seed_++, now_);
 }
 
@@ -74,8 +78,34 @@ void TestCluster::restart_controllers() {
 }
 
 void TestCluster::start_second_store(StoreId id, std::set<NodeId> controller_ids) {
+  end_watches();
   second_store_ = MemoryStore(id);
   second_store_user_ids_ = std::move(controller_ids);
+}
+
+void TestCluster::set_store(MemoryStore store) {
+  end_watches();
+  store_ = std::move(store);
+}
+
+void TestCluster::set_store_available(bool available) {
+  if (!available) end_watches();
+  is_store_available_ = available;
+}
+
+MemoryStore& TestCluster::select_store(const NodeId& controller_id) {
+  return second_store_user_ids_.contains(controller_id) ? second_store_ : store_;
+}
+
+void TestCluster::advance_watch(const NodeId& controller_id) {
+  StoreWatchResult result = select_store(controller_id).advance_watch(watches_.at(controller_id));
+  inputs_.emplace_back(controller_id, std::move(result));
+}
+
+void TestCluster::end_watches() {
+  for (const auto& [controller_id, watch] : std::exchange(watches_, {})) {
+    inputs_.emplace_back(controller_id, StoreWatchResult{watch.request_id, "connection reset"});
+  }
 }
 
 void TestCluster::set_isolated(const NodeId& id, bool isolated) {
@@ -136,7 +166,7 @@ void TestCluster::deliver_input(const NodeId& destination, ControllerInput input
 }
 
 void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) {
-  MemoryStore& store = second_store_user_ids_.contains(source) ? second_store_ : store_;
+  MemoryStore& store = select_store(source);
   std::visit(
       Overloaded{
           [&](SendMessage& send) { send_message(source, std::move(send)); },
@@ -146,12 +176,17 @@ void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) 
                                              ? store.execute(read)
                                              : StoreReadResult{read.request_id, "unavailable"});
           },
+          [&](StoreWatch& watch) {
+            watches_[source] = watch;
+            is_store_available_ ? advance_watch(source) : end_watches();
+          },
           [&](StoreWrite& write) {
             StoreWriteResult result{write.request_id};
             if (is_store_available_ && !read_only_ids_.contains(source))
               result = store.execute(write);
             if (are_write_results_lost_) result.revision = 0;
             inputs_.emplace_back(source, result);
+            for (const auto& [controller_id, watch] : watches_) advance_watch(controller_id);
           },
           [&](AdminResponse& response) {
             replies_[response.request_id] = {response.status, nlohmann::json::parse(response.json)};
@@ -169,13 +204,19 @@ void TestCluster::execute_node_effects(Node& node) {
   Directory& directory = node.context->get_directory();
   for (const ChannelId channel_id : directory.take_changed_channels()) {
     const pb::ChannelConfig* config = directory.find_channel(channel_id);
-    if (config != nullptr && is_member(config->membership(), node_id)) node.agent->request_report();
+    if (config == nullptr || !is_member(config->membership(), node_id)) continue;
+    if (node.activates && !node.lost_channels.contains(channel_id)) {
+      node.agent->handle_replica_active(channel_id);
+    } else {
+      node.agent->request_report();
+    }
   }
   std::optional<DirectorySaved> saved;
   for (Effect& effect : node.context->take_effects()) {
     if (auto* send = std::get_if<SendMessage>(&effect)) send_message(node_id, std::move(*send));
     if (auto* save = std::get_if<SaveDirectory>(&effect); save != nullptr && node.syncs_directory) {
-      node.snapshot = std::move(save->snapshot);
+      node.snapshot = save->is_increment ? node.snapshot + save->snapshot : save->snapshot;
+      node.saved_byte_count += save->snapshot.size();
       ++node.save_count;
       saved = DirectorySaved{save->save_number};
     }
@@ -227,6 +268,7 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_lacks_space(node.lacks_space);
     }
     if (!config.initialized() || !node.holds_leases) continue;
+    if (node.on_air_names && !node.on_air_names->contains(name)) continue;
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
       Lease& lease = leases_[{config.id(), number}];
       const auto& candidates = get_rendition(config, number).candidates();

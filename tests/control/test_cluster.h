@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -26,6 +27,7 @@ class TestCluster {
     std::unique_ptr<Agent> agent;
     std::string snapshot;
     int save_count = 0;
+    std::size_t saved_byte_count = 0;
     int upload_count = 0;            // Of pages.
     std::set<NodeId> contacted_ids;  // The destinations of its messages.
     bool activates = true;
@@ -35,7 +37,8 @@ class TestCluster {
     std::vector<NodeId> copied_archive_holders;
     bool uploads = true;
     bool holds_leases = true;
-    bool is_on_air = false;  // Its primaries never finish a segment.
+    std::optional<std::set<std::string>> on_air_names;  // If set, other channels have no leases.
+    bool is_on_air = false;                             // Its primaries never finish a segment.
     bool syncs_directory = true;
     bool disk_unavailable = false;
     bool lacks_space = false;
@@ -68,8 +71,11 @@ class TestCluster {
   void set_summary_loss(const NodeId& source, double loss) { summary_losses_[source] = loss; }
   // A paused process handles no input, and its messages are lost.
   void set_paused(const NodeId& id, bool paused);
-  void set_store_available(bool available) { is_store_available_ = available; }
-  void set_store(MemoryStore store) { store_ = std::move(store); }
+  void set_store_available(bool available);
+  void set_store(MemoryStore store);  // Ends every watch.
+  // A stalled watch delivers nothing and does not end. The controller's next one works.
+  void stall_watch(const NodeId& controller_id) { watches_.erase(controller_id); }
+  void compact_store() { store_.compact_history(); }
   // Gives these controllers a new, empty store. All others use the first store.
   void start_second_store(StoreId id, std::set<NodeId> controller_ids);
   void restart_controllers();
@@ -107,6 +113,9 @@ class TestCluster {
   };
 
   void run_step();
+  [[nodiscard]] MemoryStore& select_store(const NodeId& controller_id);
+  void advance_watch(const NodeId& controller_id);
+  void end_watches();
   void deliver_input(const NodeId& destination, ControllerInput input);
   void execute_effect(const NodeId& source, ControllerEffect effect);
   void execute_node_effects(Node& node);
@@ -122,6 +131,7 @@ class TestCluster {
   MemoryStore store_;
   MemoryStore second_store_;
   std::set<NodeId> second_store_user_ids_;
+  std::map<NodeId, StoreWatch> watches_;  // By controller.
   bool is_store_available_ = true;
   bool are_write_results_lost_ = false;
   std::map<NodeId, Node> nodes_;

@@ -31,6 +31,15 @@ TEST_F(CommitTrackerTest, CommitsLowerIndexOfTwoReplicas) {
   EXPECT_EQ(tracker.get_commit(), (Position{1, 7}));
 }
 
+TEST_F(CommitTrackerTest, NeedsBothZonesWhileTwoReplicasShareOne) {
+  for (const char* replica : {"a", "b"}) membership.add_same_zone_replicas(replica);
+  acknowledge("a", {1, 9});
+  acknowledge("b", {1, 9});
+  EXPECT_EQ(tracker.get_commit(), Position{});
+  acknowledge("c", {1, 7});
+  EXPECT_EQ(tracker.get_commit(), (Position{1, 7}));
+}
+
 TEST_F(CommitTrackerTest, DoesNotCombineEpochs) {
   acknowledge("a", {1, 9});
   acknowledge("b", {2, 9});

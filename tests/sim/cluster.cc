@@ -57,6 +57,9 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserve
       if (scenario.region_count > 0) {
         node_settings.self.set_region(fmt::format("r{}", index % scenario.region_count));
       }
+      if (scenario.zone_count != 0) {
+        node_settings.self.set_zone(fmt::format("z{}", index % scenario.zone_count + 1));
+      }
       // One node's setting must have no effect, also on its own replicas.
       node_settings.self.set_default_retention_ms((nodes_.empty() ? 1s : scenario.retention) / 1ms);
       auto node = std::make_unique<NodeHost>(context_, node_settings, observer);

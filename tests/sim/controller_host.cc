@@ -18,7 +18,21 @@ control::StoreWriteResult ConfigurationStore::execute(const control::StoreWrite&
       record.ParseFromString(write.value)) {
     channels_[record.config().name()] = record.config();
   }
+  if (result.revision == 0) return result;
+  for (auto& [address, watch] : watches_) watch.send_result(store_.advance_watch(watch.request));
   return result;
+}
+
+void ConfigurationStore::start_watch(Address address, const control::StoreWatch& watch,
+                                     std::function<void(control::StoreWatchResult)> send_result) {
+  Watch& started = watches_[address] = {watch, std::move(send_result)};
+  started.send_result(store_.advance_watch(started.request));
+}
+
+void ConfigurationStore::end_watches() {
+  for (const auto& [address, watch] : std::exchange(watches_, {})) {
+    watch.send_result({watch.request.request_id, "connection reset"});
+  }
 }
 
 void ControllerHost::send_request(control::ControlRequest request, ResponseCallback callback) {
@@ -36,6 +50,7 @@ void ControllerHost::handle_start() {
 
 void ControllerHost::handle_stop() {
   core_.reset();
+  ++watch_number_;
   requests_.clear();
 }
 
@@ -68,12 +83,39 @@ void ControllerHost::call_store(Request request, Result timeout_result) {
   }
 }
 
+void ControllerHost::start_watch(const control::StoreWatch& watch) {
+  next_result_index_ = 0;
+  early_results_.clear();
+  Network& network = get_context().network;
+  const auto send_result = [this, &network, number = ++watch_number_,
+                            count = std::make_shared<std::uint64_t>()](
+                               const control::StoreWatchResult& result) {
+    network.send_packet(kStoreAddress, get_address(), [this, number, index = (*count)++, result] {
+      deliver([this, number, index, result] {
+        if (number == watch_number_) receive_watch_result(index, result);
+      });
+    });
+  };
+  network.send_packet(get_address(), kStoreAddress, [this, watch, send_result] {
+    store_.start_watch(get_address(), watch, send_result);
+  });
+}
+
+void ControllerHost::receive_watch_result(std::uint64_t index, control::StoreWatchResult result) {
+  early_results_.emplace(index, std::move(result));
+  while (auto next = early_results_.extract(next_result_index_)) {
+    ++next_result_index_;
+    handle_input(std::move(next.mapped()));
+  }
+}
+
 void ControllerHost::handle_input(control::ControllerInput input) {
   const auto execute_effect = Overloaded{
       [](UpdatePeer&) {},
       [&](control::StoreRead& read) {
         call_store(read, control::StoreReadResult{read.request_id, "timeout"});
       },
+      [&](control::StoreWatch& watch) { start_watch(watch); },
       [&](control::StoreWrite& write) {
         call_store(write, control::StoreWriteResult{write.request_id});
       },

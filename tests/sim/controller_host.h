@@ -19,8 +19,19 @@ class ConfigurationStore {
   }
   [[nodiscard]] control::StoreWriteResult execute(const control::StoreWrite& write);
 
+  // Replaces the watch of the controller at `address`. `send_result` runs at the store.
+  void start_watch(Address address, const control::StoreWatch& watch,
+                   std::function<void(control::StoreWatchResult)> send_result);
+  // Each affects the open watches. A stalled one delivers nothing more, and does not end.
+  void end_watches();
+  void stall_watches() { watches_.clear(); }
+  void compact_history() { store_.compact_history(); }
+
   [[nodiscard]] const control::MemoryStore& get_content() const { return store_; }
-  void set_content(control::MemoryStore content) { store_ = std::move(content); }
+  void set_content(control::MemoryStore content) {
+    end_watches();
+    store_ = std::move(content);
+  }
 
   // The configuration that was last committed, by name.
   [[nodiscard]] const std::map<std::string, pb::ChannelConfig>& get_channels() const {
@@ -28,7 +39,13 @@ class ConfigurationStore {
   }
 
  private:
+  struct Watch {
+    control::StoreWatch request;
+    std::function<void(control::StoreWatchResult)> send_result;
+  };
+
   control::MemoryStore store_;
+  std::map<Address, Watch> watches_;
   std::map<std::string, pb::ChannelConfig> channels_;
 };
 
@@ -56,12 +73,18 @@ class ControllerHost : public Process {
   // Answers with the store's result, or with `timeout_result` if a message is lost.
   template <typename Request, typename Result>
   void call_store(Request request, Result timeout_result);
+  // The results arrive in order, so after a lost one the watch is silent.
+  void start_watch(const control::StoreWatch& watch);
+  void receive_watch_result(std::uint64_t index, control::StoreWatchResult result);
 
   control::ControllerSettings settings_;
   ConfigurationStore& store_;
   std::optional<control::ControllerCore> core_;
   std::map<RequestId, ResponseCallback> requests_;
   RequestId last_request_id_ = 0;
+  std::uint64_t watch_number_ = 0;  // Rises when a watch is replaced.
+  std::uint64_t next_result_index_ = 0;
+  std::map<std::uint64_t, control::StoreWatchResult> early_results_;  // By index.
 };
 
 }  // namespace vmesh::sim

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/topology.h"
 
 namespace vmesh::sim {
 namespace {
@@ -48,9 +49,13 @@ Target FaultInjector::create_node_target(NodeHost& node) const {
 }
 
 Target FaultInjector::create_cabinet_target(const NodeHost& node) const {
-  const Cabinet& cabinet = cluster_.get_cabinets()[cluster_.get_cabinet_index(node)];
-  Target target{node.get_info().cabinet(), cabinet.nodes, {cabinet.controller}};
-  target.processes.insert(target.processes.end(), cabinet.nodes.begin(), cabinet.nodes.end());
+  Target target{get_zone(node.get_info())};
+  for (const Cabinet& cabinet : cluster_.get_cabinets()) {
+    if (get_zone(cabinet.nodes.front()->get_info()) != target.name) continue;
+    target.nodes.insert(target.nodes.end(), cabinet.nodes.begin(), cabinet.nodes.end());
+    target.processes.push_back(cabinet.controller);
+  }
+  target.processes.insert(target.processes.end(), target.nodes.begin(), target.nodes.end());
   return target;
 }
 
@@ -168,6 +173,17 @@ void FaultInjector::degrade_link(const Target& target, Duration duration, bool s
 void FaultInjector::stop_controller(Duration duration) {
   ControllerHost* controller = random_.draw_element(cluster_.get_cabinets()).controller;
   cut_power({controller->get_id(), {}, {controller}}, duration);
+}
+
+void FaultInjector::disturb_watches() {
+  Random& random = environment_.get_random();
+  ConfigurationStore& store = cluster_.get_store();
+  const std::size_t kind = random.draw_index(3);
+  environment_.trace(TraceLevel::kEvents, "FAULT", "the store {}",
+                     std::array{"ends its watches", "stalls its watches", "compacts"}.at(kind));
+  if (kind == 0) store.end_watches();
+  if (kind == 1) store.stall_watches();
+  if (kind == 2) store.compact_history();
 }
 
 void FaultInjector::schedule_store_restore(Duration delay) {
@@ -343,6 +359,7 @@ void FaultInjector::inject_any_fault() {
                  random.draw_element({Thread::kMain, Thread::kDelivery}),
                  random.draw_duration(0s, duration));
   }
+  if (environment_.get_random().draw_bool(0.3)) disturb_watches();
   if (percentile < 38) return inject_local_fault(target, duration);
   if (percentile < 48) return shift_quorum(duration);
   if (percentile < 54) return drop_message_kind(duration);

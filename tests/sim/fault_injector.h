@@ -28,6 +28,7 @@ class FaultInjector {
   // Prefers nodes that have a role in a channel.
   [[nodiscard]] Target draw_target();
   [[nodiscard]] Target create_node_target(NodeHost& node) const;
+  // With zones, the target is the node's whole zone.
   [[nodiscard]] Target create_cabinet_target(const NodeHost& node) const;
   [[nodiscard]] const pb::ChannelConfig& draw_channel();
 
@@ -49,6 +50,7 @@ class FaultInjector {
   // Starts a random fault of any kind. Synced data is lost on one node at a time at most.
   void inject_any_fault();
   void stop_controller(Duration duration);
+  void disturb_watches();
   // After `delay`, stops the store and restarts it with its present content, or empty. The
   // controllers may restart with it.
   void schedule_store_restore(Duration delay);

@@ -94,6 +94,20 @@ Scenario draw_scenario(Random& random, Topology topology) {
   return scenario;
 }
 
+Scenario draw_zoned_scenario(Random& random, Topology topology) {
+  Scenario scenario = draw_scenario(random, topology);
+  // A copy draws, so that the other scenarios keep their faults.
+  Random fork(Random(random).draw_bits());
+  const double probability = scenario.profile == Profile::kPermanentLoss ? 0.3 : 0.1;
+  if (topology.cabinet_count == 0 && scenario.profile != Profile::kSmallDisks &&
+      fork.draw_bool(probability)) {
+    scenario.topology.cabinet_count = 6;
+    if (topology.nodes_per_cabinet == 0) scenario.topology.nodes_per_cabinet = 1;
+    scenario.zone_count = 3;
+  }
+  return scenario;
+}
+
 Scenario draw_degraded_link_scenario(Random& random, Topology topology) {
   Scenario scenario = draw_scenario(random, topology);
   while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
@@ -130,7 +144,7 @@ std::string format_scenario(const Scenario& scenario) {
       "max_backfill_lag={}s, min_chunk_push_bytes={}, root_cabinet_count={}, "
       "region_count={}, max_channel_peer_count={}, "
       "replica_timeout={}s, network_delay={}s, disk_latency={}s, uplink_loss={}{}, "
-      "max_clock_rate={}",
+      "max_clock_rate={}, zone_count={}",
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
       scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
@@ -139,7 +153,8 @@ std::string format_scenario(const Scenario& scenario) {
       settings.root_cabinet_count, scenario.region_count, settings.max_channel_peer_count,
       to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
       to_seconds(scenario.disk_latency), scenario.uplink_loss.probability,
-      scenario.uplink_loss.comes_in_bursts ? " in bursts" : "", scenario.max_clock_rate);
+      scenario.uplink_loss.comes_in_bursts ? " in bursts" : "", scenario.max_clock_rate,
+      scenario.zone_count);
 }
 
 }  // namespace vmesh::sim

@@ -53,6 +53,7 @@ struct Scenario {
   Profile profile = Profile::kChaos;
   Topology topology;
   std::vector<Rendition> renditions;  // The source rendition, then the ladder.
+  std::size_t zone_count = 0;         // 0 makes each cabinet a zone.
   std::uint32_t fps = 0;
   bool loses_survivor = false;
   bool low_latency = false;
@@ -69,6 +70,8 @@ struct Scenario {
 
 // Draws each field that is 0 in `topology`.
 [[nodiscard]] Scenario draw_scenario(Random& random, Topology topology);
+// The same, but some scenarios have six cabinets in three zones.
+[[nodiscard]] Scenario draw_zoned_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_degraded_link_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_second_failure_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_cpu_quota_scenario(Random& random, Topology topology);

@@ -201,7 +201,9 @@ class Simulation {
   }
 
   void run_permanent_loss() {
-    for (std::size_t count = 1 + random_.draw_index(2); count > 0; --count) {
+    // Two of three zones must remain.
+    const std::size_t max_count = scenario_.zone_count == 0 ? 2 : 1;
+    for (std::size_t count = 1 + random_.draw_index(max_count); count > 0; --count) {
       const auto& replicas = faults_.draw_channel().membership().replicas();
       NodeHost& node = cluster_.get_node(random_.draw_element(replicas));
       faults_.cut_power(random_.draw_bool(0.5) ? faults_.create_cabinet_target(node)
@@ -217,6 +219,10 @@ class Simulation {
       environment_.run_for(kRecoveryTimeout);
       wait_for_live_edge("P14", kCatchUpTimeout);
       wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
+    }
+    if (scenario_.zone_count != 0) {
+      faults_.heal_all();
+      wait_for_promise("P30", kRepairTimeout, [&] { return find_missing_copy(); });
     }
     wait_for_live_edge("P14", kCatchUpTimeout);
     check_no_shedding();
@@ -335,11 +341,22 @@ class Simulation {
     }
   }
 
+  // True without zones, or if each zone that runs has one of the nodes.
+  [[nodiscard]] bool spans_zones(const google::protobuf::RepeatedPtrField<NodeId>& node_ids) const {
+    std::set<std::string> zones;
+    for (const NodeId& node_id : node_ids)
+      zones.insert(cluster_.get_node(node_id).get_info().zone());
+    return std::ranges::all_of(cluster_.get_nodes(), [&](const NodeHost* node) {
+      return !node->is_running() || zones.contains(node->get_info().zone());
+    });
+  }
+
   // Returns what keeps a channel from having three replicas and three candidates per rendition.
   [[nodiscard]] std::string find_missing_copy() const {
     for (const auto& [name, config] : cluster_.get_channels()) {
       const pb::Membership& membership = config.membership();
-      if (!membership.next_replicas().empty() || !membership.retiring_replicas().empty()) {
+      if (!spans_zones(membership.replicas()) || !membership.next_replicas().empty() ||
+          !membership.retiring_replicas().empty()) {
         return fmt::format("channel={}: {}", name, membership.ShortDebugString());
       }
       for (const NodeId& node_id : membership.replicas()) {
@@ -357,7 +374,7 @@ class Simulation {
           const NodeHost& node = cluster_.get_node(node_id);
           if (node.is_running()) cabinets.insert(node.get_info().cabinet());
         }
-        if (cabinets.size() <= kStandbyCount) {
+        if (cabinets.size() <= kStandbyCount || !spans_zones(rendition.candidates())) {
           return fmt::format("channel={}: {}", name, rendition.ShortDebugString());
         }
       }
@@ -404,7 +421,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                     : options.runs_cpu_quota         ? draw_cpu_quota_scenario
                     : options.runs_channel_lifecycle ? draw_channel_lifecycle_scenario
                     : options.runs_channel_recovery  ? draw_channel_recovery_scenario
-                                                     : draw_scenario;
+                                                     : draw_zoned_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
   scenario.loses_survivor = options.loses_survivor;

@@ -20,6 +20,24 @@ TEST_F(DirectoryStoreTest, PersistsNewestSnapshot) {
   EXPECT_EQ(load_snapshot(), "100");
 }
 
+TEST_F(DirectoryStoreTest, AppendsIncrementsOnFullDiskAndIgnoresThoseOfEarlierSnapshots) {
+  DirectoryStore store(disk, create_handlers());
+  std::uint64_t save_number = 0;
+  const auto save = [&](const std::string& bytes, bool is_increment) {
+    store.execute({bytes, ++save_number, is_increment});
+    EXPECT_EQ(std::get<DirectorySaved>(inputs.pop()).save_number, save_number);
+    return load_snapshot();
+  };
+  // The two files take turns, so later snapshots end where old increments start.
+  for (const std::string snapshot : {"a", "b", "c", "d"}) {
+    EXPECT_EQ(save(snapshot, false), snapshot);
+    EXPECT_EQ(save("1", true), snapshot + "1");
+    EXPECT_EQ(save("2", true), snapshot + "12");
+  }
+  disk.set_faults({.disk_full = true});
+  EXPECT_EQ(save("3", true), "d123");
+}
+
 TEST_F(DirectoryStoreTest, RetriesAfterDiskWasFull) {
   disk.set_faults({.disk_full = true});
   DirectoryStore store(disk, create_handlers(), /*retry_interval=*/5ms);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "control/store.h"
 
@@ -16,16 +17,26 @@ class MemoryStore {
 
   [[nodiscard]] StoreReadResult execute(const StoreRead& read) const {
     StoreReadResult result{.request_id = read.request_id, .revision = revision_, .store_id = id_};
-    if (read.after_revision >= revision_) {
-      const auto era = entries_.find(std::string(kEraKey));
-      if (era != entries_.end()) result.entries.push_back(era->second);
-      return result;
-    }
-    for (const auto& [key, entry] : entries_) {
-      if (entry.revision > read.after_revision || key == kEraKey) result.entries.push_back(entry);
+    if (read.is_full) {
+      for (const auto& [key, entry] : entries_) result.entries.push_back(entry);
+    } else if (const auto era = entries_.find(std::string(kEraKey)); era != entries_.end()) {
+      result.entries.push_back(era->second);
     }
     return result;
   }
+
+  // Returns the writes that `watch` has not received, and advances it. As in etcd, a watch above
+  // the store's revision waits.
+  [[nodiscard]] StoreWatchResult advance_watch(StoreWatch& watch) const {
+    StoreWatchResult result{watch.request_id};
+    if (watch.after_revision >= revision_) return result;
+    const auto count = static_cast<std::ptrdiff_t>(revision_ - watch.after_revision);
+    if (count > std::ssize(history_)) return {watch.request_id, "compacted", true};
+    result.entries.assign(history_.end() - count, history_.end());
+    watch.after_revision = revision_;
+    return result;
+  }
+  void compact_history() { history_.clear(); }
 
   [[nodiscard]] StoreWriteResult execute(const StoreWrite& write) {
     if (get_key_revision(write.key) != write.expected_revision ||
@@ -33,7 +44,7 @@ class MemoryStore {
         get_key_revision(write.newest_key) < write.newest_revision) {
       return {.request_id = write.request_id, .is_conflict = true};
     }
-    entries_[write.key] = {write.key, write.value, ++revision_};
+    history_.push_back(entries_[write.key] = {write.key, write.value, ++revision_});
     return {write.request_id, revision_};
   }
 
@@ -48,7 +59,8 @@ class MemoryStore {
 
   StoreId id_ = 1;
   std::map<std::string, StoreEntry> entries_;
-  Revision revision_ = 1;  // As in a new etcd cluster.
+  std::vector<StoreEntry> history_;  // The last writes.
+  Revision revision_ = 1;            // As in a new etcd cluster.
 };
 
 }  // namespace vmesh::control

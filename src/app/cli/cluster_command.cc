@@ -139,22 +139,32 @@ void add_down_command(CLI::App& parent) {
   });
 }
 
-// Returns the controllers' view of one process, or "-" if they have none.
-std::string get_health(const Json& overview, const std::string& process_id) {
+// `trusts_silence` says that a process which the controller does not hear is down.
+std::string get_health(const Json& entry, bool trusts_silence) {
+  if (entry.value("leader", false)) return "leader";
+  if (!entry.contains("up")) return "member";
+  if (entry["up"] != true) return trusts_silence ? "down" : "unknown";
+  if (entry.value("lifecycle", "active") != "active") return entry["lifecycle"];
+  return entry.value("suppressed", false) ? "suppressed" : "up";
+}
+
+// Adds the controllers' view of `process`, which is "-" or null if they have none.
+void add_overview_fields(const Json& overview, Json& process) {
+  process.update(
+      {{"health", "-"}, {"zone", nullptr}, {"version", nullptr}, {"protocol_level", nullptr}});
   for (const std::string group : {"nodes", "controllers", "etcd"}) {
-    for (const Json& entry : overview.value(group, Json::array())) {
-      if (entry.value("id", "") != process_id) continue;
-      if (entry.value("leader", false)) return "leader";
-      if (!entry.contains("up")) return "member";
-      if (entry["up"] != true) {
-        // The controller polls etcd's members itself.
-        return overview.value("hears_fleet", false) || group == "etcd" ? "down" : "unknown";
+    if (!overview.contains(group)) continue;
+    for (const Json& entry : overview[group]) {
+      if (entry.value("id", "") != process.at("id")) continue;
+      // The controller polls etcd's members itself.
+      process["health"] =
+          get_health(entry, overview.value("hears_fleet", false) || group == "etcd");
+      for (const char* key : {"zone", "version", "protocol_level"}) {
+        process[key] = entry.value(key, Json());
       }
-      if (entry.value("lifecycle", "active") != "active") return entry["lifecycle"];
-      return entry.value("suppressed", false) ? "suppressed" : "up";
+      return;
     }
   }
-  return "-";
 }
 
 // A local cluster's processes are listed even if no controller answers.
@@ -175,8 +185,8 @@ Json get_status(const ClusterOptions& options) {
                   {"cabinet", process.cabinet},
                   {"host", process.host},
                   {"pid", nullptr},
-                  {"state", process.argv.empty() ? "remote" : "stopped"},
-                  {"health", get_health(status, process.id)}};
+                  {"state", process.argv.empty() ? "remote" : "stopped"}};
+    add_overview_fields(status, entry);
     if (const auto found = running.find(process.id); found != running.end()) {
       entry["pid"] = found->second;
       entry["state"] = cluster::is_paused(found->second) ? "paused" : "running";
@@ -187,16 +197,32 @@ Json get_status(const ClusterOptions& options) {
   return status;
 }
 
+void print_cluster_notes(const Json& status) {
+  if (status.value("failure_domain", "") == "cabinet" && status.value("zone_count", 0) > 0) {
+    fmt::print("The nodes are in {} zones, and three are needed: placement uses cabinets.\n",
+               status.value("zone_count", 0));
+  }
+  const int level = status.value("protocol_level", 0);
+  if (std::ranges::any_of(status.at("processes"), [&](const Json& process) {
+        return process["protocol_level"].is_number() && process["protocol_level"] > level;
+      })) {
+    fmt::print("The cluster is at protocol level {} until `vmesh cluster finalize-upgrade`.\n",
+               level);
+  }
+}
+
 void print_status(const Json& status) {
   std::vector<std::vector<std::string>> rows = {
-      {"ID", "ROLE", "CABINET", "HOST", "PID", "STATE", "HEALTH"}};
+      {"ID", "ROLE", "CABINET", "HOST", "PID", "STATE", "HEALTH", "ZONE", "VERSION", "LEVEL"}};
   for (const Json& entry : status.at("processes")) {
     rows.emplace_back();
-    for (const char* key : {"id", "role", "cabinet", "host", "pid", "state", "health"}) {
+    for (const char* key : {"id", "role", "cabinet", "host", "pid", "state", "health", "zone",
+                            "version", "protocol_level"}) {
       rows.back().push_back(format_value(entry.at(key)));
     }
   }
   print_table(rows);
+  print_cluster_notes(status);
   if (status.contains("error")) {
     fmt::print("HEALTH is unknown: {}\n", format_value(status["error"]["message"]));
   } else if (status.at("store_fenced") == true) {
@@ -219,6 +245,18 @@ void add_status_command(CLI::App& parent) {
       [options] { (options->prints_json ? print_json : print_status)(get_status(*options)); });
 }
 
+void add_finalize_command(CLI::App& parent) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App& command = *parent.add_subcommand(
+      "finalize-upgrade", "Raise the protocol level, after which no process can be rolled back");
+  add_cluster_options(command, *options);
+  command.callback([options] {
+    const Json result = options->create_client().finalize_upgrade();
+    if (options->prints_json) return print_json(result);
+    fmt::print("The cluster is at protocol level {}.\n", format_value(result.at("protocol_level")));
+  });
+}
+
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
@@ -228,6 +266,7 @@ void add_cluster_command(CLI::App& app) {
   add_extend_command(command);
   add_down_command(command);
   add_status_command(command);
+  add_finalize_command(command);
   add_backup_commands(command);
 }
 

@@ -26,7 +26,8 @@ std::vector<std::string> read_strings(const Json& backup, const char* key) {
 RestoreCheck::RestoreCheck(const Json& backup) {
   if (!backup.is_object()) throw Error("bad_backup", "state is not an object");
   const Json records = {{"nodes", backup.value("nodes", Json::array())},
-                        {"channels", backup.value("channels", Json::array())}};
+                        {"channels", backup.value("channels", Json::array())},
+                        {"protocol_level", backup.value("protocol_level", Json(0))}};
   records_ = control::parse_backup(records.dump());
   authorities_ = read_strings(backup, "authorities");
   for (const std::string& id : read_strings(backup, "revoked_ids")) {

@@ -24,6 +24,7 @@ constexpr Duration kRevocationListTimeout = 5s;
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::size_t kMaxQueriedNodeCount = 8;
+constexpr int kReadPageSize = 1000;
 constexpr std::ptrdiff_t kRestorePageSize = 64;  // The largest entries fit in a request of 1 MiB.
 
 bool is_transient(const Error& error) {
@@ -82,6 +83,20 @@ void append_processes(const Json& entries, std::string_view role, std::vector<Pr
   }
 }
 
+// Returns the last page of `path`, with the channels of all pages.
+Json fetch_pages(std::string_view path, const std::function<Json(const std::string&)>& fetch_page) {
+  Json channels = Json::array();
+  for (std::string cursor;;) {
+    Json page = fetch_page(fmt::format("{}?limit={}&cursor={}", path, kReadPageSize, cursor));
+    const bool has_channels = page.contains("channels");
+    if (has_channels) std::ranges::move(page["channels"], std::back_inserter(channels));
+    cursor = page.value("next_cursor", "");
+    if (!cursor.empty()) continue;
+    if (has_channels || !channels.empty()) page["channels"] = std::move(channels);
+    return page;
+  }
+}
+
 }  // namespace
 
 Json parse_response(const net::ClientResponse& response) {
@@ -131,7 +146,9 @@ Json AdminClient::get_channel(const std::string& name,
 }
 
 Json AdminClient::list_channels() const {
-  return fetch_from_controllers({.target = "/v1/channels", .timeout = kStoreReadTimeout});
+  return fetch_pages("/v1/channels", [&](const std::string& target) {
+    return fetch_from_controllers({.target = target, .timeout = kStoreReadTimeout});
+  });
 }
 
 void AdminClient::delete_channel(const std::string& name) const {
@@ -175,11 +192,14 @@ Json AdminClient::rotate_stream_key(const std::string& name,
 }
 
 Json AdminClient::get_backup() const {
-  const net::ClientRequest request =
-      restrict_servers({.target = "/v1/backup", .timeout = kMutationTimeout});
-  const net::ClientResponse response = net::send_hedged_request(controllers_, request);
-  Json backup = parse_controller_response(response, request.target);
-  backup["revoked_ids"] = collect_revoked_ids(response.server_id);
+  std::string controller_id;
+  Json backup = fetch_pages("/v1/backup", [&](const std::string& target) {
+    const net::ClientResponse response = net::send_hedged_request(
+        controllers_, restrict_servers({.target = target, .timeout = kMutationTimeout}));
+    controller_id = response.server_id;
+    return parse_controller_response(response, "/v1/backup");
+  });
+  backup["revoked_ids"] = collect_revoked_ids(controller_id);
   backup["authorities"] = list_authorities();
   return backup;
 }
@@ -188,7 +208,9 @@ Json AdminClient::get_restore_target() const {
   // Unlike a backup, an empty restore is answered by a store that may be new.
   const Json result = send_idempotent_mutation({"POST", "/v1/restore", "{}"});
   if (result.at("stored_channel_count") == 0) return Json::object();
-  return send_idempotent_mutation({.target = "/v1/backup"});
+  return fetch_pages("/v1/backup", [&](const std::string& target) {
+    return send_idempotent_mutation({.target = target});
+  });
 }
 
 std::vector<std::string> AdminClient::list_authorities() const {
@@ -235,6 +257,7 @@ Json AdminClient::restore_backup(const Json& backup) const {
     for (auto first = entries.begin(); first != entries.end();) {
       const auto last = first + std::min(kRestorePageSize, entries.end() - first);
       const Json page = {{kind, Json::array_t(std::exchange(first, last), last)},
+                         {"protocol_level", backup.value("protocol_level", 0U)},
                          {"allow_foreign", true}};
       const Json names =
           send_idempotent_mutation({"POST", "/v1/restore", page.dump()}).at("restored_" + kind);
@@ -245,6 +268,10 @@ Json AdminClient::restore_backup(const Json& backup) const {
 }
 
 void AdminClient::accept_store() const { send_idempotent_mutation({"POST", "/v1/accept-store"}); }
+
+Json AdminClient::finalize_upgrade() const {
+  return send_idempotent_mutation({"POST", "/v1/finalize-upgrade"});
+}
 
 void AdminClient::set_lifecycle(const std::vector<std::string>& node_ids,
                                 const std::string& lifecycle) const {

@@ -61,6 +61,8 @@ class AdminClient {
   // The caller checks the origin of `backup`, which a single page need not show.
   [[nodiscard]] Json restore_backup(const Json& backup) const;
   void accept_store() const;
+  // Returns {"protocol_level"}.
+  [[nodiscard]] Json finalize_upgrade() const;
   // `lifecycle` is "active", "drained" or "removing". Does not wait for the nodes.
   void set_lifecycle(const std::vector<std::string>& node_ids, const std::string& lifecycle) const;
 

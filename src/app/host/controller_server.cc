@@ -62,7 +62,8 @@ void ControllerServer::run() {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
     handle_input(Tick{});
     update_etcd_crl();
-    etcd_members_.handle_tick(core_.can_declare_failures());
+    etcd_members_.handle_tick(core_.can_declare_failures(),
+                              is_store_available_ ? core_.get_owner_count() : 0);
   });
   tombstone_file_.flush_changes();
 }
@@ -92,6 +93,7 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/backup", Kind::kGetBackup);
   add_control_route("POST", "/v1/restore", Kind::kRestoreBackup);
   add_control_route("POST", "/v1/accept-store", Kind::kAcceptStore);
+  add_control_route("POST", "/v1/finalize-upgrade", Kind::kFinalizeUpgrade);
 }
 
 void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
@@ -114,7 +116,7 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
           respond(std::move(reply));
         };
         handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
-                                    std::move(stream_key), read_unix_time_ms()});
+                                    std::move(stream_key), read_unix_time_ms(), request.query});
       });
 }
 
@@ -188,6 +190,10 @@ void ControllerServer::execute_effect(ControllerEffect& effect) {
                      report_store_result(result.error);
                      handle_input(std::move(result));
                    });
+                 },
+                 [&](StoreWatch& watch) {
+                   etcd_.watch_entries(
+                       watch, [this](StoreWatchResult result) { handle_input(std::move(result)); });
                  },
                  [&](StoreWrite& write) {
                    etcd_.write_entry(

@@ -16,6 +16,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kPollInterval = 1s;
+// While every member is healthy, all controllers together poll at most once in this interval.
+constexpr Duration kFleetPollInterval = 100ms;
+constexpr Duration kMaxPollInterval = 5s;
 constexpr Duration kFirstPollInterval = 100ms;
 constexpr Duration kRestartInterval = 2s;
 constexpr Duration kAlarmInterval = 60s;
@@ -72,7 +75,17 @@ EtcdMemberManager::EtcdMemberManager(const ControllerConfig& config, EtcdClient&
   if (!config.etcd.command.empty()) local_member_.emplace(config, report_event_);
 }
 
-void EtcdMemberManager::handle_tick(bool can_declare_failures) {
+Duration EtcdMemberManager::get_poll_interval(std::size_t controller_count) const {
+  if (!has_members()) return kFirstPollInterval;
+  const auto voter_count = static_cast<std::size_t>(count_healthy_voters());
+  if (voter_count != members_.size() || voter_count < config_.etcd.member_count) {
+    return kPollInterval;
+  }
+  return std::clamp<Duration>(kFleetPollInterval * controller_count, kPollInterval,
+                              kMaxPollInterval);
+}
+
+void EtcdMemberManager::handle_tick(bool can_declare_failures, std::size_t controller_count) {
   can_declare_failures_ = can_declare_failures;
   const MonotonicTime now = MonotonicClock::now();
   run_guarded([&] {
@@ -80,8 +93,7 @@ void EtcdMemberManager::handle_tick(bool can_declare_failures) {
       local_member_->restart_if_exited();
     }
   });
-  if (is_polling_ ||
-      !poll_throttle_.try_acquire(now, has_members() ? kPollInterval : kFirstPollInterval)) {
+  if (is_polling_ || !poll_throttle_.try_acquire(now, get_poll_interval(controller_count))) {
     return;
   }
   is_polling_ = true;

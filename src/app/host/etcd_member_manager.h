@@ -23,7 +23,8 @@ class EtcdMemberManager {
   EtcdMemberManager(const ControllerConfig& config, EtcdClient& client, std::uint64_t seed,
                     std::function<void(const Event&)> report_event);
 
-  void handle_tick(bool can_declare_failures);
+  // `controller_count` is 0 while reads of etcd fail.
+  void handle_tick(bool can_declare_failures, std::size_t controller_count);
 
   // True once a poll has succeeded.
   [[nodiscard]] bool has_members() const { return !members_.empty(); }
@@ -33,6 +34,7 @@ class EtcdMemberManager {
   [[nodiscard]] nlohmann::json format_members() const;
 
  private:
+  [[nodiscard]] Duration get_poll_interval(std::size_t controller_count) const;
   void list_members(const net::HttpAddress& endpoint);
   // `endpoint` is empty if etcd has no quorum. The result is then only reported, never acted on.
   void probe_members(std::vector<EtcdMember> members,

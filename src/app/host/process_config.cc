@@ -2,6 +2,8 @@
 
 #include <boost/asio/ip/address.hpp>
 
+#include "core/protocol_level.h"
+
 namespace vmesh::node {
 
 std::string read_ip_address(TomlTable& table, std::string_view key,
@@ -17,6 +19,9 @@ ProcessConfig read_process_config(TomlTable& table) {
   ProcessConfig config;
   config.self.set_id(table.get_name("id"));
   config.self.set_cabinet(table.get_name("cabinet"));
+  config.self.set_software_version(VMESH_VERSION);
+  config.self.set_min_protocol_level(kMinProtocolLevel);
+  config.self.set_max_protocol_level(kMaxProtocolLevel);
   config.bind_host = read_ip_address(table, "host", "127.0.0.1");
   config.self.set_host(read_ip_address(table, "advertise_host", config.bind_host));
   if (boost::asio::ip::make_address(config.self.host()).is_unspecified()) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kMagic = "VMESHDEL";
 constexpr Duration kRetryInterval = 5s;
+constexpr Duration kIntervalPerTombstone = 100us;
 
 }  // namespace
 
@@ -42,6 +43,8 @@ void TombstoneFile::save_changes() {
   }
   const std::uint64_t change_count = cache_.get_change_count();
   if (change_count == saved_change_count_ || MonotonicClock::now() < retry_time_) return;
+  // Each save copies every tombstone, so many of them are saved less often.
+  retry_time_ = MonotonicClock::now() + kIntervalPerTombstone * cache_.get_size();
   write_ = std::async(
       std::launch::async, [path = path_, entries = cache_.create_entries(), change_count] {
         security::replace_file(
@@ -51,6 +54,7 @@ void TombstoneFile::save_changes() {
 }
 
 void TombstoneFile::flush_changes() {
+  retry_time_ = kDistantPast;
   if (write_.valid()) finish_write();
   save_changes();
   if (write_.valid()) finish_write();

@@ -19,7 +19,10 @@ using Json = nlohmann::json;
 constexpr Duration kProbeTimeout = 600ms;
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kRangeTimeout = 5s;
-constexpr Revision kCompactionInterval = 4096;
+// Between one and two intervals of history remain: a minute of the highest write rate, in which a
+// controller must finish a full read and start its watch.
+constexpr Revision kCompactionInterval = 32768;
+constexpr std::size_t kMaxWatchMessageSize = 64 << 20;
 constexpr int kMaxPageEntryCount = 2048;
 constexpr int kResourceExhaustedCode = 8;  // gRPC's status for the NOSPACE alarm.
 
@@ -59,17 +62,41 @@ std::uint64_t get_header_field(const Json& body, const char* key) {
 
 Revision get_revision(const Json& body) { return get_header_field(body, "revision"); }
 
+// The key is empty for an entry of another application. Throws if `entry` is malformed.
+StoreEntry parse_entry(const Json& entry) {
+  const std::string key = decode_base64(entry.at("key"));
+  if (!key.starts_with(kEtcdKeyPrefix))
+    return {.revision = get_etcd_integer(entry, "mod_revision")};
+  return {key.substr(kEtcdKeyPrefix.size()), decode_base64(entry.value("value", "")),
+          get_etcd_integer(entry, "mod_revision")};
+}
+
+// Adds one line of the gateway's stream to `result`.
+void parse_watch_message(std::string_view line, StoreWatchResult& result) {
+  try {
+    const Json message = Json::parse(line);
+    const Json& response = message.at("result");
+    if (response.value("canceled", false)) {
+      result.is_compacted = get_etcd_integer(response, "compact_revision") != 0;
+      result.error = fmt::format("etcd canceled the watch: {:.200}", line);
+    }
+    if (!response.contains("events")) return;
+    for (const Json& event : response["events"]) {
+      result.entries.push_back(parse_entry(event.at("kv")));
+      result.entries.back().is_deleted = event.value("type", "") == "DELETE";
+    }
+  } catch (const std::exception&) {
+    result.error = fmt::format("etcd ended the watch: {:.200}", line);
+  }
+}
+
 StoreReadResult parse_range(RequestId request_id, const EtcdClient::Response& response) {
   StoreReadResult result{request_id, response.error, get_revision(response.body)};
   result.store_id = get_header_field(response.body, "cluster_id");
   if (result.error.empty() && result.revision == 0) result.error = "etcd returned no revision";
   if (!result.error.empty() || !response.body.contains("kvs")) return result;
   try {
-    for (const Json& entry : response.body["kvs"]) {
-      result.entries.push_back({decode_base64(entry.at("key")).substr(kEtcdKeyPrefix.size()),
-                                decode_base64(entry.value("value", "")),
-                                get_etcd_integer(entry, "mod_revision")});
-    }
+    for (const Json& entry : response.body["kvs"]) result.entries.push_back(parse_entry(entry));
   } catch (const std::exception& error) {
     result.error = error.what();
   }
@@ -106,10 +133,14 @@ EtcdClient::EtcdClient(boost::asio::io_context& io_context, const std::string& s
       endpoints_(std::move(endpoints)),
       selected_endpoint_(endpoints_.at(0)) {}
 
+bool EtcdClient::is_isolated(const net::HttpAddress& endpoint) const {
+  return (faults_.drops_inbound || faults_.drops_outbound) &&
+         !faults_.except_hosts.contains(endpoint.host);
+}
+
 void EtcdClient::call_method(const net::HttpAddress& endpoint, std::string_view method,
                              const Json& body, Duration timeout, Callback callback) {
-  if ((faults_.drops_inbound || faults_.drops_outbound) &&
-      !faults_.except_hosts.contains(endpoint.host)) {
+  if (is_isolated(endpoint)) {
     boost::asio::post(io_context_, [lifetime = std::weak_ptr(lifetime_), endpoint,
                                     callback = std::move(callback)] {
       if (!lifetime.expired()) callback({"isolated by an emulated fault", {}, endpoint});
@@ -160,7 +191,10 @@ void EtcdClient::select_endpoint() {
           response.error.empty() &&
           (store_id_ == 0 || store_id_ == get_header_field(response.body, "cluster_id"));
       if ((--probe_count_ == 0 || is_same_store) && std::exchange(is_selecting_, false)) {
-        selected_endpoint_ = *candidate;
+        // Reads vouch for the watch only if they go to its member.
+        if (std::exchange(selected_endpoint_, *candidate) != *candidate) {
+          end_watch("another etcd member was selected");
+        }
       }
     });
   }
@@ -168,28 +202,23 @@ void EtcdClient::select_endpoint() {
 
 void EtcdClient::read_entries(const StoreRead& read,
                               std::function<void(StoreReadResult)> callback) {
-  // etcd loads every key of a range before it filters by revision, so check the revision first.
   read_revision([this, read, callback = std::move(callback)](const Response& probe) {
-    StoreReadResult era = parse_range(read.request_id, probe);
-    if (!era.error.empty() || era.revision <= read.after_revision) return callback(std::move(era));
-    std::erase_if(era.entries,
-                  [&](const StoreEntry& entry) { return entry.revision > read.after_revision; });
+    StoreReadResult result = parse_range(read.request_id, probe);
+    if (!result.error.empty() || !read.is_full) return callback(std::move(result));
+    result.entries.clear();
     std::string range_end(kEtcdKeyPrefix);
     ++range_end.back();
     Json request = {{"key", encode_key("")},
                     {"range_end", encode_base64(range_end)},
                     {"limit", kMaxPageEntryCount},
-                    {"revision", std::to_string(era.revision)}};
-    if (read.after_revision != 0)
-      request["min_mod_revision"] = std::to_string(read.after_revision + 1);
-    read_pages(probe.endpoint, request, std::move(era), callback);
+                    {"revision", std::to_string(result.revision)}};
+    read_pages(probe.endpoint, request, std::move(result), callback);
   });
 }
 
 void EtcdClient::read_pages(const net::HttpAddress& endpoint, const Json& request,
                             StoreReadResult result, std::function<void(StoreReadResult)> callback) {
-  call_method(endpoint, "kv/range", request,
-              request.contains("min_mod_revision") ? kWriteTimeout : kRangeTimeout,
+  call_method(endpoint, "kv/range", request, kRangeTimeout,
               [this, next_request = request, result = std::move(result),
                callback = std::move(callback)](const Response& response) mutable {
                 StoreReadResult page = parse_range(result.request_id, response);
@@ -200,12 +229,52 @@ void EtcdClient::read_pages(const net::HttpAddress& endpoint, const Json& reques
                 result.entries.insert(result.entries.end(), page.entries.begin(),
                                       page.entries.end());
                 if (page.entries.empty() || response.body.value("more", Json(false)) != true) {
-                  std::ranges::sort(result.entries, {}, &StoreEntry::key);
                   return callback(std::move(result));
                 }
                 next_request["key"] = encode_key(page.entries.back().key + '\0');
                 read_pages(response.endpoint, next_request, std::move(result), std::move(callback));
               });
+}
+
+void EtcdClient::watch_entries(const StoreWatch& watch,
+                               std::function<void(StoreWatchResult)> callback) {
+  // The watch covers every key of etcd, so that no revision is missing from it.
+  const std::string all_keys = encode_base64(std::string(1, '\0'));
+  const Json request = {{"create_request",
+                         {{"key", all_keys},
+                          {"range_end", all_keys},
+                          {"start_revision", std::to_string(watch.after_revision + 1)}}}};
+  watch_ = {watch.request_id, std::move(callback)};
+  watch_.stream = http_.open_stream(
+      {selected_endpoint_.host, selected_endpoint_.port, credentials_},
+      {"POST", "/v3/watch", request.dump(), kRangeTimeout},
+      [this](const std::string& bytes) { handle_watch_bytes(bytes); },
+      [this](const net::ClientResponse& response) {
+        end_watch(fmt::format("the watch ended: status={} {}", response.status, response.error));
+      });
+}
+
+void EtcdClient::handle_watch_bytes(const std::string& bytes) {
+  if (is_isolated(selected_endpoint_)) return end_watch("isolated by an emulated fault");
+  std::string& buffer = watch_.partial_line;
+  buffer += bytes;
+  if (buffer.size() > kMaxWatchMessageSize) return end_watch("a watch message is too large");
+  if (bytes.find('\n') == std::string::npos) return;
+  StoreWatchResult result{watch_.request_id};
+  std::size_t start = 0;
+  for (std::size_t end = buffer.find('\n'); end != std::string::npos && result.error.empty();
+       start = end + 1, end = buffer.find('\n', start)) {
+    parse_watch_message(std::string_view(buffer).substr(start, end - start), result);
+  }
+  buffer.erase(0, start);
+  const auto callback = watch_.callback;  // It may start another watch.
+  if (!result.error.empty()) watch_ = {};
+  callback(std::move(result));
+}
+
+void EtcdClient::end_watch(std::string error) {
+  const Watch watch = std::exchange(watch_, {});
+  if (watch.callback) watch.callback({watch.request_id, std::move(error)});
 }
 
 void EtcdClient::write_entry(const StoreWrite& write,

@@ -41,6 +41,7 @@ class EtcdClient {
              std::vector<net::HttpAddress> endpoints, security::MutualTlsPointer credentials);
 
   void read_entries(const StoreRead& read, std::function<void(StoreReadResult)> callback);
+  void watch_entries(const StoreWatch& watch, std::function<void(StoreWatchResult)> callback);
   // Also compacts etcd's history every few thousand revisions.
   void write_entry(const StoreWrite& write, std::function<void(StoreWriteResult)> callback);
 
@@ -56,6 +57,16 @@ class EtcdClient {
   void set_faults(const net::EmulatedFaults& faults) { faults_ = faults; }
 
  private:
+  struct Watch {
+    RequestId request_id = 0;
+    std::function<void(StoreWatchResult)> callback;  // Empty without a watch.
+    net::HttpClient::Stream stream;
+    std::string partial_line;
+  };
+
+  [[nodiscard]] bool is_isolated(const net::HttpAddress& endpoint) const;
+  void handle_watch_bytes(const std::string& bytes);
+  void end_watch(std::string error);
   void read_revision_at(const net::HttpAddress& endpoint, Callback callback);
   void select_endpoint();
   // Appends the entries of `request` and of its later pages to `result`.
@@ -70,6 +81,7 @@ class EtcdClient {
   std::size_t probe_count_ = 0;  // Unanswered probes of select_endpoint.
   bool is_selecting_ = false;
   StoreId store_id_ = 0;  // Of the last answer of selected_endpoint_.
+  Watch watch_;           // At selected_endpoint_.
   net::EmulatedFaults faults_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

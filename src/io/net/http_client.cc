@@ -8,6 +8,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <charconv>
+#include <limits>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -24,7 +25,7 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
-constexpr std::size_t kMaxIdleConnectionsPerAddress = 32;
+constexpr std::size_t kMaxIdleConnectionsPerAddress = 128;
 constexpr std::uint64_t kMaxResponseBytes = 64 << 20;
 constexpr std::size_t kReadBufferBytes = 64 << 10;
 
@@ -67,11 +68,13 @@ struct HttpClient::Pool {
 // One request and its response.
 class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(std::shared_ptr<Pool> pool, HttpAddress address, Callback callback)
+  Exchange(std::shared_ptr<Pool> pool, HttpAddress address, Callback callback,
+           BodyHandler on_body = {})
       : pool_(std::move(pool)),
         address_(std::move(address)),
         authority_(format_http_address(address_)),
         callback_(std::move(callback)),
+        on_body_(std::move(on_body)),
         resolver_(*pool_->io_context),
         timer_(*pool_->io_context) {}
 
@@ -95,6 +98,12 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     stream_ = std::move(idle.back());
     idle.pop_back();
     asio::post(*pool_->io_context, [self = shared_from_this()] { self->write_request(); });
+  }
+
+  void cancel() {
+    callback_ = nullptr;
+    close_connection();
+    timer_.cancel();
   }
 
  private:
@@ -161,16 +170,33 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       return fail(fmt::format("the server's id={} is revoked", server->id));
     }
     parser_ = std::make_unique<http::response_parser<http::string_body>>();
-    parser_->body_limit(kMaxResponseBytes);
+    parser_->body_limit(on_body_ ? std::numeric_limits<std::uint64_t>::max() : kMaxResponseBytes);
     parser_->skip(request_.method() == http::verb::head);
     buffer_.reserve(kReadBufferBytes);
     http::async_write(
         *stream_, request_, [self = shared_from_this()](ErrorCode error, std::size_t) {
           if (error) return self->handle_completion(error);
+          if (self->on_body_) return self->read_body_part();
           http::async_read(
               *self->stream_, self->buffer_, *self->parser_,
               [self](ErrorCode read_error, std::size_t) { self->handle_completion(read_error); });
         });
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): the handler runs after this call has returned.
+  void read_body_part() {
+    // NOLINTNEXTLINE(misc-no-recursion)
+    const auto handler = [self = shared_from_this()](ErrorCode error, std::size_t) {
+      if (!self->callback_ || self->pool_->closed) return;
+      if (error) return self->handle_completion(error);
+      if (std::string& body = self->parser_->get().body(); !body.empty()) {
+        self->timer_.cancel();
+        self->on_body_(std::exchange(body, {}));
+      }
+      if (self->parser_->is_done()) return self->handle_completion({});
+      if (self->callback_) self->read_body_part();
+    };
+    http::async_read_some(*stream_, buffer_, *parser_, handler);
   }
 
   void handle_completion(ErrorCode error) {
@@ -187,13 +213,17 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
             .body = std::move(parser_->get().body())});
   }
 
+  void close_connection() {
+    ErrorCode ignored;
+    if (stream_) stream_->get_socket().close(ignored);
+    resolver_.cancel();
+  }
+
   void fail(const std::string& reason) {
     if (!callback_) return;
     // The pooled connections to this address are probably unusable too.
     pool_->idle_connections.erase(get_pool_key());
-    ErrorCode ignored;
-    if (stream_) stream_->get_socket().close(ignored);
-    resolver_.cancel();
+    close_connection();
     finish({.error = fmt::format("{}: {}", authority_, reason)});
   }
 
@@ -211,7 +241,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   std::shared_ptr<Pool> pool_;
   HttpAddress address_;
   std::string authority_;
-  Callback callback_;  // Empty once the exchange has finished.
+  Callback callback_;    // Empty once the exchange has finished.
+  BodyHandler on_body_;  // Set for a stream.
   std::optional<security::Role> server_role_;
   std::set<std::string> revoked_ids_;
   std::optional<security::Identity> server_identity_;
@@ -243,6 +274,14 @@ HttpClient::~HttpClient() {
 void HttpClient::send_request(const HttpAddress& address, const ClientRequest& request,
                               Callback callback) {
   std::make_shared<Exchange>(pool_, address, std::move(callback))->start(request);
+}
+
+HttpClient::Stream HttpClient::open_stream(const HttpAddress& address, const ClientRequest& request,
+                                           BodyHandler on_body, Callback callback) {
+  const auto exchange =
+      std::make_shared<Exchange>(pool_, address, std::move(callback), std::move(on_body));
+  exchange->start(request);
+  return {exchange.get(), [exchange](void*) { exchange->cancel(); }};
 }
 
 ClientResponse send_request(const HttpAddress& address, const ClientRequest& request) {

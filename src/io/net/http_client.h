@@ -62,6 +62,8 @@ struct ClientResponse {
 class HttpClient {
  public:
   using Callback = std::function<void(ClientResponse)>;
+  using BodyHandler = std::function<void(const std::string& bytes)>;
+  using Stream = std::shared_ptr<void>;  // Its destruction closes the connection.
 
   // Connects from the IP address `source_host`, unless that is empty.
   explicit HttpClient(boost::asio::io_context& io_context, const std::string& source_host = {});
@@ -73,6 +75,11 @@ class HttpClient {
   // Calls `callback` once, after returning. Concurrent requests use separate connections. If the
   // server has closed a pooled connection, the request is sent again on a new one.
   void send_request(const HttpAddress& address, const ClientRequest& request, Callback callback);
+  // The same for a body without an end, which goes to `on_body` as it arrives. request.timeout ends
+  // at its first byte. Neither handler runs after the result is destroyed, which each of them may
+  // do.
+  [[nodiscard]] Stream open_stream(const HttpAddress& address, const ClientRequest& request,
+                                   BodyHandler on_body, Callback callback);
 
  private:
   struct Pool;

@@ -17,7 +17,8 @@ namespace vmesh::net {
   if (!message.has_control()) return !message.has_revocations();
   const pb::ControlMessage& control = message.control();
   return control.has_report_request() || control.has_probe() || control.has_lookup_request() ||
-         control.has_upload_request() || control.has_sync_response();
+         control.has_upload_request() || control.has_sync_response() ||
+         control.has_activated_channel_id();
 }
 
 }  // namespace vmesh::net

@@ -1,16 +1,45 @@
 #include "storage/directory_store.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
 
 #include <cstdio>
 
+#include "core/digest.h"
 #include "core/error.h"
 #include "storage/file_format.h"
 
 namespace vmesh::storage {
 namespace {
 
-constexpr std::size_t kMinPaddingSize = 16 << 10;
+constexpr std::string_view kIncrementMagic = "VMESHDIN";
+
+// The padding may hold increments of an earlier snapshot, so each starts with this hash of all that
+// precedes it.
+std::string extend_chain(const std::string& chain, std::string_view bytes) {
+  return fmt::format("{:016x}", compute_hash(bytes, compute_hash(chain)));
+}
+
+// Returns the snapshot and its increments, up to the first that is missing or torn.
+std::string decode_snapshot(std::string_view file) {
+  FileHeader record = decode_file_header(kDirectoryMagic, file);
+  std::string snapshot(record.payload);
+  std::string chain = extend_chain("", snapshot);
+  while (true) {
+    file.remove_prefix(record.size);
+    try {
+      record = decode_file_header(kIncrementMagic, file);
+    } catch (const Error& error) {
+      if (error.get_code() != "corrupt_file") throw;
+      return snapshot;
+    }
+    if (!record.payload.starts_with(chain)) return snapshot;
+    const std::string_view increment = record.payload.substr(chain.size());
+    snapshot += increment;
+    chain = extend_chain(chain, increment);
+  }
+}
 
 }  // namespace
 
@@ -35,7 +64,7 @@ std::string DirectoryStore::load_snapshot() {
   const std::optional<std::string> file = read_optional_file(path_);
   if (!file) return {};
   try {
-    std::string snapshot(decode_file_header(kDirectoryMagic, *file).payload);
+    std::string snapshot = decode_snapshot(*file);
     reserve_space(spare_path_, snapshot.size(), /*min_size=*/0);
     return snapshot;
   } catch (const Error& error) {
@@ -64,7 +93,7 @@ void DirectoryStore::run_writer() {
     if (!snapshot) return;
     const bool is_last_attempt = stopping_;
     lock.unlock();
-    const bool is_written = try_write_snapshot(snapshot->snapshot);
+    const bool is_written = try_write_snapshot(*snapshot);
     if (is_written) handlers_.on_input(DirectorySaved{snapshot->save_number});
     lock.lock();
     if (is_written || is_last_attempt) continue;
@@ -73,9 +102,9 @@ void DirectoryStore::run_writer() {
   }
 }
 
-bool DirectoryStore::try_write_snapshot(const std::string& snapshot) {
+bool DirectoryStore::try_write_snapshot(const SaveDirectory& save) {
   try {
-    write_snapshot(snapshot);
+    save.is_increment ? write_increment(save.snapshot) : write_snapshot(save.snapshot);
     return true;
   } catch (const Error& error) {
     handlers_.on_event(
@@ -100,12 +129,26 @@ void DirectoryStore::write_snapshot(const std::string& snapshot) {
     disk_.sync_directory(disk_.get_root());
   }
   are_names_synced_ = true;
+  end_offset_ = bytes.size();
+  chain_ = extend_chain("", snapshot);
   reserve_space(spare_path_, bytes.size(), /*min_size=*/0);
+}
+
+void DirectoryStore::write_increment(const std::string& increment) {
+  const std::string bytes = encode_file_header(kIncrementMagic, chain_ + increment);
+  const File file(path_, O_WRONLY);
+  if (::lseek(file.get_descriptor(), static_cast<off_t>(end_offset_), SEEK_SET) < 0) {
+    throw_file_error("seek in", path_, errno);
+  }
+  file.write_bytes({bytes});
+  disk_.sync_file(file);
+  end_offset_ += bytes.size();
+  chain_ = extend_chain(chain_, increment);
 }
 
 void DirectoryStore::reserve_space(const std::filesystem::path& path, std::size_t size,
                                    std::size_t min_size) {
-  const std::size_t padded_size = size + size / 8 + kMinPaddingSize;
+  const std::size_t padded_size = size + SaveDirectory::get_increment_budget(size);
   try {
     const File file(path, O_WRONLY | O_CREAT | O_APPEND);
     const std::uint64_t file_size = file.get_size();

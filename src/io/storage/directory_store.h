@@ -16,6 +16,7 @@ namespace vmesh::storage {
 //
 // An operator's change waits for this write, also the deletion that frees a full disk. A snapshot
 // therefore overwrites a preallocated spare file, which then exchanges names with the current one.
+// Increments go into the padding of that file.
 class DirectoryStore {
  public:
   DirectoryStore(Disk& disk, Handlers handlers, Duration retry_interval = 5s);
@@ -32,8 +33,9 @@ class DirectoryStore {
 
  private:
   void run_writer();
-  [[nodiscard]] bool try_write_snapshot(const std::string& snapshot);
+  [[nodiscard]] bool try_write_snapshot(const SaveDirectory& save);
   void write_snapshot(const std::string& snapshot);
+  void write_increment(const std::string& increment);
   // Pads `path` beyond `size` if the disk has space. Throws Error if it stays below `min_size`.
   void reserve_space(const std::filesystem::path& path, std::size_t size, std::size_t min_size);
 
@@ -42,7 +44,10 @@ class DirectoryStore {
   const Duration retry_interval_;
   const std::filesystem::path path_;
   const std::filesystem::path spare_path_;
-  bool are_names_synced_ = false;  // Used only by thread_.
+  // These three are used only by thread_.
+  bool are_names_synced_ = false;
+  std::size_t end_offset_ = 0;  // Of the last record in path_.
+  std::string chain_;           // Starts the next increment.
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::optional<SaveDirectory> pending_snapshot_;

@@ -52,6 +52,9 @@ Json convert_process(const pb::NodeInfo& info, bool is_up) {
           {"host", info.host()},
           {"peer_port", info.peer_port()},
           {"admin_port", info.admin_port()},
+          {"version", info.software_version()},
+          {"min_protocol_level", info.min_protocol_level()},
+          {"protocol_level", info.max_protocol_level()},
           {"up", is_up}};
 }
 
@@ -90,37 +93,43 @@ std::string format_error(const Error& error) {
   return format_error_json(error.get_code(), error.get_message());
 }
 
-std::string format_channel_list(const StoreMirror& mirror) {
-  Json channels = Json::array();
-  for (const auto& [name, entry] : mirror.get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
-    if (!config.deleted() && (config.initialized() || entry.record.recovering())) {
-      channels.push_back(convert_channel(config));
-    }
+std::string format_channel_list(const StoreMirror& mirror, const PageRequest& request) {
+  const ChannelPage page = select_page(mirror, request, [](const pb::ChannelRecord& record) {
+    return !record.config().deleted() && (record.config().initialized() || record.recovering());
+  });
+  Json body = {{"channels", Json::array()}};
+  for (const pb::ChannelRecord* record : page.records) {
+    body["channels"].push_back(convert_channel(record->config()));
   }
-  return dump_json({{"channels", std::move(channels)}});
+  if (!page.next_cursor.empty()) body["next_cursor"] = page.next_cursor;
+  return dump_json(body);
 }
 
 std::string format_cluster(const ClusterState& state) {
   const FleetMonitor& monitor = state.get_monitor();
   Json nodes = Json::array();
   Json removed_ids = Json::array();
+  std::set<std::string_view> zones;
   for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
     if (entry.record.info().lifecycle() == pb::LIFECYCLE_REMOVED) {
       removed_ids.push_back(id);
       continue;
     }
+    zones.insert(get_zone(entry.record.info()));
     nodes.push_back(convert_node(entry.record.info(), monitor));
     nodes.back()["marked_down"] = entry.record.down();
   }
   Json controllers = Json::array();
   for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
-    if (!monitor.is_controller_up(id) && state.is_cabinet_removed(entry.record.cabinet())) continue;
+    if (state.is_controller_removed(entry.record)) continue;
     controllers.push_back(convert_process(entry.record, monitor.is_controller_up(id)));
   }
   return dump_json({{"nodes", std::move(nodes)},
                     {"removed_nodes", std::move(removed_ids)},
                     {"controllers", std::move(controllers)},
+                    {"zone_count", zones.size()},
+                    {"failure_domain", zones.size() >= kMinZoneCount ? "zone" : "cabinet"},
+                    {"protocol_level", state.get_mirror().get_protocol_level()},
                     {"hears_fleet", monitor.hears_majority()},
                     {"store_available", state.get_mirror().is_fresh()},
                     {"store_verified", state.get_mirror().is_verified()},

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "control/channel_page.h"
 #include "control/cluster_state.h"
 #include "core/error.h"
 
@@ -11,7 +12,8 @@ namespace vmesh::control {
 
 [[nodiscard]] std::string format_error(const Error& error);
 // GET /v1/channels.
-[[nodiscard]] std::string format_channel_list(const StoreMirror& mirror);
+[[nodiscard]] std::string format_channel_list(const StoreMirror& mirror,
+                                              const PageRequest& request);
 // GET /v1/cluster, without "etcd".
 [[nodiscard]] std::string format_cluster(const ClusterState& state);
 // Lists the primaries and channels whose reports reach this controller: those of its cabinets and

@@ -67,6 +67,7 @@ pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
   pb::ChannelRecord record = stored;
   record.set_recovering(true);
   record.clear_backfilling_replicas();
+  record.clear_on_air();
   pb::ChannelConfig& config = *record.mutable_config();
   if (config.initialized()) {
     pb::ArchivedGeneration& archive = *config.add_archives();
@@ -101,6 +102,21 @@ std::string format_stream_key(const pb::ChannelConfig& config, const std::string
   return body.dump();
 }
 
+// `stored` is the record that a new channel would replace, or null.
+std::optional<Error> find_capacity_error(const StoreMirror& mirror,
+                                         const pb::ChannelRecord* stored) {
+  if ((stored == nullptr || stored->config().deleted()) &&
+      mirror.get_channel_count() >= kMaxChannelCount) {
+    return Error("too_many_channels", "the limit is {} channels; delete some", kMaxChannelCount);
+  }
+  if (stored == nullptr && mirror.get_channels().size() >= kMaxChannelNameCount) {
+    return Error("too_many_channels",
+                 "the cluster has used {} different names; reuse a deleted one",
+                 kMaxChannelNameCount);
+  }
+  return std::nullopt;
+}
+
 std::string format_unknown_channel(const std::string& name) {
   return format_error(Error("unknown_channel", "channel={} does not exist", name));
 }
@@ -127,6 +143,8 @@ void AdminService::handle_request(ControlRequest request) {
     } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
                kind == Kind::kEndBroadcast) {
       check_name("channel", operation.request.channel);
+    } else if (kind == Kind::kListChannels || kind == Kind::kGetBackup) {
+      operation.page = parse_page_request(operation.request.query);
     } else if (kind == Kind::kRestoreBackup) {
       operation.restoration.emplace(operation.request.body);
     } else if (kind == Kind::kSetLifecycle) {
@@ -141,6 +159,15 @@ void AdminService::handle_request(ControlRequest request) {
   }
   operation.barrier = state_.get_mirror().request_barrier();
   operations_.push_back(std::move(operation));
+  if (can_place_early(operations_.back())) run_step(std::prev(operations_.end()));
+}
+
+bool AdminService::can_place_early(const Operation& operation) const {
+  const StoreMirror& mirror = state_.get_mirror();
+  if (operation.request.kind != Kind::kCreateChannel || operation.placement_id != 0) return false;
+  const pb::ChannelRecord* stored = mirror.find_channel(operation.request.channel);
+  return mirror.can_write_channel(operation.request.channel) &&
+         (stored == nullptr || stored->config().deleted());
 }
 
 void AdminService::resume_recovery(const std::string& name) {
@@ -162,19 +189,33 @@ void AdminService::advance_operations() {
     finish_lifecycle_change();
   }
   for (auto operation = operations_.begin(); operation != operations_.end();) {
-    std::optional<Reply> reply = advance_until_synced(*operation);
-    if (reply && operation->request.request_id != 0) {
-      context_.emit(
-          AdminResponse{operation->request.request_id, reply->status, std::move(reply->json)});
-    }
-    operation = reply ? operations_.erase(operation) : std::next(operation);
+    operation = run_step(operation);
   }
 }
 
-void AdminService::handle_sync_response(const NodeId& source, const pb::DirectorySync& response) {
-  for (Operation& operation : operations_) {
-    if (operation.sync) operation.sync->handle_response(source, response);
+std::list<AdminService::Operation>::iterator AdminService::run_step(
+    std::list<Operation>::iterator operation) {
+  std::optional<Reply> reply = advance_until_synced(*operation);
+  if (!reply) return std::next(operation);
+  if (operation->request.request_id != 0) {
+    context_.emit(
+        AdminResponse{operation->request.request_id, reply->status, std::move(reply->json)});
   }
+  return operations_.erase(operation);
+}
+
+void AdminService::handle_activation(const NodeId& source, ChannelId channel_id) {
+  const auto operation = std::ranges::find(operations_, channel_id, &Operation::placement_id);
+  if (channel_id == 0 || operation == operations_.end()) return;
+  operation->active_ids.insert(source);
+  run_step(operation);
+}
+
+void AdminService::handle_sync_response(const NodeId& source, const pb::DirectorySync& response) {
+  const auto operation = std::ranges::find_if(operations_, [&](Operation& candidate) {
+    return candidate.sync && candidate.sync->handle_response(source, response);
+  });
+  if (operation != operations_.end()) run_step(operation);
 }
 
 void AdminService::abort_operations(AdminService& successor) {
@@ -196,8 +237,12 @@ std::optional<pb::DirectoryEntries> AdminService::find_changed_entries(
   if (const pb::ChannelRecord* record = mirror.find_channel(operation.request.channel)) {
     return state_.create_entries(record->config());
   }
-  if (operation.request.kind != Kind::kSetLifecycle) return std::nullopt;
   pb::DirectoryEntries entries;
+  if (operation.request.kind == Kind::kFinalizeUpgrade) {
+    entries.set_protocol_level(mirror.get_protocol_level());
+    return entries;
+  }
+  if (operation.request.kind != Kind::kSetLifecycle) return std::nullopt;
   for (const NodeId& node_id : operation.lifecycle_change.node_ids) {
     *entries.add_nodes() = mirror.find_node(node_id)->record.info();
   }
@@ -304,7 +349,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
                        "nodes do not use; correct its etcd_endpoints, or ask another controller",
                        mirror.get_store_id()))};
   }
-  if (!is_current) {
+  if (!is_current && !can_place_early(operation)) {
     if (age < kBarrierTimeout) return std::nullopt;
     return Reply{503, format_error(Error("unavailable", "etcd did not answer within {} s",
                                          to_seconds(kBarrierTimeout)))};
@@ -335,8 +380,9 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
             "if the cluster is new, start them or run `vmesh cluster accept-store`",
             kReplicaCount))};
   }
-  if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror)};
-  if (request.kind == Kind::kListChannels) return Reply{200, format_channel_list(mirror)};
+  if (request.kind == Kind::kGetBackup) return Reply{200, format_backup(mirror, operation.page)};
+  if (request.kind == Kind::kListChannels)
+    return Reply{200, format_channel_list(mirror, operation.page)};
   if (age >= kOperationTimeout) {
     return Reply{503,
                  format_error(Error("unavailable",
@@ -359,6 +405,7 @@ std::optional<AdminService::Reply> AdminService::advance_operation(Operation& op
                                     "run `vmesh cluster accept-store` if they are lost"))};
   }
   if (request.kind == Kind::kSetLifecycle) return advance_lifecycle_change(operation);
+  if (request.kind == Kind::kFinalizeUpgrade) return advance_upgrade();
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return advance_creation(operation, stored);
@@ -386,10 +433,13 @@ std::optional<AdminService::Reply> AdminService::advance_creation(Operation& ope
     return Reply{409,
                  format_error(Error("conflict", "a concurrent request replaced channel={}", name))};
   }
-  if (stored == nullptr && state_.get_mirror().get_channels().size() >= kMaxChannelNameCount) {
-    return Reply{507, format_error(Error("too_many_channels",
-                                         "the limit is {} channel names, including deleted ones",
-                                         kMaxChannelNameCount))};
+  const StoreMirror& mirror = state_.get_mirror();
+  if (const std::optional<Error> error = find_capacity_error(mirror, stored)) {
+    return Reply{507, format_error(*error)};
+  }
+  // A new cluster has nothing to roll back to.
+  if (mirror.get_channels().empty()) {
+    restore_protocol_level(state_, get_highest_protocol_level(state_));
   }
   // This also replaces an unfinished creation, whose stream key no client has.
   set_next_generation(*target.mutable_config(), stored);
@@ -496,7 +546,7 @@ std::optional<AdminService::Reply> AdminService::plan_recovery(Operation& operat
     return std::nullopt;
   }
   // Another controller may have changed the membership on reports that this one does not have yet.
-  if (state_.get_membership_age(config.name()) < kReplicaQueryDuration) return std::nullopt;
+  if (state_.get_membership_age(config.id()) < kReplicaQueryDuration) return std::nullopt;
   // A report from before the seal may not show the disk that the seal counted as intact.
   const auto has_outdated_report = [&](const NodeId& node_id) {
     const LoadModel::Node* node = state_.get_load_model().find_node(node_id);
@@ -644,9 +694,22 @@ std::optional<AdminService::Reply> AdminService::advance_lifecycle_change(
   return std::nullopt;
 }
 
+std::optional<AdminService::Reply> AdminService::advance_upgrade() {
+  const std::uint32_t level = get_highest_protocol_level(state_);
+  if (level == state_.get_mirror().get_protocol_level()) {
+    return Reply{200, nlohmann::json{{"protocol_level", level}}.dump()};
+  }
+  if (const std::optional<Error> error = find_upgrade_error(state_, level)) {
+    return Reply{409, format_error(*error)};
+  }
+  restore_protocol_level(state_, level);
+  return std::nullopt;
+}
+
 std::optional<AdminService::Reply> AdminService::advance_restoration(Restoration& restoration) {
   try {
-    std::optional<std::string> json = restoration.advance_writes(state_, verifier_);
+    std::optional<std::string> json =
+        restoration.advance_writes(state_, verifier_, context_.get_time());
     if (!json) return std::nullopt;
     return Reply{200, *std::move(json)};
   } catch (const Error& error) {
@@ -657,18 +720,22 @@ std::optional<AdminService::Reply> AdminService::advance_restoration(Restoration
 std::optional<AdminService::Reply> AdminService::await_replicas(Operation& operation,
                                                                 const pb::ChannelRecord& stored) {
   const pb::ChannelConfig& config = stored.config();
+  if (std::exchange(operation.placement_id, config.id()) != config.id())
+    operation.active_ids.clear();
   std::set<NodeId> inactive;
   for (const NodeId& node_id : config.membership().replicas()) {
-    if (!state_.get_reports().get_replica(config.id(), node_id).active()) inactive.insert(node_id);
-  }
-  // Of the controllers that concurrently chose one standby cabinet, the last to write sees all.
-  if (std::exchange(operation.validated_version, config.version()) != config.version()) {
-    operation.validation_barrier = state_.get_mirror().request_barrier();
+    if (!operation.active_ids.contains(node_id) &&
+        !state_.get_reports().get_replica(config.id(), node_id).active()) {
+      inactive.insert(node_id);
+    }
   }
   if (inactive.empty()) {
-    if (!state_.get_mirror().has_passed(operation.validation_barrier)) return std::nullopt;
+    // Of the controllers that concurrently chose one standby cabinet, the last to write sees all.
+    const StoreMirror& mirror = state_.get_mirror();
+    if (mirror.get_revision() < mirror.get_channels().at(config.name()).revision)
+      return std::nullopt;
     if (operation.slot_change_count < kMaxSlotChangeCount &&
-        exceeds_slot_share(state_.get_load_model(), state_.get_mirror().get_channels(), config)) {
+        exceeds_slot_share(state_.get_load_model(), config)) {
       ++operation.slot_change_count;
       return write_placement(operation, stored);
     }
@@ -704,6 +771,10 @@ std::optional<AdminService::Reply> AdminService::await_replicas(Operation& opera
   if (has_failed) return write_placement(operation, stored);
   if (operation.push_throttle.try_acquire(now, kPushInterval)) {
     state_.push_channel(config, inactive);
+    // A replica announces its activation only once.
+    pb::ControlMessage query;
+    query.set_replica_query(config.id());
+    for (const NodeId& node_id : inactive) context_.send(node_id, query);
   }
   return std::nullopt;
 }
@@ -719,6 +790,8 @@ std::optional<AdminService::Reply> AdminService::write_placement(Operation& oper
   if (cabinet_count >= kReplicaCount &&
       place_channel(state_.get_load_model(), record, operation.avoided_nodes)) {
     operation.placement_time = now;
+    operation.placement_id = record.config().id();
+    operation.active_ids.clear();
     operation.push_throttle.reset();
     std::ignore = operation.push_throttle.try_acquire(now, kPushInterval);  // The commit pushes.
     state_.write_channel(record, {"channel_placed"});

@@ -28,6 +28,8 @@ class AdminService {
   void resume_recovery(const std::string& name);
   // Runs the next step of every request that can proceed.
   void advance_operations();
+  // The replica of `channel_id` on `source` has become active.
+  void handle_activation(const NodeId& source, ChannelId channel_id);
   void handle_sync_response(const NodeId& source, const pb::DirectorySync& response);
   // Answers every request with 503, because the mirror is being discarded. A restore, which starts
   // an era itself, and kGetCluster continue at `successor`.
@@ -53,14 +55,14 @@ class AdminService {
     std::uint64_t sealed_number = 0;  // Of the membership whose merge the request waits for.
     std::set<NodeId> avoided_nodes;
     Throttle push_throttle;
-    // A read that started after the mirror showed this version of the channel.
-    std::uint64_t validated_version = 0;
-    std::uint64_t validation_barrier = 0;
+    ChannelId placement_id = 0;   // Of the placement whose replicas the request waits for.
+    std::set<NodeId> active_ids;  // Those of them that have announced their activation.
     int slot_change_count = 0;
     int spread_count = 0;
     int correction_count = 0;
     LifecycleChange lifecycle_change;
     KeyRequest key;
+    PageRequest page;
     std::optional<Restoration> restoration;
     std::optional<ChangeSync> sync;  // Set once the store has the change.
     Reply synced_reply;              // Sent when `sync` completes.
@@ -73,6 +75,11 @@ class AdminService {
   // Starts the writes of the last accepted lifecycle request. Returns true if none is left.
   bool finish_lifecycle_change();
 
+  // Runs the operation's next step, and removes it once it is answered. Returns the next one.
+  std::list<Operation>::iterator run_step(std::list<Operation>::iterator operation);
+  // True if the first write of a creation need not wait for the barrier. Its conditions fail if the
+  // mirror is outdated.
+  [[nodiscard]] bool can_place_early(const Operation& operation) const;
   // Each returns nothing while the operation is unfinished.
   std::optional<Reply> advance_until_synced(Operation& operation);
   std::optional<Reply> advance_acceptance(const Operation& operation);
@@ -90,6 +97,7 @@ class AdminService {
   std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
   std::optional<Reply> advance_lifecycle_change(const Operation& operation);
+  std::optional<Reply> advance_upgrade();
   std::optional<Reply> advance_restoration(Restoration& restoration);
   std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
   std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);

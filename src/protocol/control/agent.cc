@@ -6,6 +6,8 @@
 #include <limits>
 #include <utility>
 
+#include "control/upgrade.h"
+#include "core/channel.h"
 #include "core/write_stamp.h"
 
 namespace vmesh::control {
@@ -29,9 +31,6 @@ constexpr std::size_t kMaxTimeoutExponent = 4;
 // While the store is down every controller is degraded, and a walk would connect to them all.
 constexpr std::size_t kMaxPromptDegradedCount = 3;
 constexpr Duration kDegradedWalkInterval = 10s;
-constexpr Duration kMinSaveInterval = 500ms;
-constexpr Duration kMaxSaveInterval = 30s;
-constexpr double kSaveBytesPerSecond = 20'000;
 constexpr std::size_t kMaxPendingSyncCount = 4096;
 // Bounds the uploads of a node whose change the store does not accept. Grows with each.
 constexpr Duration kConflictUploadInterval = 5s;
@@ -59,7 +58,9 @@ Agent::Agent(Context& context, const std::string& directory_snapshot,
       create_report_(std::move(create_report)),
       controllers_(context),
       lookup_(context, controllers_),
-      uploader_(context, controllers_) {
+      uploader_(context, controllers_),
+      saver_(context, [this] { return create_snapshot_header(); }) {
+  saver_.mark_saved();
   if (!directory_snapshot.empty()) load_snapshot(directory_snapshot);
 }
 
@@ -84,6 +85,12 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
     lookup_.handle_response(control.lookup_response());
   } else if (control.has_push()) {
     apply_entries(control.push());
+    for (const pb::ChannelConfig& config : control.push().channels()) {
+      if (Creation* creation = find_creation(config.id())) {
+        creation->controller_id = source;
+        announce_activation(config.id(), *creation);
+      }
+    }
   } else if (control.has_sync_request()) {
     handle_sync_request(source, control.sync_request());
   } else if (control.has_replica_query()) {
@@ -99,30 +106,44 @@ void Agent::handle_message(const NodeId& source, const pb::Message& message) {
 void Agent::handle_sync_request(const NodeId& source, const pb::DirectorySync& request) {
   // The pages of a running upload would lack the entries, and may be for another store.
   if (request.store_era() != era_ || uploader_.is_running() ||
-      pending_syncs_.size() >= kMaxPendingSyncCount) {
+      saver_.get_waiter_count() >= kMaxPendingSyncCount) {
     return;
   }
   apply_entries(request.entries());
   if (!has_changes(context_.get_directory(), request.entries())) return;
-  const bool is_saved = sum_versions() == saved_version_sum_;
-  pending_syncs_.push_back({source, request.token(), save_number_ + (is_saved ? 0 : 1)});
-  advance_syncs();
-}
-
-void Agent::handle_directory_saved(const DirectorySaved& saved) {
-  durable_save_number_ = saved.save_number;
-  advance_syncs();
-}
-
-void Agent::advance_syncs() {
-  for (; !pending_syncs_.empty() && pending_syncs_.front().save_number <= durable_save_number_;
-       pending_syncs_.pop_front()) {
+  saver_.sync_directory([this, source, token = request.token()] {
     pb::Message message;
-    message.mutable_control()->mutable_sync_response()->set_token(pending_syncs_.front().token);
-    context_.send(pending_syncs_.front().source, std::move(message));
-  }
-  // The requests that arrive during a save share the next one.
-  if (!pending_syncs_.empty() && durable_save_number_ == save_number_) save_snapshot_if_changed();
+    message.mutable_control()->mutable_sync_response()->set_token(token);
+    context_.send(source, std::move(message));
+  });
+}
+
+void Agent::handle_directory_saved(const DirectorySaved& saved) { saver_.handle_saved(saved); }
+
+bool Agent::is_being_created(ChannelId channel_id) const {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  return config != nullptr && !config->initialized() &&
+         is_member(config->membership(), context_.get_node_id());
+}
+
+Agent::Creation* Agent::find_creation(ChannelId channel_id) {
+  return is_being_created(channel_id) ? &creations_[channel_id] : nullptr;
+}
+
+void Agent::handle_replica_active(ChannelId channel_id) {
+  Creation* creation = find_creation(channel_id);
+  if (creation == nullptr) return request_report();
+  creation->is_active = true;
+  announce_activation(channel_id, *creation);
+}
+
+// Another replica may bring the channel before the controller's push does.
+void Agent::announce_activation(ChannelId channel_id, const Creation& creation) {
+  if (!creation.is_active || creation.controller_id.empty()) return;
+  pb::Message message;
+  message.mutable_control()->set_activated_channel_id(channel_id);
+  context_.send(creation.controller_id, std::move(message));
+  creations_.erase(channel_id);
 }
 
 void Agent::handle_handshake(const NodeId& peer) {
@@ -158,7 +179,8 @@ void Agent::handle_tick() {
     controllers_.send_to_preferred(create_probe());
   }
   lookup_.handle_tick();
-  if (now >= next_save_time_) save_snapshot_if_changed();
+  saver_.handle_tick();
+  std::erase_if(creations_, [&](const auto& entry) { return !is_being_created(entry.first); });
 }
 
 void Agent::request_report() { next_report_time_ = kDistantPast; }
@@ -188,6 +210,7 @@ pb::Message Agent::create_report_message(Revision revision) const {
       std::max(context_.get_directory().get_highest_version(), create_version(era_, revision_)));
   *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
   request->mutable_report()->set_registered(is_registered());
+  request->mutable_report()->set_protocol_level(context_.get_directory().get_protocol_level());
   request->set_revision(revision);
   if (!is_registered()) {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
@@ -264,8 +287,14 @@ void Agent::leave_degraded_controller() {
   controllers_.select_next();
 }
 
+void Agent::apply_protocol_level(std::uint32_t level) {
+  check_protocol_level(context_.get_settings().self, level);
+  context_.get_directory().raise_protocol_level(level);
+}
+
 void Agent::apply_entries(const pb::DirectoryEntries& entries) {
   Directory& directory = context_.get_directory();
+  apply_protocol_level(entries.protocol_level());
   for (const pb::NodeInfo& node : entries.nodes()) directory.update_node(node);
   for (const pb::ChannelConfig& config : entries.channels()) directory.update_channel(config);
   for (const pb::NodeInfo& node : entries.controllers()) controllers_.update_controller(node);
@@ -284,7 +313,8 @@ void Agent::load_snapshot(const std::string& directory_snapshot) {
   era_ = snapshot.store_era();
   store_ids_.assign(snapshot.store_ids().begin(), snapshot.store_ids().end());
   revision_ = snapshot.revision();
-  saved_version_sum_ = sum_versions();
+  apply_protocol_level(snapshot.protocol_level());
+  saver_.mark_saved();
 }
 
 bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
@@ -303,33 +333,17 @@ bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
   return true;
 }
 
-std::uint64_t Agent::sum_versions() const {
-  std::uint64_t sum = context_.get_directory().get_change_count() + era_ + store_ids_.size();
-  for (const auto& [id, controller] : controllers_.get_learned()) sum += controller.version();
-  return sum;
-}
-
-void Agent::save_snapshot_if_changed() {
-  next_save_time_ = context_.get_time() + kMinSaveInterval;
-  const std::uint64_t version_sum = sum_versions();
-  if (std::exchange(saved_version_sum_, version_sum) == version_sum) return;
-
-  pb::DirectorySnapshot snapshot;
-  snapshot.set_format_version(kSnapshotFormatVersion);
-  snapshot.set_store_era(era_);
-  snapshot.mutable_store_ids()->Add(store_ids_.begin(), store_ids_.end());
-  snapshot.set_revision(revision_);
-  pb::DirectorySnapshot::Entries* entries = snapshot.mutable_entries();
-  const Directory& directory = context_.get_directory();
-  for (const auto& [id, node] : directory.get_nodes()) entries->add_nodes(node.get_bytes());
-  for (const auto& [name, config] : directory.get_channels()) {
-    entries->add_channels(config.get_bytes());
+pb::DirectorySnapshot Agent::create_snapshot_header() const {
+  pb::DirectorySnapshot header;
+  header.set_format_version(kSnapshotFormatVersion);
+  header.set_store_era(era_);
+  header.mutable_store_ids()->Add(store_ids_.begin(), store_ids_.end());
+  header.set_revision(revision_);
+  header.set_protocol_level(context_.get_directory().get_protocol_level());
+  for (const auto& [id, node] : controllers_.get_learned()) {
+    *header.mutable_entries()->add_controllers() = node;
   }
-  for (const auto& [id, node] : controllers_.get_learned()) *entries->add_controllers() = node;
-  std::string bytes = snapshot.SerializeAsString();
-  next_save_time_ += std::min(
-      kMaxSaveInterval, from_seconds(static_cast<double>(bytes.size()) / kSaveBytesPerSecond));
-  context_.emit(SaveDirectory{std::move(bytes), ++save_number_});
+  return header;
 }
 
 }  // namespace vmesh::control

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -10,6 +10,7 @@
 
 #include "control/channel_lookup.h"
 #include "control/controller_selector.h"
+#include "control/directory_saver.h"
 #include "control/directory_uploader.h"
 #include "control/store.h"
 #include "runtime/channel_resolver.h"
@@ -22,7 +23,8 @@ namespace vmesh::control {
 // directory current and persisted. Performs no I/O.
 class Agent : public ChannelResolver {
  public:
-  // Loads `directory_snapshot`, the last SaveDirectory, into the context's directory.
+  // Loads `directory_snapshot`, the last SaveDirectory, into the context's directory. This and
+  // handle_message throw as check_protocol_level does.
   Agent(Context& context, const std::string& directory_snapshot,
         std::function<pb::NodeReport()> create_report);
 
@@ -34,6 +36,8 @@ class Agent : public ChannelResolver {
   void handle_tick();  // At least every 250 ms.
   void handle_directory_saved(const DirectorySaved& saved);
 
+  // Tells the controller that waits for this replica.
+  void handle_replica_active(ChannelId channel_id);
   // Sends a report at the next tick, because a controller may be waiting for a change in it.
   void request_report();
   // True once the directory lists this node.
@@ -42,21 +46,21 @@ class Agent : public ChannelResolver {
   [[nodiscard]] bool has_controller() const;
 
  private:
-  // A sync_request, which is answered once the save with `save_number` is durable.
-  struct PendingSync {
-    NodeId source;
-    std::uint64_t token = 0;
-    std::uint64_t save_number = 0;
+  // An uninitialized channel with a replica here.
+  struct Creation {
+    NodeId controller_id;  // Empty until one has pushed it.
+    bool is_active = false;
   };
 
+  [[nodiscard]] bool is_being_created(ChannelId channel_id) const;
+  [[nodiscard]] Creation* find_creation(ChannelId channel_id);
+  void announce_activation(ChannelId channel_id, const Creation& creation);
   void handle_sync_request(const NodeId& source, const pb::DirectorySync& request);
-  void advance_syncs();
   void load_snapshot(const std::string& directory_snapshot);
   // Returns false at the first malformed entry.
   [[nodiscard]] bool load_entries(const pb::DirectorySnapshot::Entries& entries);
-  void save_snapshot_if_changed();
-  // Returns a value that rises whenever an entry of the snapshot changes, from any source.
-  [[nodiscard]] std::uint64_t sum_versions() const;
+  [[nodiscard]] pb::DirectorySnapshot create_snapshot_header() const;
+  void apply_protocol_level(std::uint32_t level);
   [[nodiscard]] Duration get_response_timeout() const;
   // True if the store of `response` may lack a change that the directory has.
   [[nodiscard]] bool needs_upload(const pb::ReportResponse& response);
@@ -73,6 +77,8 @@ class Agent : public ChannelResolver {
   ControllerSelector controllers_;
   ChannelLookup lookup_;
   DirectoryUploader uploader_;
+  DirectorySaver saver_;
+  std::map<ChannelId, Creation> creations_;
 
   StoreEra era_ = 0;       // The store of this era has every entry of the directory.
   Revision revision_ = 0;  // The directory has every change up to this revision of that store.
@@ -88,12 +94,6 @@ class Agent : public ChannelResolver {
   Throttle probe_throttle_;
   int conflict_upload_count_ = 0;  // Since the directory last equaled the store.
   MonotonicTime next_conflict_upload_time_ = kDistantPast;
-
-  std::uint64_t saved_version_sum_ = 0;
-  MonotonicTime next_save_time_ = kDistantPast;
-  std::uint64_t save_number_ = 0;  // Of the last SaveDirectory.
-  std::uint64_t durable_save_number_ = 0;
-  std::deque<PendingSync> pending_syncs_;
 };
 
 }  // namespace vmesh::control

@@ -19,6 +19,7 @@ namespace {
 // These leave room for later eras and changes.
 constexpr StoreEra kMaxBackupEraCount = kMaxEraCount - 100;
 constexpr std::uint64_t kMaxStampTimeMs = std::uint64_t{1} << 62U;
+constexpr Duration kCheckIntervalPerChannel = 10us;
 constexpr std::uint32_t kMaxEndCount = 1U << 31U;
 
 void check_order_fields(const std::string& name, Version version, Stamp stamp) {
@@ -115,16 +116,20 @@ void check_origin(const pb::Backup& page, const StoredRecords& stored) {
 
 }  // namespace
 
-std::string format_backup(const StoreMirror& mirror) {
+std::string format_backup(const StoreMirror& mirror, const PageRequest& request) {
   pb::Backup backup;
-  for (const auto& [node_id, node] : mirror.get_nodes()) *backup.add_nodes() = node.record.info();
-  for (const auto& [name, channel] : mirror.get_channels()) {
-    *backup.add_channels() = channel.record.config();
+  backup.set_protocol_level(mirror.get_protocol_level());
+  const ChannelPage page = select_page(mirror, request, [](const auto&) { return true; });
+  for (const pb::ChannelRecord* record : page.records) *backup.add_channels() = record->config();
+  if (page.next_cursor.empty()) {
+    for (const auto& [node_id, node] : mirror.get_nodes()) *backup.add_nodes() = node.record.info();
   }
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   std::string json;
   std::ignore = google::protobuf::util::MessageToJsonString(backup, &json, options);
+  // A name needs no escapes.
+  if (!page.next_cursor.empty()) json.insert(1, R"("next_cursor":")" + page.next_cursor + R"(",)");
   return json;
 }
 
@@ -204,11 +209,22 @@ bool has_common_node(const pb::Backup& backup, const StoredRecords& stored) {
 
 Restoration::Restoration(const std::string& body) : backup_(parse_backup(body)) {}
 
-std::optional<std::string> Restoration::advance_writes(ClusterState& state,
-                                                       StoreVerifier& verifier) {
-  const StoredRecords stored = list_stored_records(state.get_mirror());
-  check_backup(backup_, stored);
-  if (!std::exchange(has_checked_origin_, true)) check_origin(backup_, stored);
+std::optional<std::string> Restoration::advance_writes(ClusterState& state, StoreVerifier& verifier,
+                                                       MonotonicTime now) {
+  // The check reads every stored channel, so a large store repeats it less often.
+  if (check_throttle_.try_acquire(
+          now, kCheckIntervalPerChannel * state.get_mirror().get_channels().size())) {
+    const StoredRecords stored = list_stored_records(state.get_mirror());
+    check_backup(backup_, stored);
+    if (!std::exchange(has_checked_origin_, true)) check_origin(backup_, stored);
+  }
+  const std::uint32_t level = backup_.protocol_level();
+  if (level > state.get_mirror().get_protocol_level()) {
+    check_protocol_level(state.get_self(), level);
+    if (std::optional<Error> error = find_upgrade_error(state, level)) throw *std::move(error);
+    state.get_mirror().raise_protocol_level(level);
+    return std::nullopt;
+  }
   if (!restore_nodes(state, verifier) || !restore_channels(state, verifier)) return std::nullopt;
   return nlohmann::json{{"restored_nodes", restored_nodes_},
                         {"restored_channels", restored_channels_},

@@ -7,12 +7,14 @@
 #include <set>
 #include <string>
 
+#include "control/channel_page.h"
 #include "control/cluster_state.h"
 #include "control/store_verifier.h"
 
 namespace vmesh::control {
 
-[[nodiscard]] std::string format_backup(const StoreMirror& mirror);
+// Only the last page has the nodes, so that it has those of every earlier page's channels.
+[[nodiscard]] std::string format_backup(const StoreMirror& mirror, const PageRequest& request);
 
 // Throws Error("bad_backup") if `json` is invalid whatever the store holds.
 [[nodiscard]] pb::Backup parse_backup(const std::string& json);
@@ -43,13 +45,15 @@ class Restoration {
   // Starts the next writes. Returns the response's body once none is left. Throws
   // Error "bad_backup" or "foreign_backup".
   [[nodiscard]] std::optional<std::string> advance_writes(ClusterState& state,
-                                                          StoreVerifier& verifier);
+                                                          StoreVerifier& verifier,
+                                                          MonotonicTime now);
 
  private:
   [[nodiscard]] bool restore_nodes(ClusterState& state, StoreVerifier& verifier);
   [[nodiscard]] bool restore_channels(ClusterState& state, StoreVerifier& verifier);
 
   pb::Backup backup_;
+  Throttle check_throttle_;
   bool has_checked_origin_ = false;
   std::set<NodeId> restored_nodes_;
   std::set<std::string> restored_channels_;

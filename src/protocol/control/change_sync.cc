@@ -29,12 +29,20 @@ bool ChangeSync::advance_requests() {
   const auto is_synced = [&](const NodeId& id) { return synced_ids_.contains(id); };
   if (!lacks_cabinets() && (!membership_ || has_quorum(*membership_, is_synced))) return true;
   if (!request_throttle_.try_acquire(context_.get_time(), kRequestInterval)) return false;
-  if (membership_) {
-    for (const NodeId& node_id : get_members(*membership_)) {
+  // A channel's replicas come first, since this controller has just connected to them.
+  const auto& channels = request_.sync_request().entries().channels();
+  const pb::Membership* membership = membership_ ? &*membership_ : nullptr;
+  if (membership == nullptr && !channels.empty()) membership = &channels[0].membership();
+  std::size_t up_count = 0;
+  if (membership != nullptr) {
+    for (const NodeId& node_id : get_members(*membership)) {
       if (!is_synced(node_id)) context_.send(node_id, request_);
+      if (state_.get_monitor().is_up(node_id)) ++up_count;
     }
   }
-  if (!lacks_cabinets()) return false;
+  const bool has_asked_enough =
+      std::exchange(is_first_round_, false) && up_count >= kAskedCabinetCount;
+  if (!lacks_cabinets() || has_asked_enough) return false;
   std::vector<const pb::NodeInfo*> nodes;
   for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
     // The disk of a node that is being removed is about to leave the cluster.
@@ -52,13 +60,14 @@ bool ChangeSync::advance_requests() {
   return false;
 }
 
-void ChangeSync::handle_response(const NodeId& source, const pb::DirectorySync& response) {
-  if (response.token() != request_.sync_request().token()) return;
+bool ChangeSync::handle_response(const NodeId& source, const pb::DirectorySync& response) {
+  if (response.token() != request_.sync_request().token()) return false;
   synced_ids_.insert(source);
   const auto* node = state_.get_mirror().find_node(source);
   if (node != nullptr && node->record.info().lifecycle() < pb::LIFECYCLE_REMOVING) {
     synced_cabinets_.insert(node->record.info().cabinet());
   }
+  return true;
 }
 
 }  // namespace vmesh::control

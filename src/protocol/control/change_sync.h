@@ -19,7 +19,8 @@ class ChangeSync {
 
   // Asks further nodes at intervals. Returns true once enough have answered.
   [[nodiscard]] bool advance_requests();
-  void handle_response(const NodeId& source, const pb::DirectorySync& response);
+  // Returns false if `response` answers another request.
+  bool handle_response(const NodeId& source, const pb::DirectorySync& response);
   [[nodiscard]] bool lacks_cabinets() const { return synced_cabinets_.size() < kSyncCabinetCount; }
 
  private:
@@ -29,6 +30,7 @@ class ChangeSync {
   std::set<std::string> synced_cabinets_;
   std::optional<pb::Membership> membership_;
   std::set<NodeId> synced_ids_;
+  bool is_first_round_ = true;
   Throttle request_throttle_;
 };
 

@@ -1,12 +1,23 @@
 #include "control/cluster_state.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "control/store_import.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
+
+namespace {
+
+// The candidates of a new channel have nothing to do until it is initialized.
+std::set<NodeId> get_notified_nodes(const pb::ChannelConfig& config) {
+  if (config.initialized() || !config.archives().empty()) return get_role_nodes(config);
+  return {config.membership().replicas().begin(), config.membership().replicas().end()};
+}
+
+}  // namespace
 
 std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
   const pb::Membership& membership = config.membership();
@@ -24,10 +35,19 @@ std::set<NodeId> get_role_nodes(const pb::ChannelConfig& config) {
 }
 
 LoadModel& ClusterState::get_load_model() {
-  if (health_throttle_.try_acquire(context_.get_time(), kControllerTickInterval)) {
-    for (const auto& [node_id, node] : mirror_.get_nodes()) update_model_node(node.record);
+  std::set<NodeId> node_ids = monitor_.take_changed_nodes();
+  for (const auto& [node_id, reservation] : released_reservations_) {
+    if (reservation.release_time < monitor_.get_node_state(node_id).report_time) {
+      node_ids.insert(node_id);
+    }
   }
+  for (const NodeId& node_id : node_ids) update_model_node(mirror_.find_node(node_id)->record);
   return model_;
+}
+
+std::vector<const StoreIndex::Channel*> ClusterState::list_owned_channels() const {
+  StoreIndex::Cursor cursor;
+  return index_.list_owned_channels(monitor_, cursor, std::numeric_limits<std::size_t>::max());
 }
 
 void ClusterState::update_model_node(const pb::NodeRecord& record) {
@@ -63,6 +83,7 @@ void ClusterState::update_model_channel(const pb::ChannelRecord& record) {
   const Reservation previous = std::exchange(
       reservations_[record.config().name()],
       {{node_ids.begin(), node_ids.end()}, static_cast<std::int64_t>(record.repair_bytes())});
+  if (node_ids.empty()) reservations_.erase(record.config().name());
   for (const NodeId& node_id : previous.node_ids) {
     const auto* node = mirror_.find_node(node_id);
     if (node == nullptr || contains_node(node_ids, node_id)) continue;
@@ -81,6 +102,7 @@ void ClusterState::apply_store_changes() {
     const pb::NodeRecord& record = mirror_.find_node(node_id)->record;
     if (has_loaded_ && model_.find_node(node_id) == nullptr) monitor_.handle_registration(node_id);
     context_.emit(UpdatePeer{record.info()});
+    index_.update_node(record);
     update_model_node(record);
   }
   for (const std::string& name : changes.channels) apply_channel_change(name);
@@ -88,30 +110,25 @@ void ClusterState::apply_store_changes() {
 }
 
 void ClusterState::apply_channel_change(const std::string& name) {
-  const pb::ChannelRecord* record = mirror_.find_channel(name);
-  if (record == nullptr) return model_.remove_channel(name);
-  update_model_channel(*record);
-
-  const pb::ChannelConfig& config = record->config();
+  const auto entry = mirror_.get_channels().find(name);
+  if (entry == mirror_.get_channels().end()) return model_.remove_channel(name);
+  update_model_channel(entry->second.record);
+  index_.update_channel(entry->second, context_.get_time());
+  const pb::ChannelConfig& config = entry->second.record.config();
   context_.get_tombstones().add_tombstone(config);
   if (context_.get_tombstones().find_tombstone(config) != nullptr) revived_names_.insert(name);
-  ChannelState& state = channels_[name];
-  initialized_ids_.erase(state.id);
-  if (config.initialized()) initialized_ids_.insert(config.id());
-  if (state.id != config.id() || state.membership_number != config.membership().number()) {
-    state = {config.id(), config.membership().number(), context_.get_time()};
-  }
 }
 
-Duration ClusterState::get_membership_age(const std::string& name) const {
-  return context_.get_time() - channels_.at(name).membership_time;
+Duration ClusterState::get_membership_age(ChannelId channel_id) const {
+  const StoreIndex::Channel* channel = index_.find_channel(channel_id);
+  return channel == nullptr ? Duration::zero() : context_.get_time() - channel->membership_time;
 }
 
 void ClusterState::write_channel(const pb::ChannelRecord& record, RepairStep step) {
   const std::string& name = record.config().name();
-  std::set<NodeId> destinations = get_role_nodes(record.config());
+  std::set<NodeId> destinations = get_notified_nodes(record.config());
   if (const pb::ChannelRecord* previous = mirror_.find_channel(name)) {
-    destinations.merge(get_role_nodes(previous->config()));
+    destinations.merge(get_notified_nodes(previous->config()));
   }
   update_model_channel(record);
   mirror_.write_channel(
@@ -159,22 +176,30 @@ bool ClusterState::has_uploaded(const NodeId& node_id) const {
   return monitor_.get_node_state(node_id).summary.store_era() == mirror_.get_era();
 }
 
-std::uint32_t ClusterState::get_min_new_generation() const {
+std::uint32_t ClusterState::get_min_new_generation() {
   constexpr std::uint32_t kGenerationsPerEra = 2000;
+  const StoreEra era = mirror_.get_era();
+  if (era == 0) return 0;
+  // A node that has uploaded stays so, unless its disk is replaced, and then it knows nothing.
+  const std::uint64_t change_count = mirror_.get_node_change_count();
+  if (uploaded_change_count_ == change_count) return 0;
   std::set<std::string_view> absent_cabinets;
   for (const auto& [node_id, node] : mirror_.get_nodes()) {
     if (node.record.info().lifecycle() == pb::LIFECYCLE_REMOVED || has_uploaded(node_id)) continue;
     absent_cabinets.insert(node.record.info().cabinet());
   }
-  if (absent_cabinets.size() < kSyncCabinetCount) return 0;
+  if (absent_cabinets.size() < kSyncCabinetCount) {
+    uploaded_change_count_ = change_count;
+    return 0;
+  }
   // The random part separates two eras with one count, of which neither knew the other.
-  const StoreEra era = mirror_.get_era();
   return get_era_count(era) * kGenerationsPerEra + era % (kGenerationsPerEra / 2);
 }
 
 bool ClusterState::has_role(const NodeId& node_id) const {
   const LoadModel::Node* node = model_.find_node(node_id);
-  if (node != nullptr && node->replica_count + node->standby_count + node->primary_load > 0) {
+  if (node != nullptr &&
+      node->replica_count + node->standby_count + node->loads[Basis::kAll].primary_load > 0) {
     return true;
   }
   const auto* stored = mirror_.find_node(node_id);
@@ -188,21 +213,19 @@ bool ClusterState::has_role(const NodeId& node_id) const {
     return contains_node(is_lost ? holders.survivors() : holders.retiring_replicas(), node_id);
   };
   // The model omits the nodes that only keep segments.
-  return std::ranges::any_of(mirror_.get_channels(), [&](const auto& entry) {
-    const pb::ChannelConfig& config = entry.second.record.config();
+  return std::ranges::any_of(index_.get_moving_ids(), [&](ChannelId channel_id) {
+    const pb::ChannelConfig& config = index_.find_channel(channel_id)->entry->record.config();
     return contains_node(config.membership().retiring_replicas(), node_id) ||
            std::ranges::any_of(config.archives(), holds_archive);
   });
 }
 
-bool ClusterState::is_cabinet_removed(const std::string& cabinet) const {
-  bool has_node = false;
-  for (const auto& [node_id, node] : mirror_.get_nodes()) {
-    if (node.record.info().cabinet() != cabinet) continue;
-    if (node.record.info().lifecycle() != pb::LIFECYCLE_REMOVED) return false;
-    has_node = true;
-  }
-  return has_node;
+bool ClusterState::is_controller_removed(const pb::NodeInfo& controller) const {
+  const auto entry = index_.get_cabinets().find(controller.cabinet());
+  return !monitor_.is_controller_up(controller.id()) && entry != index_.get_cabinets().end() &&
+         std::ranges::all_of(entry->second, [&](const NodeId& node_id) {
+           return mirror_.find_node(node_id)->record.info().lifecycle() == pb::LIFECYCLE_REMOVED;
+         });
 }
 
 void ClusterState::write_tombstone(const pb::ChannelConfig& config, RepairStep step) {

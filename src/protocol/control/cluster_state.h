@@ -10,6 +10,7 @@
 #include "control/fleet_monitor.h"
 #include "control/load_model.h"
 #include "control/repair.h"
+#include "control/store_index.h"
 #include "control/store_mirror.h"
 
 namespace vmesh::control {
@@ -32,17 +33,16 @@ class ClusterState {
   [[nodiscard]] const FleetMonitor& get_monitor() const { return monitor_; }
   [[nodiscard]] ChannelReports& get_reports() { return reports_; }
   [[nodiscard]] const ChannelReports& get_reports() const { return reports_; }
+  [[nodiscard]] StoreIndex& get_index() { return index_; }
+  [[nodiscard]] const StoreIndex& get_index() const { return index_; }
+  [[nodiscard]] std::vector<const StoreIndex::Channel*> list_owned_channels() const;
   // Returns the model with current node health. It includes this controller's pending writes.
   [[nodiscard]] LoadModel& get_load_model();
 
   // Propagates the mirror's changes to the load model and the transport.
   void apply_store_changes();
-  // True if the mirror has an initialized channel with this id.
-  [[nodiscard]] bool is_initialized(ChannelId channel_id) const {
-    return initialized_ids_.contains(channel_id);
-  }
   // Time since this controller first saw the channel's current membership number.
-  [[nodiscard]] Duration get_membership_age(const std::string& name) const;
+  [[nodiscard]] Duration get_membership_age(ChannelId channel_id) const;
 
   // Requires can_write_channel. Once the write commits, logs `step` and pushes the configuration to
   // the nodes that have or had a role.
@@ -57,22 +57,17 @@ class ClusterState {
   // True if the store has every change that the node knew when the store's era started.
   [[nodiscard]] bool has_uploaded(const NodeId& node_id) const;
   // Returns a generation above all that a lost store can have confirmed without this one knowing.
-  [[nodiscard]] std::uint32_t get_min_new_generation() const;
+  [[nodiscard]] std::uint32_t get_min_new_generation();
   [[nodiscard]] bool has_role(const NodeId& node_id) const;
-  // True if the cabinet had nodes, and all of them are removed.
-  [[nodiscard]] bool is_cabinet_removed(const std::string& cabinet) const;
+  // True if the controller is silent, and its cabinet had nodes, all of which are removed.
+  [[nodiscard]] bool is_controller_removed(const pb::NodeInfo& controller) const;
+  [[nodiscard]] const pb::NodeInfo& get_self() const { return context_.get_settings().self; }
   void write_tombstone(const pb::ChannelConfig& config, RepairStep step);
   // Returns `config` and the addresses of the nodes that have a role in it.
   [[nodiscard]] pb::DirectoryEntries create_entries(const pb::ChannelConfig& config) const;
   void push_channel(const pb::ChannelConfig& config, const std::set<NodeId>& destinations);
 
  private:
-  struct ChannelState {
-    ChannelId id = 0;
-    std::uint64_t membership_number = 0;
-    MonotonicTime membership_time;
-  };
-
   struct Reservation {
     std::vector<NodeId> node_ids;
     std::int64_t byte_count = 0;  // On each of them.
@@ -92,10 +87,10 @@ class ClusterState {
   FleetMonitor monitor_;
   ChannelReports reports_;
   LoadModel model_;
-  Throttle health_throttle_;
+  StoreIndex index_;
   bool has_loaded_ = false;
-  std::map<std::string, ChannelState> channels_;
-  std::set<ChannelId> initialized_ids_;
+  // The mirror's count of node changes when enough nodes were last found to have uploaded.
+  std::uint64_t uploaded_change_count_ = 0;
   std::set<std::string> revived_names_;              // The store has undone their deletion.
   std::map<std::string, Reservation> reservations_;  // Of backfills, by channel name.
   // The end of a backfill can arrive through the store before a disk offer that counts its bytes.

@@ -9,6 +9,7 @@
 #include "control/placement.h"
 #include "control/repair_service.h"
 #include "control/store_verifier.h"
+#include "control/upgrade.h"
 #include "core/channel.h"
 #include "core/overloaded.h"
 
@@ -48,6 +49,10 @@ class ControllerCore::Services {
                      state_.get_mirror().handle_read_result(result);
                      handle_store_change();
                    },
+                   [&](StoreWatchResult& result) {
+                     state_.get_mirror().handle_watch_result(std::move(result));
+                     handle_store_change();
+                   },
                    [&](StoreWriteResult& result) {
                      state_.get_mirror().handle_write_result(result);
                      handle_store_change();
@@ -83,8 +88,9 @@ class ControllerCore::Services {
       case pb::ControlMessage::kUploadRequest:
         return nodes_.handle_upload(source, message.upload_request());
       case pb::ControlMessage::kSyncResponse:
-        admin_.handle_sync_response(source, message.sync_response());
-        return advance_creations();
+        return admin_.handle_sync_response(source, message.sync_response());
+      case pb::ControlMessage::kActivatedChannelId:
+        return admin_.handle_activation(source, message.activated_channel_id());
       case pb::ControlMessage::kProbe:
         return nodes_.handle_probe(source, message.probe());
       case pb::ControlMessage::kLookupRequest:
@@ -103,6 +109,7 @@ class ControllerCore::Services {
 
   void handle_store_change() {
     if (state_.get_mirror().has_diverged()) return;
+    check_protocol_level(context_.get_settings().self, state_.get_mirror().get_protocol_level());
     state_.apply_store_changes();
     verifier_.update_verification();
     state_.restore_tombstones();
@@ -175,12 +182,9 @@ HealthCounts ControllerCore::count_health() const {
   for (const auto& [controller_id, entry] : state.get_mirror().get_controllers()) {
     if (monitor.is_controller_up(controller_id)) ++counts.up_controller_count;
   }
-  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
-    if (config.deleted() || !config.initialized() ||
-        monitor.get_channel_owner(config.id()) != context_->get_id()) {
-      continue;
-    }
+  for (const StoreIndex::Channel* channel : state.list_owned_channels()) {
+    const pb::ChannelConfig& config = channel->entry->record.config();
+    if (!config.initialized()) continue;
     const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
       return state.get_reports().get_replica(config.id(), node_id);
     };
@@ -200,17 +204,18 @@ HealthCounts ControllerCore::count_health() const {
 std::map<std::string, ChannelActivity> ControllerCore::list_activities() const {
   const ClusterState& state = services_->get_state();
   std::map<std::string, ChannelActivity> activities;
-  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
-    if (config.deleted() ||
-        state.get_monitor().get_channel_owner(config.id()) != context_->get_id())
-      continue;
-    activities[name] = get_channel_activity(config, state.get_reports());
+  for (const StoreIndex::Channel* channel : state.list_owned_channels()) {
+    const pb::ChannelConfig& config = channel->entry->record.config();
+    activities[config.name()] = get_channel_activity(config, state.get_reports());
   }
   return activities;
 }
 
 TombstoneCache& ControllerCore::get_tombstones() { return context_->get_tombstones(); }
+
+std::size_t ControllerCore::get_owner_count() const {
+  return services_->get_state().get_monitor().get_owners().size();
+}
 
 bool ControllerCore::can_declare_failures() const {
   return services_->get_state().get_monitor().can_declare_failures();

@@ -47,6 +47,7 @@ struct ControlRequest {
     kGetBackup,
     kRestoreBackup,
     kAcceptStore,
+    kFinalizeUpgrade,
   };
 
   RequestId request_id = 0;  // Not 0.
@@ -56,6 +57,7 @@ struct ControlRequest {
   // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
   std::string stream_key;
   std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. See core/write_stamp.h.
+  std::string query;              // kListChannels and kGetBackup.
 };
 
 // Each channel counts at its owner only, so that sums over the controllers are the fleet's.
@@ -68,10 +70,10 @@ struct HealthCounts {
   int no_quorum_count = 0;
 };
 
-using ControllerInput =
-    std::variant<Tick, PeerMessage, StoreReadResult, StoreWriteResult, ControlRequest>;
+using ControllerInput = std::variant<Tick, PeerMessage, StoreReadResult, StoreWatchResult,
+                                     StoreWriteResult, ControlRequest>;
 using ControllerEffect =
-    std::variant<SendMessage, UpdatePeer, StoreRead, StoreWrite, AdminResponse, Event>;
+    std::variant<SendMessage, UpdatePeer, StoreRead, StoreWatch, StoreWrite, AdminResponse, Event>;
 
 class ControllerContext;
 
@@ -87,7 +89,8 @@ class ControllerCore {
   ControllerCore& operator=(const ControllerCore&) = delete;
 
   // `now` never decreases. The host sends a Tick every kControllerTickInterval, and executes the
-  // effects in order. No message is addressed to this controller itself.
+  // effects in order. No message is addressed to this controller itself. Throws as
+  // check_protocol_level does.
   [[nodiscard]] std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now);
 
   // True if the store answers and is verified, and nodes in three cabinets are up, so channels can
@@ -95,6 +98,8 @@ class ControllerCore {
   [[nodiscard]] bool is_ready() const;
   // True if this controller has heard most of the fleet for long enough to declare failures.
   [[nodiscard]] bool can_declare_failures() const;
+  // Counts the controllers that share the repairs.
+  [[nodiscard]] std::size_t get_owner_count() const;
   [[nodiscard]] bool is_store_verified() const;
   // True if this controller has stopped using its store, because the fleet uses another.
   [[nodiscard]] bool is_store_fenced() const;

@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <utility>
-
-#include "control/ownership.h"
 
 namespace vmesh::control {
 namespace {
 
-constexpr std::size_t kShardCount = 256;
 constexpr Duration kSummaryInterval = 500ms;
 constexpr Duration kControllerTimeout = 2s;
 // Well below kControllerTimeout, so that no summary vouches for a controller that has failed.
@@ -24,8 +22,9 @@ constexpr Duration kTakeoverDelay = 2s;
 constexpr Duration kFlapTimeout = 10s;
 constexpr Duration kMinHeardDuration = 3s;
 
-std::size_t get_shard(ChannelId channel_id) {
-  return (channel_id >> 1U) % kShardCount;  // Bit 0 of an id is always set.
+auto get_disk_state(const pb::NodeSummary& summary) {
+  return std::tuple(summary.disk_unavailable(), summary.disk_offer().spare_bytes(),
+                    summary.disk_offer().unreserved_bytes(), summary.process_token());
 }
 
 }  // namespace
@@ -84,8 +83,8 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());
   summary.set_store_era(report.store_era());
-  update_node(std::move(summary), context_.get_time());
-  nodes_[node_id].direct_report_time = context_.get_time();
+  update_node(summary, context_.get_time())->direct_report_time = context_.get_time();
+  direct_ids_.insert(node_id);
 }
 
 void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary) {
@@ -119,7 +118,6 @@ void FleetMonitor::handle_summary(const NodeId& controller_id, const pb::FleetSu
     partial_view_time_ = now;
   }
   for (const pb::NodeSummary& node : summary.nodes()) {
-    if (mirror_.find_node(node.id()) == nullptr) continue;
     update_node(node, now - std::chrono::milliseconds(node.report_age_ms()));
   }
 }
@@ -138,14 +136,25 @@ void FleetMonitor::handle_registration(const NodeId& node_id) {
   if (nodes_.contains(node_id) || !mirror_.is_verified()) return;
   pb::NodeSummary summary;
   summary.set_id(node_id);
-  update_node(std::move(summary), context_.get_time());
+  update_node(summary, context_.get_time());
 }
 
-void FleetMonitor::update_node(pb::NodeSummary summary, MonotonicTime report_time) {
-  NodeState& state = nodes_[summary.id()];
-  if (report_time < state.report_time) return;
+FleetMonitor::NodeState* FleetMonitor::update_node(const pb::NodeSummary& summary,
+                                                   MonotonicTime report_time) {
+  auto entry = nodes_.find(summary.id());
+  if (entry == nodes_.end()) {
+    if (mirror_.find_node(summary.id()) == nullptr) return nullptr;
+    entry = nodes_.try_emplace(summary.id()).first;
+  }
+  NodeState& state = entry->second;
+  if (report_time < state.report_time) return &state;
   // The other controllers learn at the next tick that a node has appeared.
   if (report_time - state.report_time >= kReportTimeout) summary_throttle_.reset();
+  if (!state.is_heard || get_disk_state(state.summary) != get_disk_state(summary)) {
+    changed_ids_.insert(summary.id());
+  }
+  if (!std::exchange(state.is_heard, true)) ++hearing_change_count_;
+  next_expiry_time_ = std::min(next_expiry_time_, report_time + kReportTimeout);
   state.report_time = report_time;
   last_report_time_ = std::max(last_report_time_, report_time);
   if (!summary.disk_unavailable()) {
@@ -153,7 +162,28 @@ void FleetMonitor::update_node(pb::NodeSummary summary, MonotonicTime report_tim
   } else if (!state.disk_failure_time) {
     state.disk_failure_time = report_time;
   }
-  state.summary = std::move(summary);
+  state.summary = summary;
+  return &state;
+}
+
+// In a healthy fleet, this scans the nodes about once in 1.5 s.
+void FleetMonitor::expire_reports() {
+  const MonotonicTime now = context_.get_time();
+  if (now < next_expiry_time_) return;
+  next_expiry_time_ = MonotonicTime::max();
+  for (auto& [node_id, state] : nodes_) {
+    if (now - state.report_time < kReportTimeout) {
+      next_expiry_time_ = std::min(next_expiry_time_, state.report_time + kReportTimeout);
+    } else if (std::exchange(state.is_heard, false)) {
+      ++hearing_change_count_;
+      changed_ids_.insert(node_id);
+    }
+  }
+}
+
+std::set<NodeId> FleetMonitor::take_changed_nodes() {
+  expire_reports();
+  return std::exchange(changed_ids_, {});
 }
 
 const FleetMonitor::NodeState& FleetMonitor::get_node_state(const NodeId& node_id) const {
@@ -185,6 +215,9 @@ bool FleetMonitor::is_flapping(const NodeId& controller_id) const {
 }
 
 void FleetMonitor::count_cabinets() {
+  expire_reports();
+  const std::uint64_t change_count = hearing_change_count_ + mirror_.get_node_change_count();
+  if (std::exchange(counted_change_count_, change_count) == change_count) return;
   std::set<std::string_view> expected_cabinets;
   std::set<std::string_view> heard_cabinets;
   std::set<std::string_view> up_cabinets;
@@ -250,6 +283,7 @@ void FleetMonitor::update_owners() {
   }
   if (std::ranges::equal(owners, owners_)) return;
   owners_.assign(owners.begin(), owners.end());
+  ++owner_change_count_;
   const MonotonicTime now = context_.get_time();
   if (now - std::exchange(owners_change_time_, now) >= kFlapTimeout) first_change_time_ = now;
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
@@ -295,8 +329,11 @@ void FleetMonitor::send_summary() {
       summary->add_heard_controller_ids(controller_id);
     }
   }
-  for (const auto& [node_id, state] : nodes_) {
-    if (now - state.direct_report_time >= kReportTimeout) continue;
+  std::erase_if(direct_ids_, [&](const NodeId& node_id) {
+    return now - nodes_.at(node_id).direct_report_time >= kReportTimeout;
+  });
+  for (const NodeId& node_id : direct_ids_) {
+    const NodeState& state = nodes_.at(node_id);
     pb::NodeSummary* node = summary->add_nodes();
     *node = state.summary;
     node->set_report_age_ms(static_cast<std::uint32_t>((now - state.direct_report_time) / 1ms));

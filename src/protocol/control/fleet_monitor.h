@@ -6,9 +6,11 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "control/controller_context.h"
+#include "control/ownership.h"
 #include "control/store_mirror.h"
 
 namespace vmesh::control {
@@ -23,6 +25,7 @@ class FleetMonitor {
     MonotonicTime report_time = kDistantPast;
     MonotonicTime direct_report_time = kDistantPast;  // Of a report to this controller.
     std::optional<MonotonicTime> disk_failure_time;
+    bool is_heard = false;  // As of the last update_node or expire_reports.
   };
 
   FleetMonitor(ControllerContext& context, const StoreMirror& mirror);
@@ -36,6 +39,9 @@ class FleetMonitor {
   void handle_summary(const NodeId& controller_id, const pb::FleetSummary& summary);
   // Counts a registration that another controller just wrote as a report.
   void handle_registration(const NodeId& node_id);
+
+  // Returns the nodes that have appeared, fallen silent, restarted or reported another disk state.
+  [[nodiscard]] std::set<NodeId> take_changed_nodes();
 
   [[nodiscard]] const NodeState& get_node_state(const NodeId& node_id) const;
   [[nodiscard]] Duration get_report_age(const NodeId& node_id) const;
@@ -81,6 +87,10 @@ class FleetMonitor {
 
   // Controllers that accept ownership, in order of id. May exclude this one, and may be empty.
   [[nodiscard]] const std::vector<NodeId>& get_owners() const { return owners_; }
+  [[nodiscard]] std::uint64_t get_owner_change_count() const { return owner_change_count_; }
+  [[nodiscard]] bool owns_shard(std::size_t shard) const {
+    return shard_owners_[shard] == context_.get_id();
+  }
   // Returns an empty id if there is no owner.
   [[nodiscard]] const NodeId& get_channel_owner(ChannelId channel_id) const;
   // True if this controller has owned the channel for long enough to have its reports.
@@ -97,7 +107,9 @@ class FleetMonitor {
   };
 
   void record_version(Version version) { highest_version_ = std::max(highest_version_, version); }
-  void update_node(pb::NodeSummary summary, MonotonicTime report_time);
+  // Returns null for a node that the store lacks.
+  NodeState* update_node(const pb::NodeSummary& summary, MonotonicTime report_time);
+  void expire_reports();
   [[nodiscard]] bool is_flapping(const NodeId& controller_id) const;
   void count_cabinets();
   // True if this controller has not been degraded or paused for node_timeout, and hears every
@@ -109,7 +121,13 @@ class FleetMonitor {
 
   ControllerContext& context_;
   const StoreMirror& mirror_;
-  std::map<NodeId, NodeState> nodes_;
+  std::unordered_map<NodeId, NodeState> nodes_;
+  std::set<NodeId> direct_ids_;  // The nodes that have reported to this controller recently.
+  std::set<NodeId> changed_ids_;
+  MonotonicTime next_expiry_time_ = MonotonicTime::max();  // No heard node falls silent earlier.
+  std::uint64_t hearing_change_count_ = 0;
+  // The sum of that and the mirror's node changes, at the last count_cabinets.
+  std::uint64_t counted_change_count_ = 0;
   std::map<NodeId, ControllerState> controllers_;
   std::size_t up_cabinet_count_ = 0;
   bool hears_majority_ = false;
@@ -126,6 +144,7 @@ class FleetMonitor {
   // When another controller last heard one that this one does not. Nodes may be reporting to it.
   MonotonicTime partial_view_time_ = kDistantPast;
   std::vector<NodeId> owners_;
+  std::uint64_t owner_change_count_ = 0;
   MonotonicTime owners_change_time_;
   std::vector<NodeId> shard_owners_;
   std::vector<MonotonicTime> shard_change_times_;

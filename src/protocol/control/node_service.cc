@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/store_import.h"
+#include "control/upgrade.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
@@ -39,7 +40,11 @@ void NodeService::handle_report(const NodeId& source, const pb::ReportRequest& r
   if (is_missing) verifier_.report_missing_node(source);
   // A node that is ahead of the store may hold a newer record of itself.
   const bool is_ahead = is_missing || request.report().highest_version() > mirror.get_version();
-  if (!is_ahead) register_node(request);
+  // A node that lacks the cluster's level learns it from the response, and stops.
+  if (!is_ahead && supports_protocol_level(node, mirror.get_protocol_level())) {
+    register_node(request);
+  }
+  if (is_known) restore_protocol_level(state_, request.report().protocol_level());
   state_.get_monitor().handle_report(source, request.report());
   if (is_known) route_channel_reports(source, request.report());
 
@@ -117,26 +122,16 @@ void NodeService::register_node(const pb::ReportRequest& request) {
 void NodeService::route_channel_reports(const NodeId& source, const pb::NodeReport& report) {
   const FleetMonitor& monitor = state_.get_monitor();
   const auto is_remote = [&](const NodeId& id) { return !id.empty() && id != context_.get_id(); };
-  bool is_urgent = false;
   for (const pb::ReplicaReport& replica : report.replicas()) {
     state_.get_reports().add_replica(source, replica, context_.get_time());
-    if (state_.is_initialized(replica.channel_id())) {
-      const NodeId& owner = monitor.get_channel_owner(replica.channel_id());
-      if (is_remote(owner)) *get_forwarded_entry(owner, source).add_replicas() = replica;
-    } else if (replica.active()) {
-      // The controller that is creating the channel may be any of them.
-      is_urgent = true;
-      for (const auto& [id, entry] : state_.get_mirror().get_controllers()) {
-        if (is_remote(id)) *get_forwarded_entry(id, source).add_replicas() = replica;
-      }
-    }
+    const NodeId& owner = monitor.get_channel_owner(replica.channel_id());
+    if (is_remote(owner)) *get_forwarded_entry(owner, source).add_replicas() = replica;
   }
   for (const pb::PrimaryReport& primary : report.primaries()) {
     state_.get_reports().add_primary(source, primary, context_.get_time());
     const NodeId& owner = monitor.get_channel_owner(primary.channel_id());
     if (is_remote(owner)) *get_forwarded_entry(owner, source).add_primaries() = primary;
   }
-  if (is_urgent) send_forwarded_reports();
 }
 
 pb::ForwardedReports::Entry& NodeService::get_forwarded_entry(const NodeId& controller_id,

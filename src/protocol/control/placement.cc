@@ -1,13 +1,13 @@
 #include "control/placement.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "control/node_choice.h"
 #include "control/slot_balance.h"
+#include "core/channel.h"
 #include "core/digest.h"
 
 namespace vmesh::control {
@@ -15,144 +15,14 @@ namespace {
 
 using Node = LoadModel::Node;
 
-// A successor encodes its backlog at several times its cost, so a node that is merely within its
-// budget after a takeover catches up slowly. Above this share, first standbys go by load.
-constexpr double kCatchUpUtilization = 0.5;
-constexpr double kUtilizationStep = 0.1;  // Nodes within one step tie, so that the slot can decide.
-// Above this many steps, a first standby is replaced, if necessary by a suppressed node.
-constexpr int kMaxPressure = 2;
-
 // Returns 0 if `added_load` fits into the node's budget.
-double get_overload(const Node& node, Microcores added_load) {
-  return std::max(0.0, get_utilization(node, added_load) - 1);
+double get_overload(const Node& node, Basis basis, Microcores added_load) {
+  return std::max(0.0, get_utilization(node, basis, added_load) - 1);
 }
 
-Microcores get_encoder_cost(const pb::ChannelRecord& record, const pb::RenditionConfig& rendition) {
-  return rendition.cpu_us_per_frame() == 0 ? 0 : get_rendition_cost(record, rendition);
-}
-
-// How the first standbys of one cabinet's primaries are spread over the other cabinets, and how
-// well each node suits one more rendition, whose encoder needs `cost`.
-class TakeoverSpread {
- public:
-  TakeoverSpread(const LoadModel& model, std::size_t cabinet_index, int added_count,
-                 Microcores cost)
-      : cabinet_index_(cabinet_index),
-        cost_(cost),
-        counts_(model.get_takeover_counts(cabinet_index, LoadModel::Scope::kAll)),
-        encoder_counts_(model.get_takeover_counts(cabinet_index, LoadModel::Scope::kEncoders)) {
-    const auto compute_limit = [&](const std::vector<int>& counts, double factor,
-                                   NodeHealth worst_health) {
-      const int total_count = std::accumulate(counts.begin(), counts.end(), added_count);
-      const int cabinet_count =
-          std::max(1, model.count_other_cabinets(cabinet_index, worst_health));
-      return static_cast<int>(std::ceil(factor * total_count / cabinet_count)) + 1;
-    };
-    max_count_ = compute_limit(counts_, 1.5, NodeHealth::kSuppressed);
-    max_encoder_count_ = compute_limit(encoder_counts_, 1.5, NodeHealth::kSuppressed);
-    target_count_ = std::min(max_count_, compute_limit(counts_, 1, NodeHealth::kHealthy));
-  }
-
-  [[nodiscard]] int get_count(const Node& node) const { return counts_[node.cabinet_index]; }
-  [[nodiscard]] int get_target_count() const { return target_count_; }
-  [[nodiscard]] int get_max_count() const { return max_count_; }
-  [[nodiscard]] bool is_full(const Node& node) const {
-    return node.is_draining || get_count(node) >= max_count_;
-  }
-  // The bound also holds among the encoders alone, which are nearly all of a takeover's work.
-  [[nodiscard]] bool accepts_encoder(const Node& node) const {
-    return cost_ == 0 || encoder_counts_[node.cabinet_index] < max_encoder_count_;
-  }
-  // True if the rendition, whose first standby is `node`, counts towards an excess there.
-  [[nodiscard]] bool exceeds_bound(const Node& node) const {
-    return get_count(node) > max_count_ ||
-           (cost_ != 0 && encoder_counts_[node.cabinet_index] > max_encoder_count_);
-  }
-  // Stops counting the rendition, whose first standby is `node`.
-  void remove_standby(const Node& node) {
-    --counts_[node.cabinet_index];
-    if (cost_ != 0) --encoder_counts_[node.cabinet_index];
-  }
-  // Returns the steps by which the loss of the cabinet takes `node` above kCatchUpUtilization. A
-  // rendition without an encoder does not compete for CPU, and gets 0.
-  [[nodiscard]] int get_pressure(const Node& node, bool includes_rendition = false) const {
-    const Microcores load =
-        node.get_takeover(cabinet_index_).load + (includes_rendition ? 0 : cost_);
-    const double excess = get_utilization(node, load) - kCatchUpUtilization;
-    return cost_ == 0 || excess <= 0 ? 0 : static_cast<int>(std::ceil(excess / kUtilizationStep));
-  }
-  [[nodiscard]] bool lacks_cpu(const Node& node) const { return get_pressure(node) > kMaxPressure; }
-
-  // Lower is better.
-  [[nodiscard]] auto get_score(const Node& node, std::uint32_t slot) const {
-    const int count = get_count(node);
-    return std::tuple(get_pressure(node), count >= target_count_,
-                      node.get_takeover(cabinet_index_).count, node.slot != slot, count,
-                      get_utilization(node, node.get_max_takeover_load() + cost_));
-  }
-
- private:
-  std::size_t cabinet_index_;
-  Microcores cost_;
-  std::vector<int> counts_;
-  std::vector<int> encoder_counts_;
-  int max_encoder_count_ = 0;
-  int target_count_ = 0;  // Per cabinet, unless CPU is short.
-  int max_count_ = 0;     // Per cabinet, in any case.
-};
-
-// Which nodes qualify for one role.
-struct Constraints {
-  std::vector<std::size_t> excluded_cabinet_indexes;
-  NodeHealth worst_health = NodeHealth::kSuppressed;
-  bool requires_disk = false;
-  std::optional<std::int64_t> required_bytes;
-  const Node* excluded_node = nullptr;
-  const std::set<NodeId>* avoided_nodes = nullptr;
-  // For a first standby. Its bound and its CPU outrank suppression.
-  const TakeoverSpread* spread = nullptr;
-  std::uint64_t seed = 0;
-};
-
-template <typename Range>
-std::vector<std::size_t> get_cabinet_indexes(const LoadModel& model, const Range& node_ids) {
-  std::vector<std::size_t> indexes;
-  for (const NodeId& node_id : node_ids) {
-    if (const Node* node = model.find_node(node_id)) indexes.push_back(node->cabinet_index);
-  }
-  return indexes;
-}
-
-// Returns the qualifying node with the lowest score, preferring healthy ones, or null.
-template <typename GetScore>
-const Node* choose_node(const LoadModel& model, const Constraints& constraints,
-                        const GetScore& get_score) {
-  const auto get_rank = [&](const Node& node) {
-    const bool is_avoided =
-        constraints.avoided_nodes != nullptr && constraints.avoided_nodes->contains(node.id);
-    const std::uint64_t tie_breaker = (node.id_hash ^ constraints.seed) * 0x9E3779B97F4A7C15ULL;
-    return std::tuple(constraints.spread != nullptr && constraints.spread->is_full(node),
-                      constraints.spread != nullptr && !constraints.spread->accepts_encoder(node),
-                      constraints.spread != nullptr && constraints.spread->lacks_cpu(node),
-                      is_avoided || node.health != NodeHealth::kHealthy, get_score(node),
-                      tie_breaker);
-  };
-  const Node* best = nullptr;
-  decltype(get_rank(*best)) best_rank;
-  for (const Node& node : model.get_nodes()) {
-    if (node.health > constraints.worst_health || &node == constraints.excluded_node ||
-        (constraints.requires_disk && node.disk_unavailable) ||
-        (constraints.required_bytes && !node.has_space(*constraints.required_bytes)) ||
-        std::ranges::count(constraints.excluded_cabinet_indexes, node.cabinet_index) != 0) {
-      continue;
-    }
-    const auto rank = get_rank(node);
-    if (best == nullptr || rank < best_rank) {
-      best = &node;
-      best_rank = rank;
-    }
-  }
-  return best;
+// Returns the basis on which `record` must fit into the nodes' budgets.
+Basis get_budget_basis(const LoadModel& model, const pb::ChannelRecord& record) {
+  return model.is_oversubscribed(get_basis(record)) ? Basis::kOnAir : get_basis(record);
 }
 
 std::optional<NodeId> get_id(const Node* node) {
@@ -160,13 +30,18 @@ std::optional<NodeId> get_id(const Node* node) {
 }
 
 // Returns the best node for a group of primaries that needs `cost`.
-const Node* choose_primary(const LoadModel& model, std::uint32_t slot, Microcores cost,
+const Node* choose_primary(const LoadModel& model, const pb::ChannelRecord& record, Microcores cost,
                            const Constraints& constraints) {
-  return choose_node(model, constraints, [&](const Node& node) {
+  const std::uint32_t slot = record.config().slot();
+  const Basis basis = get_budget_basis(model, record);
+  const auto has_room = [&](const Node& node) { return has_reserve(node, basis, cost); };
+  return choose_node(model, constraints, {slot, has_room}, [&](const Node& node) {
     // Room for takeovers counts only among the nodes that can run the primary at all.
-    const bool lacks_reserve = !has_reserve(node, cost);
-    return std::tuple(get_overload(node, cost), lacks_reserve, !lacks_reserve && node.slot != slot,
-                      get_utilization(node, cost));
+    const bool lacks_reserve = !has_room(node);
+    return std::tuple(get_overload(node, basis, cost), lacks_reserve,
+                      lacks_reserve && !has_reserve(node, Basis::kOnAir, cost),
+                      !lacks_reserve && node.slot != slot,
+                      get_utilization(node, get_basis(record), cost));
   });
 }
 
@@ -174,31 +49,43 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
                                   const pb::RenditionConfig& rendition, Constraints constraints) {
   const std::uint32_t slot = record.config().slot();
   const Microcores cost = get_rendition_cost(record, rendition);
-  const std::vector<std::size_t> cabinets = get_cabinet_indexes(model, rendition.candidates());
-  constraints.excluded_cabinet_indexes = cabinets;
-  constraints.seed = compute_hash(rendition.name(), record.config().id() + cabinets.size());
+  constraints.peers = find_nodes(model, rendition.candidates());
+  constraints.basis = get_basis(record);
+  constraints.uplink_bps = get_primary_uplink_bps(record.config(), rendition);
+  constraints.seed =
+      compute_hash(rendition.name(), record.config().id() + constraints.peers.size());
 
-  if (cabinets.empty()) return choose_primary(model, slot, cost, constraints);
+  if (constraints.peers.empty()) return choose_primary(model, record, cost, constraints);
   // A second standby becomes the first standby of the candidate before it.
-  const TakeoverSpread spread(model, cabinets.back(), 1, get_encoder_cost(record, rendition));
-  if (cabinets.size() == 1) {
+  const TakeoverSpread spread(model, record, rendition, *constraints.peers.back(), 1);
+  if (constraints.peers.size() == 1) {
     constraints.spread = &spread;
-    return choose_node(model, constraints,
+    const auto has_no_penalty = [&](const Node& node) {
+      return spread.get_penalty(node) == std::tuple(0, false, 0);
+    };
+    return choose_node(model, constraints, {slot, has_no_penalty},
                        [&](const Node& node) { return spread.get_score(node, slot); });
   }
-  return choose_node(model, constraints, [&](const Node& node) {
-    return std::tuple(get_overload(node, cost) > 0, node.slot != slot, node.standby_count,
+  const Basis basis = get_budget_basis(model, record);
+  const auto has_room = [&](const Node& node) { return get_overload(node, basis, cost) == 0; };
+  return choose_node(model, constraints, {slot, has_room}, [&](const Node& node) {
+    return std::tuple(!has_room(node), node.slot != slot, node.standby_count,
                       spread.get_count(node));
   });
 }
 
-// Returns the node for all primaries of `record`, or null if none has the reserve for them.
+// Returns the node for all primaries of `record`, or null if they fit none.
 const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& record,
                                Constraints constraints) {
-  const Microcores cost = get_group_cost(record, list_renditions(record.config()));
+  const std::vector<int> ladder = list_renditions(record.config());
+  const Microcores cost = get_group_cost(record, ladder);
+  constraints.basis = get_basis(record);
+  constraints.uplink_bps = get_group_uplink_bps(record.config(), ladder);
   constraints.seed = record.config().id();
-  const Node* node = choose_primary(model, record.config().slot(), cost, constraints);
-  return node != nullptr && has_reserve(*node, cost) ? node : nullptr;
+  const Node* node = choose_primary(model, record, cost, constraints);
+  const bool fits = node != nullptr && has_reserve(*node, Basis::kOnAir, cost) &&
+                    get_overload(*node, get_budget_basis(model, record), cost) == 0;
+  return fits ? node : nullptr;
 }
 
 // Gives rendition `index` the first candidate `primary` and new standbys, and updates `model`.
@@ -217,39 +104,33 @@ bool set_primary(LoadModel& model, pb::ChannelRecord& record, int index, const N
   return true;
 }
 
-double get_mean_utilization(const LoadModel& model) {
-  Microcores load = 0;
-  Microcores budget = 0;
-  for (const Node& node : model.get_nodes()) {
-    if (node.health != NodeHealth::kHealthy) continue;
-    load += node.primary_load;
-    budget += node.budget;
-  }
-  return static_cast<double>(load) / static_cast<double>(std::max<Microcores>(1, budget));
-}
-
 // Returns null if the primaries of `group`, which share a node, can stay.
 const Node* choose_less_loaded_primary(const LoadModel& model, const pb::ChannelRecord& record,
                                        const std::vector<int>& group) {
-  const pb::RenditionConfig& rendition = record.config().renditions(group.front());
+  const pb::ChannelConfig& config = record.config();
+  const pb::RenditionConfig& rendition = config.renditions(group.front());
   const Microcores cost = get_group_cost(record, group);
   const Node* primary = model.find_node(rendition.candidates(0));
-  const double mean = get_mean_utilization(model);
-  if (cost == 0 || primary == nullptr || get_utilization(*primary, 0) < kBusyUtilization ||
-      get_utilization(*primary, -cost) < mean) {
+  const Basis basis = get_basis(record);
+  const double mean = model.get_mean_utilization(basis);
+  if (primary == nullptr || model.is_oversubscribed(basis) ||
+      get_utilization(*primary, basis) < kBusyUtilization ||
+      get_utilization(*primary, basis, -cost) < mean) {
     return nullptr;
   }
-  const pb::ChannelConfig& config = record.config();
   const Constraints constraints{
       .worst_health = NodeHealth::kHealthy,
+      .basis = basis,
+      .uplink_bps = get_group_uplink_bps(config, group),
       .seed = compute_hash(rendition.name(), config.id() + config.version())};
   // Many nodes tie under this score, so that concurrent corrections choose different ones. A
   // preference for the slot would leave too few (journal/multi-host-runs.md).
-  const Node* best = choose_node(model, constraints, [&](const Node& node) {
-    return std::tuple(get_utilization(node, 0) > mean, get_utilization(node, cost / 2) > mean);
+  const Node* best = choose_node(model, constraints, {}, [&](const Node& node) {
+    return std::tuple(get_utilization(node, basis) > mean,
+                      get_utilization(node, basis, cost / 2) > mean);
   });
-  const bool is_better = best != nullptr && get_utilization(*best, 0) <= mean &&
-                         get_utilization(*best, 0) < get_utilization(*primary, -cost);
+  const bool is_better = best != nullptr && get_utilization(*best, basis) <= mean &&
+                         get_utilization(*best, basis) < get_utilization(*primary, basis, -cost);
   return is_better ? best : nullptr;
 }
 
@@ -262,17 +143,22 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
   config.set_slot(choose_slot(model, config.id()));
   config.clear_membership();
   config.mutable_membership()->set_number(1);
-  Constraints constraints{
-      .requires_disk = true, .avoided_nodes = &avoided_nodes, .seed = config.id()};
+  Constraints constraints{.requires_disk = true,
+                          .basis = get_basis(record),
+                          .uplink_bps = get_replica_uplink_bps(config),
+                          .avoided_nodes = &avoided_nodes,
+                          .seed = config.id()};
+  const auto has_space = [](const Node& node) { return node.has_unreserved_space(0); };
   for (int index = 0; index < kReplicaCount; ++index) {
-    const Node* replica = choose_node(model, constraints, [&](const Node& node) {
-      return std::tuple(!node.has_unreserved_space(0), node.slot != config.slot(),
-                        node.replica_count);
-    });
+    const Node* replica =
+        choose_node(model, constraints, {config.slot(), has_space}, [&](const Node& node) {
+          return std::tuple(!has_space(node), node.slot != config.slot(), node.replica_count);
+        });
     if (replica == nullptr) return false;
     config.mutable_membership()->add_replicas(replica->id);
-    constraints.excluded_cabinet_indexes.push_back(replica->cabinet_index);
+    constraints.peers.push_back(replica);
   }
+  update_same_zone_replicas(*config.mutable_membership(), model);
 
   for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_candidates();
   // Only the primaries share a node. Separate standbys spread the catch-up after its loss.
@@ -287,6 +173,33 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
     model.set_channel(record);
   }
   return true;
+}
+
+void update_same_zone_replicas(pb::Membership& membership, const LoadModel& model) {
+  membership.clear_same_zone_replicas();
+  const Node* paired = find_same_zone_replica(membership, model);
+  if (paired == nullptr) return;
+  const std::vector<const Node*> members = find_nodes(model, get_members(membership));
+  for (const Node* member : members) {
+    if (member->zone_index == paired->zone_index) membership.add_same_zone_replicas(member->id);
+  }
+  if (membership.same_zone_replicas_size() == std::ssize(members)) {
+    membership.clear_same_zone_replicas();
+  }
+}
+
+const Node* find_same_zone_replica(const pb::Membership& membership, const LoadModel& model) {
+  const std::vector<const Node*> replicas = find_nodes(model, membership.replicas());
+  for (auto replica = replicas.rbegin(); replica != replicas.rend(); ++replica) {
+    // Two in one cabinet count as one copy anyway.
+    if (std::ranges::any_of(replicas, [&](const Node* other) {
+          return other->zone_index == (*replica)->zone_index &&
+                 other->cabinet_index != (*replica)->cabinet_index;
+        })) {
+      return *replica;
+    }
+  }
+  return nullptr;
 }
 
 bool spread_primaries(LoadModel& model, pb::ChannelRecord& record) {
@@ -316,49 +229,81 @@ bool regroup_primaries(LoadModel& model, pb::ChannelRecord& record) {
   return has_changed;
 }
 
+const Node* choose_successor(const LoadModel& model, const pb::ChannelRecord& record,
+                             const std::vector<int>& group) {
+  const pb::ChannelConfig& config = record.config();
+  const Microcores cost = get_group_cost(record, group);
+  const Constraints constraints{
+      .peers = {model.find_node(config.renditions(group.front()).candidates(0))},
+      .requires_new_zone = true,
+      .worst_health = NodeHealth::kHealthy,
+      .uplink_bps = get_group_uplink_bps(config, group),
+      .seed = compute_hash({}, config.id() + config.version())};
+  const double mean = model.get_mean_utilization(Basis::kOnAir);
+  // Many nodes tie, since other controllers choose at the same time.
+  const Node* best = choose_node(model, constraints, {}, [&](const Node& node) {
+    return std::tuple(!has_reserve(node, Basis::kOnAir, cost),
+                      get_utilization(node, Basis::kOnAir) > mean);
+  });
+  const bool fits = best != nullptr && has_reserve(*best, Basis::kOnAir, cost) &&
+                    !model.lacks_uplink(*best, Basis::kOnAir, constraints.uplink_bps);
+  return fits ? best : nullptr;
+}
+
 std::optional<NodeId> choose_candidate(const LoadModel& model, const pb::ChannelRecord& record,
                                        const pb::RenditionConfig& rendition,
-                                       NodeHealth worst_health) {
-  return get_id(choose_next_candidate(model, record, rendition, {.worst_health = worst_health}));
+                                       NodeHealth worst_health, bool requires_new_zone) {
+  return get_id(choose_next_candidate(
+      model, record, rendition,
+      {.requires_new_zone = requires_new_zone, .worst_health = worst_health}));
 }
 
 std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
                                                  const pb::ChannelRecord& record,
                                                  const NodeId& old_member, ReplicaSize size) {
   const pb::ChannelConfig& config = record.config();
-  const std::vector<NodeId> failed(record.failed_replicas().begin(),
-                                   record.failed_replicas().end());
-  const auto failed_cabinet_indexes = get_cabinet_indexes(model, failed);
+  const std::vector<const Node*> failed = find_nodes(model, record.failed_replicas());
   std::vector<NodeId> remaining(config.membership().replicas().begin(),
                                 config.membership().replicas().end());
   std::erase(remaining, old_member);
-  const Constraints constraints{.excluded_cabinet_indexes = get_cabinet_indexes(model, remaining),
+  const Constraints constraints{.peers = find_nodes(model, remaining),
                                 .requires_disk = true,
                                 .required_bytes = size.stored_bytes,
+                                .basis = get_basis(record),
+                                .uplink_bps = get_replica_uplink_bps(config),
                                 .excluded_node = model.find_node(old_member),
                                 .seed = compute_hash({}, config.id() + config.version())};
-  return get_id(choose_node(model, constraints, [&](const Node& node) {
-    return std::tuple(std::ranges::count(failed, node.id),
-                      std::ranges::count(failed_cabinet_indexes, node.cabinet_index),
-                      !node.has_unreserved_space(size.demand_bytes), node.repair_count,
-                      node.slot != config.slot(), node.replica_count);
-  }));
+  const auto get_penalty = [&](const Node& node) {
+    return std::tuple(std::ranges::count(failed, &node),
+                      std::ranges::count(failed, node.cabinet_index, &Node::cabinet_index),
+                      !node.has_unreserved_space(size.demand_bytes), node.repair_count);
+  };
+  const auto has_no_penalty = [&](const Node& node) {
+    return get_penalty(node) == std::tuple(0, 0, false, 0);
+  };
+  return get_id(
+      choose_node(model, constraints, {config.slot(), has_no_penalty}, [&](const Node& node) {
+        return std::tuple(get_penalty(node), node.slot != config.slot(), node.replica_count);
+      }));
 }
 
 bool exceeds_takeover_bound(const LoadModel& model, const pb::ChannelRecord& record,
                             const pb::RenditionConfig& rendition) {
-  const TakeoverSpread spread(model, model.find_node(rendition.candidates(0))->cabinet_index, 0,
-                              get_encoder_cost(record, rendition));
+  const TakeoverSpread spread(model, record, rendition, *model.find_node(rendition.candidates(0)),
+                              0);
   return spread.exceeds_bound(*model.find_node(rendition.candidates(1)));
 }
 
 bool has_healthy_standby_capacity(const LoadModel& model, const pb::ChannelRecord& record,
                                   const pb::RenditionConfig& rendition) {
-  const std::size_t cabinet_index = model.find_node(rendition.candidates(0))->cabinet_index;
-  const TakeoverSpread spread(model, cabinet_index, 0, get_encoder_cost(record, rendition));
+  const Node& primary = *model.find_node(rendition.candidates(0));
+  const TakeoverSpread spread(model, record, rendition, primary, 0);
+  const Constraints constraints{.peers = {&primary},
+                                .basis = get_basis(record),
+                                .uplink_bps = get_primary_uplink_bps(record.config(), rendition),
+                                .spread = &spread};
   return std::ranges::any_of(model.get_nodes(), [&](const Node& node) {
-    return node.health == NodeHealth::kHealthy && node.cabinet_index != cabinet_index &&
-           !spread.is_full(node) && spread.accepts_encoder(node) && !spread.lacks_cpu(node);
+    return constraints.check_node(model, node) == Constraints::Objections();
   });
 }
 
@@ -366,16 +311,19 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
                                             const pb::RenditionConfig& rendition) {
   const Node& primary = *model.find_node(rendition.candidates(0));
   const Node& standby = *model.find_node(rendition.candidates(1));
-  TakeoverSpread spread(model, primary.cabinet_index, 0, get_encoder_cost(record, rendition));
+  TakeoverSpread spread(model, record, rendition, primary, 0);
   const int count = spread.get_count(standby);
   const int pressure = spread.get_pressure(standby, /*includes_rendition=*/true);
+  const bool lacks_cpu = spread.lacks_cpu(standby, /*includes_rendition=*/true);
   const bool restores_bound = spread.exceeds_bound(standby);
-  if (!restores_bound && count <= spread.get_target_count() && pressure <= kMaxPressure)
-    return std::nullopt;
+  if (!restores_bound && count <= spread.get_target_count() && !lacks_cpu) return std::nullopt;
   spread.remove_standby(standby);
   const std::uint32_t slot = record.config().slot();
   const Constraints constraints{
-      .excluded_cabinet_indexes = {primary.cabinet_index},
+      .peers = {&primary},
+      .requires_new_zone = !standby.shares_zone(primary),
+      .basis = get_basis(record),
+      .uplink_bps = get_primary_uplink_bps(record.config(), rendition),
       .excluded_node = &standby,
       .spread = &spread,
       .seed = compute_hash(rendition.name(), record.config().id() + record.config().version())};
@@ -385,24 +333,31 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
     return std::tuple(spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
   };
   const auto get_score = [&](const Node& node) { return spread.get_score(node, slot); };
-  const Node* best = restores_bound ? choose_node(model, constraints, get_coarse_score)
-                                    : choose_node(model, constraints, get_score);
-  if (best == nullptr || spread.is_full(*best)) return std::nullopt;
+  const Node* best = restores_bound ? choose_node(model, constraints, {}, get_coarse_score)
+                                    : choose_node(model, constraints, {}, get_score);
+  if (best == nullptr || spread.is_full(*best) ||
+      model.lacks_uplink(*best, constraints.basis, constraints.uplink_bps)) {
+    return std::nullopt;
+  }
   if (!spread.accepts_encoder(*best) && count <= spread.get_max_count()) return std::nullopt;
   const bool is_healthy = best->health == NodeHealth::kHealthy;
   const bool lowers_count = is_healthy && spread.get_pressure(*best) == 0 &&
                             spread.get_count(*best) < spread.get_target_count();
-  const bool lowers_pressure = pressure > kMaxPressure && spread.get_pressure(*best) < pressure &&
+  const bool lowers_pressure = lacks_cpu && spread.get_pressure(*best) < pressure &&
                                (is_healthy || !spread.lacks_cpu(*best));
   return restores_bound || lowers_count || lowers_pressure ? std::optional(best->id) : std::nullopt;
 }
 
 void set_first_standby(pb::RenditionConfig& rendition, const NodeId& node_id,
                        const LoadModel& model) {
-  const Node* standby = model.find_node(rendition.candidates(1));
-  if (standby != nullptr && standby->cabinet_index != model.find_node(node_id)->cabinet_index) {
-    rendition.set_candidates(2, standby->id);
-  }
+  const Node& node = *model.find_node(node_id);
+  // The standby that stays is the one that is further from `node`.
+  const auto get_proximity = [&](int rank) {
+    const Node* standby = model.find_node(rendition.candidates(rank));
+    return std::tuple(standby != nullptr && standby->cabinet_index == node.cabinet_index,
+                      standby == nullptr || standby->shares_zone(node));
+  };
+  if (get_proximity(1) <= get_proximity(2)) rendition.set_candidates(2, rendition.candidates(1));
   rendition.set_candidates(1, node_id);
 }
 

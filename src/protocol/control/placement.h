@@ -10,7 +10,6 @@
 
 namespace vmesh::control {
 
-inline constexpr int kReplicaCount = 3;
 inline constexpr int kCandidateCount = 3;
 // Below this share of its budget, a node keeps its primaries even if others have less load.
 inline constexpr double kBusyUtilization = 0.4;
@@ -22,12 +21,25 @@ inline constexpr double kBusyUtilization = 0.4;
 [[nodiscard]] bool place_channel(LoadModel& model, pb::ChannelRecord& record,
                                  const std::set<NodeId>& avoided_nodes = {});
 
+// Lists the members in the zone of two replicas, unless that has all members.
+void update_same_zone_replicas(pb::Membership& membership, const LoadModel& model);
+// Returns the last replica that shares a zone with one in another cabinet, or null.
+[[nodiscard]] const LoadModel::Node* find_same_zone_replica(const pb::Membership& membership,
+                                                            const LoadModel& model);
+
+// Returns a healthy node in another zone with the reserve for the primaries of `group`, or null.
+// Requires that they share a node in `model`.
+[[nodiscard]] const LoadModel::Node* choose_successor(const LoadModel& model,
+                                                      const pb::ChannelRecord& record,
+                                                      const std::vector<int>& group);
+
 // Returns the best node to append to the candidates of `rendition`: in a cabinet that has none of
-// them, and with a health no worse than `worst_health`.
+// them, if possible in such a zone, and with a health no worse than `worst_health`.
 [[nodiscard]] std::optional<NodeId> choose_candidate(const LoadModel& model,
                                                      const pb::ChannelRecord& record,
                                                      const pb::RenditionConfig& rendition,
-                                                     NodeHealth worst_health);
+                                                     NodeHealth worst_health,
+                                                     bool requires_new_zone);
 
 // The disk space that one replica of a channel takes.
 struct ReplicaSize {
@@ -35,9 +47,9 @@ struct ReplicaSize {
   std::int64_t demand_bytes = 0;  // After a whole retention period.
 };
 
-// Returns a node to replace the replica `old_member`, in neither other replica's cabinet. It has
-// space for size.stored_bytes, and if any such node has, for size.demand_bytes.
-// Avoids record.failed_replicas, and then their cabinets.
+// Returns a node to replace the replica `old_member`, in neither other replica's cabinet or, if
+// possible, zone. It has space for size.stored_bytes, and if any such node has, for
+// size.demand_bytes. Avoids record.failed_replicas, and then their cabinets.
 [[nodiscard]] std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
                                                                const pb::ChannelRecord& record,
                                                                const NodeId& old_member,
@@ -71,7 +83,7 @@ struct ReplicaSize {
                                                           const pb::ChannelRecord& record,
                                                           const pb::RenditionConfig& rendition);
 
-// Makes `node_id` the first standby. It replaces the standby in its cabinet, or else the last one.
+// Makes `node_id` the first standby. It replaces the standby in its zone, or else the last one.
 // Requires three candidates, and `node_id` in `model` and outside the primary's cabinet.
 void set_first_standby(pb::RenditionConfig& rendition, const NodeId& node_id,
                        const LoadModel& model);

@@ -21,6 +21,9 @@ constexpr Duration kHandoverTimeout = 10s;
 // A smaller difference, as a fraction of the encoder budget, is not worth an epoch.
 constexpr double kMinUtilizationGap = 0.25;
 constexpr int kMinReplicaCountGap = 3;
+constexpr std::size_t kMaxExaminedChannelCount = 256;  // Per kMoveInterval.
+// A later overload comes from a takeover, after which a second move would only add a stall.
+constexpr Duration kStartDuration = 15s;
 
 LogId get_log_id(const pb::ChannelRecord& record, int rendition_index) {
   return {record.config().id(), kSourceLog + static_cast<LogNumber>(rendition_index)};
@@ -37,11 +40,12 @@ void Rebalancer::handle_tick() {
   const Fleet fleet = list_stable_nodes();
   if (fleet.nodes.empty()) return;
   const Duration cooldown = std::min(kMaxChannelCooldown, context_.get_settings().rebalance_delay);
-  for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
+  for (const StoreIndex::Channel* channel : state_.get_index().list_owned_channels(
+           state_.get_monitor(), cursor_, kMaxExaminedChannelCount)) {
+    const auto& entry = *channel->entry;
     const pb::ChannelConfig& config = entry.record.config();
-    if (config.deleted() || !config.initialized() || now - entry.update_time < cooldown ||
-        state_.get_monitor().get_channel_owner(config.id()) != context_.get_id() ||
-        !state_.get_mirror().can_write_channel(name) ||
+    if (!config.initialized() || now - entry.update_time < cooldown ||
+        !state_.get_mirror().can_write_channel(config.name()) ||
         !std::ranges::all_of(config.membership().replicas(),
                              [&](const NodeId& node_id) { return is_stable(node_id); })) {
       continue;
@@ -64,20 +68,55 @@ bool Rebalancer::is_stable(const NodeId& node_id) const {
          context_.get_time() - node->update_time >= context_.get_settings().rebalance_delay;
 }
 
-Rebalancer::Fleet Rebalancer::list_stable_nodes() {
-  // The load model shows a handover only after it has happened.
-  std::set<NodeId> moving_ids;
-  for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
-    for (const pb::RenditionConfig& rendition : entry.record.config().renditions()) {
-      if (rendition.has_handover()) moving_ids.insert(rendition.handover().successor());
+bool Rebalancer::correct_start(const StoreIndex::Channel& channel, LogId log_id) {
+  if (context_.get_time() - channel.on_air_time >= kStartDuration) return false;
+  const LoadModel& model = state_.get_load_model();
+  const pb::ChannelRecord& stored = channel.entry->record;
+  const auto index = static_cast<int>(log_id.number - kSourceLog);
+  // A ladder that has been split is left to its nodes.
+  const std::vector<int> ladder = list_renditions(stored.config());
+  if (index != 0 || !can_hand_over(stored, ladder) || list_primary_group(stored, 0) != ladder) {
+    return false;
+  }
+  const Node* source = model.find_node(stored.config().renditions(0).candidates(0));
+  if (source == nullptr ||
+      (get_utilization(*source, Basis::kOnAir) <= 1 &&
+       !model.lacks_uplink(*source, Basis::kOnAir, 0)) ||
+      list_handover_nodes(/*are_successors=*/false).contains(source->id)) {
+    return false;
+  }
+  const Node* successor = choose_successor(model, stored, ladder);
+  if (successor == nullptr ||
+      list_handover_nodes(/*are_successors=*/true).contains(successor->id)) {
+    return false;
+  }
+  pb::ChannelRecord record = stored;
+  const RepairStep step{"start_corrected", start_handovers(record, ladder, *successor)};
+  state_.write_channel(record, step);
+  return true;
+}
+
+std::set<NodeId> Rebalancer::list_handover_nodes(bool are_successors) const {
+  const StoreIndex& index = state_.get_index();
+  std::set<NodeId> node_ids;
+  for (const ChannelId channel_id : index.get_moving_ids()) {
+    for (const auto& rendition :
+         index.find_channel(channel_id)->entry->record.config().renditions()) {
+      if (!rendition.has_handover() || rendition.candidates().empty()) continue;
+      node_ids.insert(are_successors ? rendition.handover().successor() : rendition.candidates(0));
     }
   }
+  return node_ids;
+}
+
+Rebalancer::Fleet Rebalancer::list_stable_nodes() {
+  const std::set<NodeId> moving_ids = list_handover_nodes(/*are_successors=*/true);
   Fleet fleet;
   double stable_count = 0;
   for (const Node& node : state_.get_load_model().get_nodes()) {
     if (!is_stable(node.id)) continue;
     ++stable_count;
-    fleet.mean_utilization += get_utilization(node);
+    fleet.mean_utilization += get_utilization(node, Basis::kOnAir);
     fleet.mean_replica_count += node.replica_count;
     if (node.repair_count == 0 && !moving_ids.contains(node.id)) fleet.nodes.push_back(&node);
   }
@@ -90,14 +129,22 @@ Rebalancer::Fleet Rebalancer::list_stable_nodes() {
   return fleet;
 }
 
-bool Rebalancer::can_move(const pb::ChannelRecord& record, const std::vector<int>& group) const {
+bool Rebalancer::can_hand_over(const pb::ChannelRecord& record,
+                               const std::vector<int>& group) const {
   return std::ranges::all_of(group, [&](int index) {
     const pb::RenditionConfig& rendition = record.config().renditions(index);
     const auto* primary = state_.get_reports().find_primary(get_log_id(record, index));
     return primary != nullptr && !rendition.has_handover() &&
            rendition.candidates_size() == kCandidateCount &&
-           rendition.candidates(0) == primary->node_id && is_stable(primary->node_id);
+           rendition.candidates(0) == primary->node_id;
   });
+}
+
+bool Rebalancer::can_move(const pb::ChannelRecord& record, const std::vector<int>& group) const {
+  return record.on_air() && can_hand_over(record, group) &&
+         std::ranges::all_of(group, [&](int index) {
+           return is_stable(record.config().renditions(index).candidates(0));
+         });
 }
 
 std::string Rebalancer::start_handovers(pb::ChannelRecord& record, const std::vector<int>& indexes,
@@ -130,13 +177,14 @@ std::optional<RepairStep> Rebalancer::plan_ladder_move(pb::ChannelRecord& record
   const Microcores cost = get_group_cost(record, ladder);
   const auto get_rank = [&](const Node* node) {
     const Microcores added_load = cost - (holder_loads.contains(node) ? holder_loads.at(node) : 0);
-    // A successor is a standby first, so it cannot share a cabinet with another holder.
+    // A successor is a standby first, so it cannot share a zone with another holder.
     const bool qualifies =
-        has_reserve(*node, added_load) &&
+        has_reserve(*node, Basis::kOnAir, added_load) &&
+        !model.lacks_uplink(*node, Basis::kOnAir, get_group_uplink_bps(record.config(), ladder)) &&
         std::ranges::none_of(holder_loads, [&](const auto& holder) {
-          return holder.first != node && holder.first->cabinet_index == node->cabinet_index;
+          return holder.first != node && holder.first->shares_zone(*node);
         });
-    return std::tuple(!qualifies, get_utilization(*node, added_load),
+    return std::tuple(!qualifies, get_utilization(*node, Basis::kOnAir, added_load),
                       node->slot != record.config().slot());
   };
   const Node* target = std::ranges::min(fleet.nodes, {}, get_rank);
@@ -155,17 +203,21 @@ std::optional<RepairStep> Rebalancer::plan_primary_move(pb::ChannelRecord& recor
     if (rendition.cpu_us_per_frame() == 0 || !can_move(record, {index})) continue;
     const std::vector<int> group = list_primary_group(record, index);
     const Node& source = *model.find_node(rendition.candidates(0));
-    if (!can_move(record, group) ||
-        get_utilization(source) <= std::max(fleet.mean_utilization, kBusyUtilization)) {
+    if (!can_move(record, group) || get_utilization(source, Basis::kOnAir) <=
+                                        std::max(fleet.mean_utilization, kBusyUtilization)) {
       continue;
     }
     const Microcores cost = get_group_cost(record, group);
     // The target stays below the source's present load by a margin, so no move is ever undone.
     const auto target = std::ranges::find_if(fleet.nodes, [&](const Node* node) {
-      return get_utilization(*node) < fleet.mean_utilization &&
-             get_utilization(source) - get_utilization(*node) >= kMinUtilizationGap &&
-             get_utilization(*node, cost) <= get_utilization(source) - kMinUtilizationGap / 2 &&
-             node->cabinet_index != source.cabinet_index && has_reserve(*node, cost);
+      return get_utilization(*node, Basis::kOnAir) < fleet.mean_utilization &&
+             get_utilization(source, Basis::kOnAir) - get_utilization(*node, Basis::kOnAir) >=
+                 kMinUtilizationGap &&
+             get_utilization(*node, Basis::kOnAir, cost) <=
+                 get_utilization(source, Basis::kOnAir) - kMinUtilizationGap / 2 &&
+             !node->shares_zone(source) && has_reserve(*node, Basis::kOnAir, cost) &&
+             !model.lacks_uplink(*node, Basis::kOnAir,
+                                 get_group_uplink_bps(record.config(), group));
     });
     if (target == fleet.nodes.end()) continue;
     return RepairStep{"primary_rebalanced", start_handovers(record, group, **target)};
@@ -186,9 +238,10 @@ std::optional<RepairStep> Rebalancer::plan_replica_move(pb::ChannelRecord& recor
     return node->replica_count < fleet.mean_replica_count &&
            source.replica_count - node->replica_count >= kMinReplicaCountGap &&
            !node->disk_unavailable &&
+           !model.lacks_uplink(*node, get_basis(record), get_replica_uplink_bps(config)) &&
            (node->slot == config.slot() || source.slot != config.slot()) &&
            std::ranges::none_of(replicas, [&](const NodeId& node_id) {
-             return node_id != source.id && get_node(node_id)->cabinet_index == node->cabinet_index;
+             return node_id != source.id && get_node(node_id)->shares_zone(*node);
            });
   });
   if (target == fleet.nodes.end()) return std::nullopt;

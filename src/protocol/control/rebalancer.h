@@ -17,6 +17,9 @@ class Rebalancer {
 
   // Requires FleetMonitor::can_declare_failures.
   void handle_tick();
+  // Moves the primary of `log_id`, and the others of `channel` on its node, if their broadcast has
+  // just started, and has overloaded that node. Requires can_write_channel.
+  [[nodiscard]] bool correct_start(const StoreIndex::Channel& channel, LogId log_id);
 
  private:
   using Node = LoadModel::Node;
@@ -29,10 +32,15 @@ class Rebalancer {
   };
 
   [[nodiscard]] Fleet list_stable_nodes();
+  // Returns the nodes that give or receive a handover. The load model shows one only afterwards.
+  [[nodiscard]] std::set<NodeId> list_handover_nodes(bool are_successors) const;
   [[nodiscard]] bool is_stable(const NodeId& node_id) const;
-  // True if each rendition of `group` has a known, stable holder and no handover.
+  // True if each rendition of `group` has a known holder and no handover.
+  [[nodiscard]] bool can_hand_over(const pb::ChannelRecord& record,
+                                   const std::vector<int>& group) const;
+  // Those holders must also be stable.
   [[nodiscard]] bool can_move(const pb::ChannelRecord& record, const std::vector<int>& group) const;
-  // Requires can_move. Returns a description for the log.
+  // Requires can_hand_over. Returns a description for the log.
   [[nodiscard]] std::string start_handovers(pb::ChannelRecord& record,
                                             const std::vector<int>& indexes, const Node& successor);
   // Returns all primaries of a channel to one node, after takeovers have split them.
@@ -45,6 +53,7 @@ class Rebalancer {
 
   ControllerContext& context_;
   ClusterState& state_;
+  StoreIndex::Cursor cursor_;
   MonotonicTime next_move_time_ = kDistantPast;
 };
 

@@ -4,13 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <vector>
 
 #include "control/channel_activity.h"
+#include "control/node_choice.h"
 #include "control/placement.h"
 #include "core/channel.h"
 #include "core/merges.h"
+#include "core/topology.h"
 
 namespace vmesh::control {
 namespace {
@@ -27,6 +28,10 @@ constexpr int kDownDurationWriteCount = 4;
 
 constexpr Duration kJointPhaseTimeout = 40s;
 constexpr int kMaxFailedReplicaCount = 16;
+// A replica moves to restore three zones only while its target copies fewer than this many.
+constexpr int kMaxSpreadRepairCount = 4;
+// Bounds the writes of a broadcaster that keeps reconnecting.
+constexpr Duration kMinOnAirRecordAge = 30s;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
 constexpr double kHandoverUtilization = 0.8;  // Of the cores that CpuGovernor asks a standby for.
@@ -145,8 +150,34 @@ std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const Loa
   for (const NodeId& node_id : membership.replicas()) {
     membership.add_next_replicas(node_id == old_member ? *new_member : node_id);
   }
+  update_same_zone_replicas(membership, model);
   membership.set_joining_process_token(model.find_node(*new_member)->process_token);
   return step;
+}
+
+// Moves one of two replicas in a zone to a third zone, once one has a healthy node.
+std::optional<RepairStep> spread_replicas(pb::ChannelRecord& record, const LoadModel& model,
+                                          const ChannelReports& reports) {
+  const pb::Membership& membership = record.config().membership();
+  const LoadModel::Node* paired = find_same_zone_replica(membership, model);
+  if (paired == nullptr || !membership.retiring_replicas().empty() ||
+      model.count_zones(NodeHealth::kHealthy) < 2) {
+    return std::nullopt;
+  }
+  const std::vector<const LoadModel::Node*> replicas = find_nodes(model, membership.replicas());
+  const bool has_one_zone = std::ranges::all_of(
+      replicas, [&](const LoadModel::Node* node) { return node->shares_zone(*paired); });
+  if (!has_one_zone && model.count_zones(NodeHealth::kHealthy) < kMinZoneCount) return std::nullopt;
+  const std::optional<NodeId> target_id = choose_replacement_replica(
+      model, record, paired->id, get_replica_size(record.config(), reports));
+  const LoadModel::Node* target = target_id ? model.find_node(*target_id) : nullptr;
+  if (target == nullptr || target->health != NodeHealth::kHealthy ||
+      target->repair_count >= kMaxSpreadRepairCount ||
+      std::ranges::any_of(
+          replicas, [&](const LoadModel::Node* node) { return node->shares_zone(*target); })) {
+    return std::nullopt;
+  }
+  return move_replica(record, model, reports, paired->id, target->id);
 }
 
 bool is_off_air(const pb::ChannelConfig& config, const ChannelReports& reports) {
@@ -181,52 +212,59 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
     std::rotate(previous.begin(), previous.begin() + 1, previous.end());
   }
   rendition.clear_candidates();
+  bool requires_new_zone = false;
   const auto append = [&](const NodeId& node_id) {
     const LoadModel::Node* node = model.find_node(node_id);
     if (node == nullptr || rendition.candidates_size() == kCandidateCount) return;
-    for (const NodeId& other : rendition.candidates()) {
-      if (model.find_node(other)->cabinet_index == node->cabinet_index) return;
+    for (const LoadModel::Node* other : find_nodes(model, rendition.candidates())) {
+      if (other->cabinet_index == node->cabinet_index) return;
+      if (requires_new_zone && other->shares_zone(*node)) return;
     }
     rendition.add_candidates(node_id);
   };
-  const auto append_previous = [&](const auto& predicate) {
+  const auto append_previous = [&](NodeHealth worst_health, bool includes_suppressed) {
     for (const NodeId& node_id : previous) {
-      if (predicate(model.get_health(node_id))) append(node_id);
+      const NodeHealth health = model.get_health(node_id);
+      if (health <= worst_health && (includes_suppressed || health != NodeHealth::kSuppressed)) {
+        append(node_id);
+      }
     }
   };
   const auto append_new = [&](NodeHealth worst_health) {
     while (rendition.candidates_size() < kCandidateCount) {
-      const auto node_id = choose_candidate(model, record, rendition, worst_health);
+      const auto node_id =
+          choose_candidate(model, record, rendition, worst_health, requires_new_zone);
       if (!node_id) return;
       rendition.add_candidates(*node_id);
     }
   };
 
   if (holder != nullptr) append(*holder);
-  if (retains_standby) append(previous[1]);
   // If the holder is unknown, any candidate that is not down may be the holder.
   for (const NodeId& node_id : previous) {
-    const NodeHealth health = model.get_health(node_id);
-    if (health == NodeHealth::kDown) continue;
-    const bool may_hold =
-        holder == nullptr && !(is_vacant && model.find_node(node_id)->is_draining);
-    if (may_hold || health != NodeHealth::kSuppressed) append(node_id);
+    if (holder == nullptr && model.get_health(node_id) != NodeHealth::kDown &&
+        !(is_vacant && model.find_node(node_id)->is_draining)) {
+      append(node_id);
+    }
   }
-  append_new(NodeHealth::kHealthy);
-  append_previous([](NodeHealth health) { return health != NodeHealth::kDown; });
-  append_new(NodeHealth::kSuppressed);
-  append_previous([](NodeHealth) { return true; });
+  for (const bool is_first_pass : {true, false}) {
+    requires_new_zone = is_first_pass;
+    if (retains_standby) append(previous[1]);
+    append_previous(NodeHealth::kSilent, /*includes_suppressed=*/false);
+    append_new(NodeHealth::kHealthy);
+    append_previous(NodeHealth::kSilent, /*includes_suppressed=*/true);
+    append_new(NodeHealth::kSuppressed);
+  }
+  append_previous(NodeHealth::kDown, /*includes_suppressed=*/true);
 }
 
 std::string format_candidates(const pb::RenditionConfig& rendition) {
   return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
 }
 
-// `rendition` is part of `record`.
-std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
-                                                pb::RenditionConfig& rendition,
+std::optional<RepairStep> replace_first_standby(pb::RenditionConfig& rendition,
+                                                const std::optional<NodeId>& standby,
                                                 const LoadModel& model) {
-  const std::optional<NodeId> standby = choose_better_standby(model, record, rendition);
   if (!standby) return std::nullopt;
   set_first_standby(rendition, *standby, model);
   return RepairStep{"standby_rebalanced", format_candidates(rendition)};
@@ -235,22 +273,36 @@ std::optional<RepairStep> replace_first_standby(const pb::ChannelRecord& record,
 // True if `node` would offer the cores that a primary asks for a rendition of `cost`.
 bool accepts_handover(const LoadModel::Node& node, Microcores cost) {
   return node.health == NodeHealth::kHealthy && !node.is_draining &&
-         static_cast<double>(node.primary_load) +
+         static_cast<double>(node.loads[Basis::kOnAir].primary_load) +
                  static_cast<double>(cost) / kHandoverUtilization <=
              static_cast<double>(node.budget) / kEncoderBudgetFraction;
 }
 
 // Returns null if a standby of `rendition` accepts a handover, or no other node does.
-const LoadModel::Node* find_handover_target(const pb::RenditionConfig& rendition, Microcores cost,
+const LoadModel::Node* find_handover_target(const pb::ChannelRecord& record,
+                                            const pb::RenditionConfig& rendition,
                                             const LoadModel& model) {
+  const Microcores cost = get_rendition_cost(record, rendition);
+  const std::int64_t uplink_bps = get_primary_uplink_bps(record.config(), rendition);
   const LoadModel::Node* primary = model.find_node(rendition.candidates(0));
   const LoadModel::Node* target = nullptr;
   for (const LoadModel::Node& node : model.get_nodes()) {
-    if (node.cabinet_index == primary->cabinet_index || !accepts_handover(node, cost)) continue;
+    if (!accepts_handover(node, cost) || &node == primary) continue;
     if (contains_node(rendition.candidates(), node.id)) return nullptr;
-    if (target == nullptr || get_utilization(node) < get_utilization(*target)) target = &node;
+    if (node.shares_zone(*primary) || model.lacks_uplink(node, Basis::kOnAir, uplink_bps)) continue;
+    if (target == nullptr ||
+        get_utilization(node, Basis::kOnAir) < get_utilization(*target, Basis::kOnAir)) {
+      target = &node;
+    }
   }
   return target;
+}
+
+bool has_primary(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    if (reports.find_primary({config.id(), number}) != nullptr) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -261,6 +313,7 @@ void increment_membership_number(pb::Membership& membership) {
   membership.clear_joining_process_token();
   membership.clear_sealed();
   membership.clear_survivors();
+  membership.clear_same_zone_replicas();
 }
 
 bool is_voting(const pb::ChannelConfig& config, const pb::ReplicaReport& report) {
@@ -339,7 +392,9 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
   pb::Membership& membership = *config.mutable_membership();
   if (membership.sealed()) return std::nullopt;
   if (!membership.next_replicas().empty()) {
-    return leave_joint_phase(record, model, reports, observation);
+    std::optional<RepairStep> step = leave_joint_phase(record, model, reports, observation);
+    if (step) update_same_zone_replicas(membership, model);
+    return step;
   }
   for (const NodeId& node_id : membership.replicas()) {
     if (!observation.is_lost(node_id) && !reports.get_replica(config.id(), node_id).stopped())
@@ -362,6 +417,7 @@ std::optional<RepairStep> update_membership(pb::ChannelRecord& record, const Loa
     if (!target) continue;
     if (auto step = enter_joint_phase(record, model, reports, node_id, *target)) return step;
   }
+  if (auto step = spread_replicas(record, model, reports)) return step;
   const auto has_backfilled = [&](const NodeId& node_id) {
     const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
     return report.active() && report.backfilled();
@@ -399,25 +455,35 @@ std::optional<RepairStep> update_candidates(pb::ChannelRecord& record, LoadModel
 std::optional<RepairStep> regroup_vacant_ladder(pb::ChannelRecord& record, LoadModel& model,
                                                 const ChannelReports& reports) {
   const pb::ChannelConfig& config = record.config();
-  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-    if (reports.find_primary({config.id(), number}) != nullptr) return std::nullopt;
+  if (record.on_air() || has_primary(config, reports) || !is_off_air(config, reports) ||
+      !regroup_primaries(model, record)) {
+    return std::nullopt;
   }
-  if (!is_off_air(config, reports) || !regroup_primaries(model, record)) return std::nullopt;
   return RepairStep{"ladder_regrouped", "to=" + config.renditions(0).candidates(0)};
 }
 
 std::optional<RepairStep> assign_retention(pb::ChannelConfig& config, const LoadModel& model) {
   if (config.retention_ms() != 0) return std::nullopt;
-  constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
-  std::vector<std::uint64_t> values;
-  for (const LoadModel::Node& node : model.get_nodes()) {
-    if (node.is_removed) continue;
-    values.push_back(node.default_retention_ms == 0 ? kUnknown : node.default_retention_ms);
-  }
-  std::ranges::sort(values);
-  if (values.size() < kReplicaCount || values[values.size() / 2] == kUnknown) return std::nullopt;
-  config.set_retention_ms(values[values.size() / 2]);
+  const std::optional<std::uint64_t> retention_ms = model.find_median_retention_ms();
+  if (!retention_ms) return std::nullopt;
+  config.set_retention_ms(*retention_ms);
   return RepairStep{"retention_assigned", fmt::format("retention_ms={}", config.retention_ms())};
+}
+
+bool is_on_air(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  return has_primary(config, reports) || get_channel_activity(config, reports).is_on_air;
+}
+
+std::optional<RepairStep> update_on_air(pb::ChannelRecord& record, const ChannelReports& reports,
+                                        Duration record_age) {
+  if (is_on_air(record.config(), reports) == record.on_air() ||
+      (record.on_air() &&
+       (record_age < kMinOnAirRecordAge || !is_off_air(record.config(), reports)))) {
+    return std::nullopt;
+  }
+  record.set_on_air(!record.on_air());
+  std::ignore = update_frame_rate(record, reports);  // This saves a second write.
+  return RepairStep{record.on_air() ? "budget_reserved" : "budget_released"};
 }
 
 std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
@@ -439,17 +505,23 @@ std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
   return RepairStep{"frame_rate_changed", fmt::format("frames_per_second={:.1f}", reported_rate)};
 }
 
-std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber log_number,
-                                            const LoadModel& model, const ChannelReports& reports) {
-  pb::RenditionConfig& rendition =
-      *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog));
+std::optional<NodeId> find_better_standby(const pb::ChannelRecord& record, LogNumber log_number,
+                                          const LoadModel& model, const ChannelReports& reports) {
+  const pb::RenditionConfig& rendition = get_rendition(record.config(), log_number);
   const NodeId* holder = find_holder(record.config(), log_number, model, reports);
   if (holder == nullptr || rendition.has_handover() ||
       rendition.candidates_size() != kCandidateCount || rendition.candidates(0) != *holder ||
       model.get_health(rendition.candidates(1)) > NodeHealth::kSuppressed) {
     return std::nullopt;
   }
-  return replace_first_standby(record, rendition, model);
+  return choose_better_standby(model, record, rendition);
+}
+
+std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record, LogNumber log_number,
+                                            const LoadModel& model, const ChannelReports& reports) {
+  return replace_first_standby(
+      *record.mutable_config()->mutable_renditions(static_cast<int>(log_number - kSourceLog)),
+      find_better_standby(record, log_number, model, reports), model);
 }
 
 std::optional<RepairStep> replace_full_standby(pb::ChannelRecord& record, const LoadModel& model,
@@ -464,12 +536,12 @@ std::optional<RepairStep> replace_full_standby(pb::ChannelRecord& record, const 
         model.get_health(primary->node_id) == NodeHealth::kDown) {
       continue;
     }
-    const LoadModel::Node* target =
-        find_handover_target(rendition, get_rendition_cost(record, rendition), model);
+    const LoadModel::Node* target = find_handover_target(record, rendition, model);
     if (target == nullptr) continue;
-    const LoadModel::Node* first = model.find_node(rendition.candidates(1));
-    const bool replaces_first = first == nullptr || first->cabinet_index == target->cabinet_index;
-    rendition.set_candidates(replaces_first ? 1 : 2, target->id);
+    // The target is the second standby, unless it replaces the first.
+    const NodeId first_id = rendition.candidates(1);
+    set_first_standby(rendition, target->id, model);
+    if (rendition.candidates(2) == first_id) rendition.mutable_candidates()->SwapElements(1, 2);
     return RepairStep{"candidates_changed", format_candidates(rendition)};
   }
   return std::nullopt;
@@ -479,7 +551,8 @@ std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record, Load
   std::optional<RepairStep> last_step;
   for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
     if (!exceeds_takeover_bound(model, record, rendition)) continue;
-    if (std::optional<RepairStep> step = replace_first_standby(record, rendition, model)) {
+    if (std::optional<RepairStep> step = replace_first_standby(
+            rendition, choose_better_standby(model, record, rendition), model)) {
       model.set_channel(record);
       last_step = std::move(step);
     }

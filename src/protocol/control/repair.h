@@ -53,7 +53,7 @@ struct MembershipObservation {
 };
 
 // Starts, completes or aborts the joint phase of a replica replacement, or releases the retiring
-// replicas.
+// replicas. Also replaces one of two replicas in a zone.
 [[nodiscard]] std::optional<RepairStep> update_membership(pb::ChannelRecord& record,
                                                           const LoadModel& model,
                                                           const ChannelReports& reports,
@@ -85,12 +85,24 @@ struct MembershipObservation {
 [[nodiscard]] std::optional<RepairStep> assign_retention(pb::ChannelConfig& config,
                                                          const LoadModel& model);
 
+// True if the reports show a lease of a rendition, or an open session.
+[[nodiscard]] bool is_on_air(const pb::ChannelConfig& config, const ChannelReports& reports);
+// Records that the channel is on air, and some time after its broadcast that it is not.
+[[nodiscard]] std::optional<RepairStep> update_on_air(pb::ChannelRecord& record,
+                                                      const ChannelReports& reports,
+                                                      Duration record_age);
+
 // Records the frame rate that the primaries' reported CPU cost implies.
 [[nodiscard]] std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
                                                           const ChannelReports& reports);
 
-// Gives the rendition of `log_number` a better first standby, and demotes the current one. Acts
-// only if the first candidate is known to hold the lease.
+// Returns a better first standby for the rendition of `log_number`, but only if its first candidate
+// is known to hold the lease.
+[[nodiscard]] std::optional<NodeId> find_better_standby(const pb::ChannelRecord& record,
+                                                        LogNumber log_number,
+                                                        const LoadModel& model,
+                                                        const ChannelReports& reports);
+// Makes that node the first standby, and demotes the current one.
 [[nodiscard]] std::optional<RepairStep> rebalance_standby(pb::ChannelRecord& record,
                                                           LogNumber log_number,
                                                           const LoadModel& model,

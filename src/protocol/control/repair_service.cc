@@ -15,6 +15,11 @@ constexpr Duration kRepairInterval = 250ms;
 constexpr Duration kQueryInterval = 500ms;
 constexpr Duration kRebalanceInterval = 1s;
 constexpr int kMaxRebalanceCount = 16;  // Per interval.
+// Per kRepairInterval. Off-air channels leave most of the store's capacity to other writes.
+constexpr std::size_t kMaxOnAirRepairCount = 4096;
+constexpr std::size_t kMaxOffAirRepairCount = 1024;
+constexpr std::size_t kMaxOffAirWriteCount = 32;
+constexpr std::size_t kMaxBusyWriteCount = 128;  // With this many pending, those wait.
 // Exceeds the time for which any admin request works on a channel without writing it.
 constexpr Duration kAbandonmentTimeout = 25s;
 // Controllers start replacing replicas this far apart, so each sees the targets of the others.
@@ -41,38 +46,52 @@ void RepairService::handle_tick() {
   if (!repair_throttle_.try_acquire(now, kRepairInterval)) return;
   state_.get_reports().remove_expired(now);
   clear_suspicions();
-  const std::set<std::string> cabinets = get_owned_cabinets();
-  if (query_throttle_.try_acquire(now, kQueryInterval)) query_late_nodes(cabinets);
-  repair_nodes(cabinets);
+  update_owned_nodes();
+  if (query_throttle_.try_acquire(now, kQueryInterval)) query_late_nodes();
+  repair_nodes();
+  queue_.collect_changes();
   if (!state_.get_monitor().can_declare_failures()) return;
-
-  for (const auto& [name, entry] : state_.get_mirror().get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
-    if (!config.deleted() && state_.get_monitor().can_repair_channel(config.id()) &&
-        state_.get_mirror().can_write_channel(name)) {
-      repair_channel(entry);
-    }
+  repair_channels(Basis::kOnAir, kMaxOnAirRepairCount, kMaxOnAirRepairCount);
+  if (state_.get_mirror().get_pending_write_count() < kMaxBusyWriteCount) {
+    repair_channels(Basis::kAll, kMaxOffAirRepairCount, kMaxOffAirWriteCount);
   }
-  if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_standbys(cabinets);
+  if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_primaries();
   rebalancer_.handle_tick();
 }
 
-std::set<std::string> RepairService::get_owned_cabinets() const {
-  std::set<std::string> cabinets;
-  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
-    cabinets.insert(node.record.info().cabinet());
+void RepairService::repair_channels(Basis basis, std::size_t max_count,
+                                    std::size_t max_write_count) {
+  const StoreMirror& mirror = state_.get_mirror();
+  const std::size_t max_pending_count = mirror.get_pending_write_count() + max_write_count;
+  for (std::size_t count = std::min(max_count, queue_.get_size(basis));
+       count > 0 && mirror.get_pending_write_count() < max_pending_count; --count) {
+    const StoreIndex::Channel* channel = queue_.take_channel(basis);
+    if (channel == nullptr) continue;
+    const pb::ChannelConfig& config = channel->entry->record.config();
+    if (!state_.get_monitor().can_repair_channel(config.id()) ||
+        !mirror.can_write_channel(config.name()) || !repair_channel(*channel->entry)) {
+      queue_.add_channel(config.id());
+    }
   }
-  std::erase_if(cabinets, [&](const std::string& cabinet) {
-    return !state_.get_monitor().owns_cabinet(cabinet);
-  });
-  return cabinets;
+}
+
+void RepairService::update_owned_nodes() {
+  const FleetMonitor& monitor = state_.get_monitor();
+  const std::uint64_t change_count =
+      monitor.get_owner_change_count() + state_.get_mirror().get_node_change_count();
+  if (std::exchange(change_count_, change_count) == change_count) return;
+  owned_node_ids_.clear();
+  for (const auto& [cabinet, node_ids] : state_.get_index().get_cabinets()) {
+    if (monitor.owns_cabinet(cabinet)) owned_node_ids_.insert(node_ids.begin(), node_ids.end());
+  }
 }
 
 void RepairService::clear_suspicions() {
   const StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
-  for (const auto& [node_id, node] : mirror.get_nodes()) {
-    if (!node.record.suspected() || !mirror.can_write_node(node_id)) continue;
+  for (const NodeId& node_id : state_.get_index().get_suspected_ids()) {
+    if (!mirror.can_write_node(node_id)) continue;
+    const auto& node = *mirror.find_node(node_id);
     pb::NodeRecord record = node.record;
     // A summary that was delayed would understate the age.
     const MonotonicTime report_time =
@@ -84,23 +103,23 @@ void RepairService::clear_suspicions() {
   }
 }
 
-void RepairService::query_late_nodes(const std::set<std::string>& cabinets) {
+void RepairService::query_late_nodes() {
   pb::ControlMessage query;
   query.set_replica_query(0);
-  for (const auto& [node_id, node] : state_.get_mirror().get_nodes()) {
-    if (!node.record.down() && cabinets.contains(node.record.info().cabinet()) &&
+  for (const NodeId& node_id : owned_node_ids_) {
+    if (!state_.get_mirror().find_node(node_id)->record.down() &&
         state_.get_monitor().get_report_age(node_id) >= context_.get_settings().node_timeout / 2) {
       context_.send(node_id, query);
     }
   }
 }
 
-void RepairService::repair_nodes(const std::set<std::string>& cabinets) {
+void RepairService::repair_nodes() {
   StoreMirror& mirror = state_.get_mirror();
   const ControllerSettings& settings = context_.get_settings();
-  for (const auto& [node_id, node] : mirror.get_nodes()) {
-    if (!cabinets.contains(node.record.info().cabinet()) || !mirror.can_write_node(node_id))
-      continue;
+  for (const NodeId& node_id : owned_node_ids_) {
+    if (!mirror.can_write_node(node_id)) continue;
+    const auto& node = *mirror.find_node(node_id);
     pb::NodeRecord record = node.record;
     std::optional<RepairStep> step = update_node_health(
         record, {.report_age = state_.get_monitor().get_report_age(node_id),
@@ -140,22 +159,26 @@ bool RepairService::is_lost(const NodeId& node_id, Duration timeout) const {
   return disk_failure_time && now - *disk_failure_time >= min_duration;
 }
 
-void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
+bool RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
   const pb::ChannelConfig& config = entry.record.config();
   if (!config.initialized()) {
-    if (context_.get_time() - entry.update_time < kAbandonmentTimeout) return;
-    if (entry.record.recovering()) return admin_.resume_recovery(config.name());
-    return state_.write_tombstone(config, {"channel_creation_abandoned"});
+    if (context_.get_time() - entry.update_time < kAbandonmentTimeout) return false;
+    if (entry.record.recovering()) {
+      admin_.resume_recovery(config.name());
+    } else {
+      state_.write_tombstone(config, {"channel_creation_abandoned"});
+    }
+    return false;
   }
   // Only the replicas may know that a lost store replaced this membership, and a change of it would
   // outrank that one.
   const auto& replicas = config.membership().replicas();
   const auto has_uploaded = [&](const NodeId& node_id) { return state_.has_uploaded(node_id); };
-  if (2 * std::ranges::count_if(replicas, has_uploaded) <= replicas.size()) return;
+  if (2 * std::ranges::count_if(replicas, has_uploaded) <= replicas.size()) return false;
   pb::ChannelRecord record = entry.record;
   LoadModel& model = state_.get_load_model();
   const ChannelReports& reports = state_.get_reports();
-  const Duration membership_age = state_.get_membership_age(config.name());
+  const Duration membership_age = state_.get_membership_age(config.id());
   const ControllerSettings& settings = context_.get_settings();
   std::optional<RepairStep> step =
       update_merge(*record.mutable_config(), reports, [&](const NodeId& node_id) {
@@ -177,6 +200,7 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step) step = regroup_vacant_ladder(record, model, reports);
   if (!step) step = replace_full_standby(record, model, reports);
   if (!step) step = assign_retention(*record.mutable_config(), model);
+  if (!step) step = update_on_air(record, reports, context_.get_time() - entry.update_time);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
   const Duration archive_retention =
@@ -192,27 +216,32 @@ void RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
     step = release_archive_holder(*record.mutable_config(), reports,
                                   [this](const NodeId& node_id) { return is_leaving(node_id); });
   }
-  if (step) state_.write_channel(record, *std::move(step));
+  if (!step) return is_settled(record, model, reports);
+  state_.write_channel(record, *std::move(step));
+  return false;
 }
 
-void RepairService::rebalance_standbys(const std::set<std::string>& cabinets) {
-  const StoreMirror& mirror = state_.get_mirror();
+void RepairService::rebalance_primaries() {
+  const ChannelReports& reports = state_.get_reports();
   int rebalance_count = 0;
-  for (const auto& [name, entry] : mirror.get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
-    for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
-      const pb::RenditionConfig& rendition = get_rendition(config, number);
-      const auto* primary =
-          rendition.candidates().empty() ? nullptr : mirror.find_node(rendition.candidates(0));
-      if (primary == nullptr || !cabinets.contains(primary->record.info().cabinet()) ||
-          !mirror.can_write_channel(name)) {
-        continue;
+  std::set<NodeId> relieved_ids;
+  for (const auto& [log_id, primary] : reports.get_primaries()) {
+    if (!owned_node_ids_.contains(primary.node_id)) continue;
+    const StoreIndex::Channel* channel = state_.get_index().find_channel(log_id.channel_id);
+    if (channel == nullptr) continue;
+    const pb::ChannelRecord& stored = channel->entry->record;
+    if (!stored.on_air() || log_id.number < kSourceLog ||
+        log_id.number >= get_log_count(stored.config()) ||
+        !state_.get_mirror().can_write_channel(stored.config().name())) {
+      continue;
+    }
+    if (!relieved_ids.contains(primary.node_id) && rebalancer_.correct_start(*channel, log_id)) {
+      relieved_ids.insert(primary.node_id);
+    } else if (find_better_standby(stored, log_id.number, state_.get_load_model(), reports)) {
+      pb::ChannelRecord record = stored;
+      if (auto step = rebalance_standby(record, log_id.number, state_.get_load_model(), reports)) {
+        state_.write_channel(record, *std::move(step));
       }
-      pb::ChannelRecord record = entry.record;
-      std::optional<RepairStep> step =
-          rebalance_standby(record, number, state_.get_load_model(), state_.get_reports());
-      if (!step) continue;
-      state_.write_channel(record, *std::move(step));
       if (++rebalance_count == kMaxRebalanceCount) return;
     }
   }

@@ -6,6 +6,7 @@
 #include "control/admin_service.h"
 #include "control/cluster_state.h"
 #include "control/rebalancer.h"
+#include "control/repair_queue.h"
 
 namespace vmesh::control {
 
@@ -19,20 +20,28 @@ class RepairService {
   void handle_tick();
 
  private:
-  [[nodiscard]] std::set<std::string> get_owned_cabinets() const;
+  void update_owned_nodes();
   [[nodiscard]] bool is_lost(const NodeId& node_id, Duration timeout) const;
   [[nodiscard]] bool is_leaving(const NodeId& node_id) const;
   void clear_suspicions();
-  // Asks the late nodes of `cabinets` for a report, in case another controller fails to pass it on.
-  void query_late_nodes(const std::set<std::string>& cabinets);
-  void repair_nodes(const std::set<std::string>& cabinets);
-  void repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
-  void rebalance_standbys(const std::set<std::string>& cabinets);
+  // Asks the late nodes of its cabinets for a report, in case another controller fails to pass it
+  // on.
+  void query_late_nodes();
+  void repair_nodes();
+  // Examines up to `max_count` queued channels, and stops after `max_write_count` writes.
+  void repair_channels(Basis basis, std::size_t max_count, std::size_t max_write_count);
+  // Returns false if the channel must be examined again, even if nothing changes.
+  [[nodiscard]] bool repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry);
+  // Corrects the standbys, and the nodes' overloads, of the primaries in its cabinets.
+  void rebalance_primaries();
 
   ControllerContext& context_;
   ClusterState& state_;
   AdminService& admin_;
   Rebalancer rebalancer_{context_, state_};
+  RepairQueue queue_{state_};
+  std::set<NodeId> owned_node_ids_;  // Of the cabinets that this controller owns.
+  std::uint64_t change_count_ = 0;   // Of nodes and owners, as of owned_node_ids_.
   Throttle repair_throttle_;
   Throttle query_throttle_;
   Throttle rebalance_throttle_;

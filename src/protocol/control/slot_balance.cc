@@ -1,74 +1,54 @@
 #include "control/slot_balance.h"
 
 #include <algorithm>
-#include <map>
+#include <iterator>
 #include <tuple>
 
-#include "control/placement.h"
 #include "core/digest.h"
 
 namespace vmesh::control {
 namespace {
 
-// Of a slot's healthy nodes that have a disk.
-struct SlotLoad {
+// A slot may exceed its share by one channel, or by this fraction.
+constexpr double kShareTolerance = 0.05;
+
+// Returns the replicas per node of the slots that can hold a channel.
+double compute_mean_replica_count(const LoadModel& model) {
   int node_count = 0;
   int replica_count = 0;
-  Microcores load = 0;
-  Microcores budget = 0;
-};
-
-std::map<std::uint32_t, SlotLoad> compute_slot_loads(const LoadModel& model) {
-  std::map<std::uint32_t, SlotLoad> slots;
-  for (const LoadModel::Node& node : model.get_nodes()) {
-    if (node.health != NodeHealth::kHealthy || node.disk_unavailable) continue;
-    SlotLoad& slot = slots[node.slot];
-    ++slot.node_count;
-    slot.replica_count += node.replica_count;
-    slot.load += node.primary_load;
-    slot.budget += node.budget;
+  for (const auto& [number, slot] : model.get_slots()) {
+    if (slot.node_count < kReplicaCount) continue;
+    node_count += slot.node_count;
+    replica_count += slot.replica_count;
   }
-  return slots;
+  return static_cast<double>(replica_count) / std::max(1, node_count);
 }
 
 }  // namespace
 
 std::uint32_t choose_slot(const LoadModel& model, ChannelId channel_id) {
-  const std::map<std::uint32_t, SlotLoad> slots = compute_slot_loads(model);
-  const auto best = std::ranges::min_element(slots, {}, [&](const auto& entry) {
-    const SlotLoad& slot = entry.second;
-    return std::tuple(slot.node_count < kReplicaCount,
-                      static_cast<double>(slot.replica_count) / slot.node_count,
-                      static_cast<double>(slot.load) / static_cast<double>(slot.budget),
-                      compute_hash({}, channel_id + entry.first));
+  const double mean_count = compute_mean_replica_count(model);
+  // Slots up to the mean tie, so that concurrent creations choose different ones.
+  const auto best = std::ranges::min_element(model.get_slots(), {}, [&](const auto& entry) {
+    const LoadModel::Slot& slot = entry.second;
+    const double count = static_cast<double>(slot.replica_count) / std::max(1, slot.node_count);
+    return std::tuple(slot.node_count == 0, slot.node_count < kReplicaCount,
+                      std::max(count, mean_count), compute_hash({}, channel_id + entry.first));
   });
-  return best == slots.end() ? 0 : best->first;
+  return best == model.get_slots().end() ? 0 : best->first;
 }
 
-bool exceeds_slot_share(const LoadModel& model,
-                        const StoreMirror::Table<pb::ChannelRecord>& channels,
-                        const pb::ChannelConfig& config) {
-  std::map<std::uint32_t, SlotLoad> slots = compute_slot_loads(model);
-  std::erase_if(slots, [](const auto& entry) { return entry.second.node_count < kReplicaCount; });
-  const auto own = slots.find(config.slot());
-  if (own == slots.end()) return false;
-  SlotLoad total;
-  for (const auto& [number, slot] : slots) {
-    total.node_count += slot.node_count;
-    total.replica_count += slot.replica_count;
-  }
-  const double share =
-      static_cast<double>(total.replica_count) * own->second.node_count / total.node_count;
-  // A slot may exceed its share by one channel.
-  const double excess_count = (own->second.replica_count - share) / kReplicaCount - 1;
-  if (excess_count <= 0) return false;
+bool exceeds_slot_share(const LoadModel& model, const pb::ChannelConfig& config) {
+  const auto entry = model.get_slots().find(config.slot());
+  if (entry == model.get_slots().end() || entry->second.node_count < kReplicaCount) return false;
+  const LoadModel::Slot& slot = entry->second;
+  const double share = compute_mean_replica_count(model) * slot.node_count / kReplicaCount;
+  const double excess_count = static_cast<double>(slot.replica_count) / kReplicaCount - share -
+                              std::max(1.0, kShareTolerance * share);
   // All creations on the slot see the excess at once. Only those with the highest ids leave.
-  const auto higher_count = std::ranges::count_if(channels, [&](const auto& entry) {
-    const pb::ChannelConfig& other = entry.second.record.config();
-    return other.id() > config.id() && other.slot() == config.slot() && !other.initialized() &&
-           !other.deleted();
-  });
-  return static_cast<double>(higher_count) < excess_count;
+  const auto higher_count =
+      std::distance(slot.uninitialized_ids.upper_bound(config.id()), slot.uninitialized_ids.end());
+  return static_cast<double>(higher_count) + 1e-9 < excess_count;
 }
 
 }  // namespace vmesh::control

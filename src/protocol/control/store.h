@@ -29,6 +29,9 @@ inline constexpr int kRevisionBitCount = 36;
 inline constexpr std::string_view kEraKey = "era";
 // Exists in a store that another one has replaced. No controller uses that store again.
 inline constexpr std::string_view kFenceKey = "fence";
+// Its value is the cluster's protocol level in decimal, which never falls.
+inline constexpr std::string_view kProtocolLevelKey = "protocol_level";
+
 // The low bits of an era are random, so that two restores of one copy start different eras. The
 // high bits count the eras.
 inline constexpr int kRandomEraBitCount = 16;
@@ -48,21 +51,40 @@ inline constexpr StoreEra kMaxEraCount = (1U << (64 - kRevisionBitCount - kRando
 struct StoreEntry {
   std::string key;
   std::string value;
-  Revision revision = 0;  // Of the key's last write.
+  Revision revision = 0;    // Of the key's last write.
+  bool is_deleted = false;  // Only in a watch, if something other than a controller deleted it.
   bool operator==(const StoreEntry&) const = default;
 };
 
-// Reads every entry whose revision exceeds `after_revision`, and that of kEraKey.
+// A linearizable read of the store's revision, and of the entry of kEraKey.
 struct StoreRead {
   RequestId request_id = 0;
-  Revision after_revision = 0;
+  bool is_full = false;  // Also reads every other entry.
 };
+
 struct StoreReadResult {
   RequestId request_id = 0;
   std::string error;  // Empty on success.
   Revision revision = 0;
   std::vector<StoreEntry> entries;
   StoreId store_id = 0;
+};
+
+// Streams the writes after `after_revision`, and ends the previous watch. A watch is not
+// linearizable: it may lag, or stay silent for ever, also at a store that is below that revision.
+// All of its results come from one history of one store, since a restore ends it.
+struct StoreWatch {
+  RequestId request_id = 0;
+  Revision after_revision = 0;
+};
+
+// The results of a watch arrive in order. The first one shows that it is open, and may be empty.
+struct StoreWatchResult {
+  RequestId request_id = 0;
+  std::string error;          // If set, the watch has ended.
+  bool is_compacted = false;  // With `error`: the store has discarded the requested writes.
+  // Every write of consecutive revisions. The key is empty for that of another application.
+  std::vector<StoreEntry> entries;
 };
 
 // Compare-and-swap: writes `value` if the revision of `key` is `expected_revision`, which is 0 for

@@ -125,6 +125,8 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
         std::pair(
             membership.next_replicas().empty() || membership.next_replicas_size() == kReplicaCount,
             "next_replicas"),
+        std::pair(membership.same_zone_replicas_size() < std::ssize(get_members(membership)),
+                  "same_zone_replicas"),
         std::pair(has_valid_survivors(membership), "survivors"),
         std::pair(has_valid_merges(config, config.merges()), "merges"),
         std::pair(has_valid_archives(config), "archives"),

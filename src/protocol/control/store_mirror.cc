@@ -12,11 +12,15 @@
 namespace vmesh::control {
 namespace {
 
-constexpr Duration kPollInterval = 200ms;
+// A silent watch proves nothing, so reads of the revision keep the mirror fresh.
+constexpr Duration kReadInterval = 1s;
+constexpr Duration kRecoveryReadInterval = 200ms;  // Until the store answers and is verified.
 constexpr Duration kFreshnessTimeout = 3s;
-constexpr Duration kRequestTimeout = 8s;  // Applies only if the host loses a result.
+constexpr Duration kRequestTimeout = 8s;     // Applies only if the host loses a result.
+constexpr Duration kFullReadTimeout = 120s;  // Likewise.
+constexpr std::size_t kMaxAnsweredReadCount = 64;
 constexpr Duration kRefusalBackoff = 2s;
-constexpr std::size_t kMaxRunningWriteCount = 32;
+constexpr std::size_t kMaxRunningWriteCount = 128;
 constexpr int kMaxDeltaEntryCount = 256;
 constexpr std::uint64_t kUnreachableBarrier = std::numeric_limits<std::uint64_t>::max();
 
@@ -29,13 +33,15 @@ std::optional<std::string> remove_prefix(const std::string& key, std::string_vie
   return key.substr(prefix.size());
 }
 
+std::uint32_t parse_number(const std::string& value) {
+  std::uint32_t number = 0;
+  std::from_chars(value.data(), value.data() + value.size(), number);
+  return number;
+}
+
 StoreEra find_era(const std::vector<StoreEntry>& entries) {
-  StoreEra era = 0;
   const auto entry = std::ranges::find(entries, kEraKey, &StoreEntry::key);
-  if (entry != entries.end()) {
-    std::from_chars(entry->value.data(), entry->value.data() + entry->value.size(), era);
-  }
-  return era;
+  return entry == entries.end() ? 0 : parse_number(entry->value);
 }
 
 // A writer cannot know its revision, so it stores a version with only the era.
@@ -49,8 +55,15 @@ void complete_version(Message& message, Revision revision) {
 
 void StoreMirror::handle_tick() {
   const MonotonicTime now = context_.get_time();
-  if (now - read_start_time_ >= kRequestTimeout) is_reading_ = false;
-  if (now - read_start_time_ >= kPollInterval || !has_passed(requested_barrier_)) start_read();
+  if (now - read_start_time_ >= (is_full_read_ ? kFullReadTimeout : kRequestTimeout)) {
+    is_reading_ = false;
+  }
+  if (!answered_reads_.empty()) watcher_.stop_if_stalled(answered_reads_.front().answer_time);
+  const bool is_steady = is_verified_ && watcher_.is_started() && has_passed(read_count_);
+  if (now - read_start_time_ >= (is_steady ? kReadInterval : kRecoveryReadInterval) ||
+      needs_read()) {
+    start_read();
+  }
   // A queued write reflects observations that will be stale when the store returns.
   if (!is_fresh()) {
     for (const PendingWrite& pending : std::exchange(queued_writes_, {})) {
@@ -67,24 +80,30 @@ void StoreMirror::start_read() {
   if (std::exchange(is_reading_, true)) return;
   read_start_time_ = context_.get_time();
   min_read_revision_ = std::max(revision_, newest_revision_);
-  min_read_key_ = newest_key_;
   ++read_count_;
   read_id_ = context_.allocate_request_id();
-  context_.emit(StoreRead{read_id_, revision_});
+  is_full_read_ = watcher_.needs_full_read();
+  context_.emit(StoreRead{read_id_, is_full_read_});
+}
+
+bool StoreMirror::needs_read() const {
+  return requested_barrier_ > answered_read_number_ || watcher_.needs_confirmation();
 }
 
 // The revision alone does not tell: other controllers may have repeated it since a restore.
 bool StoreMirror::lacks_own_write(const StoreReadResult& result) const {
-  return min_read_revision_ > revision_ &&
-         std::ranges::none_of(result.entries, [&](const StoreEntry& entry) {
-           return entry.key == min_read_key_ && entry.revision >= min_read_revision_;
+  return is_full_read_ && std::ranges::any_of(unwatched_writes_, [&](const auto& write) {
+           return write.first <= result.revision &&
+                  std::ranges::none_of(result.entries, [&](const StoreEntry& entry) {
+                    return entry.revision >= write.first && entry.key == write.second;
+                  });
          });
 }
 
 void StoreMirror::handle_read_result(const StoreReadResult& result) {
   if (result.request_id != read_id_) return;
   is_reading_ = false;
-  if (!result.error.empty()) return;  // The next tick retries.
+  if (!result.error.empty()) return;  // A later tick retries.
   const StoreEra era = find_era(result.entries);
   if (revision_ != 0) {
     has_lost_write_ |= result.revision < min_read_revision_ || era < era_ ||
@@ -92,20 +111,57 @@ void StoreMirror::handle_read_result(const StoreReadResult& result) {
     has_later_era_ |= era > era_;
   }
   if (has_diverged()) return;
-
   if (!is_fresh()) is_verified_ = false;
   era_ = era;
   store_id_ = result.store_id;
-  for (const StoreEntry& entry : result.entries) apply_entry(entry);
-  revision_ = result.revision;
-  fresh_time_ = read_start_time_;
-  passed_barrier_ = read_count_;
+  if (is_full_read_) {
+    for (const StoreEntry& entry : result.entries) apply_entry(entry);
+    revision_ = result.revision;
+    watcher_.handle_full_read();
+  }
+  answered_read_number_ = read_count_;
+  if (answered_reads_.size() == kMaxAnsweredReadCount) answered_reads_.pop_back();
+  answered_reads_.push_back({read_count_, result.revision, read_start_time_, context_.get_time()});
+  watcher_.confirm_store(read_count_);
+  if (!watcher_.is_started() && !watcher_.needs_full_read()) watcher_.start_watch(revision_);
+  apply_watched_entries();
+}
+
+void StoreMirror::handle_watch_result(StoreWatchResult result) {
+  watcher_.handle_result(std::move(result), get_next_barrier());
+  apply_watched_entries();
+}
+
+void StoreMirror::apply_watched_entries() {
+  for (const StoreEntry& entry : watcher_.take_entries()) {
+    const auto own_write = unwatched_writes_.find(entry.revision);
+    has_lost_write_ |= (entry.is_deleted && !entry.key.empty()) ||
+                       (own_write != unwatched_writes_.end() && own_write->second != entry.key);
+    has_later_era_ |= entry.key == kEraKey;
+    if (has_diverged()) return;
+    if (!entry.key.empty()) apply_entry(entry);
+    revision_ = entry.revision;
+  }
+  unwatched_writes_.erase(unwatched_writes_.begin(), unwatched_writes_.upper_bound(revision_));
+  pass_barriers();
+  if (needs_read()) start_read();
+}
+
+void StoreMirror::pass_barriers() {
+  const std::uint64_t previous_barrier = passed_barrier_;
+  for (; !answered_reads_.empty() && answered_reads_.front().revision <= revision_;
+       answered_reads_.pop_front()) {
+    if (!is_fresh()) is_verified_ = false;
+    fresh_time_ = answered_reads_.front().start_time;
+    passed_barrier_ = answered_reads_.front().number;
+  }
+  if (passed_barrier_ == previous_barrier) return;
+  watcher_.reset_timeout();
   for (; !conflicts_.empty() && has_passed(conflicts_.front().barrier); conflicts_.pop_front()) {
     const Conflict& conflict = conflicts_.front();
     has_lost_write_ |= get_key_revision(conflict.key) == conflict.expected_revision;
   }
   std::erase_if(busy_keys_, [&](const auto& entry) { return has_passed(entry.second); });
-  if (!has_passed(requested_barrier_)) start_read();
 }
 
 std::uint64_t StoreMirror::request_barrier() {
@@ -152,13 +208,19 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     checksum_ -= std::exchange(stored.checksum, compute_checksum(message));
     checksum_ += stored.checksum;
   };
-  if (entry.key == kLifecycleKey) {
+  if (entry.key == kProtocolLevelKey) {
+    protocol_level_ = parse_number(entry.value);
+  } else if (entry.key == kLifecycleKey) {
     lifecycle_ = {{}, entry.revision, context_.get_time()};
     if (!lifecycle_.record.ParseFromString(entry.value)) lifecycle_.record.Clear();
     complete_version(lifecycle_.record, entry.revision);
   } else if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
+    const pb::ChannelRecord* previous = find_channel(*name);
+    const bool existed = previous != nullptr && !previous->config().deleted();
     pb::ChannelRecord* record = update(channels_, *name, changes_.channels);
     if (record == nullptr) return;
+    if (existed) --channel_count_;
+    if (!record->config().deleted()) ++channel_count_;
     complete_version(*record->mutable_config(), entry.revision);
     update_checksum(channels_.at(*name), record->config());
     if (!record->stream_key_salt().empty()) {
@@ -168,6 +230,7 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
   } else if (const auto node_id = remove_prefix(entry.key, kNodeKeyPrefix)) {
     pb::NodeRecord* record = update(nodes_, *node_id, changes_.nodes);
     if (record == nullptr) return;
+    ++node_change_count_;
     complete_version(*record->mutable_info(), entry.revision);
     update_checksum(nodes_.at(*node_id), record->info());
   } else if (const auto controller_id = remove_prefix(entry.key, kControllerKeyPrefix)) {
@@ -254,6 +317,13 @@ void StoreMirror::write_era(StoreEra era) {
   enqueue_write(std::string(kEraKey), std::to_string(era), [this] { has_later_era_ = true; });
 }
 
+void StoreMirror::raise_protocol_level(std::uint32_t level) {
+  if (!is_verified_ || level <= get_protocol_level()) return;
+  enqueue_write(std::string(kProtocolLevelKey), std::to_string(level), [this, level] {
+    context_.emit(Event{.name = "protocol_level_raised", .detail = fmt::format("level={}", level)});
+  });
+}
+
 void StoreMirror::write_fence() { enqueue_write(std::string(kFenceKey), "1"); }
 
 Revision StoreMirror::get_key_revision(std::string_view key) const {
@@ -302,6 +372,12 @@ void StoreMirror::handle_write_result(const StoreWriteResult& result) {
     fail_write(pending.write.key);
   } else {
     busy_keys_.erase(pending.write.key);
+    if (result.revision > revision_) {
+      unwatched_writes_[result.revision] = pending.write.key;
+    } else if (get_key_revision(pending.write.key) < result.revision) {
+      has_lost_write_ = true;  // The watch has shown another write with this revision.
+      return;
+    }
     apply_entry({pending.write.key, pending.write.value, result.revision});
     if (pending.on_commit) pending.on_commit();
   }
@@ -317,6 +393,7 @@ pb::ReportResponse StoreMirror::create_delta(Revision from_revision) const {
   pb::ReportResponse delta;
   delta.set_from_revision(from_revision);
   delta.set_to_revision(std::min(revision_, newest_revision_));
+  if (protocol_level_ != 0) delta.mutable_entries()->set_protocol_level(protocol_level_);
   int entry_count = 0;
   for (auto change = keys_by_revision_.upper_bound(from_revision);
        change != keys_by_revision_.end(); ++change) {

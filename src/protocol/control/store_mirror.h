@@ -11,6 +11,8 @@
 
 #include "control/controller_context.h"
 #include "control/store.h"
+#include "control/store_watcher.h"
+#include "control/upgrade.h"
 #include "core/write_stamp.h"
 
 namespace vmesh::control {
@@ -20,9 +22,11 @@ inline constexpr std::string_view kChannelKeyPrefix = "channels/";
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
 inline constexpr std::string_view kLifecycleKey = "lifecycle";
 inline constexpr std::size_t kMaxNodeCount = 20'000;
-inline constexpr std::size_t kMaxChannelNameCount = 100'000;  // Includes tombstones.
+inline constexpr std::size_t kMaxChannelCount = 200'000;  // Without deleted ones.
+// Includes tombstones, which every process keeps, so that no name reuses a generation.
+inline constexpr std::size_t kMaxChannelNameCount = 2'000'000;
 
-// A controller's copy of the store, kept current by polling. Each write is a compare-and-swap on
+// A controller's copy of the store, kept current by a watch. Each write is a compare-and-swap on
 // the revision of the copy, so a decision made from a stale copy never commits.
 class StoreMirror {
  public:
@@ -46,12 +50,19 @@ class StoreMirror {
 
   void handle_tick();
   void handle_read_result(const StoreReadResult& result);
+  void handle_watch_result(StoreWatchResult result);
   void handle_write_result(const StoreWriteResult& result);
 
   [[nodiscard]] const Table<pb::NodeRecord>& get_nodes() const { return nodes_; }
   [[nodiscard]] const Table<pb::ChannelRecord>& get_channels() const { return channels_; }
   [[nodiscard]] const Table<pb::NodeInfo>& get_controllers() const { return controllers_; }
   [[nodiscard]] const Entry<pb::LifecycleRecord>& get_lifecycle() const { return lifecycle_; }
+  [[nodiscard]] std::size_t get_channel_count() const { return channel_count_; }  // Not deleted.
+  // Rises with each change of a node's record.
+  [[nodiscard]] std::uint64_t get_node_change_count() const { return node_change_count_; }
+  [[nodiscard]] std::uint32_t get_protocol_level() const {
+    return std::max(protocol_level_, kFirstProtocolLevel);
+  }
   // Each returns null for a missing key. find_channel also returns tombstones.
   [[nodiscard]] const Entry<pb::NodeRecord>* find_node(const NodeId& node_id) const;
   [[nodiscard]] const pb::ChannelRecord* find_channel(const std::string& name) const;
@@ -99,7 +110,12 @@ class StoreMirror {
   void write_controller(const pb::NodeInfo& controller);
   void write_lifecycle(pb::LifecycleRecord record);
   void write_era(StoreEra era);
+  void raise_protocol_level(std::uint32_t level);  // Does nothing until the store is verified.
   void write_fence();  // Fences the store at every controller, for good.
+  // Counts the writes that are queued or running.
+  [[nodiscard]] std::size_t get_pending_write_count() const {
+    return queued_writes_.size() + running_writes_.size();
+  }
   // Returns the store's message if it has refused a write since `start_time`, or an empty string.
   [[nodiscard]] std::string_view find_refusal(MonotonicTime start_time) const;
 
@@ -112,6 +128,13 @@ class StoreMirror {
     std::function<void()> on_commit;
   };
 
+  // A read whose barrier passes once the watch has reached `revision`.
+  struct AnsweredRead {
+    std::uint64_t number = 0;
+    Revision revision = 0;
+    MonotonicTime start_time;
+    MonotonicTime answer_time;
+  };
   // A failed condition, which the read of `barrier` must explain by a change of `key`.
   struct Conflict {
     std::string key;
@@ -122,7 +145,10 @@ class StoreMirror {
   [[nodiscard]] bool can_write(const std::string& key) const;
   [[nodiscard]] Stamp create_stamp() const;
   void start_read();
-  // True if `result` lacks the newest write that this controller had committed before the read.
+  [[nodiscard]] bool needs_read() const;
+  void apply_watched_entries();
+  void pass_barriers();
+  // True if `result` is of a full read, and lacks a write that this controller has committed.
   [[nodiscard]] bool lacks_own_write(const StoreReadResult& result) const;
   // Does nothing unless can_write(key).
   void enqueue_write(std::string key, std::string value, std::function<void()> on_commit = {});
@@ -140,25 +166,32 @@ class StoreMirror {
   std::map<std::string, Revision, std::less<>> revisions_by_key_;
   std::map<Revision, std::string> keys_by_revision_;
   Changes changes_;
+  std::size_t channel_count_ = 0;
+  std::uint64_t node_change_count_ = 0;
+  std::uint32_t protocol_level_ = 0;
   Revision revision_ = 0;
   StoreEra era_ = 0;
   std::string newest_key_{kEraKey};
   Revision newest_revision_ = 0;
   Revision min_read_revision_ = 0;  // The store had reached it when the last read started.
-  std::string min_read_key_;        // The key of that revision, if it is above revision_.
+  std::map<Revision, std::string> unwatched_writes_;  // The keys of own writes above revision_.
   StoreId store_id_ = 0;
   bool has_lost_write_ = false;
   bool has_later_era_ = false;
   bool is_fenced_ = false;
   bool is_verified_ = false;
 
+  StoreWatcher watcher_{context_};
   RequestId read_id_ = 0;
   std::uint64_t read_count_ = 0;  // A barrier is a value of this.
   std::uint64_t requested_barrier_ = 0;
   std::uint64_t passed_barrier_ = 0;
+  std::uint64_t answered_read_number_ = 0;
+  std::deque<AnsweredRead> answered_reads_;
   bool is_reading_ = false;
+  bool is_full_read_ = false;
   MonotonicTime read_start_time_ = kDistantPast;
-  MonotonicTime fresh_time_ = kDistantPast;  // Start of the last successful read.
+  MonotonicTime fresh_time_ = kDistantPast;  // Start of the read of passed_barrier_.
 
   std::deque<PendingWrite> queued_writes_;
   std::map<RequestId, std::pair<PendingWrite, MonotonicTime>> running_writes_;

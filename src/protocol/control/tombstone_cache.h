@@ -22,6 +22,7 @@ class TombstoneCache {
   [[nodiscard]] bool has_seen_channel() const { return change_count_ > 0; }
 
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  [[nodiscard]] std::size_t get_size() const { return tombstones_.size(); }
   [[nodiscard]] pb::DirectoryEntries create_entries() const;
 
  private:

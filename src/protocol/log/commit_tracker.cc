@@ -31,8 +31,10 @@ void CommitTracker::add_acknowledgement(const NodeId& replica, const pb::AppendR
     };
     // A node may have moved into the cabinet of another replica.
     const std::string& cabinet = acknowledgement.cabinet;
+    const bool is_in_shared_zone = contains_node(membership.same_zone_replicas(), node_id);
     const auto is_remote_copy = [&](const auto& entry) {
-      return (cabinet.empty() || entry.second.cabinet != cabinet) && has_synced(entry.first);
+      return (cabinet.empty() || entry.second.cabinet != cabinet) && has_synced(entry.first) &&
+             !(is_in_shared_zone && contains_node(membership.same_zone_replicas(), entry.first));
     };
     if (position.index != 0 && position > commit_ &&
         ((has_quorum(membership, has_synced) &&

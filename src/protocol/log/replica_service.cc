@@ -19,16 +19,6 @@ constexpr Duration kShareInterval = 250ms;
 constexpr Duration kMinShortageDuration = 12s;
 constexpr std::uint64_t kRecoverySpareBytes = 1 << 20;
 
-// True if an operator has deleted `channel_id`, or it is an archive that has expired. The tombstone
-// of an abandoned creation may derive from an outdated record.
-bool has_tombstone(const Directory& directory, ChannelId channel_id) {
-  return std::ranges::any_of(directory.get_channels(), [&](const auto& entry) {
-    const pb::ChannelConfig& config = entry.second.get_message();
-    const bool is_archive = entry.first.find('@') != std::string::npos;
-    return config.id() == channel_id && config.deleted() && (config.initialized() || is_archive);
-  });
-}
-
 // True if an operator has given the name of `stored` to a later generation, in the same era of the
 // store. That needs a deletion or a recovery, and a recovery lists the old id until it expires.
 bool has_recreated_name(const Directory& directory, const pb::ChannelConfig& stored) {
@@ -67,7 +57,7 @@ void ReplicaService::handle_channel_change(ChannelId channel_id) {
   const auto unclaimed = unclaimed_.find(channel_id);
   if (config == nullptr) {
     if (replica == nullptr && unclaimed == unclaimed_.end()) return;
-    if (has_tombstone(context_.get_directory(), channel_id)) {
+    if (context_.get_directory().has_tombstone(channel_id)) {
       delete_data(channel_id, release_data(channel_id));
     } else if (replica != nullptr) {
       // Another id has taken the name, perhaps through an outdated record, so this one may return.

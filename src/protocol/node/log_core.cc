@@ -145,7 +145,9 @@ class LogCore::Services {
     });
     for (const Effect& effect : effects) {
       const auto* event = std::get_if<Event>(&effect);
-      if (event != nullptr && event->name == "replica_active") agent_.request_report();
+      if (event != nullptr && event->name == "replica_active") {
+        agent_.handle_replica_active(event->log_id.channel_id);
+      }
     }
     exporter_.publish_changes();
     return effects;

@@ -133,6 +133,9 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
 bool Directory::replace_channel(const pb::ChannelConfig& config) {
   const bool is_stored = is_valid_name(config.name());  // The store has no record of an archive.
   const auto [entry, inserted] = channels_.try_emplace(config.name());
+  const auto proves_deletion = [&](const pb::ChannelConfig& tombstone) {
+    return tombstone.deleted() && (tombstone.initialized() || !is_stored);
+  };
   if (!inserted) {
     const pb::ChannelConfig& known = entry->second.get_message();
     if (config.version() <= known.version()) return false;
@@ -144,7 +147,10 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
     changed_channels_.insert(known.id());
     if (!known.deleted() && (config.deleted() || config.id() != known.id())) ++deletion_count_;
     if (is_stored) checksum_ -= compute_checksum(known);
+    if (proves_deletion(known)) tombstone_ids_.erase(tombstone_ids_.find(known.id()));
   }
+  if (proves_deletion(config)) tombstone_ids_.insert(config.id());
+  if (unsaved_keys_) unsaved_keys_->channel_names.insert(config.name());
   if (is_stored) checksum_ += compute_checksum(config);
   entry->second.set_message(config);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
@@ -164,6 +170,7 @@ bool Directory::update_node(const pb::NodeInfo& node) {
   remove_node(node.id());
   nodes_[node.id()].set_message(node);
   checksum_ += compute_checksum(node);
+  if (unsaved_keys_) unsaved_keys_->node_ids.insert(node.id());
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
   changed_nodes_.insert(node.id());
   highest_version_ = std::max(highest_version_, node.version());

@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -63,6 +65,18 @@ class Directory {
   [[nodiscard]] const pb::ChannelConfig* find_archive(const pb::ChannelConfig& config,
                                                       Sequence sequence) const;
 
+  // True if an operator has deleted `channel_id`, or it is an archive that has expired. The
+  // tombstone of an abandoned creation may derive from an outdated record, and does not count.
+  [[nodiscard]] bool has_tombstone(ChannelId channel_id) const {
+    return tombstone_ids_.contains(channel_id);
+  }
+
+  // The cluster's. A feature of a higher level must not be used yet. See control/upgrade.h.
+  [[nodiscard]] std::uint32_t get_protocol_level() const { return protocol_level_; }
+  void raise_protocol_level(std::uint32_t level) {
+    protocol_level_ = std::max(protocol_level_, level);
+  }
+
   // Each frees parsed messages: of one entry, or of those not looked up since the last call.
   void release_channel(ChannelId channel_id);
   void release_node(const NodeId& node_id);
@@ -94,6 +108,14 @@ class Directory {
   [[nodiscard]] std::vector<ChannelId> take_changed_channels();
   [[nodiscard]] std::vector<NodeId> take_changed_nodes();
 
+  struct Keys {
+    std::set<NodeId> node_ids;
+    std::set<std::string> channel_names;
+  };
+  // The same for the saved copy. The first call starts the tracking, and returns nothing.
+  [[nodiscard]] std::optional<Keys> take_unsaved_keys() {
+    return std::exchange(unsaved_keys_, Keys());
+  }
   // True if an entry was refused since the last call because it would undo a change. The store then
   // lacks that change.
   [[nodiscard]] bool take_conflict() { return std::exchange(has_conflict_, false); }
@@ -114,6 +136,9 @@ class Directory {
   std::uint64_t deletion_count_ = 0;
   std::uint64_t highest_version_ = 0;
   std::uint64_t checksum_ = 0;
+  std::uint32_t protocol_level_ = 1;
+  std::unordered_multiset<ChannelId> tombstone_ids_;
+  std::optional<Keys> unsaved_keys_;
   bool has_conflict_ = false;
   std::set<ChannelId> changed_channels_;
   std::set<NodeId> changed_nodes_;

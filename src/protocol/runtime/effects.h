@@ -97,6 +97,13 @@ struct DeleteSegment {
 struct SaveDirectory {
   std::string snapshot;
   std::uint64_t save_number = 0;  // Rises with each save. See DirectorySaved.
+  // `snapshot` is appended to the persisted one instead. The previous save is durable, and is this
+  // process's own.
+  bool is_increment = false;
+
+  // Bounds the increments after a snapshot of `size` bytes, each with kIncrementOverhead.
+  static constexpr std::size_t get_increment_budget(std::size_t size) { return size / 4 + 16384; }
+  static constexpr std::size_t kIncrementOverhead = 64;
 };
 
 struct StartEncoder {

@@ -1,0 +1,118 @@
+#include "control/directory_saver.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vmesh::control {
+namespace {
+
+constexpr Duration kMinSaveInterval = 500ms;
+constexpr Duration kMaxSaveInterval = 30s;
+constexpr double kSaveBytesPerSecond = 20'000;
+// A save that takes this long may have failed, so the next one is complete.
+constexpr Duration kSaveTimeout = 5s;
+constexpr int kMaxChunkEntryCount = 256;
+
+}  // namespace
+
+void DirectorySaver::mark_saved() {
+  change_count_ = context_.get_directory().get_change_count();
+  settings_ = serialize_settings();
+}
+
+std::string DirectorySaver::serialize_settings() const {
+  pb::DirectorySnapshot header = create_header_();
+  header.clear_revision();
+  return header.SerializeAsString();
+}
+
+bool DirectorySaver::has_changes() const {
+  return change_count_ != context_.get_directory().get_change_count() ||
+         settings_ != serialize_settings();
+}
+
+void DirectorySaver::handle_tick() {
+  const MonotonicTime now = context_.get_time();
+  if (now < next_save_time_) return;
+  next_save_time_ = now + kMinSaveInterval;
+  const bool is_saving = durable_save_number_ != save_number_;
+  if (is_saving && now - save_time_ < kSaveTimeout) return;
+  // The host repeats a complete save until it succeeds, but an increment may have lost its file.
+  if (has_changes() || (is_saving && is_increment_)) save_directory();
+}
+
+void DirectorySaver::handle_saved(const DirectorySaved& saved) {
+  durable_save_number_ = saved.save_number;
+  advance_waiters();
+}
+
+void DirectorySaver::sync_directory(std::function<void()> callback) {
+  waiters_.push_back({save_number_ + (has_changes() ? 1 : 0), std::move(callback)});
+  advance_waiters();
+}
+
+void DirectorySaver::advance_waiters() {
+  for (; !waiters_.empty() && waiters_.front().save_number <= durable_save_number_;
+       waiters_.pop_front()) {
+    waiters_.front().callback();
+  }
+  // The requests that arrive during a save share the next one.
+  if (!waiters_.empty() && durable_save_number_ == save_number_) save_directory();
+}
+
+void DirectorySaver::save_directory() {
+  const pb::DirectorySnapshot header = create_header_();
+  const std::optional<Directory::Keys> keys = context_.get_directory().take_unsaved_keys();
+  std::string bytes;
+  is_increment_ = false;
+  if (keys && durable_save_number_ == save_number_ && settings_ == serialize_settings() &&
+      header.revision() >= revision_) {
+    bytes = serialize_changes(*keys, header.revision());
+    is_increment_ = bytes.size() + SaveDirectory::kIncrementOverhead <= increment_budget_;
+  }
+  if (is_increment_) {
+    increment_budget_ -= bytes.size() + SaveDirectory::kIncrementOverhead;
+  } else {
+    bytes = serialize_directory(header);
+    increment_budget_ = SaveDirectory::get_increment_budget(bytes.size());
+  }
+  mark_saved();
+  revision_ = header.revision();
+  save_time_ = context_.get_time();
+  const Duration interval = from_seconds(static_cast<double>(bytes.size()) / kSaveBytesPerSecond);
+  next_save_time_ = save_time_ + kMinSaveInterval + std::min(kMaxSaveInterval, interval);
+  context_.emit(SaveDirectory{std::move(bytes), ++save_number_, is_increment_});
+}
+
+std::string DirectorySaver::serialize_directory(const pb::DirectorySnapshot& header) const {
+  const Directory& directory = context_.get_directory();
+  std::string bytes = header.SerializeAsString();
+  // Chunks stay in the cache, and reuse their strings.
+  pb::DirectorySnapshot chunk;
+  pb::DirectorySnapshot::Entries& entries = *chunk.mutable_entries();
+  for (const auto& [id, node] : directory.get_nodes()) entries.add_nodes(node.get_bytes());
+  for (const auto& [name, config] : directory.get_channels()) {
+    entries.add_channels(config.get_bytes());
+    if (entries.channels_size() < kMaxChunkEntryCount) continue;
+    chunk.AppendToString(&bytes);
+    entries.Clear();
+  }
+  chunk.AppendToString(&bytes);
+  return bytes;
+}
+
+std::string DirectorySaver::serialize_changes(const Directory::Keys& keys,
+                                              std::uint64_t revision) const {
+  const Directory& directory = context_.get_directory();
+  pb::DirectorySnapshot increment;
+  increment.set_revision(revision);
+  pb::DirectorySnapshot::Entries& entries = *increment.mutable_entries();
+  for (const NodeId& id : keys.node_ids)
+    entries.add_nodes(directory.get_nodes().at(id).get_bytes());
+  for (const std::string& name : keys.channel_names) {
+    entries.add_channels(directory.get_channels().at(name).get_bytes());
+  }
+  return increment.SerializeAsString();
+}
+
+}  // namespace vmesh::control

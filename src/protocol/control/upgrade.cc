@@ -1,0 +1,75 @@
+#include "control/upgrade.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "control/cluster_state.h"
+
+namespace vmesh::control {
+namespace {
+
+constexpr std::size_t kMaxNamedProcessCount = 10;
+
+std::uint32_t get_max_level(const pb::NodeInfo& process) {
+  return std::max(process.max_protocol_level(), kFirstProtocolLevel);
+}
+
+std::vector<const pb::NodeInfo*> list_processes(const ClusterState& state) {
+  std::vector<const pb::NodeInfo*> processes;
+  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    if (!state.is_controller_removed(entry.record)) processes.push_back(&entry.record);
+  }
+  for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
+    const pb::NodeInfo& info = entry.record.info();
+    if (info.lifecycle() != pb::LIFECYCLE_REMOVED) processes.push_back(&info);
+  }
+  return processes;
+}
+
+}  // namespace
+
+bool supports_protocol_level(const pb::NodeInfo& process, std::uint32_t level) {
+  return level <= get_max_level(process);
+}
+
+void check_protocol_level(const pb::NodeInfo& process, std::uint32_t level) {
+  if (supports_protocol_level(process, level)) return;
+  throw Error("unsupported_protocol_level",
+              "the cluster has protocol_level={}, but version={} supports at most {}; "
+              "`vmesh cluster finalize-upgrade` cannot be undone, so install the later version",
+              level, process.software_version(), get_max_level(process));
+}
+
+std::uint32_t get_highest_protocol_level(const ClusterState& state) {
+  std::uint32_t level = state.get_mirror().get_protocol_level();
+  for (const pb::NodeInfo* process : list_processes(state)) {
+    level = std::max(level, get_max_level(*process));
+  }
+  return level;
+}
+
+std::optional<Error> find_upgrade_error(const ClusterState& state, std::uint32_t level) {
+  std::vector<NodeId> ids;
+  for (const pb::NodeInfo* process : list_processes(state)) {
+    if (!supports_protocol_level(*process, level)) ids.push_back(process->id());
+  }
+  if (ids.empty()) return std::nullopt;
+  const std::size_t process_count = ids.size();
+  ids.resize(std::min(process_count, kMaxNamedProcessCount));
+  return Error(
+      "upgrade_incomplete",
+      "{} processes do not support protocol_level={}, such as [{}]; upgrade or remove them",
+      process_count, level, fmt::join(ids, ","));
+}
+
+void restore_protocol_level(ClusterState& state, std::uint32_t level) {
+  // The controller's own record may not be stored yet, and it must not stop itself.
+  if (level > state.get_mirror().get_protocol_level() &&
+      supports_protocol_level(state.get_self(), level) && !find_upgrade_error(state, level)) {
+    state.get_mirror().raise_protocol_level(level);
+  }
+}
+
+}  // namespace vmesh::control

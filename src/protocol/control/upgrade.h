@@ -1,0 +1,30 @@
+#pragma once
+
+// The cluster's protocol level. A feature that an earlier program would misread is used only from
+// its level on, so every process can be rolled back until an operator raises it.
+
+#include <optional>
+
+#include "core/error.h"
+#include "proto/directory.pb.h"
+
+namespace vmesh::control {
+
+class ClusterState;
+
+// The level of a cluster whose store has none, and of a process that states none.
+inline constexpr std::uint32_t kFirstProtocolLevel = 1;
+
+[[nodiscard]] bool supports_protocol_level(const pb::NodeInfo& process, std::uint32_t level);
+// Throws Error "unsupported_protocol_level" if `process` must not run in a cluster at `level`.
+void check_protocol_level(const pb::NodeInfo& process, std::uint32_t level);
+
+// Returns the highest level of any process that has not been removed.
+[[nodiscard]] std::uint32_t get_highest_protocol_level(const ClusterState& state);
+// Returns an error that names the processes without `level`, including those that are down.
+[[nodiscard]] std::optional<Error> find_upgrade_error(const ClusterState& state,
+                                                      std::uint32_t level);
+// Starts to raise the store's level to one that it has lost, if every process supports that.
+void restore_protocol_level(ClusterState& state, std::uint32_t level);
+
+}  // namespace vmesh::control
