@@ -145,13 +145,14 @@ TEST_F(JoinRouterTest, SubscribesToNothing) {
   EXPECT_EQ(network.message_count, 7);
 }
 
-TEST_F(JoinRouterTest, ReadsVariantsItselfIfTheAdmittingNodeSendsNone) {
-  network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
-    return !send.message.delivery().has_variant_list();
+TEST_F(JoinRouterTest, LeavesARelayThatAdmitsButReachesNoReplica) {
+  network.filter = [](const NodeId& source, const SendMessage& send) {
+    return source != "c3-n0" || !send.message.delivery().to_origin();
   };
   const TimedResponse response = network.join_channel(kEdge);
-  EXPECT_EQ(get_target(response), "c3-n0");
-  EXPECT_LT(response.latency, 300ms);
+  EXPECT_EQ(get_target(response), "c3-n1");
+  EXPECT_LT(response.latency, 600ms);
+  EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");
 }
 
 TEST_F(JoinRouterTest, SkipsDeadRelay) {

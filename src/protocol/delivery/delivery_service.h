@@ -30,7 +30,7 @@ class DeliveryService {
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
   void handle_resource_sample(const ResourceSample& sample);
-  // Call after the due timers, and at least every 250 ms while the node has requests.
+  // Call after the due timers, and about every second. Streams and subscriptions expire only then.
   void handle_tick();
 
   // Sets egress_bps and viewer_connection_count.

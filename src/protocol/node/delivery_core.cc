@@ -14,10 +14,12 @@ namespace vmesh::node {
 namespace {
 
 constexpr Duration kMinTickInterval = 1ms;
-constexpr Duration kActiveTickInterval = 250ms;
+constexpr Duration kMaxBacklogTickInterval = 250ms;
+// An input this long after a tick brings the next one, so that timers with slack need no wakeup.
+constexpr Duration kSharedTickInterval = 50ms;
+constexpr Duration kExpiryInterval = 250ms;
 // Longer than the interval of the resource samples, on which an idle core ticks.
 constexpr Duration kIdleTickInterval = 1500ms;
-constexpr Duration kIdleDelay = 10s;  // After the last request of a viewer or a peer.
 constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kDirectoryReleaseInterval = 5s;
 constexpr Duration kConfigForwardInterval = 40ms;
@@ -51,13 +53,14 @@ class DeliveryCore::Services {
                    },
                    [](auto&) {}},
         input);
+    share_tick();
     return finish_input();
   }
 
   std::vector<Effect> handle(std::vector<LogUpdate> updates, MonotonicTime now) {
     context_.set_time(now);
     // An idle core first records how long the previous state has lasted.
-    if (now - tick_time_ > kActiveTickInterval) handle_tick();
+    share_tick();
     const bool was_stopping = context_.is_stopping();
     for (LogUpdate& update : updates) {
       if (!std::holds_alternative<DirectoryUpdate>(update)) apply_directory_changes();
@@ -70,10 +73,7 @@ class DeliveryCore::Services {
   }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const bool is_active = tick_time_ - client_time_ < kIdleDelay;
-    const Duration interval = context_.is_stopping() ? kBusyTickInterval
-                              : is_active            ? kActiveTickInterval
-                                                     : kIdleTickInterval;
+    const Duration interval = context_.is_stopping() ? kBusyTickInterval : kIdleTickInterval;
     return std::max({std::min(context_.get_tick_request(), tick_time_ + interval),
                      tick_time_ + min_tick_interval_, context_.get_time()});
   }
@@ -142,19 +142,25 @@ class DeliveryCore::Services {
     requests_.push_request(ConfigReceived{std::move(message)});
   }
 
+  void share_tick() {
+    if (context_.get_time() - tick_time_ >= std::max(kSharedTickInterval, min_tick_interval_)) {
+      handle_tick();
+    }
+  }
+
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
     context_.clear_tick_request();
     // Ticks overtake waiting messages, so a backlog makes them rarer.
     min_tick_interval_ = std::clamp(context_.get_link(context_.get_node_id()).processing_delay / 4,
-                                    kMinTickInterval, kActiveTickInterval);
+                                    kMinTickInterval, kMaxBacklogTickInterval);
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
     }
     context_.update_saturation();
     context_.get_timers().run_due_timers(now);
     delivery_.handle_tick();
-    if (expiry_throttle_.try_acquire(now, kActiveTickInterval)) mirror_.remove_expired();
+    if (expiry_throttle_.try_acquire(now, kExpiryInterval)) mirror_.remove_expired();
   }
 
   Context context_;

@@ -21,6 +21,7 @@ namespace {
 constexpr std::size_t kMaxJoinCount = 16384;
 // Leaves time for a barrier through dead relays before kConfirmationTimeout.
 constexpr Duration kLocalReadDelay = 250ms;
+constexpr Duration kMinVariantsTimeout = 450ms;
 constexpr Duration kRemoteSearchTimeout = 750ms;  // Later, only this node is considered.
 constexpr Duration kConfirmationTimeout = 950ms;
 constexpr Duration kRefusalLifetime = 500ms;
@@ -142,6 +143,7 @@ void JoinRouter::handle_variants(std::uint64_t token, const pb::VariantList& var
   const auto entry = joins_.find(token);
   if (entry == joins_.end()) return set_router_.handle_variants(variants);
   entry->second.variants = variants;
+  entry->second.variants_deadline.reset();
   finish_join(token);
 }
 
@@ -161,7 +163,7 @@ void JoinRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply)
     return finish_join(reply.token());
   }
   if (join.candidates.front().is_router) {
-    std::erase_if(join.candidates, [](const Candidate& candidate) { return candidate.is_router; });
+    std::erase_if(join.candidates, std::mem_fn(&Candidate::is_router));
     return advance_join(reply.token());
   }
   refusals_[source] = {join.candidates.front().bound, context_.get_time() + kRefusalLifetime,
@@ -206,6 +208,7 @@ std::uint64_t JoinRouter::add_join(const ViewerRequest& request, ChannelId chann
 }
 
 MonotonicTime JoinRouter::get_reply_deadline(const Join& join) const {
+  if (join.admission && join.variants) return join.variants_deadline.value_or(MonotonicTime::max());
   if (!join.admit_request_time) return MonotonicTime::max();
   if (join.candidates.front().is_pending) return join.start_time + kRemoteSearchTimeout;
   return std::min(
@@ -229,9 +232,16 @@ void JoinRouter::handle_timer(std::uint64_t token) {
   if (config == nullptr) return advance_join(token);
   if (now >= join.start_time + kLocalReadDelay) read_variants(token, *config);
   if (now < get_reply_deadline(join)) return schedule_timer(join);
-  refusals_[join.candidates.front().node_id] = {pb::AdmitRequest::BOUND_CAPACITY,
-                                                now + kSilenceLifetime};
+  const Candidate& candidate = join.candidates.front();
+  if (candidate.is_router && join.admission) {
+    // Its member has failed, which the other router would choose too.
+    std::erase_if(join.candidates, std::mem_fn(&Candidate::is_router));
+  } else {
+    refusals_[candidate.node_id] = {pb::AdmitRequest::BOUND_CAPACITY, now + kSilenceLifetime};
+    join.candidates.pop_front();
+  }
   join.admit_request_time.reset();
+  join.admission.reset();
   advance_join(token);
 }
 
@@ -246,7 +256,11 @@ void JoinRouter::read_variants(std::uint64_t token, const pb::ChannelConfig& con
                                 [this, token](const pb::VariantList* variants) {
                                   const auto entry = joins_.find(token);
                                   if (entry == joins_.end()) return;
-                                  if (variants != nullptr) return handle_variants(token, *variants);
+                                  if (variants != nullptr) {
+                                    entry->second.variants = *variants;
+                                    schedule_timer(entry->second);
+                                    return finish_join(token);
+                                  }
                                   refuse_join(entry->second.request, "unavailable",
                                               "no quorum of replicas confirmed the live edge");
                                   joins_.erase(entry);
@@ -296,6 +310,7 @@ void JoinRouter::advance_join(std::uint64_t token) {
       join.candidates.push_front({join.spare_node_id, bound});
     }
     const Candidate& candidate = join.candidates.front();
+    join.variants_deadline.reset();
     pb::DeliveryMessage message;
     pb::AdmitRequest& request = *message.mutable_admit_request();
     request.set_token(token);
@@ -322,6 +337,10 @@ void JoinRouter::advance_join(std::uint64_t token) {
     }
     if (context_.get_time() - join.start_time >= kRemoteSearchTimeout) continue;
     if (join.request.kind == ViewerRequest::Kind::kJoin && !join.variants) {
+      join.variants_deadline = std::min(
+          context_.get_time() +
+              std::max(kMinVariantsTimeout, 2 * get_reply_timeout(context_, candidate.node_id)),
+          join.start_time + kRemoteSearchTimeout + kMinReplyTimeout);
       request.set_is_rewind(join.request.rewind.has_value());
       request.set_variants_timeout_ms(static_cast<std::uint32_t>(
           (join.start_time + kConfirmationTimeout - context_.get_time()) / 1ms));
@@ -436,7 +455,7 @@ const pb::NodeInfo* JoinRouter::select_backup(const pb::ChannelConfig& config, c
 void JoinRouter::finish_join(std::uint64_t token) {
   const Join& join = joins_.at(token);
   const bool is_redirect = join.request.kind == ViewerRequest::Kind::kPlaylist;
-  if (!join.admission || (!join.variants && !is_redirect)) return;
+  if (!join.admission || join.variants_deadline || (!join.variants && !is_redirect)) return;
   const Directory& directory = context_.get_directory();
   const pb::ChannelConfig* config = directory.find_channel(join.channel_id);
   const NodeId& target_id = join.candidates.front().is_router ? join.admission->node_id()

@@ -22,7 +22,8 @@ namespace vmesh::delivery {
 // reserves bandwidth under its own bound, so no decision rests on a stale load report.
 //
 // The node that admits the viewer also reads the variants, since it is about to serve them. The
-// entry node reads them too if the search or that node is slow. Neither subscribes to anything.
+// entry node reads them too if the search or that node is slow, and leaves a node that then has
+// none. Neither subscribes to anything.
 class JoinRouter {
  public:
   // Answers a playlist request at this node.
@@ -48,7 +49,6 @@ class JoinRouter {
   void handle_reply(const NodeId& source, const pb::AdmitReply& reply);
   void handle_variants(std::uint64_t token, const pb::VariantList& variants);
   void handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release);
-  // Call at least every 250 ms while the node has requests.
   void remove_expired();
 
  private:
@@ -72,6 +72,8 @@ class JoinRouter {
     std::optional<pb::AdmitReply> admission;  // From candidates.front().
     bool is_reading_variants = false;         // At this node.
     std::optional<pb::VariantList> variants;
+    // Set while the variants of candidates.front() are awaited. They prove that it can serve.
+    std::optional<MonotonicTime> variants_deadline;
   };
   // A count of joins that decays exponentially.
   struct JoinRate {
