@@ -104,9 +104,12 @@ TEST_F(DeliverySetTest, GrowsWithTheAudienceAndShrinksAfterIt) {
 
 TEST_F(DeliverySetTest, SpreadsARaidWithoutRefusal) {
   start_network(1);
-  run_segment(10'000);
+  constexpr int kJoinCount = 10'000;
+  run_segment(kJoinCount);
+  // In a surge, a member also serves the joins that enter there.
   for (const auto& [node_id, count] : viewer_counts_) {
-    EXPECT_LE(count, SetRouter::kMemberViewerCount * 11 / 10) << node_id;
+    EXPECT_LE(count, SetRouter::kMemberViewerCount * 11 / 10 + kJoinCount / node_ids_.size())
+        << node_id;
   }
   EXPECT_LE(network_->max_peer_count, FanInAudit::kMaxPeerCount);
 }

@@ -39,8 +39,9 @@ constexpr Duration kMemberJoinTimeConstant = 6s;
 constexpr double kHotJoinCount = 3;
 // A channel cools within 15 s of a surge of any size.
 constexpr double kMaxRecentJoinCount = 8;
-// With delivery sets: about the rate at which every node would be a full member.
-constexpr double kHotRoutedJoinCount = 7.5;
+// With delivery sets, only a surge bypasses the relay, which would otherwise route all its joins.
+constexpr double kHotRoutedJoinCount = 30;
+constexpr double kMaxRoutedJoinCount = 35;
 constexpr double kSpareMargin = 0.1;     // Worth the viewer's second connection.
 constexpr int kSpillCandidateCount = 2;  // In this cabinet, and again in other cabinets.
 // A draining node spreads a channel's viewers over this many nodes.
@@ -368,8 +369,8 @@ bool JoinRouter::count_join(ChannelId channel_id) {
   const MonotonicTime now = context_.get_time();
   JoinRate& rate = join_rates_.try_emplace(channel_id, JoinRate{0, now}).first->second;
   rate.advance_time(now, kJoinRateTimeConstant);
-  rate.count = std::min(rate.count + 1, kMaxRecentJoinCount);
   const bool is_routed = !context_.get_settings().self.region().empty();
+  rate.count = std::min(rate.count + 1, is_routed ? kMaxRoutedJoinCount : kMaxRecentJoinCount);
   return rate.count > (is_routed ? kHotRoutedJoinCount : kHotJoinCount);
 }
 
