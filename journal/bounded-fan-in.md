@@ -39,3 +39,16 @@ Barriers and probes have no budget. Each channel sends at most four repetitions 
 No node serves over 128, and only the 16 root relays ask a replica.
 
 The seeded simulator has at most 6 cabinets, so every cabinet had been a root, and **no seed had ever run a parent relay**. Two thirds of the seeds now have two roots.
+
+**A relay that falls behind.** One relay forwarded 128 renditions at the full bitrate to one edge, and was suspended for 90 ms of every 100 for 14 s. One run each, at a load of 120 to 140, in two windows of 6 s:
+
+| | Release 0.4.0 | After, with the new transport |
+| --- | --- | --- |
+| Segments served a second, of 64 | 60, 55 | 64, 64 |
+| Delay p99, s | 3.4, 4.2 | 1.5, 0.11 |
+| Messages that the relay dropped a second | 115, 152 | 1, 0 |
+
+The edge moved to its second relay. This did not reproduce the 2.7 times: in neither version did the relay receive more than it needed. Only `RepeatsFewBytesWhileEverySourceIsSlow` shows the budget by itself.
+
+**A live edge outlived a recovery.** With parents in the simulator, a node kept the empty live edge of an erased replica while its channel became the archive of a recovery. No barrier can succeed there, so it answered 503 for
+saved segments as long as they were requested. Such a channel now starts again without live edges, and accepts none.

@@ -43,3 +43,26 @@ answers each comparison with the clock and records the earliest that was false. 
 
 I expected the audience to need no work. A test then read 4 viewers for 5: the meter's window of four bursts has three or five for a moment whenever a segment is late or early,
 and a barrier, which now carries the value, is sent just before a burst. Each such dip had also cost two renewals per segment. The meter now returns the median of three windows.
+
+## Measurements
+
+72 nodes in 24 cabinets, 8 channels at 48 kbit/s and 2 frames/s, blocking players, MTU 1,500, no loss. All on 3 cores of a machine at a load of 85 to 155. Each figure is a difference between two steps of one run,
+summed over the nodes. "After" also has the new transport and the delivery thread. Its first run had the ticks that the last row below removes.
+
+| | Release 0.4.0 | After |
+| --- | --- | --- |
+| A subscribed rendition, watched at relays: packets/s | 7.8, 7.6, 7.5 | 4.6, 4.2, 4.5 |
+| Its cores, on the thread that relays | 0.0005, 0.0010, 0.0009 | 0.0007, 0.0007, 0.0006 |
+| A rendition watched at an edge, with the subscriptions that it causes: packets/s | 19.9, 23.2, 21.5 | 9.9, 9.1, 9.0 |
+| Its cores | 0.0021, 0.0029, 0.0032 | 0.0012, 0.0009, 0.0012 |
+| A cold join: packets | 90, 90, 84 | 13, 10, 9 |
+
+| Step by itself, one run each | Packets/s per subscription | Wakeups/s of 8 joins a second |
+| --- | --- | --- |
+| This protocol on the old transport | 5.7 | 500 |
+| With lazy acknowledgements | 4.6 | 450 |
+| Without the tick every 250 ms for 10 s after any message | 4.2 | 280 |
+
+**The goals of 2 packets/s and 0.0003 cores are not met.** Packets are near this benchmark's limit. CPU is 4.7 wakeups a second at about 140 µs each, and its profile is flat: a process with five subscriptions
+wakes with cold caches. I did not measure a node with hundreds, whose messages share wakeups. What remains per segment is the player's two requests, the push, a notice from each other source, and the barrier's timer and replies.
+A root could leave its third replica unsubscribed, at the price of a handshake when one of the others fails.
