@@ -66,3 +66,17 @@ summed over the nodes. "After" also has the new transport and the delivery threa
 **The goals of 2 packets/s and 0.0003 cores are not met.** Packets are near this benchmark's limit. CPU is 4.7 wakeups a second at about 140 µs each, and its profile is flat: a process with five subscriptions
 wakes with cold caches. I did not measure a node with hundreds, whose messages share wakeups. What remains per segment is the player's two requests, the push, a notice from each other source, and the barrier's timer and replies.
 A root could leave its third replica unsubscribed, at the price of a handshake when one of the others fails.
+
+**Delays.** The first 148 s of `reference_network`, with 10 cabinet losses, on 11 cores at a load of 70 to 140. These are single runs, and the later ones include other changes:
+
+| ms | Segment delay p99 | Its relay stage, p99 | Failover p99 | Delivery in the worst failover |
+| --- | --- | --- | --- | --- |
+| Release 0.4.0 | 166 | 89 | 860 | 81 |
+| This protocol, and a ladder on one node | 162 | 82 | 989 | 79 |
+| Also the new transport and renewals | 177 | 89 | 859 | 88 |
+| That on 12 cabinets, so with parents; a fifth of the bitrate, 6 losses | 155 | 104 | 873 | 81 |
+
+None had a violation. In the second, the worst failover spent 222 ms on its lease and 273 ms on replay.
+
+**On 240 nodes of real hosts** with 118,000 viewers, nodes sent 26,000 notices and 26,000 barriers a second for 7,900 pushes. A replica still sends one notice per rendition and subscriber, where a batch of
+the ladder could share one. A polled playlist took 211 ms at the median there, of which the pacing of 10 a second adds 50 on average.
