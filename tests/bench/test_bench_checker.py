@@ -202,6 +202,7 @@ DAMAGES = {
     "P23 stall after a restart": stall_after_restart_beside_lost_replica,
     "P24 viewers move a lease": move_under_viewer_overload,
     "P24 audience collapses": lose_audience,
+    "P28 fan-in": add_record("frame_fan_in_peak", node="n1", channel="a", sequence=129),
     "crash of a node": add_record("unexpected_exit", process="n1"),
 }
 

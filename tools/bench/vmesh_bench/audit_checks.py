@@ -14,6 +14,7 @@ OUTAGE_KINDS = ("partition", "pause")
 TOLERATED_OUTAGE_S = 0.5
 MAX_MOVES_PER_FLAP = 2
 REPAIR_LIMIT_S = 120
+MAX_FAN_IN = 128
 OVERLOAD_MOVE_CAUSE = "cpu_overload"
 
 
@@ -282,6 +283,20 @@ def check_repair(timeline: Timeline) -> Violations:
             yield Violation("P19", time_s, f"etcd still has the members {sorted(stale)}")
 
 
+def check_fan_in(timeline: Timeline) -> Violations:
+    """P28: no node serves more than 128 peers for one channel."""
+    records = timeline.history["frame_fan_in_peak"]
+    peaks = {(item["node"], item["channel"]): item for item in sorted(records, key=get_peer_count)}
+    for (node, channel), item in peaks.items():
+        if (count := get_peer_count(item)) > MAX_FAN_IN:
+            message = f"{node} served {count} peers for {channel}, limit {MAX_FAN_IN}"
+            yield Violation("P28", item["time_s"], message)
+
+
+def get_peer_count(fan_in_peak: Json) -> int:
+    return int(fan_in_peak["sequence"])
+
+
 CHECKS = (
     check_saved_before_served,
     check_epochs,
@@ -290,4 +305,5 @@ CHECKS = (
     check_lease_churn,
     check_moves_without_fault,
     check_repair,
+    check_fan_in,
 )

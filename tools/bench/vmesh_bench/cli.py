@@ -3,11 +3,14 @@
 import argparse
 import gc
 import os
+import signal
 import sys
 from pathlib import Path
 
 from .commands import run_command
 from .common import BenchError, Json
+from .experiments.low_latency import measure_low_latency
+from .experiments.waits import measure_waits
 from .fleet.faults import validate_fleet_scenario
 from .fleet.host import Host, HostOptions, lock_data_directory, save_settings, stop_host
 from .fleet.layout import Layout
@@ -17,7 +20,7 @@ from .fleet.stage import stage_programs, use_staged_programs
 from .history import load_history, read_records
 from .plan import Shard
 from .report import format_summary, write_report
-from .runner import Runner, RunOptions, print_progress
+from .runner import Runner, RunOptions, print_progress, raise_interrupt
 from .scenario import load_scenario
 
 # Holds the identity of the network namespace that the program left.
@@ -59,6 +62,21 @@ def add_fleet_arguments(fleet: argparse.ArgumentParser) -> None:
     rehearse.add_argument("--out", type=Path, required=True, help="output directory")
 
 
+def add_measure_arguments(measure: argparse.ArgumentParser) -> None:
+    experiments = measure.add_subparsers(dest="experiment", required=True)
+    waits = experiments.add_parser("waits", help="creation, join, rewind, restart and repair")
+    waits.add_argument("--channels", type=int, default=5)
+    waits.add_argument("--bitrate-scale", type=float, default=1)
+    waits.add_argument("--segments", type=int, default=300, help="per rendition")
+    parts = experiments.add_parser(
+        "low-latency", help="live HTTPS viewers per core, and MediaMTX's"
+    )
+    parts.add_argument("--mediamtx", type=Path, required=True, help="the program")
+    parts.add_argument("--runs", type=int, default=3)
+    parts.add_argument("--seconds", type=int, default=12)
+    parts.add_argument("--viewers", type=int, default=600)
+
+
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="vmesh-bench",
@@ -76,6 +94,7 @@ def create_parser() -> argparse.ArgumentParser:
     hosts.add_argument("--shard-count", type=int, default=1, help="number of generator hosts")
     hosts.add_argument("--start-time", type=float, help="common start of load, as Unix time")
     add_fleet_arguments(commands.add_parser("fleet", help="run many nodes on each of many hosts"))
+    add_measure_arguments(commands.add_parser("measure", help="run a fixed experiment"))
     check = commands.add_parser("check", help="check recorded histories, and rewrite the report")
     check.add_argument("directories", type=Path, nargs="+", help="the first receives the report")
     validate = commands.add_parser("validate", help="check scenario files without running them")
@@ -240,6 +259,17 @@ def run_fleet_step(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def run_experiment(arguments: argparse.Namespace) -> None:
+    directory = find_programs(["vmesh"])
+    enter_network_namespace()
+    signal.signal(signal.SIGTERM, raise_interrupt)
+    if arguments.experiment == "waits":
+        measure_waits(directory, arguments.channels, arguments.bitrate_scale, arguments.segments)
+    else:
+        counts = arguments.runs, arguments.seconds, arguments.viewers
+        measure_low_latency(directory, arguments.mediamtx, *counts)
+
+
 def main() -> None:
     arguments = create_parser().parse_args()
     try:
@@ -247,6 +277,8 @@ def main() -> None:
             sys.exit(run_scenario(arguments))
         if arguments.command == "fleet":
             sys.exit(run_fleet_step(arguments))
+        if arguments.command == "measure":
+            return run_experiment(arguments)
         if arguments.command == "check":
             sys.exit(check_directories(arguments.directories))
         for path in arguments.scenarios:

@@ -140,6 +140,10 @@ class Cluster:
             request["low_latency"] = True
         if group["retention_s"]:
             request["retention_s"] = group["retention_s"]
+        return self.request_channel(request)
+
+    def request_channel(self, request: Json) -> str:
+        """Send the body of a creation until a controller takes it. Return the stream key."""
         deadline = time.monotonic() + CREATE_TIMEOUT_S
         while True:
             controller_id = random.choice(self.list_healthy_ids("controller"))
@@ -148,7 +152,8 @@ class Cluster:
                 return str(reply["stream_key"])
             except BenchError as error:
                 if "status=503" not in str(error) or time.monotonic() > deadline:
-                    raise BenchError(f"cannot create channel={channel.name}: {error}") from error
+                    name = request["channel"]
+                    raise BenchError(f"cannot create channel={name}: {error}") from error
                 time.sleep(0.2)
 
     def create_channels(self, channels: list[Channel]) -> tuple[dict[str, str], list[float]]:

@@ -4,7 +4,9 @@ import contextlib
 import os
 import signal
 import subprocess
+import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from .cluster import Cluster
@@ -80,24 +82,23 @@ class LocalCluster:
 
     cluster: Cluster
 
-    def __init__(self, program_directory: Path, directory: Path, recorder: Recorder) -> None:
+    def __init__(self, program_directory: Path, directory: Path) -> None:
         self.program_directory, self.directory = program_directory, directory
         self.cpu_groups = CpuGroups()
         self.environments: dict[str, dict[str, str]] = {}  # Added to the next start of a process.
         self.stopped_ids: set[str] = set()
         self._vmesh = str(program_directory / "vmesh")
-        self._recorder = recorder
         self._children: list[subprocess.Popen[bytes]] = []
 
-    def start(self, scenario: Json) -> None:
-        sizes = scenario["topology"]["cabinets"]
-        argv = [self._vmesh, "cluster", "up", "--dir", str(self.directory)]
-        argv += ["--cabinet-sizes", ",".join(map(str, sizes))]
+    def start(self, topology: Json, node_options: Json) -> None:
+        """Uses the cabinets of `topology`, and its zones and regions if it has them."""
+        arguments = ["--cabinet-sizes", ",".join(map(str, topology["cabinets"]))]
         for key in ("zones", "regions"):
-            if numbers := scenario["topology"][key]:
-                argv += [f"--{key}", ",".join(map(str, numbers))]
-        for key, value in create_node_options(scenario, self._recorder, sum(sizes)).items():
-            argv += ["--node-option", f"{key}={value}"]
+            if numbers := topology.get(key):
+                arguments += [f"--{key}", ",".join(map(str, numbers))]
+        for key, value in node_options.items():
+            arguments += ["--node-option", f"{key}={value}"]
+        argv = [self._vmesh, "cluster", "up", "--dir", str(self.directory), *arguments]
         run_command(argv, timeout_s=START_TIMEOUT_S)
         self.cluster = Cluster(self.directory / "cluster.json", RUNNER_ADDRESS)
 
@@ -183,3 +184,17 @@ class LocalCluster:
             "descriptor_count": descriptor_count,
             "node_cpu_s": sum(read_cpu_seconds(self.get_pid(item)) for item in node_ids),
         }
+
+
+@contextlib.contextmanager
+def open_cluster(
+    program_directory: Path, cabinet_sizes: list[int], node_options: Json
+) -> Iterator[LocalCluster]:
+    """Yield a running cluster in a temporary directory."""
+    with tempfile.TemporaryDirectory("-vmesh-bench") as directory:
+        local = LocalCluster(program_directory, Path(directory) / "cluster")
+        try:
+            local.start({"cabinets": cabinet_sizes}, node_options)
+            yield local
+        finally:
+            local.stop()

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from .audit_checks import count_takeovers, list_bystander_moves, list_moves_during
+from .audit_checks import count_takeovers, get_peer_count, list_bystander_moves, list_moves_during
 from .common import RETENTION_S, Json
 from .history import History
 from .subject import summarize_subject
@@ -219,4 +219,5 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "move_causes": dict(Counter(move.cause for move in timeline.moves)),
         "viewer_groups": by_group,
         "subject": subject,
+        "max_fan_in": max(map(get_peer_count, history["frame_fan_in_peak"]), default=None),
     }

@@ -17,6 +17,7 @@ AUDITED_EVENTS = (
     "checkpoint_received",
     "stream_opened",
     "stream_closed",
+    "fan_in_peak",
 )
 COPIED_FIELDS = ("channel", "rendition", "epoch", "sequence", "detail")
 

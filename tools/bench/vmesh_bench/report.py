@@ -233,6 +233,8 @@ def format_summary(report: Json) -> str:
         text = "-" if value is None else f"{value:g}"
         lines.append(f"{key:30}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
     lines.append(f"moves without a fault: {report['moves_without_fault']}")
+    if report["max_fan_in"]:
+        lines.append(f"most peers of one node for one channel: {report['max_fan_in']}")
     lines += format_stages(report)
     lines += format_subject(report["subject"]) if report["subject"] else []
     lines += format_channel_cost(report["node_costs"])

@@ -20,7 +20,7 @@ from .common import BenchError, Json, StopSignalError, write_json
 from .fault_runner import FaultRunner
 from .generators import Generators
 from .link_emulator import set_loopback_mtu
-from .local_cluster import LocalCluster
+from .local_cluster import LocalCluster, create_node_options
 from .local_faults import LocalFaults
 from .node_costs import read_process_counters
 from .plan import Shard, create_plans
@@ -148,13 +148,15 @@ class Runner:
             yield Cluster(self._options.manifest_path)
             return
         print_progress(f"starting {sum(self._scenario['topology']['cabinets'])} nodes")
-        local = LocalCluster(self._options.program_directory, directory / "cluster", self._recorder)
+        local = LocalCluster(self._options.program_directory, directory / "cluster")
         self._local = local
         try:
             set_loopback_mtu(self._scenario)
             if self._scenario["subject"]:
                 self._subject = Subject(self._scenario, local, self._recorder)
-            local.start(self._scenario)
+            topology = self._scenario["topology"]
+            node_count = sum(topology["cabinets"])
+            local.start(topology, create_node_options(self._scenario, self._recorder, node_count))
             endpoints = list(local.cluster.processes.values())
             if self._subject:
                 endpoints = self._subject.list_link_endpoints()

@@ -7,7 +7,7 @@ from .history import SegmentKey
 
 
 class Violation(NamedTuple):
-    promise: str  # "P1" to "P27", as in docs/guarantees.md, or "crash".
+    promise: str  # "P1" to "P28", as in docs/guarantees.md, or "crash".
     time_s: float
     message: str
     is_proven: bool = True  # False if only the missing logs of the nodes could tell.

@@ -80,8 +80,8 @@ class HostCluster(LocalCluster):
     def __init__(
         self, program_directory: Path, directory: Path, recorder: Recorder, address: str
     ) -> None:
-        super().__init__(program_directory, directory, recorder)
-        self.address = address
+        super().__init__(program_directory, directory)
+        self.address, self._recorder = address, recorder
         self.own_ids: list[str] = []
 
     def write_configuration(self, scenario: Json, processes: list[Json]) -> None:

@@ -1,12 +1,9 @@
-#!/usr/bin/python3
 """Measures live HTTPS viewers per core: a node with parts, with whole segments, and MediaMTX.
 
 Both servers get one 3 Mbit/s stream from ffmpeg, and are measured alternately on one core. The CPU
-time that a server needs without viewers is subtracted. Needs root and three cores. Run it as:
-unshare -n tools/low_latency_benchmark.py --mediamtx PATH
+time that a server needs without viewers is subtracted. Needs root and three cores.
 """
 
-import argparse
 import concurrent.futures
 import contextlib
 import http.client
@@ -22,13 +19,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from local_cluster import LocalCluster, create_cluster
+from ..common import SEGMENT_S, BenchError
+from ..local_cluster import open_cluster
 
-SEGMENT_S = 2
 WARMUP_S = 6
 MEDIAMTX_RTMP_PORT, MEDIAMTX_HTTPS_PORT = 19350, 18888
-CLIP_OPTIONS = ("-f lavfi -i testsrc2=s=640x360:r=30:d=4,noise=alls=30:allf=t -c:v libx264 "
-                "-preset ultrafast -g 60 -b:v 3M -maxrate 3M -bufsize 1M")
+CLIP_OPTIONS = (
+    "-f lavfi -i testsrc2=s=640x360:r=30:d=4,noise=alls=30:allf=t -c:v libx264 "
+    "-preset ultrafast -g 60 -b:v 3M -maxrate 3M -bufsize 1M"
+)
 
 
 class Server(NamedTuple):
@@ -50,7 +49,7 @@ def fetch_all(connections: list[http.client.HTTPSConnection], target: str) -> It
     for connection in connections:
         response = connection.getresponse()
         if response.status != 200:
-            raise RuntimeError(f"{target} has status={response.status}, expected 200")
+            raise BenchError(f"{target} has status={response.status}, expected 200")
         yield response.read()
 
 
@@ -87,9 +86,9 @@ def run_viewers(server: Server, count: int, end_time: float) -> None:
         bodies = fetch_all(connections, f"{directory}/{uri}")
         first_body = next(bodies)
         if any(body != first_body for body in bodies):
-            raise RuntimeError(f"{uri} has two bodies")
+            raise BenchError(f"{uri} has two bodies")
     if list_media(playlist)[-1][0][0] > position[0] + 1:
-        raise RuntimeError(f"{count} viewers in one process fell behind; use fewer --viewers")
+        raise BenchError(f"{count} viewers in one process fell behind; use fewer --viewers")
 
 
 def measure_cores(server: Server, seconds: float) -> float:
@@ -113,7 +112,7 @@ def measure_viewers_per_core(server: Server, viewer_count: int, seconds: int) ->
 
 
 def start_servers(
-    options: argparse.Namespace, cluster: LocalCluster, stack: contextlib.ExitStack
+    program_directory: Path, mediamtx: Path, stack: contextlib.ExitStack
 ) -> dict[str, Server]:
     def start_process(*arguments: object) -> int:
         process = stack.enter_context(subprocess.Popen(list(map(str, arguments))))
@@ -122,60 +121,76 @@ def start_servers(
 
     server_core, *load_cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, load_cores)
-    cluster.run_command("cluster", "up", "--cabinets", 4, "--nodes-per-cabinet", 1, "--node-option",
-                        "http_threads=1", "--node-option", "uplink_mbps=10000000")
-    key = cluster.run_command("channel", "create", "bench", "--codec", "h264", "--low-latency",
-                              "--ladder", "72p:80000:1000")["stream_key"]
-    replicas = cluster.run_command("channel", "show", "bench")["replicas"]
-    ingest, *_, node = sorted(cluster.get_nodes(), key=lambda item: item["id"] not in replicas)
-    subprocess.run(["taskset", "-apc", str(server_core), str(node["pid"])], check=True,
-                   stdout=subprocess.DEVNULL)
+    options = {"http_threads": 1, "uplink_mbps": 10_000_000}
+    local = stack.enter_context(open_cluster(program_directory, [1] * 4, options))
+    ladder = [{"name": "72p", "bitrate_bps": 80_000, "cpu_us_per_frame": 1000}]
+    request = {"channel": "bench", "codec": "h264", "low_latency": True, "ladder": ladder}
+    key = local.cluster.request_channel(request)
+    replicas = local.cluster.get_channel_state("bench")["replicas"]
+    nodes = local.cluster.list_processes("node")
+    ingest, *_, node = sorted(nodes, key=lambda item: item["id"] not in replicas)
+    subprocess.run(
+        ["taskset", "-apc", str(server_core), str(node["pid"])],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
     node_directory = Path(node["data_directory"]).parent
     config_path, clip_path = node_directory / "mediamtx.yml", node_directory / "clip.mp4"
-    config_path.write_text(json.dumps({
-        "logLevel": "error", "rtsp": False, "webrtc": False, "srt": False, "paths": {"bench": {}},
-        "rtmpAddress": f"{node['host']}:{MEDIAMTX_RTMP_PORT}",
-        "hlsAddress": f"{node['host']}:{MEDIAMTX_HTTPS_PORT}", "hlsEncryption": True,
-        "hlsServerCert": str(node_directory / "https.pem"),
-        "hlsServerKey": str(node_directory / "https.key"), "hlsVariant": "lowLatency",
-        "hlsAlwaysRemux": True, "hlsSegmentDuration": "2s", "hlsPartDuration": "333ms"}))
-    peer_pid = start_process("taskset", "-c", server_core, options.mediamtx, config_path)
+    config_path.write_text(
+        json.dumps(
+            {
+                "logLevel": "error",
+                "rtsp": False,
+                "webrtc": False,
+                "srt": False,
+                "paths": {"bench": {}},
+                "rtmpAddress": f"{node['host']}:{MEDIAMTX_RTMP_PORT}",
+                "hlsAddress": f"{node['host']}:{MEDIAMTX_HTTPS_PORT}",
+                "hlsEncryption": True,
+                "hlsServerCert": str(node_directory / "https.pem"),
+                "hlsServerKey": str(node_directory / "https.key"),
+                "hlsVariant": "lowLatency",
+                "hlsAlwaysRemux": True,
+                "hlsSegmentDuration": "2s",
+                "hlsPartDuration": "333ms",
+            }
+        )
+    )
+    peer_pid = start_process("taskset", "-c", server_core, mediamtx, config_path)
     subprocess.run(["ffmpeg", "-v", "error", *CLIP_OPTIONS.split(), clip_path], check=True)
-    for url in (f"{ingest['host']}:{ingest['rtmp_port']}/live/bench?key={key}",
-                f"{node['host']}:{MEDIAMTX_RTMP_PORT}/bench"):
-        start_process(*"ffmpeg -nostdin -v fatal -re -stream_loop -1 -i".split(), clip_path,
-                      *"-c copy -f flv".split(), f"rtmp://{url}")
+    for url in (
+        f"{ingest['host']}:{ingest['rtmp_port']}/live/bench?key={key}",
+        f"{node['host']}:{MEDIAMTX_RTMP_PORT}/bench",
+    ):
+        start_process(
+            *"ffmpeg -nostdin -v fatal -re -stream_loop -1 -i".split(),
+            clip_path,
+            *"-c copy -f flv".split(),
+            f"rtmp://{url}",
+        )
     time.sleep(7 * SEGMENT_S)  # Fills the playlists.
-    ca_file = json.loads((cluster.directory / "cluster.json").read_text())["https_ca_file"]
+    ca_file = json.loads((local.directory / "cluster.json").read_text())["https_ca_file"]
     target = "/live/bench/source/playlist.m3u8?"
     parts = Server(node["pid"], node["host"], node["https_port"], target, ca_file)
     return {
         "parts": parts,
         "segments": parts._replace(playlist_target=target + "parts=0&"),
-        "mediamtx": parts._replace(pid=peer_pid, port=MEDIAMTX_HTTPS_PORT,
-                                   playlist_target="/bench/video1_stream.m3u8?"),
+        "mediamtx": parts._replace(
+            pid=peer_pid, port=MEDIAMTX_HTTPS_PORT, playlist_target="/bench/video1_stream.m3u8?"
+        ),
     }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--mediamtx", type=Path, required=True)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=6 * SEGMENT_S)
-    parser.add_argument("--viewers", type=int, default=600)
-    options = parser.parse_args()
+def measure_low_latency(
+    program_directory: Path, mediamtx: Path, run_count: int, seconds: int, viewer_count: int
+) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with create_cluster(options.build / "vmesh") as cluster, contextlib.ExitStack() as stack:
-        servers = start_servers(options, cluster, stack)
+    with contextlib.ExitStack() as stack:
+        servers = start_servers(program_directory, mediamtx, stack)
         rates: dict[str, list[float]] = {name: [] for name in servers}
-        for name, server in list(servers.items()) * options.runs:
-            rates[name].append(measure_viewers_per_core(server, options.viewers, options.seconds))
+        for name, server in list(servers.items()) * run_count:
+            rates[name].append(measure_viewers_per_core(server, viewer_count, seconds))
             print(f"{name}: {rates[name][-1]:.0f} viewers/core", flush=True)
     median_rate = statistics.median(rates.pop("parts"))
     for name, other_rates in rates.items():
         print(f"ratio of medians {median_rate / statistics.median(other_rates):.2f} to {name}")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,0 +1,1 @@
+"""Measurements that need more than a scenario: `vmesh-bench measure`."""
